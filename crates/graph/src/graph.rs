@@ -70,11 +70,6 @@ impl Graph {
         }
     }
 
-    /// Returns the last effort given in a `PlanRequest`.
-    pub fn get_effort(&self) -> Option<u32> {
-        self.view.load().header.effort
-    }
-
     /// Returns the digest of links, states and header.
     pub fn get_digest(&self) -> u64 {
         self.rows

@@ -54,7 +54,8 @@ pub struct Header {
     /// Selects the state of newly deleted slots. It flips when a sweep begins.
     pub is_odd_sweep: bool,
     pub training: TrainingState,
-    pub effort: Option<u32>,
+    /// Always 0.
+    pub reserved: u8,
 }
 
 impl Header {

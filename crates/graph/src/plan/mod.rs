@@ -45,8 +45,6 @@ pub struct PlanRequest<'a> {
     /// Distinct live slots.
     pub deletes: &'a [NodeId],
     pub training: Training<'a>,
-    /// A new calibrated effort.
-    pub effort: Option<u32>,
 }
 
 pub struct PlannedDelta {
@@ -120,19 +118,14 @@ impl Graph {
         vectors: &dyn VectorSource,
     ) -> Result<Option<PlannedDelta>, GraphError> {
         let view = self.view.load_full();
-        let effort = request.effort.or(view.header.effort);
         if request.inserts.is_empty()
             && request.deletes.is_empty()
-            && effort == view.header.effort
             && !self.has_pending_work_with(request.training)
         {
             return Ok(None);
         }
         let batch = Batch::new(self, &view, request, vectors)?;
-        let mut header = Header {
-            effort,
-            ..view.header
-        };
+        let mut header = view.header;
         let (mut changes, mut entry_points) = (RowChanges::default(), None);
         let released_nodes = if self.config.is_flat() {
             request.deletes.iter().map(|node| node.0).collect()

@@ -5,7 +5,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use std::sync::RwLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use vecgraft_graph::{Graph, GraphError, PlanRequest};
+use vecgraft_graph::{Graph, GraphError};
 use vecgraft_model::{Metric, NodeId};
 
 const DIMENSION: u32 = 48;
@@ -192,23 +192,9 @@ fn reject_a_truncated_or_misplaced_delta() {
                 .is_err()
         );
     }
-    let request = PlanRequest {
-        effort: Some(77),
-        ..PlanRequest::default()
-    };
-    let second_delta = primary
-        .graph
-        .plan(request, &primary.vectors)
-        .unwrap()
-        .unwrap()
-        .bytes;
+    let second_delta = primary.write_batch(&[], &[NodeId(0)]).delta;
     let result = create_table().graph.apply(&second_delta, &primary.vectors);
     assert!(matches!(result, Err(GraphError::Diverged { .. })));
-    primary
-        .graph
-        .apply(&second_delta, &primary.vectors)
-        .unwrap();
-    assert_eq!(primary.graph.get_effort(), Some(77));
 }
 
 #[test]

@@ -260,7 +260,6 @@ impl<'a> TablePlan<'a> {
             training: trainer.get_training(self.table.id),
             recent_nodes,
             deletes: &self.releases,
-            ..PlanRequest::default()
         };
         let Some(delta) = graph.plan(request, self.table)? else {
             return Ok(graph.get_digest());
