@@ -53,8 +53,10 @@ def test_report_the_trend_of_a_short_soak(tmp_path: Path) -> None:
     [summary] = run_bench(f"soak --seconds 6 --pause-seconds 0.1 {load}", tmp_path)
     assert summary["availability"]["fault_count"] >= 1
     [interval] = summary["trend"]
-    assert interval["unfiltered_recall"] >= 0.95
-    assert all(usage["resident_bytes"] > 0 for usage in interval["peak_usages"])
+    recalls = [node["unfiltered_recall"] for node in interval["nodes"]]
+    recall_sum = sum(recall["count"] * recall["mean"] for recall in recalls)
+    assert recall_sum >= 0.95 * sum(recall["count"] for recall in recalls)
+    assert all(node["peak_usage"]["resident_bytes"] > 0 for node in interval["nodes"])
 
 
 def test_report_writes_lost_by_a_real_disk_rollback(primary: Node, tmp_path: Path) -> None:

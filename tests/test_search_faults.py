@@ -26,6 +26,7 @@ from harness.search import (
 
 EXACT_LINE_LENGTH = 1000
 GRAPH_LINE_LENGTH = 20_000
+MIN_TRAINING_ROW_COUNT = 1024
 ORIGIN = (0, 0)
 
 
@@ -268,38 +269,48 @@ def test_apply_the_deletes_that_a_restarted_replica_missed(
     wait_until(lambda: check_answer(replica), "an answer after all deletes")
 
 
-def test_leave_vectors_and_links_alone_when_another_field_changes(index: ReplicatedIndex) -> None:
-    row_count = 10_000
+@pytest.mark.parametrize("row_count", [MIN_TRAINING_ROW_COUNT - 1, 10_000])
+def test_leave_vectors_and_links_alone_when_another_field_changes(
+    index: ReplicatedIndex, row_count: int
+) -> None:
+    """The link digest also covers the quantizer, whose training can outlast the load.
+
+    So with a quantizer, rounds of field writes are repeated until one leaves that digest alone.
+    Without one the first round must, and no round may change the vector digest.
+    """
     model = EmbeddingModel(768, seed=17)
     index.create_index(768)
     index.write_vectors(enumerate(model.generate_vectors(row_count)))
     queries = model.generate_vectors(20)
+    keys = format_keys(range(row_count))
 
     def list_neighbors(node: Node) -> list[list[str]]:
         return [search_knn(node, 10, query, knn_options="EF_RUNTIME 20").keys for query in queries]
 
-    def get_vector_digest() -> bytes:
+    def get_digests() -> tuple[bytes, bytes]:
         """The digest has 16 digits each for documents, vectors and links."""
-        return index.primary.get_digest()[1][16:]
+        digest = index.primary.get_digest()[1]
+        return digest[16:32], digest[32:]
 
-    def keeps_digest_while_field_is_added() -> bool:
-        """A quantizer that the load began to train changes the digest once, when it is installed.
+    def run_field_writes() -> bool:
+        """Returns False if the link digest changed meanwhile."""
+        expected_digests = get_digests()
+        expected_neighbors = list_neighbors(index.primary)
+        digests, neighbor_lists = [], []
+        for name, *arguments in [("HSET", "n", 6), ("HDEL", "n"), ("HSET", "n", 7)]:
+            execute_commands(index.primary, ((name, key, *arguments) for key in keys))
+            neighbor_lists += [list_neighbors(node) for node in index.get_nodes()]
+            digests.append(get_digests())
+        assert {vector_digest for vector_digest, _ in digests} == {expected_digests[0]}
+        if set(digests) != {expected_digests}:
+            return False
+        assert all(neighbors == expected_neighbors for neighbors in neighbor_lists)
+        return True
 
-        A write that touched a vector or a link would change it in every call.
-        """
-        keys = list(format_keys(range(row_count)))
-        expected_digest = get_vector_digest()
-        expected_neighbors[:] = list_neighbors(index.primary)
-        execute_commands(index.primary, (("HDEL", key, "n") for key in keys))
-        execute_commands(index.primary, (("HSET", key, "n", 7) for key in keys))
-        for node in index.get_nodes():
-            neighbors_by_node[node.address] = list_neighbors(node)
-        return get_vector_digest() == expected_digest
-
-    expected_neighbors: list[list[str]] = []
-    neighbors_by_node: dict[str, list[list[str]]] = {}
-    wait_until(keeps_digest_while_field_is_added, "field writes that leave the digest unchanged")
+    if row_count < MIN_TRAINING_ROW_COUNT:
+        assert run_field_writes()
+    else:
+        wait_until(run_field_writes, "field writes that leave the link digest unchanged")
     for node in index.get_nodes():
-        assert neighbors_by_node[node.address] == expected_neighbors
         assert node.execute("FT.SEARCH", "i", "@n:[7 7]", "LIMIT", 0, 0) == [row_count]
     wait_for_convergence(index.get_nodes())

@@ -92,6 +92,7 @@ pub(super) fn check_recall(
             recall
                 .samples
                 .extend(node_samples.iter().map(|sample| RecallSample {
+                    node,
                     time_us: sample.event.scheduled_us,
                     is_filtered,
                     recall: sample.recall,

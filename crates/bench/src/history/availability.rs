@@ -1,7 +1,9 @@
 //! What faults cost in a history: outages, failed searches and elections. These are measurements,
 //! not promises, so they never fail a run.
 
-use super::timeline::{collect_latencies, find_longest_gap_us, is_acknowledged_write};
+use super::timeline::{
+    collect_latencies, find_longest_gap_us, is_acknowledged_write, list_elections,
+};
 use super::{Event, EventKind, Fault, History};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -21,9 +23,8 @@ pub struct Availability {
     pub fault_count: usize,
     /// By fault: the longest time without an acknowledged write after each loss of the primary.
     pub failover_ms: BTreeMap<String, Vec<u64>>,
-    /// By fault: the longest write latency around each loss of one follower, as (just before the
-    /// loss, during it, while the follower rejoins).
-    pub follower_loss_delay_ms: BTreeMap<String, Vec<[u64; 3]>>,
+    /// By fault: the delay of writes for each loss of one follower.
+    pub follower_loss_delay_ms: BTreeMap<String, Vec<FollowerLossDelay>>,
     /// Times without an acknowledged write that no recorded fault overlaps, as (second, length).
     pub other_outages_ms: Vec<(u64, u64)>,
     /// By fault, node and error prefix: failed searches on nodes that no recorded fault stopped.
@@ -33,6 +34,16 @@ pub struct Availability {
     pub election_count: u64,
     /// The second of each election that no recorded fault called for.
     pub needless_election_seconds: Vec<u64>,
+}
+
+/// The longest write latency, or the longest time without an acknowledged write, in ms.
+#[derive(Debug, Eq, PartialEq, Serialize)]
+pub struct FollowerLossDelay {
+    /// From the loss until the follower votes again. The other fields only explain this figure.
+    pub overall: u64,
+    pub before: u64,
+    pub while_absent: u64,
+    pub while_rejoining: u64,
 }
 
 pub fn measure_availability(history: &History) -> Availability {
@@ -72,20 +83,22 @@ pub fn measure_availability(history: &History) -> Availability {
                 .or_default()
                 .push(find_gap_ms(window_us));
         } else if fault.is_follower_loss {
-            let phases_us = [
-                window_us.start.saturating_sub(BASELINE_US)..window_us.start,
-                window_us.start..fault.undo_us,
-                fault.undo_us..window_us.end,
-            ];
-            let delays_ms = phases_us.map(|phase_us| {
+            let measure_delay_ms = |phase_us: Range<u64>| {
                 let latencies = collect_latencies(events, &phase_us, is_acknowledged_write);
                 find_gap_ms(&phase_us).max(latencies.get_quantile_ms(1.0) as u64)
-            });
+            };
+            let Range { start, end } = *window_us;
+            let delay = FollowerLossDelay {
+                overall: measure_delay_ms(start..end),
+                before: measure_delay_ms(start.saturating_sub(BASELINE_US)..start),
+                while_absent: measure_delay_ms(start..fault.undo_us),
+                while_rejoining: measure_delay_ms(fault.undo_us..end),
+            };
             result
                 .follower_loss_delay_ms
                 .entry(fault.name.clone())
                 .or_default()
-                .push(delays_ms);
+                .push(delay);
         }
     }
     for &[start_us, end_us] in write_times_us.array_windows() {
@@ -95,7 +108,6 @@ pub fn measure_availability(history: &History) -> Availability {
                 .push((start_us / 1_000_000, (end_us - start_us) / 1000));
         }
     }
-    let mut leadership_counts = Vec::new();
     for event in events {
         let overlapping_faults = || find_faults(event.sent_us, event.received_us);
         let create_label = || {
@@ -122,16 +134,11 @@ pub fn measure_availability(history: &History) -> Availability {
                     .entry(label)
                     .or_default() += 1;
             }
-            EventKind::Status(Some(status)) if status.is_primary => {
-                leadership_counts.push((event.received_us, status.leadership_count))
-            }
             _ => {}
         }
     }
-    leadership_counts.sort_unstable();
-    leadership_counts.dedup_by(|observation, kept| observation.1 <= kept.1);
-    for &[(_, previous_count), (time_us, count)] in leadership_counts.array_windows() {
-        result.election_count += count - previous_count;
+    for time_us in list_elections(events) {
+        result.election_count += 1;
         if !find_faults(time_us, time_us).any(|fault| fault.needs_election) {
             result.needless_election_seconds.push(time_us / 1_000_000);
         }
@@ -142,24 +149,14 @@ pub fn measure_availability(history: &History) -> Availability {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::dataset::DatasetSpec;
-    use crate::history::{Outcome, Status};
+    use crate::history::test_events::{
+        create_event, create_history, create_primary_status, create_write,
+    };
 
     #[test]
     fn attribute_outages_failures_and_elections_to_their_faults() {
-        let create_event = |node, start_ms: u64, end_ms: u64, kind| Event {
-            node,
-            scheduled_us: 1000 * start_ms,
-            sent_us: 1000 * start_ms,
-            received_us: 1000 * end_ms,
-            kind,
-        };
-        let create_write = |time_ms| {
-            let (effects, outcome) = (Vec::new(), Outcome::Acknowledged { position: time_ms });
-            create_event(0, time_ms, time_ms, EventKind::Write { effects, outcome })
-        };
         let write_times_ms = (0..=1000).chain(2200..=6000).chain(6400..=9000);
-        let mut events: Vec<Event> = write_times_ms.map(create_write).collect();
+        let mut events = Vec::from_iter(write_times_ms.map(|time_ms| create_write(time_ms, 0)));
         let fault = Fault {
             name: "kill".into(),
             stopped_nodes: vec![0],
@@ -167,35 +164,15 @@ mod tests {
             is_single_failover: true,
             ..Fault::default()
         };
-        events.push(create_event(0, 1000, 4000, EventKind::Fault(fault.into())));
+        events.push(create_event(0, 1000..4000, EventKind::Fault(fault.into())));
         for (time_ms, leadership_count) in [(0, 1), (2200, 2), (6400, 3)] {
-            let status = Status {
-                is_primary: true,
-                leadership_count,
-                ..Status::default()
-            };
-            events.push(create_event(
-                1,
-                time_ms,
-                time_ms,
-                EventKind::Status(Some(status.into())),
-            ));
+            events.push(create_primary_status(time_ms, leadership_count));
         }
         for node in [0, 1] {
-            events.push(create_event(
-                node,
-                1500,
-                1500,
-                EventKind::SearchFailure("LOADING x".into()),
-            ));
+            let kind = EventKind::SearchFailure("LOADING x".into());
+            events.push(create_event(node, 1500..1500, kind));
         }
-        let result = measure_availability(&History {
-            spec: DatasetSpec::create_catalog(1, 1),
-            queries: Default::default(),
-            addresses: vec!["a".into(), "b".into()],
-            initial_documents: Vec::new(),
-            events,
-        });
+        let result = measure_availability(&create_history(events));
         assert_eq!(result.failover_ms["kill"], [1200]);
         assert_eq!(result.other_outages_ms, [(6, 400)]);
         assert_eq!(
@@ -206,5 +183,26 @@ mod tests {
             (result.election_count, result.needless_election_seconds),
             (2, vec![6])
         );
+    }
+
+    #[test]
+    fn report_a_whole_outage_that_spans_the_restart_of_a_follower() {
+        let write_times_ms = (0..=1800).chain(2150..=4000);
+        let mut events = Vec::from_iter(write_times_ms.map(|time_ms| create_write(time_ms, 0)));
+        let fault = Fault {
+            name: "kill".into(),
+            undo_us: 2_000_000,
+            is_follower_loss: true,
+            ..Fault::default()
+        };
+        events.push(create_event(0, 1000..3000, EventKind::Fault(fault.into())));
+        let expected = FollowerLossDelay {
+            overall: 350,
+            before: 1,
+            while_absent: 200,
+            while_rejoining: 150,
+        };
+        let result = measure_availability(&create_history(events));
+        assert_eq!(result.follower_loss_delay_ms["kill"], [expected]);
     }
 }

@@ -4,6 +4,8 @@
 
 pub mod availability;
 mod buffer;
+#[cfg(test)]
+mod test_events;
 pub mod timeline;
 pub mod trend;
 

@@ -52,6 +52,24 @@ pub fn is_search_on(event: &Event, node: usize) -> bool {
     event.node == node && matches!(event.kind, EventKind::Search(_))
 }
 
+/// Returns the time at which each new primary was first seen, in ascending order. An election whose
+/// winner was never seen has the time of the next one.
+pub fn list_elections(events: &[Event]) -> Vec<u64> {
+    let get_leadership = |event: &Event| match &event.kind {
+        EventKind::Status(Some(status)) if status.is_primary => {
+            Some((event.received_us, status.leadership_count))
+        }
+        _ => None,
+    };
+    let mut leaderships = Vec::from_iter(events.iter().filter_map(get_leadership));
+    leaderships.sort_unstable();
+    leaderships.dedup_by(|observation, kept| observation.1 <= kept.1);
+    let repeat_time = |&[(_, previous_count), (time_us, count)]: &[(u64, u64); 2]| {
+        (previous_count..count).map(move |_| time_us)
+    };
+    leaderships.array_windows().flat_map(repeat_time).collect()
+}
+
 /// Returns the latencies of the selected events that were scheduled in `window_us`.
 pub fn collect_latencies(
     events: &[Event],
