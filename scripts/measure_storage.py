@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures growth, checkpoints, restarts and disk mode through real processes.
 
-Each scenario starts a primary on `--data-dir`, loads it if it is empty, and prints JSON lines.
-It needs redis-py, and `disk-mode` measures the disk's random reads if fio is installed.
+Each scenario starts a primary, loads it if it is empty, and prints JSON lines.
+It needs redis-py, and `disk-mode` and `disk-redo` need fio to measure the disk's limits.
 """
 
 import argparse
@@ -10,6 +10,7 @@ import json
 import mmap
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import threading
@@ -35,19 +36,20 @@ def print_result(**fields: object) -> None:
 
 
 class Server:
-    def __init__(self, options: argparse.Namespace, name: str, *flags: object) -> None:
+    def __init__(self, options: argparse.Namespace, directory: Path, *flags: object) -> None:
         with socket.create_server(("127.0.0.1", 0)) as listener:
             port = listener.getsockname()[1]
         self.options, self.address = options, f"127.0.0.1:{port}"
-        self.directory = options.data_dir / name
+        self.directory, self.log_path = directory, options.data_dir / f"{directory.name}.log"
         retry = Retry(NoBackoff(), 0)
         self.client: Any = redis.Redis(port=port, protocol=2, socket_timeout=None, retry=retry)
         command = [options.binary, "server", f"--port={port}", f"--data-dir={self.directory}"]
         start_time = time.monotonic()
-        with (options.data_dir / f"{name}.log").open("a") as log:
-            self.process = subprocess.Popen([*command, *map(str, flags)], stdout=log, stderr=log)
+        with self.log_path.open("w") as log:
+            arguments = [*command, "--log-format=json", *map(str, flags)]
+            self.process = subprocess.Popen(arguments, stdout=log, stderr=log)
         while not self.is_serving():
-            assert self.process.poll() is None, f"{name} exited; see its log"
+            assert self.process.poll() is None, f"the server exited; see {self.log_path}"
             time.sleep(0.005)
         self.start_seconds = time.monotonic() - start_time
 
@@ -66,6 +68,10 @@ class Server:
     def read_counter(self, file_name: str, name: str) -> int:
         lines = Path(f"/proc/{self.process.pid}/{file_name}").read_text().splitlines()
         return next(int(line.split()[1]) for line in lines if line.startswith(f"{name}:"))
+
+    def read_log_fields(self, message: str) -> Any:
+        entries = (json.loads(line) for line in self.log_path.read_text().splitlines())
+        return next(fields for fields in entries if fields["message"] == message)
 
     def read_cpu_seconds(self) -> float:
         fields = Path(f"/proc/{self.process.pid}/stat").read_text().rpartition(")")[2].split()
@@ -128,7 +134,9 @@ def time_direct_io(paths: list[Path], transfer: Callable[..., int], keeps_bytes:
     """Returns the time to read or overwrite `paths`, through reused buffers or fresh memory."""
     files = [os.open(path, os.O_RDWR | os.O_DIRECT) for path in paths]
     blocks = [(f, offset) for f in files for offset in range(0, os.fstat(f).st_size, IO_BYTES)]
-    memory = map_huge_pages(IO_BYTES * len(blocks))
+    memory = map_huge_pages(IO_BYTES * max(len(blocks), IO_THREAD_COUNT))
+    # A virtual disk may store zeros faster than data.
+    memory[: IO_BYTES * IO_THREAD_COUNT] = os.urandom(IO_BYTES) * IO_THREAD_COUNT
     remaining_blocks = enumerate(blocks)
 
     def transfer_blocks(thread_index: int) -> None:
@@ -145,23 +153,25 @@ def time_direct_io(paths: list[Path], transfer: Callable[..., int], keeps_bytes:
     return seconds
 
 
-def start_primary(options: argparse.Namespace, *flags: object) -> Server:
-    primary = Server(options, options.primary_name, f"--shards={options.shards}", *flags)
+def start_primary(options: argparse.Namespace) -> Server:
+    flags = [f"--shards={options.shards}", f"--vector-storage={options.vector_storage}"]
+    primary = Server(options, options.primary_dir, *flags)
     if primary.client.dbsize() == 0:
         load_flags = [f"--rows={options.rows[-1]}", f"--dimension={options.dimension}"]
         print_result(**primary.run_bench("load", *load_flags))
     return primary
 
 
-def run_bench_with_cpu_time(
+def run_bench_with_costs(
     server: Server, fetch_count: Callable[[], int], *arguments: object
-) -> tuple[Any, int]:
-    """Also returns the server's CPU microseconds per counted operation. It leaves out the first and
-    last tenth of the operations, and with them the benchmark's setup and checks."""
+) -> tuple[Any, dict[str, float]]:
+    """Also returns the server's CPU time and file reads per counted operation. It leaves out the
+    first and last tenth of the operations, and with them the benchmark's setup and checks."""
     samples = []
 
     def take_sample() -> None:
-        samples.append((fetch_count(), server.read_cpu_seconds()))
+        read_count = server.read_counter("io", "syscr")
+        samples.append((fetch_count(), server.read_cpu_seconds(), read_count))
 
     take_sample()
     with repeat_in_background(take_sample, 0.05):
@@ -169,7 +179,8 @@ def run_bench_with_cpu_time(
     margin = (samples[-1][0] - samples[0][0]) / 10
     counts = range(int(samples[0][0] + margin), int(samples[-1][0] - margin))
     first, *_, last = [sample for sample in samples if sample[0] in counts]
-    return result, round(1e6 * (last[1] - first[1]) / (last[0] - first[0]))
+    count, cpu_seconds, read_count = (end - start for start, end in zip(first, last, strict=True))
+    return result, {"cpu_us": round(1e6 * cpu_seconds / count), "file_reads": read_count / count}
 
 
 def summarize_latency(latency: Any) -> list[float]:
@@ -187,17 +198,17 @@ def summarize_search(result: Any) -> dict[str, object]:
 
 def measure_growth(options: argparse.Namespace) -> None:
     """Extends the dataset to each count in `--rows`, and measures the cost of requests there."""
-    with Server(options, options.primary_name, f"--shards={options.shards}") as primary:
+    with Server(options, options.primary_dir, f"--shards={options.shards}") as primary:
         for row_count in options.rows:
             first_row = primary.fetch_loaded_row_count()
             if first_row < row_count:
                 flags = [f"--rows={row_count}", f"--dimension={options.dimension}"]
-                result, cpu_us = run_bench_with_cpu_time(
+                result, costs = run_bench_with_costs(
                     primary, primary.fetch_position, "load", f"--first-row={first_row}", *flags
                 )
                 print_result(
                     **result,
-                    cpu_us=cpu_us,
+                    **costs,
                     resident_bytes=primary.read_counter("status", "VmRSS") * 1024,
                     disk_bytes=primary.measure_disk_bytes(),
                 )
@@ -209,19 +220,19 @@ def measure_growth(options: argparse.Namespace) -> None:
 
 def measure_request_costs(options: argparse.Namespace, primary: Server) -> None:
     flags = [f"--seconds={options.seconds}"]
-    result, cpu_us = run_bench_with_cpu_time(
+    result, costs = run_bench_with_costs(
         primary, primary.fetch_position, "write", f"--rate={options.write_rate}", *flags
     )
     print_result(
         writes_per_second=result["writes_per_second"],
-        cpu_us=cpu_us,
+        **costs,
         latency=summarize_latency(result["latency"]),
         errors=result["errors"],
     )
-    result, cpu_us = run_bench_with_cpu_time(
+    result, costs = run_bench_with_costs(
         primary, primary.fetch_search_count, "search", RECALL_FLAG, "--connections=128", *flags
     )
-    print_result(**summarize_search(result), cpu_us=cpu_us)
+    print_result(**summarize_search(result), **costs)
 
 
 def measure_restart(options: argparse.Namespace) -> None:
@@ -233,7 +244,7 @@ def measure_restart(options: argparse.Namespace) -> None:
         read_seconds = time_direct_io(paths, os.preadv, keeps_bytes=False)
         read_into_memory_seconds = time_direct_io(paths, os.preadv, keeps_bytes=True)
         evict_files(primary.directory)
-        with Server(options, options.primary_name, f"--shards={shard_count}") as server:
+        with Server(options, options.primary_dir, f"--shards={shard_count}") as server:
             print_result(
                 shard_count=shard_count,
                 file_bytes=sum(path.stat().st_size for path in paths),
@@ -258,7 +269,7 @@ def measure_checkpoint(options: argparse.Namespace) -> None:
 
 def measure_disk_writes(options: argparse.Namespace) -> None:
     """Compares the bytes that a primary writes to disk with the bytes of its log."""
-    with start_primary(options, f"--vector-storage={options.vector_storage}") as primary:
+    with start_primary(options) as primary:
         primary.client.save()
         start_time = time.monotonic()
 
@@ -284,34 +295,122 @@ def measure_disk_writes(options: argparse.Namespace) -> None:
 
 
 def measure_disk_mode(options: argparse.Namespace) -> None:
-    """Syncs and searches a replica in each storage mode, under writes."""
+    """Syncs and searches a replica under writes, alternating with the disk's limits."""
     with start_primary(options) as primary:
         primary.client.save()
-        for vector_storage in ["disk", "memory"] * options.repeats:
+        for vector_storage in options.replica_storages * options.repeats:
             if vector_storage == "disk":
                 measure_raw_write(options, primary.client.dbsize())
-            measure_replica(options, primary, vector_storage)
+            with write_in_background(options, primary):
+                replica = start_replica(options, primary, vector_storage)
+            with replica:
+                print_sync(replica)
+                if options.seconds > 0:
+                    measure_replica_searches(options, replica)
+                if options.recall:
+                    measure_recall_parity(primary, replica)
+            remove_replica(options)
 
 
 def measure_raw_write(options: argparse.Namespace, key_count: int) -> None:
-    """Writes as many bytes as the vectors have, and then reads random vectors from them."""
-    path, vector_bytes = options.data_dir / "raw", 4 * options.dimension
+    """Writes as many bytes as the vectors have."""
+    path = options.data_dir / "raw"
     with path.open("wb") as file:
-        os.posix_fallocate(file.fileno(), 0, key_count * vector_bytes)
-    write_seconds = time_direct_io([path], os.pwritev, keeps_bytes=False)
-    read_rate = measure_random_reads(path, vector_bytes) if shutil.which("fio") else None
-    print_result(raw_write_seconds=write_seconds, raw_reads_per_second=read_rate)
+        os.posix_fallocate(file.fileno(), 0, key_count * 4 * options.dimension)
+    print_result(raw_write_seconds=time_direct_io([path], os.pwritev, keeps_bytes=False))
     path.unlink()
     # Freeing the blocks must not overlap the next measurement.
     os.sync()
 
 
-def measure_random_reads(path: Path, vector_bytes: int) -> int:
-    command = ["fio", "--name=raw", f"--filename={path}", "--rw=randread", f"--bs={vector_bytes}"]
-    command += ["--direct=1", "--ioengine=libaio", "--iodepth=32", "--numjobs=8", "--runtime=3"]
-    command += ["--time_based", "--norandommap", "--group_reporting", "--output-format=json"]
+def measure_random_io(options: argparse.Namespace, path: Path, direction: str) -> int:
+    """Returns the direct reads or writes of one vector per second, at a queue depth of 128."""
+    command = ["fio", "--name=raw", f"--filename={path}", f"--rw=rand{direction}", "--direct=1"]
+    command += [f"--bs={4 * options.dimension}", "--ioengine=libaio", "--iodepth=32", "--numjobs=4"]
+    command += ["--runtime=3", "--time_based", "--norandommap", "--invalidate=0"]
+    command += ["--group_reporting", "--output-format=json"]
     report = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
-    return round(float(report["jobs"][0]["read"]["iops"]))
+    return round(float(report["jobs"][0][direction]["iops"]))
+
+
+def print_sync(replica: Server) -> None:
+    redo = replica.read_log_fields("redo finished")
+    print_result(
+        key_count=replica.client.dbsize(),
+        time_to_serve_seconds=replica.start_seconds,
+        transfer_seconds=replica.read_log_fields("received a snapshot")["elapsed_ms"] / 1000,
+        redo_seconds=int(redo["redo_ms"]) / 1000,
+        redo_change_count=int(redo["position"]) - int(redo["start_position"]),
+        cpu_seconds=replica.read_cpu_seconds(),
+    )
+
+
+def measure_replica_searches(options: argparse.Namespace, replica: Server) -> None:
+    """Saturates the replica under writes, between two measurements of the disk's random reads."""
+    replica.client.save()
+    paths = list(replica.directory.glob("vectors/*"))
+    raw_rates = [measure_random_io(options, path, "read") for path in paths]
+    flags = [f"--seconds={options.seconds}", f"--write-rate={options.write_rate}"]
+    lags_ms = []
+
+    def evict_and_sample_lag() -> None:
+        evict_files(replica.directory, "vectors/*")
+        lags_ms.append(replica.client.info("replication")["lag_ms"])
+
+    with repeat_in_background(evict_and_sample_lag, 0.1):
+        result, costs = run_bench_with_costs(
+            replica, replica.fetch_search_count, "search", "--recall-queries=0", *flags
+        )
+    raw_rates += [measure_random_io(options, path, "read") for path in paths]
+    key_count = replica.client.dbsize()
+    print_result(
+        **summarize_search(result),
+        **costs,
+        reads_per_second=round(costs["file_reads"] * result["searches_per_second"]),
+        raw_reads_per_second=raw_rates,
+        max_lag_ms=max(lags_ms),
+        resident_bytes_per_key=replica.read_counter("status", "VmRSS") * 1024 // key_count,
+        peak_bytes_per_key=replica.read_counter("status", "VmHWM") * 1024 // key_count,
+    )
+
+
+def measure_recall_parity(primary: Server, replica: Server) -> None:
+    for name, server in [("primary", primary), ("replica", replica)]:
+        result = server.run_bench("search", RECALL_FLAG, "--seconds=0.1")
+        print_result(node=name, position=server.fetch_position(), **summarize_search(result))
+
+
+def measure_disk_redo(options: argparse.Namespace) -> None:
+    """Times a disk-mode replica on a backlog of `--seconds` of writes: first while it serves, then
+    in the redo after a restart. The disk's random writes are measured on the same file."""
+    with start_primary(options) as primary:
+        for _ in range(options.repeats):
+            with start_replica(options, primary, "disk") as replica:
+                replica.client.save()
+                start_position = replica.fetch_position()
+                replica.process.send_signal(signal.SIGSTOP)
+                primary.run_bench("write", "--closed-loop", f"--seconds={options.seconds}")
+                change_count = primary.fetch_position() - start_position
+                start_time, start_count = time.monotonic(), replica.read_counter("io", "syscw")
+                replica.process.send_signal(signal.SIGCONT)
+                while replica.fetch_position() < start_position + change_count:
+                    time.sleep(0.01)
+                print_result(
+                    change_count=change_count,
+                    followed_per_second=round(change_count / (time.monotonic() - start_time)),
+                    write_call_count=replica.read_counter("io", "syscw") - start_count,
+                )
+            evict_files(replica.directory)
+            with restart_replica(options, primary, "disk") as replica:
+                redo = replica.read_log_fields("redo finished")
+            change_count = int(redo["position"]) - int(redo["start_position"])
+            path = next(replica.directory.glob("vectors/*"))
+            print_result(
+                change_count=change_count,
+                redone_per_second=round(1000 * change_count / max(int(redo["redo_ms"]), 1)),
+                raw_writes_per_second=measure_random_io(options, path, "write"),
+            )
+            remove_replica(options)
 
 
 @contextmanager
@@ -329,10 +428,19 @@ def write_in_background(options: argparse.Namespace, primary: Server) -> Iterato
             writer.kill()
 
 
+def remove_replica(options: argparse.Namespace) -> None:
+    shutil.rmtree(options.data_dir / "replica", ignore_errors=True)
+    os.sync()
+
+
+def restart_replica(options: argparse.Namespace, primary: Server, vector_storage: str) -> Server:
+    flags = ["--shards=24", f"--replica-of={primary.address}", f"--vector-storage={vector_storage}"]
+    return Server(options, options.data_dir / "replica", *flags)
+
+
 def start_replica(options: argparse.Namespace, primary: Server, vector_storage: str) -> Server:
     shutil.rmtree(options.data_dir / "replica", ignore_errors=True)
-    flags = ["--shards=24", f"--replica-of={primary.address}", f"--vector-storage={vector_storage}"]
-    return Server(options, "replica", *flags)
+    return restart_replica(options, primary, vector_storage)
 
 
 def measure_donor(options: argparse.Namespace) -> None:
@@ -345,31 +453,7 @@ def measure_donor(options: argparse.Namespace) -> None:
             with repeat_in_background(action, 0.01), start_replica(options, primary, "memory"):
                 growth_bytes = 1024 * (primary.read_counter("status", "VmHWM") - start_kib)
         print_result(checkpoints=has_checkpoints, growth_bytes=growth_bytes)
-    shutil.rmtree(options.data_dir / "replica")
-
-
-def measure_replica(options: argparse.Namespace, primary: Server, vector_storage: str) -> None:
-    search_flags = [f"--seconds={options.seconds}", f"--write-rate={options.write_rate}"]
-    with write_in_background(options, primary):
-        replica = start_replica(options, primary, vector_storage)
-    with replica:
-        replica.client.save()
-        with repeat_in_background(lambda: evict_files(replica.directory, "vectors/*"), 0.1):
-            start_read_count = replica.read_counter("io", "syscr")
-            result = replica.run_bench("search", RECALL_FLAG, *search_flags)
-        read_count = replica.read_counter("io", "syscr") - start_read_count
-        key_count = replica.client.dbsize()
-        print_result(
-            vector_storage=vector_storage,
-            key_count=key_count,
-            time_to_serve_seconds=replica.start_seconds,
-            resident_bytes_per_key=replica.read_counter("status", "VmRSS") * 1024 // key_count,
-            peak_bytes_per_key=replica.read_counter("status", "VmHWM") * 1024 // key_count,
-            file_reads_per_search=read_count / replica.fetch_search_count(),
-            **summarize_search(result),
-        )
-    shutil.rmtree(replica.directory)
-    os.sync()
+    remove_replica(options)
 
 
 def parse_counts(text: str) -> list[int]:
@@ -384,22 +468,26 @@ def main() -> None:
         "donor": measure_donor,
         "disk-writes": measure_disk_writes,
         "disk-mode": measure_disk_mode,
+        "disk-redo": measure_disk_redo,
     }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=scenarios)
     parser.add_argument("--data-dir", type=Path, required=True)
-    parser.add_argument("--primary-name", default="primary", help="its subdirectory")
+    parser.add_argument("--primary-dir", type=Path, help="default: primary under --data-dir")
     parser.add_argument("--binary", default="target/release/vecgraft")
     parser.add_argument("--rows", type=parse_counts, default="1m", help="a list for growth")
     parser.add_argument("--shards", type=int, default=16)
     parser.add_argument("--dimension", type=int, default=128)
     parser.add_argument("--write-rate", type=int, default=15000)
     parser.add_argument("--seconds", type=int, default=10)
-    parser.add_argument("--repeats", type=int, default=3, help="for donor and disk-mode")
-    parser.add_argument("--vector-storage", default="memory", help="for disk-writes")
+    parser.add_argument("--repeats", type=int, default=3, help="for scenarios with a replica")
+    parser.add_argument("--vector-storage", default="memory", help="of the primary")
+    parser.add_argument("--replica-storages", nargs="+", default=["disk", "memory"])
+    parser.add_argument("--recall", action="store_true", help="for disk-mode: on both nodes")
     parser.add_argument("--client-cores", default=f"0-{(os.cpu_count() or 1) - 1}")
     options = parser.parse_args()
     options.data_dir.mkdir(parents=True, exist_ok=True)
+    options.primary_dir = options.primary_dir or options.data_dir / "primary"
     scenarios[options.scenario](options)
 
 

@@ -2,14 +2,16 @@
 
 use fs_err::os::unix::fs::{FileExt, OpenOptionsExt};
 use fs_err::{File, OpenOptions};
-use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, StatxFlags};
 use rustix::io::Errno;
 use std::io;
 use std::num::NonZeroU64;
 use std::path::Path;
 
-/// Alignment of addresses, offsets and lengths for direct I/O.
+/// An alignment of addresses, offsets and lengths that direct I/O accepts on every disk.
 pub const BLOCK_BYTES: usize = 4096;
+/// Before this Linux version, ext4 runs direct writes of partial blocks one at a time.
+const MIN_SECTOR_WRITE_KERNEL_VERSION: [u32; 2] = [6, 5];
 
 /// Reusable scratch memory that starts at a multiple of [`BLOCK_BYTES`].
 #[derive(Default)]
@@ -40,6 +42,7 @@ impl AsRef<[u8]> for AlignedBuffer {
 pub struct BlockFile {
     buffered: File,
     direct: Option<File>,
+    sector_bytes: usize,
 }
 
 impl BlockFile {
@@ -58,9 +61,15 @@ impl BlockFile {
             .custom_flags(OFlags::DIRECT.bits() as i32)
             .open(path);
         Ok(Self {
+            sector_bytes: find_sector_bytes(&buffered).unwrap_or(BLOCK_BYTES),
             buffered,
             direct: direct.ok(),
         })
+    }
+
+    /// Returns the alignment of offsets and lengths for direct I/O, which divides [`BLOCK_BYTES`].
+    pub fn get_sector_bytes(&self) -> usize {
+        self.sector_bytes
     }
 
     pub fn get_path(&self) -> &Path {
@@ -167,9 +176,23 @@ impl BlockFile {
     }
 
     fn find_aligned_prefix(&self, bytes: &[u8], offset: u64) -> Option<(&File, usize)> {
-        let is_aligned = (bytes.as_ptr().addr() | offset as usize).is_multiple_of(BLOCK_BYTES);
-        let aligned_bytes = bytes.len() / BLOCK_BYTES * BLOCK_BYTES;
+        let is_aligned = bytes.as_ptr().addr().is_multiple_of(BLOCK_BYTES)
+            && offset.is_multiple_of(self.sector_bytes as u64);
+        let aligned_bytes = bytes.len() / self.sector_bytes * self.sector_bytes;
         let direct = self.direct.as_ref()?;
         (is_aligned && aligned_bytes > 0).then_some((direct, aligned_bytes))
     }
+}
+
+/// Returns the disk's own alignment for direct I/O, if the kernel reports it and overlaps such writes.
+fn find_sector_bytes(file: &File) -> Option<usize> {
+    let system = rustix::system::uname();
+    let numbers = system.release().to_str().ok()?.split(['.', '-']);
+    let version: Vec<u32> = numbers.map_while(|number| number.parse().ok()).collect();
+    let status = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).ok()?;
+    // The field is 0 if the file system does not report it.
+    let sector_bytes = status.stx_dio_offset_align as usize;
+    let is_usable = version[..] >= MIN_SECTOR_WRITE_KERNEL_VERSION[..]
+        && BLOCK_BYTES.is_multiple_of(sector_bytes);
+    is_usable.then_some(sector_bytes)
 }

@@ -63,9 +63,7 @@ impl DiskRows {
 
     /// Makes all writes so far durable and gives the file a second name, `saved_path`.
     pub fn save_file(&self, saved_path: &Path, slot_count: u32) -> Result<(), VectorError> {
-        let file = self.allocate_slots(slot_count)?;
-        self.buffer.flush_vectors(file)?;
-        self.buffer.sync_file(file)?;
+        self.buffer.save_vectors(self.get_file()?, slot_count)?;
         if !fs_err::exists(saved_path)? {
             fs_err::hard_link(&self.path, saved_path)?;
         }
@@ -93,7 +91,7 @@ impl DiskRows {
         self.get_file()?;
         let (checksum, vector) = (checksums.compute_checksum(vector), Arc::from(vector));
         let mut state = self.buffer.wait_for_capacity()?;
-        state.vectors.insert(slot.0, vector);
+        state.insert_vector(slot, vector);
         checksums.set_checksums(slot, [checksum]);
         Ok(())
     }
@@ -111,10 +109,12 @@ impl DiskRows {
             let mut buffered_vectors = [const { None }; READ_QUEUE_DEPTH];
             let state = self.buffer.lock_state();
             for (slot, buffered_vector) in group.iter().zip(&mut buffered_vectors) {
-                *buffered_vector = state.vectors.get(&slot.0).cloned();
+                *buffered_vector = state.get_vector(*slot).cloned();
             }
             drop(state);
-            for slot in &group[1..] {
+            let slots_on_disk = (group.iter().zip(&buffered_vectors))
+                .filter(|(_, buffered_vector)| buffered_vector.is_none());
+            for (slot, _) in slots_on_disk.skip(1) {
                 file.prefetch_range(self.layout.get_slot_offset(slot.0), vector.len());
             }
             for (index, &slot) in group.iter().enumerate() {
@@ -137,13 +137,12 @@ impl DiskRows {
         bytes: &mut [u8],
     ) -> Result<(), VectorError> {
         let file = self.get_file()?;
-        let buffered_vectors: Vec<_> = (self.buffer.lock_state().vectors.range(slots.clone()))
-            .map(|(slot_index, vector)| (slot_index - slots.start, vector.clone()))
-            .collect();
+        let buffered_vectors = self.buffer.lock_state().list_vectors(slots.clone());
         file.read_uncached(bytes, self.layout.get_slot_offset(slots.start))
             .map_err(|error| self.report_damage(error.into()))?;
-        for (index, vector) in buffered_vectors {
-            bytes[index as usize * vector.len()..][..vector.len()].copy_from_slice(&vector);
+        for (slot_index, vector) in buffered_vectors {
+            let offset = (slot_index - slots.start) as usize * vector.len();
+            bytes[offset..][..vector.len()].copy_from_slice(&vector);
         }
         for (slot_index, vector) in slots.zip(bytes.chunks_mut(self.layout.vector_bytes)) {
             self.verify_vector(file, checksums, NodeId(slot_index), vector)?;
@@ -151,8 +150,8 @@ impl DiskRows {
         Ok(())
     }
 
-    /// A mismatch is either damage or a race with a write. Reading again under the buffer's lock
-    /// excludes the race.
+    /// A mismatch is damage, a race with a write, or a cached page that a direct write could not
+    /// invalidate. Reading from the disk again, under the buffer's lock, excludes the last two.
     fn verify_vector(
         &self,
         file: &BlockFile,
@@ -164,9 +163,11 @@ impl DiskRows {
             return Ok(());
         }
         let state = self.buffer.lock_state();
-        match state.vectors.get(&slot.0) {
-            Some(buffered_vector) => vector.copy_from_slice(buffered_vector),
-            None => self.read_slot(file, slot, vector)?,
+        if let Some(buffered_vector) = state.get_vector(slot) {
+            vector.copy_from_slice(buffered_vector);
+        } else {
+            file.evict_range(self.layout.get_slot_offset(slot.0), vector.len());
+            self.read_slot(file, slot, vector)?;
         }
         let (checksum, expected_checksum) = (
             checksums.compute_checksum(vector),

@@ -9,6 +9,7 @@ mod disk_rows;
 mod error;
 mod memory_rows;
 mod save;
+mod sector_writer;
 mod table;
 mod vector_file;
 mod write_buffer;

@@ -367,3 +367,47 @@ fn never_report_a_concurrent_overwrite_as_damage() {
         "only the saved name must remain"
     );
 }
+
+/// The backlog is larger than the write buffer, so it is flushed by many threads while it grows.
+#[test]
+fn keep_the_neighbors_of_overwritten_slots_readable_and_intact() {
+    const BACKLOG_BYTES: usize = 80 << 20;
+    for vector_bytes in [3072, 3000] {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path().join("saved");
+        let slot_count = (3 * BACKLOG_BYTES / vector_bytes / 2) as u32;
+        let disk_config = create_disk_config(&directory, WriteBarrier::default());
+        let table = create_filled_table(&disk_config, vector_bytes, slot_count);
+        save_table(&table, &path);
+        let is_overwritten = |slot: &u32| !slot.is_multiple_of(3);
+        let create_new_vector = |slot| create_vector(u64::from(slot) + (1 << 32), vector_bytes);
+        let mut buffer = AlignedBuffer::default();
+        thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                for slot in (0..slot_count).filter(is_overwritten) {
+                    (table.write_vector(NodeId(slot), &create_new_vector(slot))).unwrap();
+                }
+                save_table(&table, &path);
+            });
+            // These reads cache pages that the direct writes must invalidate.
+            for slot in (0..slot_count).step_by(3).cycle() {
+                let vector = table.read_vector(NodeId(slot), &mut buffer).unwrap();
+                assert!(vector == create_vector(slot.into(), vector_bytes));
+                if writer.is_finished() {
+                    break;
+                }
+            }
+        });
+        let saved_bytes = fs_err::read(&path).unwrap();
+        let saved_vectors = saved_bytes[HEADER_BYTES..].chunks(vector_bytes);
+        assert!(saved_vectors.len() >= slot_count as usize);
+        for (slot, saved_vector) in (0..slot_count).zip(saved_vectors) {
+            let expected_vector = if is_overwritten(&slot) {
+                create_new_vector(slot)
+            } else {
+                create_vector(slot.into(), vector_bytes)
+            };
+            assert!(saved_vector == expected_vector, "slot {slot} differs");
+        }
+    }
+}
