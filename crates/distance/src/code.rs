@@ -15,7 +15,7 @@ pub use blocks::CodeBlocks;
 use crate::kernels::{
     GROUP_SIZE, KernelTask, Kernels, LINE_COMPONENT_COUNT, LineDots, LineWeights, run_task,
 };
-use crate::lanes::{compute_dot, divide_or_zero, round_to_integer};
+use crate::lanes::{divide_or_zero, round_to_integer};
 use crate::measure::invert_squared_norm;
 use crate::{Measure, run_vectorized};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -92,57 +92,76 @@ fn unpack_factors(factors: u32) -> (f32, f32) {
     )
 }
 
-/// A centered vector in the quantizer's basis.
+/// A centered vector in the quantizer's basis. Its sums are of integers, so their order is free.
 #[derive(Default)]
 pub(crate) struct Projection {
-    pub components: Vec<f32>,
-    pub squared_norm: f32,
+    pub lines: Vec<[i32; LINE_COMPONENT_COUNT]>,
+    /// The value of a component of 1.
+    unit: f32,
+    /// The sum of the squared components.
+    square_sum: f32,
+    squared_norm: f32,
 }
 
 impl Projection {
+    /// Completes a projection whose `lines` are set. One whose squared norm overflows becomes zero.
+    #[inline(always)]
+    pub fn set_unit(&mut self, unit: f32) {
+        let components = self.lines.as_flattened();
+        self.square_sum = sum_products(components, components) as f32;
+        let squared_norm = self.square_sum * unit * unit;
+        (self.unit, self.squared_norm) = match squared_norm.is_finite() {
+            true => (unit, squared_norm),
+            false => (0.0, 0.0),
+        };
+    }
+
     /// Returns the factor from components to levels.
     #[inline(always)]
     pub fn compute_inverse_step(&self) -> f32 {
-        let component_count = count_components(self.components.len() / LINE_COMPONENT_COUNT);
-        let deviation = (self.squared_norm / component_count as f32).sqrt();
+        let deviation = (self.square_sum / count_components(self.lines.len()) as f32).sqrt();
         divide_or_zero(1.0, GAUSSIAN_STEP * deviation)
     }
 
-    /// Rounds the components to `levels`, and returns the step that the code stores.
+    /// Panics unless `code` has as many lines as the projection.
     #[inline(always)]
-    pub fn compute_levels(&self, inverse_step: f32, levels: &mut Vec<f32>) -> f32 {
-        levels.resize(self.components.len(), 0.0);
-        for (level, component) in levels.iter_mut().zip(&self.components) {
-            *level = round_to_integer(component * inverse_step + 7.5).clamp(0, 15) as f32 - 7.5;
-        }
-        // This step makes the error orthogonal to the vector, so that the error of an estimate
-        // shrinks with the distance being estimated.
-        divide_or_zero(self.squared_norm, compute_dot(levels, &self.components))
-    }
-
-    /// Panics unless `code` has one line for every `LINE_COMPONENT_COUNT` of `levels`.
-    #[inline(always)]
-    pub fn write_code(&self, levels: &[f32], step: f32, code: &[CodeLine]) {
-        let lines = levels.as_chunks::<LINE_COMPONENT_COUNT>().0;
+    pub fn write_code(&self, inverse_step: f32, code: &[CodeLine]) {
         assert_eq!(
             code.len(),
-            lines.len(),
+            self.lines.len(),
             "code.len() must equal the line count"
         );
-        for (line_index, (line, levels)) in code.iter().zip(lines).enumerate() {
+        let mut doubled_dot = 0_i64;
+        // The first line goes last, because its step depends on all lines.
+        for (line_index, (line, components)) in code.iter().zip(&self.lines).enumerate().rev() {
+            let mut doubled_levels = [0; LINE_COMPONENT_COUNT];
+            for (level, &component) in doubled_levels.iter_mut().zip(components) {
+                *level =
+                    2 * round_to_integer(component as f32 * inverse_step + 7.5).clamp(0, 15) - 15;
+            }
+            doubled_dot = doubled_dot.wrapping_add(sum_products(&doubled_levels, components));
             let mut bytes = [0; LINE_BYTES];
             for (index, byte) in bytes.iter_mut().enumerate() {
-                *byte = round_to_integer(
-                    levels[index] + 16.0 * levels[LINE_BYTES + index] + 17.0 * 7.5,
-                ) as u8;
+                let (low, high) = (doubled_levels[index], doubled_levels[LINE_BYTES + index]);
+                *byte = ((low + 16 * high + 17 * 15) >> 1) as u8;
             }
             if line_index == 0 {
+                // This step makes the error orthogonal to the vector, so that the error of an
+                // estimate shrinks with the distance being estimated.
+                let step = self.unit * divide_or_zero(2.0 * self.square_sum, doubled_dot as f32);
                 bytes[FACTOR_OFFSET..]
                     .copy_from_slice(&pack_factors(step, self.squared_norm).to_le_bytes());
             }
             line.store_bytes(&bytes);
         }
     }
+}
+
+#[inline(always)]
+fn sum_products(left: &[i32], right: &[i32]) -> i64 {
+    let products =
+        (left.iter().zip(right)).map(|(&left, &right)| i64::from(left) * i64::from(right));
+    products.fold(0, i64::wrapping_add)
 }
 
 /// A query for estimating distances to codes, in the units of its measure. It is reusable without
@@ -175,22 +194,21 @@ impl CodeQuery {
     /// Estimates `offset` minus the dot product with `projection`.
     #[inline(always)]
     pub(crate) fn set_dot_product(&mut self, projection: &Projection, offset: f32) {
-        // The order of non-negative floats is that of their bits, and integer maxima vectorize.
-        let magnitudes = projection
-            .components
+        let lines = &projection.lines;
+        let magnitudes = lines
+            .as_flattened()
             .iter()
-            .map(|value| value.abs().to_bits());
-        let maximum = f32::from_bits(magnitudes.fold(0, u32::max));
+            .map(|value| value.unsigned_abs());
+        let maximum = magnitudes.fold(0, u32::max) as f32;
         let inverse_unit = divide_or_zero(127.0, maximum);
-        let lines = projection.components.as_chunks::<LINE_COMPONENT_COUNT>().0;
         self.weights
             .resize(lines.len(), LineWeights([0; LINE_COMPONENT_COUNT]));
         for (weights, components) in self.weights.iter_mut().zip(lines) {
-            for (weight, component) in weights.0.iter_mut().zip(components) {
-                *weight = round_to_integer(component * inverse_unit) as i8;
+            for (weight, &component) in weights.0.iter_mut().zip(components) {
+                *weight = round_to_integer(component as f32 * inverse_unit) as i8;
             }
         }
-        self.set_weight_unit(maximum / 127.0, offset);
+        self.set_weight_unit(projection.unit * maximum / 127.0, offset);
         self.squared_norm = projection.squared_norm;
     }
 

@@ -35,20 +35,26 @@ pub fn decode_float16(bytes: [u8; 2]) -> f32 {
 /// Replaces `values` with the elements of `vector`. Panics unless `vector` has the byte count of
 /// `format`.
 pub fn decode_vector(format: VectorFormat, vector: &[u8], values: &mut Vec<f32>) {
+    run_vectorized(
+        #[inline(always)]
+        || decode_vector_inline(format, vector, values),
+    );
+}
+
+/// [`decode_vector`] for a caller that is already compiled for an instruction set.
+#[inline(always)]
+pub fn decode_vector_inline(format: VectorFormat, vector: &[u8], values: &mut Vec<f32>) {
     assert_eq!(
         vector.len(),
         format.get_byte_count(),
         "vector.len() must match {format:?}"
     );
     values.resize(format.dimension as usize, 0.0);
-    run_vectorized(
-        #[inline(always)]
-        || match format.element_type {
-            ElementType::Float32 => decode_elements(vector, values, decode_float32),
-            ElementType::Float16 => decode_elements(vector, values, decode_float16),
-            ElementType::BFloat16 => decode_elements(vector, values, decode_bfloat16),
-        },
-    );
+    match format.element_type {
+        ElementType::Float32 => decode_elements(vector, values, decode_float32),
+        ElementType::Float16 => decode_elements(vector, values, decode_float16),
+        ElementType::BFloat16 => decode_elements(vector, values, decode_bfloat16),
+    }
 }
 
 #[inline(always)]

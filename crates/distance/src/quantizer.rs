@@ -4,15 +4,16 @@
 //! or columns, in integers. The code is a pure function of the vector and these parameters.
 
 use crate::code::Projection;
-use crate::element::normalize_vector;
-use crate::kernels::{KernelTask, Kernels, LINE_COMPONENT_COUNT, MatrixBlock, run_task};
+use crate::element::{decode_vector_inline, normalize_vector};
+use crate::kernels::{InputQuad, KernelTask, Kernels, LINE_COMPONENT_COUNT, MatrixBlock, run_task};
 use crate::lanes::{compute_dot, divide_or_zero, round_to_integer};
-use crate::{CodeLine, CodeQuery, Measure, decode_vector};
+use crate::{CodeLine, CodeQuery, Measure};
 use serde::{Deserialize, Serialize};
 use vecgraft_model::{Metric, VectorFormat};
 
-/// The norm of the integer input. Its elements fit `i16`, and its products with a matrix row `i32`.
-const INPUT_NORM: f32 = 32_000.0;
+/// The largest magnitude of an integer input or matrix entry. Rounding the inputs adds under 1% to
+/// the squared error of a 4-bit code, unless one element holds most of the vector's norm.
+const MAX_MAGNITUDE: f32 = 127.0;
 /// Each stage ends in a sum, a square root or a division that the next stage waits for. Running a
 /// stage for this many vectors before the next one overlaps those waits.
 const BATCH_VECTOR_COUNT: usize = 8;
@@ -27,7 +28,7 @@ pub struct Quantizer {
     center: Vec<f32>,
     /// The value of a matrix entry of 1.
     matrix_unit: f32,
-    /// For each line of a code, one block per pair of vector elements.
+    /// For each line of a code, one block per four vector elements.
     blocks: Vec<MatrixBlock>,
 }
 
@@ -38,17 +39,31 @@ struct QuantizerParameters {
     format: VectorFormat,
     center: Vec<f32>,
     matrix_unit: f32,
+    /// Indexed by line, pair of vector elements, component in the line, and element in the pair.
     matrix: Vec<i8>,
+}
+
+/// Lists, in the order of [`QuantizerParameters::matrix`], the index of each pair of entries among
+/// the pairs of the blocks.
+fn list_pair_indexes(dimension: usize, line_count: usize) -> impl Iterator<Item = usize> {
+    let (pair_count, quad_count) = (dimension.div_ceil(2), dimension.div_ceil(4));
+    (0..line_count * pair_count).flat_map(move |index| {
+        let (line_index, pair_index) = (index / pair_count, index % pair_count);
+        let first_quad = (line_index * quad_count + pair_index / 2) * LINE_COMPONENT_COUNT;
+        (first_quad..first_quad + LINE_COMPONENT_COUNT).map(move |quad| 2 * quad + pair_index % 2)
+    })
 }
 
 impl From<Quantizer> for QuantizerParameters {
     fn from(quantizer: Quantizer) -> Self {
+        let pairs: &[[i8; 2]] = bytemuck::cast_slice(&quantizer.blocks);
+        let indexes = list_pair_indexes(quantizer.center.len(), quantizer.get_line_count());
         Self {
             metric: quantizer.metric,
             format: quantizer.format,
             center: quantizer.center,
             matrix_unit: quantizer.matrix_unit,
-            matrix: bytemuck::cast_slice(&quantizer.blocks).to_vec(),
+            matrix: indexes.flat_map(|index| pairs[index]).collect(),
         }
     }
 }
@@ -64,7 +79,7 @@ impl TryFrom<QuantizerParameters> for Quantizer {
             matrix_unit,
             matrix,
         } = parameters;
-        let line_bytes = center.len().div_ceil(2) * size_of::<MatrixBlock>();
+        let line_bytes = center.len().next_multiple_of(2) * LINE_COMPONENT_COUNT;
         if center.len() != format.dimension as usize
             || matrix.is_empty()
             || !matrix.len().is_multiple_of(line_bytes)
@@ -76,7 +91,13 @@ impl TryFrom<QuantizerParameters> for Quantizer {
                 format.dimension
             ));
         }
-        let blocks = bytemuck::pod_collect_to_vec(&matrix);
+        let line_count = matrix.len() / line_bytes;
+        let mut blocks = bytemuck::zeroed_vec(line_count * center.len().div_ceil(4));
+        let pairs: &mut [[i8; 2]] = bytemuck::cast_slice_mut(&mut blocks);
+        for (index, &pair) in list_pair_indexes(center.len(), line_count).zip(matrix.as_chunks().0)
+        {
+            pairs[index] = pair;
+        }
         Ok(Self {
             metric,
             format,
@@ -95,11 +116,10 @@ pub struct EncodeScratch([VectorScratch; BATCH_VECTOR_COUNT]);
 #[derive(Default)]
 struct VectorScratch {
     values: Vec<f32>,
-    norm: f32,
-    inputs: Vec<[i16; 2]>,
+    /// The value of an input of 1.
+    input_unit: f32,
+    inputs: Vec<InputQuad>,
     projection: Projection,
-    inverse_step: f32,
-    step: f32,
 }
 
 impl Quantizer {
@@ -113,15 +133,15 @@ impl Quantizer {
         let matrix_unit = rows
             .iter()
             .fold(0.0, |maximum, value| value.abs().max(maximum))
-            / 127.0;
-        let pair_count = center.len().div_ceil(2);
+            / MAX_MAGNITUDE;
+        let quad_count = center.len().div_ceil(4);
         let line_count = rows.len() / center.len() / LINE_COMPONENT_COUNT;
-        let mut blocks: Vec<MatrixBlock> = bytemuck::zeroed_vec(line_count * pair_count);
+        let mut blocks: Vec<MatrixBlock> = bytemuck::zeroed_vec(line_count * quad_count);
         for (component, row) in rows.chunks(center.len()).enumerate() {
             for (element, value) in row.iter().enumerate() {
                 let block =
-                    &mut blocks[component / LINE_COMPONENT_COUNT * pair_count + element / 2];
-                block.0[component % LINE_COMPONENT_COUNT][element % 2] =
+                    &mut blocks[component / LINE_COMPONENT_COUNT * quad_count + element / 4];
+                block.0[component % LINE_COMPONENT_COUNT][element % 4] =
                     (value / matrix_unit).round() as i8;
             }
         }
@@ -140,7 +160,7 @@ impl Quantizer {
 
     /// Returns the length of a code.
     pub fn get_line_count(&self) -> usize {
-        self.blocks.len() / self.center.len().div_ceil(2)
+        self.blocks.len() / self.center.len().div_ceil(4)
     }
 
     /// Writes the code of `vector`. Panics unless `code` has `get_line_count()` lines.
@@ -160,12 +180,12 @@ impl Quantizer {
         for (batch_index, vectors) in batches.enumerate() {
             let batch = &mut scratch.0[..vectors.len().div_ceil(vector_bytes)];
             let mut codes: [&[CodeLine]; BATCH_VECTOR_COUNT] = Default::default();
-            for (index, vector) in vectors.chunks(vector_bytes).enumerate() {
-                decode_vector(self.format, vector, &mut batch[index].values);
-                codes[index] = get_code(batch_index * BATCH_VECTOR_COUNT + index);
+            for (index, code) in codes[..batch.len()].iter_mut().enumerate() {
+                *code = get_code(batch_index * BATCH_VECTOR_COUNT + index);
             }
             run_task(EncodeTask {
                 quantizer: self,
+                vectors,
                 batch,
                 output: EncodeOutput::Codes(&codes),
             });
@@ -181,9 +201,9 @@ impl Quantizer {
         scratch: &mut EncodeScratch,
         query: &mut CodeQuery,
     ) {
-        decode_vector(self.format, vector, &mut scratch.0[0].values);
         run_task(EncodeTask {
             quantizer: self,
+            vectors: vector,
             batch: &mut scratch.0[..1],
             output: EncodeOutput::Query(query, measure.into()),
         });
@@ -192,71 +212,63 @@ impl Quantizer {
     /// Multiplies the `values` of each vector by the matrix, into its `projection`.
     #[inline(always)]
     fn project_values(&self, kernels: impl Kernels, batch: &mut [VectorScratch]) {
-        let pair_count = self.center.len().div_ceil(2);
-        let component_count = self.get_line_count() * LINE_COMPONENT_COUNT;
+        let (quad_count, line_count) = (self.center.len().div_ceil(4), self.get_line_count());
         for scratch in batch.iter_mut() {
-            scratch.norm = compute_dot(&scratch.values, &scratch.values).sqrt();
+            // The order of non-negative floats is that of their bits, and integer maxima vectorize.
+            let magnitudes = scratch.values.iter().map(|value| value.abs().to_bits());
+            scratch.input_unit = f32::from_bits(magnitudes.fold(0, u32::max)) / MAX_MAGNITUDE;
         }
         for scratch in batch.iter_mut() {
-            let inverse_unit = divide_or_zero(INPUT_NORM, scratch.norm);
-            scratch.inputs.resize(pair_count, [0; 2]);
-            scratch.inputs[pair_count - 1] = [0; 2];
+            let inverse_unit = divide_or_zero(1.0, scratch.input_unit);
+            scratch.inputs.resize(quad_count, [0; 4]);
+            scratch.inputs[quad_count - 1] = [0; 4];
             let inputs = scratch.inputs.as_flattened_mut();
             for (input, value) in inputs.iter_mut().zip(&scratch.values) {
-                *input = round_to_integer(value * inverse_unit) as i16;
+                *input = round_to_integer(value * inverse_unit) as i8;
             }
-            scratch.projection.components.resize(component_count, 0.0);
+            (scratch.projection.lines).resize_with(line_count, || [0; LINE_COMPONENT_COUNT]);
         }
         // One line's part of the matrix stays in the cache for the whole batch.
-        for line_index in 0..component_count / LINE_COMPONENT_COUNT {
+        for (line_index, blocks) in self.blocks.chunks(quad_count).enumerate() {
             let (groups, rest) = batch.as_chunks_mut::<PROJECTION_VECTOR_COUNT>();
             for group in groups {
-                self.project_group(kernels, line_index, group);
+                project_group(kernels, blocks, line_index, group);
             }
             for scratch in rest {
-                self.project_group(kernels, line_index, std::array::from_mut(scratch));
+                project_group(kernels, blocks, line_index, std::array::from_mut(scratch));
             }
         }
-        for VectorScratch { projection, .. } in batch {
-            projection.squared_norm = compute_dot(&projection.components, &projection.components);
+        for scratch in batch {
+            (scratch.projection).set_unit(self.matrix_unit * scratch.input_unit);
         }
     }
+}
 
-    /// Computes the components of one line from the `inputs` of each vector.
-    #[inline(always)]
-    fn project_group<const N: usize>(
-        &self,
-        kernels: impl Kernels,
-        line_index: usize,
-        group: &mut [VectorScratch; N],
-    ) {
-        let pair_count = self.center.len().div_ceil(2);
-        let blocks = &self.blocks[line_index * pair_count..][..pair_count];
-        let inputs = std::array::from_fn(|index| &group[index].inputs[..]);
-        let mut outputs = [[0; LINE_COMPONENT_COUNT]; N];
-        kernels.project_line(blocks, inputs, &mut outputs);
-        for (scratch, outputs) in group.iter_mut().zip(&outputs) {
-            let output_unit = divide_or_zero(self.matrix_unit * scratch.norm, INPUT_NORM);
-            let lines = scratch.projection.components.as_chunks_mut().0;
-            let components: &mut [f32; LINE_COMPONENT_COUNT] = &mut lines[line_index];
-            for (component, &output) in components.iter_mut().zip(outputs) {
-                *component = output as f32 * output_unit;
-            }
-        }
+/// Computes the components of one line, whose matrix is `blocks`, from the `inputs` of each vector.
+#[inline(always)]
+fn project_group<const N: usize>(
+    kernels: impl Kernels,
+    blocks: &[MatrixBlock],
+    line_index: usize,
+    group: &mut [VectorScratch; N],
+) {
+    let mut inputs: [&[InputQuad]; N] = [&[]; N];
+    let mut input_iterator = inputs.iter_mut();
+    let outputs = group.each_mut().map(|scratch| {
+        *input_iterator.next().expect("both arrays have N elements") = &scratch.inputs;
+        &mut scratch.projection.lines[line_index]
+    });
+    kernels.project_line(blocks, inputs, outputs);
+}
+
+#[inline(always)]
+fn write_codes(batch: &[VectorScratch], codes: &[&[CodeLine]]) {
+    let mut inverse_steps = [0.0; BATCH_VECTOR_COUNT];
+    for (inverse_step, scratch) in inverse_steps.iter_mut().zip(batch) {
+        *inverse_step = scratch.projection.compute_inverse_step();
     }
-
-    #[inline(always)]
-    fn write_codes(&self, batch: &mut [VectorScratch], codes: &[&[CodeLine]]) {
-        for scratch in batch.iter_mut() {
-            scratch.inverse_step = scratch.projection.compute_inverse_step();
-        }
-        for scratch in batch.iter_mut() {
-            let levels = &mut scratch.values;
-            scratch.step = (scratch.projection).compute_levels(scratch.inverse_step, levels);
-        }
-        for (scratch, code) in batch.iter().zip(codes) {
-            (scratch.projection).write_code(&scratch.values, scratch.step, code);
-        }
+    for ((scratch, code), inverse_step) in batch.iter().zip(codes).zip(inverse_steps) {
+        scratch.projection.write_code(inverse_step, code);
     }
 }
 
@@ -267,7 +279,8 @@ enum EncodeOutput<'a> {
 
 struct EncodeTask<'a> {
     quantizer: &'a Quantizer,
-    /// A query is a batch of one.
+    /// One for each of `batch`. A query is a batch of one.
+    vectors: &'a [u8],
     batch: &'a mut [VectorScratch],
     output: EncodeOutput<'a>,
 }
@@ -279,10 +292,13 @@ impl KernelTask for EncodeTask<'_> {
     fn run(self, kernels: impl Kernels) {
         let Self {
             quantizer,
+            vectors,
             batch,
             output,
         } = self;
-        for VectorScratch { values, .. } in batch.iter_mut() {
+        let vectors = vectors.chunks(vectors.len().div_ceil(batch.len()).max(1));
+        for (VectorScratch { values, .. }, vector) in batch.iter_mut().zip(vectors) {
+            decode_vector_inline(quantizer.format, vector, values);
             if quantizer.metric == Metric::Cosine {
                 normalize_vector(values);
             }
@@ -294,7 +310,7 @@ impl KernelTask for EncodeTask<'_> {
         }
         quantizer.project_values(kernels, batch);
         match output {
-            EncodeOutput::Codes(codes) => quantizer.write_codes(batch, codes),
+            EncodeOutput::Codes(codes) => write_codes(batch, codes),
             EncodeOutput::Query(query, Measure::InnerProduct) => {
                 let offset = 1.0 - compute_dot(&batch[0].values, &quantizer.center);
                 query.set_dot_product(&batch[0].projection, offset);
@@ -303,5 +319,34 @@ impl KernelTask for EncodeTask<'_> {
                 query.set_distance(&batch[0].projection, measure)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use vecgraft_model::ElementType;
+
+    #[test]
+    fn store_the_matrix_by_pairs_of_elements() {
+        const DIMENSION: usize = 5;
+        let format = VectorFormat {
+            element_type: ElementType::Float32,
+            dimension: DIMENSION as u32,
+        };
+        let entry_count = 2 * LINE_COMPONENT_COUNT * DIMENSION;
+        let rows: Vec<_> = (0..entry_count).map(|index| (index % 128) as f32).collect();
+        let quantizer = Quantizer::new(Metric::L2, format, vec![0.0; DIMENSION], &rows);
+        let parameters = QuantizerParameters::from(quantizer.clone());
+        for (index, &expected) in rows.iter().enumerate() {
+            let (component, element) = (index / DIMENSION, index % DIMENSION);
+            let pair_index = component / 128 * DIMENSION.div_ceil(2) + element / 2;
+            let offset = (pair_index * 128 + component % 128) * 2 + element % 2;
+            assert_eq!(f32::from(parameters.matrix[offset]), expected, "{index}");
+        }
+        let restored = Quantizer::try_from(parameters).unwrap();
+        let [actual, expected]: [&[i8]; 2] =
+            [&restored.blocks, &quantizer.blocks].map(|blocks| bytemuck::cast_slice(blocks));
+        assert_eq!(actual, expected);
     }
 }

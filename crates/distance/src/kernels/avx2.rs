@@ -3,7 +3,8 @@
 
 use super::{BLOCK_CODE_COUNT, BlockLine};
 use super::{
-    GROUP_SIZE, KernelTask, Kernels, LINE_COMPONENT_COUNT, LineDots, LineWeights, MatrixBlock,
+    GROUP_SIZE, InputQuad, KernelTask, Kernels, LINE_COMPONENT_COUNT, LineDots, LineWeights,
+    MatrixBlock,
 };
 use crate::CodeLine;
 use std::arch::asm;
@@ -144,23 +145,28 @@ impl Kernels for Avx2 {
     fn project_line<const N: usize>(
         self,
         blocks: &[MatrixBlock],
-        inputs: [&[[i16; 2]]; N],
-        outputs: &mut [[i32; LINE_COMPONENT_COUNT]; N],
+        inputs: [&[InputQuad]; N],
+        mut outputs: [&mut [i32; LINE_COMPONENT_COUNT]; N],
     ) {
-        let inputs = inputs.map(|pairs| &pairs[..blocks.len()]);
+        let inputs: [_; N] = std::array::from_fn(|index| &inputs[index][..blocks.len()]);
         let tile_length = if N == 1 { 8 } else { 2 };
         for first_index in (0..16).step_by(tile_length) {
-            // SAFETY: `self` proves CPU support. `first_index + index` is below 16, so each 16-byte
-            // load lies in one aligned 256-byte block.
+            // SAFETY: `self` proves CPU support. `first_index + index` is below 16, so each 32-byte
+            // load lies in one aligned 512-byte block. `inputs` were cut to one quad per block.
             unsafe {
                 let mut sums = [[_mm256_setzero_si256(); N]; 8];
-                for (pair_index, block) in blocks.iter().enumerate() {
-                    let tile = block.0.as_ptr().cast::<__m128i>().add(first_index);
+                for (quad_index, block) in blocks.iter().enumerate() {
+                    let tile = block.0.as_ptr().cast::<__m256i>().add(first_index);
                     for (index, sums) in sums[..tile_length].iter_mut().enumerate() {
-                        let entries = _mm256_cvtepi8_epi16(tile.add(index).read());
-                        for (sum, pairs) in sums.iter_mut().zip(inputs) {
-                            let input = _mm256_set1_epi32(bytemuck::cast(pairs[pair_index]));
-                            *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(entries, input));
+                        let entries = tile.add(index).read();
+                        for (sum, quads) in sums.iter_mut().zip(inputs) {
+                            // One factor must be unsigned, so the entry's sign moves to the input.
+                            // Two products of at most 127 × 127 fit 16 bits.
+                            let quad = bytemuck::cast(*quads.get_unchecked(quad_index));
+                            let input = _mm256_sign_epi8(_mm256_set1_epi32(quad), entries);
+                            let pairs = _mm256_maddubs_epi16(_mm256_abs_epi8(entries), input);
+                            let products = _mm256_madd_epi16(pairs, _mm256_set1_epi16(1));
+                            *sum = _mm256_add_epi32(*sum, products);
                         }
                     }
                 }

@@ -3,8 +3,8 @@
 
 use super::{BLOCK_CODE_COUNT, BlockLine};
 use super::{
-    GROUP_SIZE, KernelTask, Kernels, KeyBlock, LINE_COMPONENT_COUNT, LineDots, LineWeights,
-    MatrixBlock,
+    GROUP_SIZE, InputQuad, KernelTask, Kernels, KeyBlock, LINE_COMPONENT_COUNT, LineDots,
+    LineWeights, MatrixBlock,
 };
 use crate::CodeLine;
 use std::arch::asm;
@@ -174,29 +174,38 @@ impl Kernels for Avx512 {
     fn project_line<const N: usize>(
         self,
         blocks: &[MatrixBlock],
-        inputs: [&[[i16; 2]]; N],
-        outputs: &mut [[i32; LINE_COMPONENT_COUNT]; N],
+        inputs: [&[InputQuad]; N],
+        outputs: [&mut [i32; LINE_COMPONENT_COUNT]; N],
     ) {
-        let inputs = inputs.map(|pairs| &pairs[..blocks.len()]);
+        let inputs: [_; N] = std::array::from_fn(|index| &inputs[index][..blocks.len()]);
+        // One factor must be unsigned, so each entry is raised by 128. This takes that back.
+        let mut corrections = [0; N];
+        for (correction, quads) in corrections.iter_mut().zip(inputs) {
+            let values = quads.as_flattened().iter().map(|&input| i32::from(input));
+            *correction = values.fold(0, i32::wrapping_add).wrapping_mul(-128);
+        }
         let tile_length = if N == 1 { 8 } else { 4 };
         for first_index in (0..8).step_by(tile_length) {
-            // SAFETY: `self` proves CPU support. `first_index + index` is below 8, so each 32-byte
-            // load lies in one aligned 256-byte block.
+            // SAFETY: `self` proves CPU support. `first_index + index` is below 8, so each 64-byte
+            // load lies in one aligned 512-byte block. `inputs` were cut to one quad per block.
             unsafe {
                 let mut sums = [[_mm512_setzero_si512(); N]; 8];
-                for (pair_index, block) in blocks.iter().enumerate() {
-                    let tile = block.0.as_ptr().cast::<__m256i>().add(first_index);
+                for (quad_index, block) in blocks.iter().enumerate() {
+                    let tile = block.0.as_ptr().cast::<__m512i>().add(first_index);
                     for (index, sums) in sums[..tile_length].iter_mut().enumerate() {
-                        let entries = _mm512_cvtepi8_epi16(tile.add(index).read());
-                        for (sum, pairs) in sums.iter_mut().zip(inputs) {
-                            let input = _mm512_set1_epi32(bytemuck::cast(pairs[pair_index]));
-                            *sum = _mm512_dpwssd_epi32(*sum, entries, input);
+                        let entries =
+                            _mm512_xor_si512(tile.add(index).read(), _mm512_set1_epi8(i8::MIN));
+                        for (sum, quads) in sums.iter_mut().zip(inputs) {
+                            let quad = bytemuck::cast(*quads.get_unchecked(quad_index));
+                            *sum = _mm512_dpbusd_epi32(*sum, entries, _mm512_set1_epi32(quad));
                         }
                     }
                 }
                 for (index, sums) in sums[..tile_length].iter().enumerate() {
-                    for (outputs, &sum) in outputs.iter_mut().zip(sums) {
-                        outputs.as_chunks_mut::<16>().0[first_index + index] = bytemuck::cast(sum);
+                    for vector_index in 0..N {
+                        let correction = _mm512_set1_epi32(corrections[vector_index]);
+                        outputs[vector_index].as_chunks_mut::<16>().0[first_index + index] =
+                            bytemuck::cast(_mm512_add_epi32(sums[vector_index], correction));
                     }
                 }
             }

@@ -51,10 +51,13 @@ impl LineWeights {
     }
 }
 
-/// The matrix entries of two adjacent inputs, interleaved, for the components of one line.
+/// Adjacent inputs of the projection, none of which is −128.
+pub type InputQuad = [i8; 4];
+
+/// The matrix entries of one [`InputQuad`] for the components of one line. None is −128.
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C, align(64))]
-pub struct MatrixBlock(pub [[i8; 2]; LINE_COMPONENT_COUNT]);
+pub struct MatrixBlock(pub [[i8; 4]; LINE_COMPONENT_COUNT]);
 
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C, align(64))]
@@ -108,13 +111,13 @@ pub trait Kernels: Copy {
         dots
     }
 
-    /// Multiplies the matrix in `blocks` by `N` vectors, which share the work of widening its
-    /// entries. `N` is at most 4. Panics unless each of `inputs` has one pair per block.
+    /// Multiplies the matrix in `blocks` by `N` vectors, which share the loads of its entries.
+    /// `N` is at most 4. Panics unless each of `inputs` has one quad per block.
     fn project_line<const N: usize>(
         self,
         blocks: &[MatrixBlock],
-        inputs: [&[[i16; 2]]; N],
-        outputs: &mut [[i32; LINE_COMPONENT_COUNT]; N],
+        inputs: [&[InputQuad]; N],
+        outputs: [&mut [i32; LINE_COMPONENT_COUNT]; N],
     );
 }
 

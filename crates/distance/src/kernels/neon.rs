@@ -1,7 +1,9 @@
 //! Kernels for AArch64. NEON is part of the base architecture, so there is nothing to detect.
 #![allow(unsafe_code)]
 
-use super::{GROUP_SIZE, Kernels, LINE_COMPONENT_COUNT, LineDots, LineWeights, MatrixBlock};
+use super::{
+    GROUP_SIZE, InputQuad, Kernels, LINE_COMPONENT_COUNT, LineDots, LineWeights, MatrixBlock,
+};
 use crate::CodeLine;
 use std::arch::aarch64::*;
 use std::arch::asm;
@@ -59,24 +61,26 @@ impl Kernels for Neon {
     fn project_line<const N: usize>(
         self,
         blocks: &[MatrixBlock],
-        inputs: [&[[i16; 2]]; N],
-        outputs: &mut [[i32; LINE_COMPONENT_COUNT]; N],
+        inputs: [&[InputQuad]; N],
+        outputs: [&mut [i32; LINE_COMPONENT_COUNT]; N],
     ) {
         for (inputs, outputs) in inputs.into_iter().zip(outputs) {
             let inputs = &inputs[..blocks.len()];
             for (half, outputs) in outputs.as_chunks_mut::<64>().0.iter_mut().enumerate() {
-                // SAFETY: `8 * half + index` is below 16, so each 16-byte load lies in one 256-byte block.
+                // SAFETY: `16 * half + index` is below 32, so each 16-byte load lies in one 512-byte
+                // block.
                 unsafe {
-                    let mut sums = [[vdupq_n_s32(0); 2]; 8];
-                    for (block, input) in blocks.iter().zip(inputs) {
-                        for (index, [low, high]) in sums.iter_mut().enumerate() {
-                            let entries =
-                                vld2_s8(block.0.as_ptr().cast::<i8>().add(16 * (8 * half + index)));
-                            for (entries, input) in [(entries.0, input[0]), (entries.1, input[1])] {
-                                let entries = vmovl_s8(entries);
-                                *low = vmlal_n_s16(*low, vget_low_s16(entries), input);
-                                *high = vmlal_high_n_s16(*high, entries, input);
-                            }
+                    let mut sums = [vdupq_n_s32(0); 16];
+                    for (block, &quad) in blocks.iter().zip(inputs) {
+                        let input = vreinterpretq_s8_s32(vdupq_n_s32(bytemuck::cast(quad)));
+                        for (index, sum) in sums.iter_mut().enumerate() {
+                            let entries = vld1q_s8(
+                                block.0.as_ptr().cast::<i8>().add(16 * (16 * half + index)),
+                            );
+                            let low = vmull_s8(vget_low_s8(entries), vget_low_s8(input));
+                            // Two products of at most 127 × 127 fit 16 bits.
+                            *sum =
+                                vpadalq_s16(*sum, vpaddq_s16(low, vmull_high_s8(entries, input)));
                         }
                     }
                     *outputs = bytemuck::cast(sums);

@@ -1,8 +1,8 @@
 //! Portable kernels: the reference for the other instruction sets.
 
 use super::{
-    GROUP_SIZE, KernelTask, Kernels, KeyBlock, LINE_COMPONENT_COUNT, LineDots, LineWeights,
-    MatrixBlock,
+    GROUP_SIZE, InputQuad, KernelTask, Kernels, KeyBlock, LINE_COMPONENT_COUNT, LineDots,
+    LineWeights, MatrixBlock,
 };
 use crate::CodeLine;
 
@@ -46,17 +46,16 @@ impl Kernels for Scalar {
     fn project_line<const N: usize>(
         self,
         blocks: &[MatrixBlock],
-        inputs: [&[[i16; 2]]; N],
-        outputs: &mut [[i32; LINE_COMPONENT_COUNT]; N],
+        inputs: [&[InputQuad]; N],
+        outputs: [&mut [i32; LINE_COMPONENT_COUNT]; N],
     ) {
         for (inputs, outputs) in inputs.into_iter().zip(outputs) {
             let inputs = &inputs[..blocks.len()];
             outputs.fill(0);
             for (block, input) in blocks.iter().zip(inputs) {
                 for (output, entries) in outputs.iter_mut().zip(&block.0) {
-                    let sum = i32::from(entries[0]) * i32::from(input[0])
-                        + i32::from(entries[1]) * i32::from(input[1]);
-                    *output = output.wrapping_add(sum);
+                    let multiply = |index| i32::from(entries[index]) * i32::from(input[index]);
+                    *output = (0..4_usize).map(multiply).fold(*output, i32::wrapping_add);
                 }
             }
         }
