@@ -5,13 +5,18 @@
 use crate::codes::CodeTable;
 use crate::delta::Delta;
 use crate::graph::View;
+use crate::rows::Edit;
 use crate::{Graph, GraphError, VectorSource};
 use rayon::prelude::*;
 use std::sync::Arc;
 
 /// Below this number of edits, waking other threads costs more than it saves.
 const MIN_PARALLEL_EDIT_COUNT: usize = 1 << 14;
-const PARTITIONS_PER_THREAD: u32 = 4;
+/// The narrower a partition's range of slots, the more of its edits share a TLB entry.
+const MAX_PARTITION_COUNT: usize = 512;
+const MIN_PARTITION_EDIT_COUNT: usize = 1 << 10;
+/// A large delta is distributed in slices of this many edits.
+const SLICE_EDIT_COUNT: usize = 1 << 12;
 
 impl Graph {
     /// Applies a delta and compares the digest with the planned one.
@@ -79,29 +84,45 @@ impl Graph {
 
     /// Each task owns a range of slots and applies that range's edits in delta order.
     fn apply_row_edits(&self, deltas: &[Delta], slot_count: u32) {
-        if deltas.iter().map(|delta| delta.edits.len()).sum::<usize>() < MIN_PARALLEL_EDIT_COUNT {
+        let edit_count: usize = deltas.iter().map(|delta| delta.edits.len()).sum();
+        if edit_count < MIN_PARALLEL_EDIT_COUNT {
             deltas
                 .iter()
                 .for_each(|delta| self.rows.apply_edits(&delta.edits));
             return;
         }
-        let partition_size =
-            slot_count.div_ceil(PARTITIONS_PER_THREAD * rayon::current_num_threads() as u32);
-        (0..slot_count)
+        let max_count = (edit_count / MIN_PARTITION_EDIT_COUNT).min(MAX_PARTITION_COUNT);
+        let range_bits = (slot_count as usize)
+            .div_ceil(max_count)
+            .next_power_of_two()
+            .ilog2();
+        let partition_count = (slot_count as usize).div_ceil(1 << range_bits);
+        let partition_edits = |slices: &[&[Edit]]| {
+            let mean_length =
+                slices.iter().map(|edits| edits.len()).sum::<usize>() / partition_count;
+            let mut partitions = Vec::new();
+            partitions.resize_with(partition_count, || Vec::with_capacity(mean_length));
+            for &edit in slices.iter().copied().flatten() {
+                partitions[edit.node as usize >> range_bits].push(edit);
+            }
+            partitions
+        };
+        let slices: Vec<_> = (deltas.iter())
+            .flat_map(|delta| delta.edits.chunks(SLICE_EDIT_COUNT))
+            .collect();
+        let group_length = slices.len().div_ceil(rayon::current_num_threads());
+        let groups: Vec<_> = slices
+            .par_chunks(group_length)
+            .map(partition_edits)
+            .collect();
+        // New nodes get half of all edits and are often the last slots, so those start first.
+        (0..partition_count)
             .into_par_iter()
-            .step_by(partition_size as usize)
-            .for_each(|start| {
-                let mut edits = Vec::new();
-                for delta in deltas {
-                    let later_edits =
-                        &delta.edits[delta.edits.partition_point(|edit| edit.node < start)..];
-                    edits.extend(
-                        later_edits
-                            .iter()
-                            .take_while(|edit| edit.node - start < partition_size),
-                    );
-                }
-                self.rows.apply_edits(&edits);
+            .rev()
+            .with_max_len(1)
+            .for_each(|index| {
+                let edits: Vec<_> = groups.iter().map(|group| &group[index][..]).collect();
+                self.rows.apply_edits(&edits.concat());
             });
     }
 }

@@ -8,6 +8,7 @@ mod error;
 mod frame;
 mod log;
 mod options;
+mod read_buffer;
 mod reader;
 mod recovery;
 mod repair;

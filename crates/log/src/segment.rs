@@ -9,9 +9,9 @@
 //! the page cache, so a read never returns bytes that a failed write left in memory only.
 
 use crate::frame::{FramePrefix, PREFIX_BYTES};
+use crate::read_buffer::{MAX_READ_BYTES, fill_read_buffer};
 use crate::{LogEntry, LogError};
 use bytes::{Buf, BufMut, Bytes};
-use memmap2::{Advice, MmapMut};
 use std::io;
 use std::path::{Path, PathBuf};
 use vecgraft_disk::{AlignedBuffer, BLOCK_BYTES, BlockFile};
@@ -25,8 +25,6 @@ pub(crate) const SPARE_EXTENSION: &str = "spare";
 /// Distance between remembered offsets, and so the longest scan to an entry near them.
 const OFFSET_SPACING_BYTES: u64 = 1 << 20;
 const MIN_READ_BYTES: usize = 64 << 10;
-const MAX_READ_BYTES: usize = 16 << 20;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 pub(crate) fn generate_spare_path(directory: &Path) -> PathBuf {
     directory.join(format!("{:016x}.{SPARE_EXTENSION}", rand::random::<u64>()))
@@ -220,17 +218,6 @@ pub(crate) fn read_bytes(file: &BlockFile, offset: u64, byte_count: usize) -> io
     let skipped_bytes = offset as usize % BLOCK_BYTES;
     let block_bytes = (skipped_bytes + byte_count).next_multiple_of(BLOCK_BYTES);
     let block_offset = offset - skipped_bytes as u64;
-    let blocks = if block_bytes < HUGE_PAGE_BYTES {
-        let mut buffer = AlignedBuffer::default();
-        file.read_uncached(buffer.get_bytes_mut(block_bytes), block_offset)?;
-        Bytes::from_owner(buffer)
-    } else {
-        // Page faults in fresh heap memory would cost more than the read. A kernel without
-        // transparent huge pages refuses the advice; the read works without it.
-        let mut mapping = MmapMut::map_anon(block_bytes.next_multiple_of(HUGE_PAGE_BYTES))?;
-        let _ = mapping.advise(Advice::HugePage);
-        file.read_uncached(&mut mapping[..block_bytes], block_offset)?;
-        Bytes::from_owner(mapping)
-    };
+    let blocks = fill_read_buffer(block_bytes, |bytes| file.read_uncached(bytes, block_offset))?;
     Ok(blocks.slice(skipped_bytes..skipped_bytes + byte_count))
 }
