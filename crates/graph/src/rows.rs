@@ -5,9 +5,12 @@
 //! Invariant: the digest is the sum of the hashes of all stored words and states, whatever wrote
 //! them, because every write subtracts the hash of the value that it replaced.
 
+use crate::config::LINE_WORD_COUNT;
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
-use vecgraft_memory::AtomicTable;
+use vecgraft_distance::run_vectorized;
+use vecgraft_memory::{AtomicTable, prefetch_cache_line};
 
 pub const FREE: u8 = 0;
 pub const LIVE: u8 = 1;
@@ -160,7 +163,50 @@ impl Rows {
         self.states.get_cell(node as usize)
     }
 
+    /// Appends the link words of `slots`, and then their states.
+    pub fn export_bytes(&self, slots: Range<u32>, output: &mut Vec<u8>) {
+        let rows = slots.start as usize..slots.end as usize;
+        if self.width > 0 {
+            self.links.export_bytes(rows.clone(), output);
+        }
+        self.states.export_bytes(rows, output);
+    }
+
+    /// Fills the empty rows of `slots` with the output of `export_bytes`. It does not read them: on
+    /// a fresh page, a read would take a page fault of its own before that of the write.
+    pub fn import_bytes(&self, slots: Range<u32>, bytes: &[u8]) {
+        let rows = slots.start as usize..slots.end as usize;
+        let (link_bytes, states) = bytes.split_at(bytes.len() - rows.len());
+        let digest_change = run_vectorized(
+            #[inline(always)]
+            || {
+                let mut digest = 0_u64;
+                let mut lines = link_bytes.as_chunks().0.as_chunks::<LINE_WORD_COUNT>().0;
+                let mut lane_sums = [0_u64; LINE_WORD_COUNT];
+                for (node, &state) in slots.zip(states) {
+                    digest = digest.wrapping_add(hash_cell(node, STATE_COLUMN, state.into()));
+                    let row;
+                    (row, lines) = lines.split_at(self.width / LINE_WORD_COUNT);
+                    for (line_index, line) in row.iter().enumerate() {
+                        for (lane, sum) in lane_sums.iter_mut().enumerate() {
+                            let column = (line_index * LINE_WORD_COUNT + lane) as u8;
+                            let hash = hash_cell(node, column, u32::from_le_bytes(line[lane]));
+                            *sum = sum.wrapping_add(hash);
+                        }
+                    }
+                }
+                lane_sums.into_iter().fold(digest, u64::wrapping_add)
+            },
+        );
+        if self.width > 0 {
+            self.links.import_bytes(rows.clone(), link_bytes);
+        }
+        self.states.import_bytes(rows, states);
+        self.add_to_digest(digest_change);
+    }
+
     /// Returns what `edit` would add to the digest.
+    #[inline(always)]
     pub fn compute_digest_change(&self, edit: Edit) -> u64 {
         let Edit {
             node,
@@ -189,11 +235,17 @@ impl Rows {
 
     /// Applies `edits` in order. No other thread may be writing to their rows.
     pub fn apply_edits(&self, edits: &[Edit]) {
-        const PREFETCH_DISTANCE: usize = 16;
+        const PREFETCH_DISTANCE: usize = 32;
         let mut digest_change = 0_u64;
         for (index, &edit) in edits.iter().enumerate() {
             if let Some(later_edit) = edits.get(index + PREFETCH_DISTANCE) {
-                self.prefetch_links(later_edit.node);
+                match self
+                    .get_words(later_edit.node)
+                    .get(usize::from(later_edit.column))
+                {
+                    Some(word) => prefetch_cache_line(word.as_ptr().cast()),
+                    None => self.prefetch_state(later_edit.node),
+                }
             }
             digest_change = digest_change.wrapping_add(self.compute_digest_change(edit));
             let words = self.get_words(edit.node);

@@ -6,13 +6,10 @@
 use crate::codes::CodeTable;
 use crate::graph::View;
 use crate::header::{Header, decode_versioned, encode_versioned};
-use crate::rows::{STATE_COLUMN, hash_cell};
 use crate::{Graph, GraphError};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
-use vecgraft_distance::{Quantizer, run_vectorized};
+use vecgraft_distance::Quantizer;
 use vecgraft_model::VectorOptions;
 
 const WORD_BYTES: usize = size_of::<u32>();
@@ -54,19 +51,12 @@ impl Graph {
 
     /// Appends the links and states of `slots` to `output`. Panics if they exceed the slot count.
     pub fn export_rows(&self, slots: Range<u32>, output: &mut Vec<u8>) {
-        const PREFETCH_DISTANCE: u32 = 16;
         output.reserve(slots.len() * self.get_row_bytes());
-        for node in slots.clone() {
-            self.rows
-                .prefetch_links(node.saturating_add(PREFETCH_DISTANCE).min(slots.end - 1));
-            let words = self.rows.get_words(node).iter();
-            output.extend(words.flat_map(|word| word.load(Relaxed).to_le_bytes()));
-        }
-        output.extend(slots.map(|node| self.rows.get_state(node)));
+        self.rows.export_bytes(slots, output);
     }
 
-    /// Overwrites `slots` with the output of `export_rows`, and updates the digest. The values are
-    /// checked by `verify`, after the redo.
+    /// Fills `slots` with the output of `export_rows`, and adds them to the digest, which is right
+    /// only if they were empty. The values are checked by `verify`, after the redo.
     pub fn import_rows(&self, slots: Range<u32>, bytes: &[u8]) -> Result<(), GraphError> {
         let slot_count = self.get_counts().slot_count;
         if slots.end > slot_count || bytes.len() != slots.len() * self.get_row_bytes() {
@@ -75,47 +65,7 @@ impl Graph {
                 bytes.len()
             )));
         }
-        let (link_bytes, states) = bytes.split_at(bytes.len() - slots.len());
-        let mut words = link_bytes.as_chunks::<WORD_BYTES>().0;
-        let mut digest_change = 0_u64;
-        run_vectorized(
-            #[inline(always)]
-            || {
-                for (node, &state) in slots.zip(states) {
-                    let (row_bytes, rest) = words.split_at(self.config.row_width);
-                    let state_cell = self.rows.get_state_cell(node);
-                    digest_change = digest_change
-                        .wrapping_add(import_words(node, row_bytes, self.rows.get_words(node)))
-                        .wrapping_add(hash_cell(node, STATE_COLUMN, state.into()))
-                        .wrapping_sub(hash_cell(
-                            node,
-                            STATE_COLUMN,
-                            state_cell.load(Relaxed).into(),
-                        ));
-                    state_cell.store(state, Relaxed);
-                    words = rest;
-                }
-            },
-        );
-        self.rows.add_to_digest(digest_change);
+        self.rows.import_bytes(slots, bytes);
         Ok(())
     }
-}
-
-/// Overwrites `words` and returns the change of the digest.
-#[inline(always)]
-fn import_words(node: u32, row_bytes: &[[u8; WORD_BYTES]], words: &[AtomicU32]) -> u64 {
-    let mut change = 0_u64;
-    for (column, (&bytes, word)) in row_bytes.iter().zip(words).enumerate() {
-        let old_value = word.load(Relaxed);
-        if old_value != 0 {
-            change = change.wrapping_sub(hash_cell(node, column as u8, old_value));
-        }
-        word.store(u32::from_le_bytes(bytes), Relaxed);
-    }
-    // This loop has no atomic access, so it vectorizes.
-    for (column, &bytes) in row_bytes.iter().enumerate() {
-        change = change.wrapping_add(hash_cell(node, column as u8, u32::from_le_bytes(bytes)));
-    }
-    change
 }

@@ -1,7 +1,7 @@
 //! A safe view of a [`RowTable`] whose rows are arrays of atomic integers.
 #![allow(unsafe_code)]
 
-use crate::RowTable;
+use crate::{CONTIGUOUS_ROW_COUNT, RowTable, copy_shared_bytes};
 use std::marker::PhantomData;
 use std::num::NonZeroUsize;
 use std::ops::Range;
@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, AtomicU64};
 /// An atomic integer type.
 ///
 /// # Safety
-/// All-zero bytes must be a valid value, and all mutation must go through shared references.
+/// Any bytes must be a valid value, and all mutation must go through shared references.
 pub unsafe trait AtomicCell: Sync {}
 
 // SAFETY: An atomic integer accepts any bit pattern and is mutated through shared references.
@@ -22,6 +22,11 @@ unsafe impl AtomicCell for AtomicU16 {}
 unsafe impl AtomicCell for AtomicU32 {}
 // SAFETY: As for `AtomicU8`.
 unsafe impl AtomicCell for AtomicU64 {}
+
+const _: () = assert!(
+    cfg!(target_endian = "little"),
+    "bulk copies of cells must be little-endian"
+);
 
 /// Rows of `column_count` cells, zero until written.
 pub struct AtomicTable<Cell> {
@@ -84,16 +89,55 @@ impl<Cell: AtomicCell> AtomicTable<Cell> {
         unsafe { slice::from_raw_parts(pointer, cell_count) }
     }
 
+    /// Appends the little-endian bytes of `rows` to `output`. A cell that is written meanwhile may
+    /// be a mix of its old and new bytes. Panics if `rows` exceed the capacity.
+    pub fn export_bytes(&self, rows: Range<usize>, output: &mut Vec<u8>) {
+        for rows in split_into_groups(rows) {
+            let source = self.rows.get_rows_pointer(rows);
+            output.reserve(source.len());
+            // SAFETY: `get_rows_pointer` checks the source. `reserve` provides `source.len()` bytes
+            // of spare capacity, and the copy initializes them.
+            unsafe {
+                let destination = output.as_mut_ptr().add(output.len());
+                copy_shared_bytes(source.cast(), destination, source.len());
+                output.set_len(output.len() + source.len());
+            }
+        }
+    }
+
+    /// Overwrites `rows` with the output of [`Self::export_bytes`]. Panics if `rows` exceed the
+    /// capacity, or if `bytes` has another length than they do.
+    pub fn import_bytes(&self, rows: Range<usize>, mut bytes: &[u8]) {
+        let expected_length = rows.len() * self.rows.get_row_bytes();
+        assert_eq!(bytes.len(), expected_length, "bytes must fill {rows:?}");
+        for rows in split_into_groups(rows) {
+            let destination = self.rows.get_rows_pointer(rows);
+            let source;
+            (source, bytes) = bytes.split_at(destination.len());
+            // SAFETY: `get_rows_pointer` checks the destination, and `source` has its length. This
+            // table never lends its memory as `&[u8]`, so the two do not overlap. `AtomicCell`
+            // makes any bytes valid.
+            unsafe { copy_shared_bytes(source.as_ptr(), destination.cast(), source.len()) };
+        }
+    }
+
     #[inline(always)]
     pub fn prefetch_row(&self, index: usize) {
         self.rows.prefetch_row(index);
     }
 }
 
+/// Splits `rows` into the ranges that are contiguous in memory.
+fn split_into_groups(mut rows: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    std::iter::from_fn(move || {
+        let end = (rows.end).min((rows.start + 1).next_multiple_of(CONTIGUOUS_ROW_COUNT));
+        (rows.start < end).then(|| std::mem::replace(&mut rows.start, end)..end)
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::CONTIGUOUS_ROW_COUNT;
     use std::sync::atomic::Ordering::Relaxed;
 
     #[test]
@@ -113,6 +157,19 @@ mod tests {
                 assert_eq!(row[2].load(Relaxed) as usize, start + offset + 1);
             }
         }
+    }
+
+    #[test]
+    fn copy_bytes_in_and_out_across_a_group_boundary() {
+        let table = AtomicTable::<AtomicU16>::new(2);
+        table.reserve_rows(2 * CONTIGUOUS_ROW_COUNT);
+        let rows = CONTIGUOUS_ROW_COUNT - 1..CONTIGUOUS_ROW_COUNT + 2;
+        let expected: Vec<u8> = (0..13).collect();
+        table.import_bytes(rows.clone(), &expected[1..]);
+        assert_eq!(table.get_row(CONTIGUOUS_ROW_COUNT)[1].load(Relaxed), 0x0807);
+        let mut output = vec![0];
+        table.export_bytes(rows, &mut output);
+        assert_eq!(output, expected);
     }
 
     #[test]

@@ -18,41 +18,49 @@ pub fn is_packable(chunk_id: ChunkId) -> bool {
     matches!(chunk_id, ChunkId::Links { .. } | ChunkId::Labels { .. })
 }
 
-/// Replaces `chunk` by its packed form if that is shorter.
+/// Replaces `chunk` by its packed form, in place. A chunk in which a word needs all 32 bits is left
+/// unchanged, so no packed block reaches into the next unpacked one.
 pub fn pack_chunk(chunk: &mut Vec<u8>) {
+    let blocks = chunk.as_chunks::<BLOCK_BYTES>().0;
+    let bit_counts: Vec<u8> = blocks.iter().map(count_used_bits).collect();
+    if bit_counts.contains(&32) {
+        return;
+    }
     let packer = BitPacker4x::new();
-    let (blocks, remaining_bytes) = chunk.as_chunks::<BLOCK_BYTES>();
-    let mut packed = Vec::with_capacity(chunk.len());
-    let mut packed_block = [0; BLOCK_BYTES];
-    for block in blocks {
-        let word_bytes = block.as_chunks().0;
+    let mut packed_bytes = 0;
+    for (index, &bit_count) in bit_counts.iter().enumerate() {
         let words: [u32; BLOCK_WORD_COUNT] =
-            std::array::from_fn(|index| u32::from_le_bytes(word_bytes[index]));
-        let bit_count = packer.num_bits(&words);
-        let byte_count = packer.compress(&words, &mut packed_block, bit_count);
-        packed.push(bit_count);
-        packed.extend_from_slice(&packed_block[..byte_count]);
+            bytemuck::pod_read_unaligned(&chunk[index * BLOCK_BYTES..][..BLOCK_BYTES]);
+        chunk[packed_bytes] = bit_count;
+        packed_bytes += 1 + packer.compress(&words, &mut chunk[packed_bytes + 1..], bit_count);
     }
-    packed.extend_from_slice(remaining_bytes);
-    if packed.len() < chunk.len() {
-        chunk.truncate(packed.len());
-        chunk.copy_from_slice(&packed);
-    }
+    chunk.drain(packed_bytes..bit_counts.len() * BLOCK_BYTES);
 }
 
-/// Returns `None` unless `packed` is the packed form of a chunk of `byte_count` bytes.
-pub fn unpack_chunk(mut packed: &[u8], byte_count: usize) -> Option<Vec<u8>> {
+fn count_used_bits(block: &[u8; BLOCK_BYTES]) -> u8 {
+    let words = block.as_chunks().0.iter().copied().map(u32::from_le_bytes);
+    (u32::BITS - words.fold(0, |bits, word| bits | word).leading_zeros()) as u8
+}
+
+/// Unpacks into `buffer`, which never shrinks. Returns `None` unless `packed` is the packed form of
+/// a chunk of `byte_count` bytes.
+pub fn unpack_chunk<'buffer>(
+    mut packed: &[u8],
+    byte_count: usize,
+    buffer: &'buffer mut Vec<u32>,
+) -> Option<&'buffer [u8]> {
     let packer = BitPacker4x::new();
-    let mut chunk = Vec::with_capacity(byte_count);
-    let mut words = [0; BLOCK_WORD_COUNT];
-    for _ in 0..byte_count / BLOCK_BYTES {
+    buffer.resize(buffer.len().max(byte_count.div_ceil(size_of::<u32>())), 0);
+    let block_count = byte_count / BLOCK_BYTES;
+    for words in buffer.chunks_mut(BLOCK_WORD_COUNT).take(block_count) {
         let bit_count = *packed.split_off_first().filter(|&&count| count <= 32)?;
         let block = packed.split_off(..BitPacker4x::compressed_block_size(bit_count))?;
-        packer.decompress(block, &mut words, bit_count);
-        chunk.extend(words.iter().flat_map(|word| word.to_le_bytes()));
+        packer.decompress(block, words, bit_count);
     }
-    chunk.extend_from_slice(packed);
-    (chunk.len() == byte_count).then_some(chunk)
+    let chunk: &mut [u8] = &mut bytemuck::cast_slice_mut(buffer)[..byte_count];
+    let remaining_bytes = &mut chunk[block_count * BLOCK_BYTES..];
+    (remaining_bytes.len() == packed.len()).then(|| remaining_bytes.copy_from_slice(packed))?;
+    Some(chunk)
 }
 
 #[cfg(test)]
@@ -67,16 +75,16 @@ mod tests {
 
     #[test]
     fn restore_a_packed_chunk_and_reject_a_truncated_one() {
-        for bit_count in 0..32 {
+        let mut buffer = Vec::new();
+        for bit_count in (0..32).rev() {
             let expected = create_chunk(bit_count);
             let mut packed = expected.clone();
             pack_chunk(&mut packed);
             assert!(packed.len() < expected.len(), "bit_count {bit_count}");
-            assert_eq!(
-                unpack_chunk(&packed[..packed.len() - 1], expected.len()),
-                None
-            );
-            assert_eq!(unpack_chunk(&packed, expected.len()), Some(expected));
+            let truncated = &packed[..packed.len() - 1];
+            assert_eq!(unpack_chunk(truncated, expected.len(), &mut buffer), None);
+            let actual = unpack_chunk(&packed, expected.len(), &mut buffer);
+            assert_eq!(actual, Some(&expected[..]));
         }
     }
 

@@ -30,6 +30,7 @@ struct Worker<'round> {
     role: SourceRole,
     connection: PeerConnection,
     buffer: Vec<u8>,
+    unpacked_buffer: Vec<u32>,
     /// The chunk index and start time of each request without a reply, oldest first.
     pending_requests: VecDeque<(u32, Instant)>,
     last_request_duration: Duration,
@@ -77,6 +78,7 @@ impl<'round> Worker<'round> {
             role,
             connection,
             buffer: Vec::new(),
+            unpacked_buffer: Vec::new(),
             pending_requests: VecDeque::new(),
             last_request_duration: Duration::ZERO,
         })
@@ -169,12 +171,13 @@ impl<'round> Worker<'round> {
         let load_time = Instant::now();
         let byte_count = round.manifest.estimate_chunk_bytes(chunk_id) as usize;
         if is_packable(chunk_id) && (1..byte_count).contains(&bytes.len()) {
-            let bytes = unpack_chunk(bytes, byte_count).ok_or_else(|| {
-                TransferError::Protocol(format!(
-                    "{chunk_id:?} does not unpack to {byte_count} bytes"
-                ))
-            })?;
-            round.load_chunk(chunk_id, header.upper_bound, &bytes)?;
+            let bytes =
+                unpack_chunk(bytes, byte_count, &mut self.unpacked_buffer).ok_or_else(|| {
+                    TransferError::Protocol(format!(
+                        "{chunk_id:?} does not unpack to {byte_count} bytes"
+                    ))
+                })?;
+            round.load_chunk(chunk_id, header.upper_bound, bytes)?;
         } else {
             round.load_chunk(chunk_id, header.upper_bound, bytes)?;
         }

@@ -161,6 +161,7 @@ fn report_each_kind_of_damage_and_search_without_a_crash() {
     damaged_rows.extend([0, 2, 9].map(|state| [&row[..row.len() - 1], &[state]].concat()));
     for damaged_row in damaged_rows {
         table.graph.import_rows(5..6, &damaged_row).unwrap();
+        table.graph.recompute_digest();
         assert!(
             matches!(table.graph.verify(), Err(GraphError::Damaged { .. })),
             "{damaged_row:?}"
@@ -174,6 +175,7 @@ fn report_each_kind_of_damage_and_search_without_a_crash() {
         );
     }
     table.graph.import_rows(5..6, &row).unwrap();
+    table.graph.recompute_digest();
     assert_eq!(table.graph.get_digest(), digest);
     table.check_invariants();
 }

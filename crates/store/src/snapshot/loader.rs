@@ -4,7 +4,9 @@
 //! loaded again. Codes and digests are current after each chunk.
 
 use super::load_documents::DocumentLoader;
-use super::sections::{check_byte_count, export_table_chunk, import_labels, import_vectors};
+use super::sections::{
+    check_byte_count, export_table_chunk, import_labels, import_vector_bytes, import_vectors,
+};
 use super::{ChunkId, Manifest, SnapshotError, VectorTableHandle};
 use crate::CreateError;
 use crate::keyspace::ShardLayout;
@@ -13,7 +15,6 @@ use crate::store::{GraphMode, State, Store, StoreOptions, drop_in_background};
 use crate::table::{Table, find_table};
 use parking_lot::Mutex;
 use std::collections::HashMap;
-use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use vecgraft_graph::Graph;
@@ -216,12 +217,11 @@ impl Loader {
                 }
                 _ if bytes.is_empty() => return Ok(ChunkState::Dropped),
                 ChunkId::Vectors { table_id, .. } => {
-                    let vector_bytes = self.get_table(table_id).vectors.get_vector_bytes();
-                    check_byte_count(bytes, slots.len() * vector_bytes).map_err(malformed)?;
-                    return self.fill_vectors(table_id, slots, |import| {
-                        import.get_bytes_mut().copy_from_slice(bytes);
-                        Ok(())
-                    });
+                    let table = self.get_table(table_id);
+                    check_byte_count(bytes, slots.len() * table.vectors.get_vector_bytes())
+                        .map_err(malformed)?;
+                    import_vector_bytes(table, self.get_graph(table_id).as_deref(), slots, bytes)?;
+                    return Ok(ChunkState::Loaded);
                 }
                 ChunkId::Labels { table_id, .. } => {
                     import_labels(self.get_table(table_id), slots, bytes)
@@ -254,7 +254,9 @@ impl Loader {
             return Err(SnapshotError::UnknownChunk(chunk_id));
         };
         self.ledger.load_once(chunk_id, upper_bound, || {
-            self.fill_vectors(table_id, slots, fill)
+            let graph = self.get_graph(table_id);
+            import_vectors(self.get_table(table_id), graph.as_deref(), slots, fill)?;
+            Ok(ChunkState::Loaded)
         })
     }
 
@@ -354,21 +356,6 @@ impl Loader {
             store: Store::from_state(self.store_options, state),
             redo_until: self.ledger.get_upper_bound(),
         })
-    }
-
-    fn fill_vectors(
-        &self,
-        table_id: TableId,
-        slots: Range<u32>,
-        fill: impl FnOnce(&mut ChunkImport) -> Result<(), VectorError>,
-    ) -> Result<ChunkState, SnapshotError> {
-        import_vectors(
-            self.get_table(table_id),
-            self.get_graph(table_id).as_deref(),
-            slots,
-            fill,
-        )?;
-        Ok(ChunkState::Loaded)
     }
 
     fn get_table(&self, table_id: TableId) -> &Table {

@@ -4,11 +4,14 @@ use super::{ChunkId, SnapshotError};
 use crate::table::Table;
 use std::cell::RefCell;
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_graph::Graph;
 use vecgraft_vectors::{AlignedBuffer, ChunkImport, VectorError};
 
 pub(super) const LABEL_BYTES: usize = size_of::<u64>();
+
+/// Vectors are copied to memory in runs of this size, which stay in the L2 cache for their checksums
+/// and codes.
+const IMPORT_RUN_BYTES: usize = 128 << 10;
 
 thread_local! {
     /// Used in disk mode only.
@@ -27,14 +30,7 @@ pub(super) fn export_table_chunk(
     is_within(table.get_slot_count()).ok_or(SnapshotError::UnknownChunk(chunk_id))?;
     match (chunk_id, graph) {
         (ChunkId::Labels { .. }, _) => {
-            let labels = table
-                .labels
-                .get_rows(slots.start as usize..slots.end as usize);
-            output.extend(
-                labels
-                    .iter()
-                    .flat_map(|label| label.load(Relaxed).to_le_bytes()),
-            );
+            (table.labels).export_bytes(slots.start as usize..slots.end as usize, output);
         }
         (ChunkId::Links { .. }, Some(graph)) => {
             is_within(graph.get_counts().slot_count)
@@ -51,12 +47,7 @@ pub(super) fn export_table_chunk(
 /// Stores labels as the origin numbered them.
 pub(super) fn import_labels(table: &Table, slots: Range<u32>, bytes: &[u8]) -> Result<(), String> {
     check_byte_count(bytes, slots.len() * LABEL_BYTES)?;
-    let labels = table
-        .labels
-        .get_rows(slots.start as usize..slots.end as usize);
-    for (label, &label_bytes) in labels.iter().zip(bytes.as_chunks().0) {
-        label.store(u64::from_le_bytes(label_bytes), Relaxed);
-    }
+    (table.labels).import_bytes(slots.start as usize..slots.end as usize, bytes);
     Ok(())
 }
 
@@ -74,6 +65,29 @@ pub(super) fn import_vectors(
             graph.inspect(|graph| graph.set_codes(first_node, vectors));
         })
     })
+}
+
+/// Like [`import_vectors`], from the `bytes` of all `slots`.
+pub(super) fn import_vector_bytes(
+    table: &Table,
+    graph: Option<&Graph>,
+    slots: Range<u32>,
+    bytes: &[u8],
+) -> Result<(), VectorError> {
+    let vector_bytes = table.vectors.get_vector_bytes();
+    let run_slot_count = match table.vectors.is_resident() {
+        true => IMPORT_RUN_BYTES.div_ceil(vector_bytes),
+        false => slots.len(),
+    };
+    let runs = bytes.chunks(run_slot_count * vector_bytes);
+    for (start, run) in slots.step_by(run_slot_count).zip(runs) {
+        let run_slots = start..start + (run.len() / vector_bytes) as u32;
+        import_vectors(table, graph, run_slots, |import| {
+            import.get_bytes_mut().copy_from_slice(run);
+            Ok(())
+        })?;
+    }
+    Ok(())
 }
 
 pub(super) fn check_byte_count(bytes: &[u8], expected_count: usize) -> Result<(), String> {
