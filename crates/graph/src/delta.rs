@@ -20,6 +20,7 @@ use vecgraft_distance::Quantizer;
 
 const STATE_TAG_BITS: u32 = 3;
 const LINK_EDIT_BYTES: usize = 5;
+const MAX_VARINT_BYTES: usize = 5;
 const INITIAL_PART_BYTES: usize = 2048;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -105,7 +106,9 @@ impl EncodedRows {
 }
 
 fn push_varint(bytes: &mut Vec<u8>, value: u32) {
-    *bytes = postcard::to_extend(&value, std::mem::take(bytes)).expect("a vector can grow");
+    let mut buffer = [0; MAX_VARINT_BYTES];
+    let encoded = postcard::to_slice(&value, &mut buffer).expect("a u32 must fit");
+    encoded.iter().for_each(|&byte| bytes.push(byte));
 }
 
 /// `parts` ascend. `digest` is that of the graph after the delta.

@@ -31,7 +31,9 @@ pub use apply::{ApplyError, ApplyOutcome};
 pub use calibration::*;
 pub use keyspace::MAX_SHARD_COUNT;
 pub use local_links::BacklogHints;
-pub use plan::{Maintenance, NeighborFinder, NeighborHints, PlannedBatch, Planner};
+pub use plan::{
+    Maintenance, NeighborFinder, NeighborHints, PlannedBatch, Planner, RepairSteps, TableRepairs,
+};
 pub use search::SearchContext;
 pub use snapshot::*;
 pub use store::{CreateError, Store, StoreOptions};

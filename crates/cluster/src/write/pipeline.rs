@@ -12,8 +12,8 @@ use bytes::Bytes;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use vecgraft_consensus::{ProposeError, Role};
-use vecgraft_model::{CommandError, LogIndex};
-use vecgraft_store::{Maintenance, Planner, Store};
+use vecgraft_model::{CommandError, LogIndex, TransactionResult};
+use vecgraft_store::{Maintenance, PlannedBatch, Planner, Store, TableRepairs};
 
 /// How often an idle pipeline looks for a role change or background work such as expiry.
 const IDLE_INTERVAL: Duration = Duration::from_millis(10);
@@ -153,7 +153,11 @@ impl<'a> Leadership<'a> {
     fn commit_batch(&mut self, mut batch: Batch) -> bool {
         let _batch_guard = self.context.writes.batch_lock.blocking_lock();
         self.planner.hints = std::mem::take(&mut batch.hints);
-        let planned = self.planner.plan(
+        let PlannedBatch {
+            record,
+            results,
+            repair_steps,
+        } = self.planner.plan(
             &self.store,
             &batch.transactions,
             &batch.maintenance,
@@ -162,8 +166,25 @@ impl<'a> Leadership<'a> {
         if batch.is_full {
             self.context.writes.resume_lookahead();
         }
+        let mut repairs = TableRepairs::default();
+        let is_committed = rayon::in_place_scope(|scope| {
+            if !repair_steps.is_empty() {
+                scope.spawn(|_| repairs = repair_steps.prepare_repairs());
+            }
+            self.commit_and_reply(batch, record, results)
+        });
+        self.planner.repairs = repairs;
+        is_committed
+    }
+
+    fn commit_and_reply(
+        &mut self,
+        batch: Batch,
+        record: Option<Bytes>,
+        results: Vec<TransactionResult>,
+    ) -> bool {
         let outcome = self.context.runtime.block_on(async {
-            match planned.record {
+            match record {
                 Some(record) => self.commit_record(record, &batch).await,
                 None if batch.transactions.is_empty() => Ok(()),
                 // On a deposed primary, "nothing to change" could be stale.
@@ -182,7 +203,7 @@ impl<'a> Leadership<'a> {
         if !batch.transactions.is_empty() {
             self.last_reply_time = Instant::now();
         }
-        for (sender, result) in batch.reply_senders.into_iter().zip(planned.results) {
+        for (sender, result) in batch.reply_senders.into_iter().zip(results) {
             // The client may have disconnected.
             let _ = sender.send(Ok(result));
         }

@@ -207,6 +207,18 @@ impl<'a> Batch<'a> {
         self.was_live(node) && !self.deleted_nodes.contains(&node)
     }
 
+    /// Like `stays_live`, for a node from a hint, which may be free by now.
+    #[inline]
+    pub fn is_linkable(&self, node: u32) -> bool {
+        self.graph.rows.is_live(node) && !self.deleted_nodes.contains(&node)
+    }
+
+    /// Returns false for a slot that a concurrent delta adds, which the code table may lack.
+    #[inline]
+    pub fn is_in_view(&self, endpoint: Endpoint) -> bool {
+        endpoint.insert_index.is_some() || endpoint.node < self.view.header.counts.slot_count
+    }
+
     /// Returns whether the current sweep frees `node`.
     pub fn is_expiring(&self, node: u32) -> bool {
         self.graph.rows.get_state(node) == self.view.header.get_expiring_state()

@@ -6,7 +6,8 @@
 use super::PlanRequest;
 use super::batch::{Batch, Endpoint};
 use super::candidates::SearchExtent;
-use super::links::{WORKSPACE, Workspace};
+use super::links::{LinkChoice, WORKSPACE, Workspace};
+use super::row_draft::{RowDraft, ShrunkRow};
 use crate::{Graph, VectorSource};
 use vecgraft_model::NodeId;
 
@@ -20,6 +21,7 @@ pub struct NeighborHint {
     /// The chosen links with the nearest first if `is_pruned`, and otherwise all candidates.
     nodes: Vec<u32>,
     is_pruned: bool,
+    shrunk_rows: Vec<ShrunkRow>,
     extent: SearchExtent,
 }
 
@@ -49,15 +51,17 @@ impl Graph {
             if extent.radius.is_nan() || extent.has_tie {
                 return None;
             }
-            // The code table of `view` may lack the slots of a concurrent delta.
-            neighbors.retain(|neighbor| neighbor.node < view.header.counts.slot_count);
+            neighbors.retain(|&neighbor| batch.is_in_view(neighbor));
             // An unresolved node may be an equal vector, which is pruned by its slot.
             let is_pruned = extent.unresolved_count == 0;
             if is_pruned {
                 workspace.prune_repeating_candidates(&batch, node);
             }
+            let neighbors = workspace.neighbors.clone();
+            let targets = if is_pruned { &neighbors[..] } else { &[] };
             Some(NeighborHint {
-                nodes: (workspace.neighbors.iter().map(|neighbor| neighbor.node)).collect(),
+                shrunk_rows: workspace.shrink_target_rows(&batch, node, targets),
+                nodes: neighbors.iter().map(|neighbor| neighbor.node).collect(),
                 is_pruned,
                 extent,
             })
@@ -66,17 +70,33 @@ impl Graph {
 }
 
 impl Workspace {
-    /// Leaves the links of the insert `node` in `self.neighbors`. Returns `false` if `hint` is
-    /// outdated.
+    /// Prunes each full row of `targets` as if it were offered a link to `source` alone.
+    pub fn shrink_target_rows(
+        &mut self,
+        batch: &Batch<'_>,
+        source: Endpoint,
+        targets: &[Endpoint],
+    ) -> Vec<ShrunkRow> {
+        let shrink_row = |&target: &Endpoint| {
+            let mut draft = RowDraft::load_row(&batch.graph.rows, target, &mut self.added_links);
+            draft.add_link(source);
+            let is_unknown = |node| !batch.is_in_view(Endpoint::from_stored(node));
+            (draft.is_overfull() && draft.row.find_links(is_unknown) == 0).then(|| {
+                draft.shrink_row(batch, &mut self.pruner, &mut self.neighbors);
+                draft.to_shrunk_row()
+            })
+        };
+        targets.iter().filter_map(shrink_row).collect()
+    }
+
+    /// Returns the links of the insert `node`, or `None` if `hint` is outdated.
     pub fn complete_hint(
         &mut self,
         batch: &Batch<'_>,
         node: Endpoint,
         hint: &NeighborHint,
-    ) -> bool {
-        let rows = &batch.graph.rows;
-        let live_nodes = (hint.nodes.iter())
-            .filter(|&&node| rows.is_live(node) && !batch.deleted_nodes.contains(&node));
+    ) -> Option<LinkChoice> {
+        let live_nodes = hint.nodes.iter().filter(|&&node| batch.is_linkable(node));
         self.neighbors.clear();
         (self.neighbors).extend(live_nodes.map(|&node| Endpoint::from_stored(node)));
         let live_count = self.neighbors.len();
@@ -84,11 +104,15 @@ impl Workspace {
             || (hint.nodes.len() - live_count) * LOST_NODE_DIVISOR > hint.nodes.len()
             || !(self.finder).find_missed_candidates(batch, node, hint.extent, &mut self.neighbors)
         {
-            return false;
+            return None;
         }
         if !hint.is_pruned || self.neighbors.len() > live_count {
             self.prune_repeating_candidates(batch, node);
         }
-        true
+        Some(LinkChoice {
+            node,
+            neighbors: self.neighbors.clone(),
+            shrunk_rows: hint.shrunk_rows.clone(),
+        })
     }
 }

@@ -3,6 +3,7 @@
 use super::batch::{Batch, Endpoint};
 use super::candidates::CandidateFinder;
 use super::prune::Pruner;
+use super::row_draft::ShrunkRow;
 use rayon::prelude::*;
 use std::cell::RefCell;
 
@@ -15,6 +16,7 @@ pub struct Workspace {
     pub finder: CandidateFinder,
     pub pruner: Pruner,
     pub neighbors: Vec<Endpoint>,
+    pub added_links: Vec<Endpoint>,
     pub buffer: Vec<u8>,
 }
 
@@ -23,10 +25,13 @@ thread_local! {
 }
 
 /// The links that a node chose for itself.
+#[derive(Clone)]
 pub struct LinkChoice {
     pub node: Endpoint,
     /// For an insert, the nearest comes first.
     pub neighbors: Vec<Endpoint>,
+    /// The rows of some of `neighbors`, pruned ahead of the plan for the link back to `node`.
+    pub shrunk_rows: Vec<ShrunkRow>,
 }
 
 /// Returns the choice of each insert, in the batch's order.
@@ -35,16 +40,16 @@ pub fn choose_insert_links(batch: &Batch<'_>) -> Vec<LinkChoice> {
         WORKSPACE.with_borrow_mut(|workspace| {
             let (node, vector) = (batch.get_insert(index), batch.inserts[index as usize].1);
             let hint = batch.hints[index as usize];
-            if !hint.is_some_and(|hint| workspace.complete_hint(batch, node, hint)) {
-                workspace.neighbors.clear();
-                workspace
-                    .finder
-                    .find_candidates(batch, node, vector, &mut workspace.neighbors);
-                workspace.prune_repeating_candidates(batch, node);
+            if let Some(choice) = hint.and_then(|hint| workspace.complete_hint(batch, node, hint)) {
+                return choice;
             }
+            workspace.neighbors.clear();
+            (workspace.finder).find_candidates(batch, node, vector, &mut workspace.neighbors);
+            workspace.prune_repeating_candidates(batch, node);
             LinkChoice {
                 node,
                 neighbors: workspace.neighbors.clone(),
+                shrunk_rows: Vec::new(),
             }
         })
     };

@@ -11,11 +11,13 @@ mod ranked_points;
 mod repair;
 mod retraining;
 mod ring;
+mod row_draft;
 mod row_updates;
 mod sweep;
 mod ties;
 
 pub use hint::NeighborHint;
+pub use repair::{PreparedRepairs, RepairStep};
 pub use retraining::Training;
 
 use crate::delta::{Preamble, encode_delta};
@@ -44,6 +46,8 @@ pub struct PlanRequest<'a> {
     pub recent_nodes: &'a [NodeId],
     /// Distinct live slots.
     pub deletes: &'a [NodeId],
+    /// Used only if the delta that returned their step was the last one applied.
+    pub repairs: Option<&'a PreparedRepairs>,
     pub training: Training<'a>,
 }
 
@@ -52,6 +56,8 @@ pub struct PlannedDelta {
     pub bytes: Vec<u8>,
     /// Value of `Graph::get_digest` after the delta.
     pub digest: u64,
+    /// Optional input of `Graph::prepare_repairs`.
+    pub next_repair_step: Option<RepairStep>,
 }
 
 impl Graph {
@@ -127,27 +133,35 @@ impl Graph {
         let batch = Batch::new(self, &view, request, vectors)?;
         let mut header = view.header;
         let (mut changes, mut entry_points) = (RowChanges::default(), None);
+        let mut next_swept_slots = None;
         let released_nodes = if self.config.is_flat() {
             request.deletes.iter().map(|node| node.0).collect()
         } else {
-            let step = sweep::plan_sweep_step(&batch);
+            let repairs = (request.repairs)
+                .filter(|repairs| repairs.step.digest == self.get_digest() && !batch.is_reset);
+            let step =
+                sweep::plan_sweep_step(&batch, repairs.map(|repairs| repairs.step.slots.end));
             let link_inserts = || {
                 let choices = links::choose_insert_links(&batch);
                 let edits = ring::plan_ring_edits(&batch, &choices, step.swept_slots.clone());
                 (choices, edits)
             };
-            let repair_rows = || repair::repair_rows(&batch, step.swept_slots.clone());
+            let repair_rows = || match repairs {
+                Some(repairs) => repair::complete_repairs(&batch, repairs),
+                None => repair::repair_rows(&batch, step.swept_slots.clone()),
+            };
             let relinked_choices;
             (
                 (changes.choices, changes.edits),
                 (changes.removals, relinked_choices),
-            ) = match step.swept_slots.len() < MIN_CONCURRENT_SWEPT_SLOT_COUNT {
+            ) = match repairs.is_some() || step.swept_slots.len() < MIN_CONCURRENT_SWEPT_SLOT_COUNT
+            {
                 true => (link_inserts(), repair_rows()),
                 false => rayon::join(link_inserts, repair_rows),
             };
             changes.choices.extend(relinked_choices);
             entry_points = entry_points::plan_entry_points(&batch);
-            header.sweep = step.next_sweep;
+            (header.sweep, next_swept_slots) = (step.next_sweep, step.next_slots);
             step.released_nodes
         };
         self.plan_state_edits(&batch, &released_nodes, &mut header, &mut changes.edits);
@@ -172,8 +186,11 @@ impl Graph {
         let digest = (self.rows.get_digest())
             .wrapping_add(digest_change)
             .wrapping_add(next_view.compute_digest());
-        let bytes = encode_delta(&preamble, digest, &rows);
-        Ok(Some(PlannedDelta { bytes, digest }))
+        Ok(Some(PlannedDelta {
+            bytes: encode_delta(&preamble, digest, &rows),
+            digest,
+            next_repair_step: next_swept_slots.map(|slots| RepairStep { digest, slots }),
+        }))
     }
 
     /// Appends the state changes to `edits` and updates the counts in `header`.

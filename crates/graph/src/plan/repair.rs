@@ -2,10 +2,16 @@
 //!
 //! The gaps stay open for the links back from later inserts. A sparse row that loses a link is
 //! linked again like an insert, which also restores links to it.
+//!
+//! The next step's repairs can be prepared while a delta is applied. That misses no link to an
+//! expiring node, because during a sweep such a link is neither created nor moved to another word.
 
+use super::PlanRequest;
 use super::batch::{Batch, Endpoint};
 use super::links::{LinkChoice, WORKSPACE, Workspace};
-use crate::rows::{FREE, load_link};
+use super::row_draft::RowCopy;
+use crate::rows::{DEAD_STATES, FREE};
+use crate::{Graph, VectorSource};
 use rayon::iter::Either;
 use rayon::prelude::*;
 use std::ops::Range;
@@ -13,6 +19,7 @@ use vecgraft_model::NodeId;
 
 /// Fewer rows take less time than waking another thread for them.
 const MIN_TASK_ROW_COUNT: usize = 128;
+const MIN_PREPARED_TASK_ROW_COUNT: usize = 2048;
 /// A row with more empty words than this is sparse.
 const MAX_GAP_COUNT: usize = 5;
 
@@ -20,8 +27,49 @@ const MAX_GAP_COUNT: usize = 5;
 #[derive(Clone, Copy)]
 pub struct LinkRemoval {
     pub node: u32,
-    /// Bit `i` stands for column `i`.
     pub column_mask: u64,
+}
+
+type Repair = Either<LinkRemoval, LinkChoice>;
+
+/// The rows that the sweep repairs in the plan that follows a delta.
+#[derive(Clone)]
+pub struct RepairStep {
+    /// Of the graph after that delta.
+    pub(super) digest: u64,
+    pub(super) slots: Range<u32>,
+}
+
+/// The repairs of a [`RepairStep`], each with its node and the hash of the row that it was made for.
+pub struct PreparedRepairs {
+    pub(super) step: RepairStep,
+    repairs: Vec<(u32, u64, Repair)>,
+}
+
+impl Graph {
+    /// Does the work of `step`, which a plan of this graph returned. It may run while that plan's
+    /// delta is applied, but not later ones.
+    pub fn prepare_repairs(&self, step: RepairStep, vectors: &dyn VectorSource) -> PreparedRepairs {
+        let view = self.view.load_full();
+        let batch = Batch::new(self, &view, PlanRequest::default(), vectors)
+            .expect("an empty request must be valid");
+        let prepare_repair = |node| {
+            let row = RowCopy::load_row(&self.rows, node);
+            let mut repair = repair_row(&batch, node, &row)?;
+            if let Either::Right(choice) = &mut repair {
+                choice.shrunk_rows = WORKSPACE.with_borrow_mut(|workspace| {
+                    workspace.shrink_target_rows(&batch, choice.node, &choice.neighbors)
+                });
+            }
+            Some((node, row.compute_hash(), repair))
+        };
+        let nodes = step.slots.clone().into_par_iter();
+        let repairs = (nodes.with_min_len(MIN_TASK_ROW_COUNT)).filter_map(prepare_repair);
+        PreparedRepairs {
+            step,
+            repairs: repairs.collect(),
+        }
+    }
 }
 
 /// Returns a removal or a choice for each row of `swept_slots` that must change.
@@ -29,64 +77,81 @@ pub fn repair_rows(
     batch: &Batch<'_>,
     swept_slots: Range<u32>,
 ) -> (Vec<LinkRemoval>, Vec<LinkChoice>) {
+    let rows = &batch.graph.rows;
     swept_slots
         .into_par_iter()
         .with_min_len(MIN_TASK_ROW_COUNT)
-        .filter_map(|node| repair_row(batch, node))
+        .filter_map(|node| repair_row(batch, node, &RowCopy::load_row(rows, node)))
         .partition_map(|repair| repair)
 }
 
-fn repair_row(batch: &Batch<'_>, node: u32) -> Option<Either<LinkRemoval, LinkChoice>> {
+/// Like `repair_rows`. It repeats only the repairs that the last delta or this batch has outdated.
+pub fn complete_repairs(
+    batch: &Batch<'_>,
+    prepared: &PreparedRepairs,
+) -> (Vec<LinkRemoval>, Vec<LinkChoice>) {
+    let complete_repair = |(node, row_hash, repair): &(u32, u64, Repair)| {
+        let row = RowCopy::load_row(&batch.graph.rows, *node);
+        let is_current = row.compute_hash() == *row_hash && !batch.inserted_nodes.contains(node);
+        match repair {
+            Either::Left(removal) if is_current => Some(Either::Left(*removal)),
+            Either::Right(choice) if is_current && batch.is_linkable(*node) => {
+                let mut choice = choice.clone();
+                (choice.neighbors).retain(|neighbor| batch.is_linkable(neighbor.node));
+                Some(Either::Right(choice))
+            }
+            _ => repair_row(batch, *node, &row),
+        }
+    };
+    (prepared.repairs.par_iter())
+        .with_min_len(MIN_PREPARED_TASK_ROW_COUNT)
+        .filter_map(complete_repair)
+        .partition_map(|repair| repair)
+}
+
+fn repair_row(batch: &Batch<'_>, node: u32, row: &RowCopy) -> Option<Repair> {
     let rows = &batch.graph.rows;
     if rows.get_state(node) == FREE {
         return None;
     }
-    let (column_mask, needs_relinking) = if batch.stays_live(node) {
-        let (column_mask, link_count) = find_columns(batch, node, |target| !rows.is_live(target));
-        let kept_count = link_count - column_mask.count_ones() as usize;
+    let (column_mask, is_sparse) = if batch.stays_live(node) {
+        // A concurrent delta may store a link before the state of its target, which is then free.
+        let column_mask = row.find_links(|target| DEAD_STATES.contains(&rows.get_state(target)));
+        let kept_count = (row.find_links(|_| true) & !column_mask).count_ones() as usize;
         let is_sparse = kept_count + MAX_GAP_COUNT < batch.graph.config.get_max_degree();
-        (column_mask, is_sparse && column_mask != 0)
+        (column_mask, is_sparse)
     } else if batch.is_expiring(node) || batch.inserted_nodes.contains(&node) {
         return None;
     } else {
         // A dead node only routes until the next sweep frees it.
-        (
-            find_columns(batch, node, |target| batch.is_expiring(target)).0,
-            false,
-        )
+        (row.find_links(|target| batch.is_expiring(target)), false)
     };
-    if needs_relinking {
-        let choice = WORKSPACE.with_borrow_mut(|workspace| relink_row(batch, node, workspace));
-        return Some(Either::Right(choice));
-    }
-    (column_mask != 0).then_some(Either::Left(LinkRemoval { node, column_mask }))
+    (column_mask != 0).then(|| match is_sparse {
+        true => Either::Right(
+            WORKSPACE.with_borrow_mut(|workspace| relink_row(batch, node, row, workspace)),
+        ),
+        false => Either::Left(LinkRemoval { node, column_mask }),
+    })
 }
 
-/// Returns the columns of the links of `node` whose target satisfies `is_lost`, and its link count.
-/// The loop has no early exit, so the reads of the states overlap.
-#[inline(always)]
-fn find_columns(batch: &Batch<'_>, node: u32, is_lost: impl Fn(u32) -> bool) -> (u64, usize) {
-    let (mut column_mask, mut link_count) = (0, 0);
-    for (column, word) in batch.graph.rows.get_words(node).iter().enumerate().skip(1) {
-        let link = load_link(word);
-        column_mask |= u64::from(is_lost(link.unwrap_or(node)) & link.is_some()) << column;
-        link_count += usize::from(link.is_some());
-    }
-    (column_mask, link_count)
-}
-
-fn relink_row(batch: &Batch<'_>, node: u32, workspace: &mut Workspace) -> LinkChoice {
+fn relink_row(
+    batch: &Batch<'_>,
+    node: u32,
+    row: &RowCopy,
+    workspace: &mut Workspace,
+) -> LinkChoice {
     // Links back go only to rows that stay live.
-    let neighbors = batch.graph.rows.list_neighbors(node);
-    let live_neighbors = neighbors.filter(|&neighbor| batch.stays_live(neighbor));
+    let live_neighbors = row.list_targets(row.find_links(|target| batch.stays_live(target)));
     workspace.neighbors.clear();
     (workspace.neighbors).extend(live_neighbors.map(Endpoint::from_stored));
     let vector = (batch.vectors).read_vector(NodeId(node), &mut workspace.buffer);
     let node = Endpoint::from_stored(node);
     (workspace.finder).find_candidates(batch, node, vector, &mut workspace.neighbors);
+    (workspace.neighbors).retain(|&neighbor| batch.is_in_view(neighbor));
     workspace.prune_repeating_candidates(batch, node);
     LinkChoice {
         node,
         neighbors: workspace.neighbors.clone(),
+        shrunk_rows: Vec::new(),
     }
 }

@@ -76,7 +76,10 @@ pub fn plan_ring_edits(
         .first()
         .copied()
         .filter(|_| !batch.is_reset);
-    for LinkChoice { node, neighbors } in insert_choices {
+    for LinkChoice {
+        node, neighbors, ..
+    } in insert_choices
+    {
         let node = node.node;
         // A dead slot that is reused early keeps its position if it still has one.
         if editor.skip_expiring_nodes(node).is_some() {

@@ -6,14 +6,13 @@
 use super::batch::{Batch, Endpoint};
 use super::links::{LinkChoice, WORKSPACE, Workspace};
 use super::repair::LinkRemoval;
-use crate::config::MAX_ROW_WIDTH;
+use super::row_draft::{RowDraft, list_columns};
 use crate::delta::EncodedRows;
-use crate::rows::{Edit, load_link};
+use crate::rows::Edit;
 use rayon::prelude::*;
-use vecgraft_distance::run_vectorized;
 
 /// Rows that one task updates. Fewer take less time than waking another thread for them.
-const TASK_ROW_COUNT: usize = 128;
+const TASK_ROW_COUNT: usize = 384;
 /// Rows that are prefetched together.
 const PREFETCH_ROW_COUNT: usize = 32;
 const MIN_PARALLEL_SORT_LENGTH: usize = 16384;
@@ -73,7 +72,7 @@ impl RowChanges {
         let groups: Vec<&[RowUpdate]> = updates
             .chunk_by(|left, right| left.get_node() == right.get_node())
             .collect();
-        let encode_task = |groups: &[&[RowUpdate]]| {
+        let encode_task = |groups: &[&[RowUpdate]], workspace: &mut Workspace| {
             let (rows, mut encoded_rows) = (&batch.graph.rows, EncodedRows::default());
             let (mut edits, mut digest_change) = (Vec::new(), 0_u64);
             for groups in groups.chunks(PREFETCH_ROW_COUNT) {
@@ -84,7 +83,7 @@ impl RowChanges {
                 }
                 for updates in groups {
                     edits.clear();
-                    self.list_row_edits(batch, updates, &mut edits);
+                    self.list_row_edits(batch, updates, workspace, &mut edits);
                     for &edit in &edits {
                         digest_change =
                             digest_change.wrapping_add(rows.compute_digest_change(edit));
@@ -94,8 +93,9 @@ impl RowChanges {
             }
             (encoded_rows, digest_change)
         };
-        let (parts, digest_changes): (_, Vec<u64>) =
-            groups.par_chunks(TASK_ROW_COUNT).map(encode_task).unzip();
+        let (parts, digest_changes): (_, Vec<u64>) = (groups.par_chunks(TASK_ROW_COUNT))
+            .map(|groups| WORKSPACE.with_borrow_mut(|workspace| encode_task(groups, workspace)))
+            .unzip();
         (parts, digest_changes.into_iter().fold(0, u64::wrapping_add))
     }
 
@@ -122,131 +122,60 @@ impl RowChanges {
     }
 
     /// Appends the edits for `updates`, which are all those of one row.
-    fn list_row_edits(&self, batch: &Batch<'_>, updates: &[RowUpdate], edits: &mut Vec<Edit>) {
-        let node = updates[0].get_node();
+    fn list_row_edits(
+        &self,
+        batch: &Batch<'_>,
+        updates: &[RowUpdate],
+        workspace: &mut Workspace,
+        edits: &mut Vec<Edit>,
+    ) {
         let link_update_count =
             updates.partition_point(|update| update.get_reason() != Reason::Edit);
         let (link_updates, other_updates) = updates.split_at(link_update_count);
         match link_updates {
             [] => {}
             [update] if update.get_reason() == Reason::Removal => {
-                let mut column_mask = self.removals[update.get_index()].column_mask;
-                while column_mask != 0 {
-                    edits.push(Edit::new_link(
-                        node,
-                        column_mask.trailing_zeros() as u8,
-                        None,
-                    ));
-                    column_mask &= column_mask - 1;
-                }
+                let LinkRemoval { node, column_mask } = self.removals[update.get_index()];
+                let create_edit = |column| Edit::new_link(node, column as u8, None);
+                edits.extend(list_columns(column_mask).map(create_edit));
             }
-            _ => WORKSPACE.with_borrow_mut(|workspace| {
-                self.choose_row_links(batch, link_updates, workspace);
-                list_link_edits(batch, node, &mut workspace.neighbors, edits);
-            }),
+            _ => self.list_link_edits(batch, link_updates, workspace, edits),
         }
-        edits.extend(
-            other_updates
-                .iter()
-                .map(|update| self.edits[update.get_index()]),
-        );
+        edits.extend((other_updates.iter()).map(|update| self.edits[update.get_index()]));
     }
 
-    /// Leaves the new neighbors of the row that `updates` name in `workspace.neighbors`.
-    fn choose_row_links(
+    #[inline(always)]
+    fn list_link_edits(
         &self,
         batch: &Batch<'_>,
         updates: &[RowUpdate],
         workspace: &mut Workspace,
+        edits: &mut Vec<Edit>,
     ) {
-        let (first, neighbors) = (updates[0], &mut workspace.neighbors);
-        let mut node = Endpoint::from_stored(first.get_node());
-        neighbors.clear();
-        if first.get_reason() == Reason::OwnChoice {
-            let choice = &self.choices[first.get_index()];
-            node = choice.node;
-            neighbors.extend(&choice.neighbors);
-        } else {
-            let removed_mask = match first.get_reason() {
-                Reason::Removal => self.removals[first.get_index()].column_mask,
-                _ => 0,
-            };
-            let words = batch
-                .graph
-                .rows
-                .get_words(node.node)
-                .iter()
-                .enumerate()
-                .skip(1);
-            let kept_words = words.filter(|(column, _)| removed_mask >> column & 1 == 0);
-            neighbors.extend(
-                kept_words.filter_map(|(_, word)| load_link(word).map(Endpoint::from_stored)),
-            );
-        }
-        for update in (updates.iter()).filter(|update| update.get_reason() == Reason::Backlink) {
-            let source = self.choices[update.get_index()].node;
-            match (neighbors.iter_mut()).find(|neighbor| neighbor.node == source.node) {
-                Some(neighbor) => *neighbor = source,
-                None => neighbors.push(source),
+        let node = match updates[0].get_reason() {
+            Reason::OwnChoice => self.choices[updates[0].get_index()].node,
+            _ => Endpoint::from_stored(updates[0].get_node()),
+        };
+        let mut draft = RowDraft::load_row(&batch.graph.rows, node, &mut workspace.added_links);
+        for update in updates {
+            let index = update.get_index();
+            match update.get_reason() {
+                Reason::OwnChoice => draft.replace_links(&self.choices[index].neighbors),
+                Reason::Removal => draft.remove_links(self.removals[index].column_mask),
+                Reason::Backlink => draft.add_link(self.choices[index].node),
+                Reason::Edit => {}
             }
         }
-        let max_degree = batch.graph.config.get_max_degree();
-        if neighbors.len() > max_degree {
-            neighbors.retain(|neighbor| {
-                neighbor.insert_index.is_some() || batch.was_live(neighbor.node)
-            });
+        if let [update] = updates
+            && draft.is_overfull()
+            && let Some(shrunk_row) = (self.choices[update.get_index()].shrunk_rows.iter())
+                .find(|shrunk_row| shrunk_row.node == node.node)
+        {
+            draft.repeat_shrinking(shrunk_row);
         }
-        if neighbors.len() > max_degree {
-            workspace.pruner.shrink_row(batch, node, neighbors);
+        if draft.is_overfull() {
+            draft.shrink_row(batch, &mut workspace.pruner, &mut workspace.neighbors);
         }
-    }
-}
-
-/// Appends the fewest edits that give `node` these `neighbors`: a link that stays keeps its word.
-fn list_link_edits(
-    batch: &Batch<'_>,
-    node: u32,
-    neighbors: &mut Vec<Endpoint>,
-    edits: &mut Vec<Edit>,
-) {
-    let rows = &batch.graph.rows;
-    let mut old_targets = [u32::MAX; MAX_ROW_WIDTH];
-    if (node as usize) < rows.get_capacity() {
-        for (target, word) in old_targets.iter_mut().zip(rows.get_words(node)).skip(1) {
-            *target = load_link(word).unwrap_or(u32::MAX);
-        }
-    }
-    let mut kept_mask = 0_u64;
-    let row_width = batch.graph.config.row_width;
-    run_vectorized(
-        #[inline(always)]
-        || {
-            let mut added_count = 0;
-            for index in 0..neighbors.len() {
-                let (neighbor, mut match_mask) = (neighbors[index], 0_u64);
-                for (column, &target) in old_targets.iter().enumerate() {
-                    match_mask |= u64::from(target == neighbor.node) << column;
-                }
-                kept_mask |= match_mask;
-                neighbors[added_count] = neighbor;
-                added_count += usize::from(match_mask == 0);
-            }
-            neighbors.truncate(added_count);
-        },
-    );
-    // Words that must be overwritten anyway are used before empty ones.
-    let mut added_nodes = neighbors.iter().map(|neighbor| neighbor.node);
-    let columns = (1..row_width).filter(|&column| kept_mask >> column & 1 == 0);
-    for column in columns
-        .clone()
-        .filter(|&column| old_targets[column] != u32::MAX)
-    {
-        edits.push(Edit::new_link(node, column as u8, added_nodes.next()));
-    }
-    for (column, target) in columns
-        .filter(|&column| old_targets[column] == u32::MAX)
-        .zip(added_nodes)
-    {
-        edits.push(Edit::new_link(node, column as u8, Some(target)));
+        draft.list_edits(edits);
     }
 }

@@ -5,7 +5,7 @@
 
 use super::batch::Batch;
 use crate::header::{Header, Sweep};
-use crate::rows::FREE;
+use crate::rows::{FREE, Rows};
 use std::ops::Range;
 
 /// A sweep begins at one dead node per this many live ones.
@@ -21,11 +21,14 @@ const IDLE_ROW_COUNT: usize = 2048;
 #[derive(Default)]
 pub struct SweepStep {
     pub swept_slots: Range<u32>,
+    /// The slots to sweep in the next plan, if their repairs are prepared.
+    pub next_slots: Option<Range<u32>>,
     pub released_nodes: Vec<u32>,
     pub next_sweep: Sweep,
 }
 
-pub fn plan_sweep_step(batch: &Batch<'_>) -> SweepStep {
+/// With `prepared_end`, the step ends there, and this batch's deletes set the length of the next.
+pub fn plan_sweep_step(batch: &Batch<'_>, prepared_end: Option<u32>) -> SweepStep {
     let rows = &batch.graph.rows;
     let row_count = ROWS_PER_DELETE * batch.deleted_nodes.len()
         + if batch.is_idle() {
@@ -33,7 +36,7 @@ pub fn plan_sweep_step(batch: &Batch<'_>) -> SweepStep {
         } else {
             BUSY_ROW_COUNT
         };
-    let mut budget = row_count * ROW_COST;
+    let budget = row_count * ROW_COST;
     let mut step = SweepStep::default();
     match batch.view.header.sweep {
         _ if batch.is_reset => {
@@ -45,15 +48,9 @@ pub fn plan_sweep_step(batch: &Batch<'_>) -> SweepStep {
         }
         Sweep::Idle => {}
         Sweep::Repairing { cursor: start, end } => {
-            let mut cursor = start;
-            while cursor < end && budget > 0 {
-                budget = budget.saturating_sub(if rows.get_state(cursor) == FREE {
-                    1
-                } else {
-                    ROW_COST
-                });
-                cursor += 1;
-            }
+            let cursor = prepared_end.unwrap_or_else(|| find_step_end(rows, start..end, budget));
+            step.next_slots =
+                (cursor < end).then(|| cursor..find_step_end(rows, cursor..end, budget));
             step.swept_slots = start..cursor;
             step.next_sweep = if cursor < end {
                 Sweep::Repairing { cursor, end }
@@ -71,6 +68,17 @@ pub fn plan_sweep_step(batch: &Batch<'_>) -> SweepStep {
         }
     }
     step
+}
+
+/// Returns the end of the longest prefix of `slots` that `budget` pays for.
+fn find_step_end(rows: &Rows, slots: Range<u32>, mut budget: usize) -> u32 {
+    let mut cursor = slots.start;
+    while cursor < slots.end && budget > 0 {
+        let is_free = rows.get_state(cursor) == FREE;
+        budget = budget.saturating_sub(if is_free { 1 } else { ROW_COST });
+        cursor += 1;
+    }
+    cursor
 }
 
 /// Begins a sweep in `header`, which describes the graph after a batch, if one is due.

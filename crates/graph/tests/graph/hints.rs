@@ -1,4 +1,4 @@
-//! Inserts whose neighbors were searched on an earlier state of the graph.
+//! Inserts and repairs that were prepared on an earlier state of the graph.
 
 use crate::harness::{Generator, Table, Vector, create_options};
 use rand::RngExt;
@@ -99,6 +99,51 @@ fn link_to_the_nodes_that_were_inserted_during_the_search() {
         }
         table.check_invariants();
         let recall = table.measure_recall(&queries, 32);
+        assert!(recall > 0.97, "recall is {recall} at dimension {dimension}");
+    }
+}
+
+#[test]
+fn keep_the_invariants_and_recall_with_repairs_prepared_before_or_after_the_last_delta() {
+    for dimension in DIMENSIONS {
+        let table = Table::new(create_options(dimension, Metric::L2));
+        let mut generator = Generator::new(dimension, 3);
+        table.insert_vectors(&generator.generate_vectors(1500), 500);
+        let (mut repairs, mut step_count) = (None, 0);
+        for round in 0..500 {
+            let batch = HintedBatch::search_neighbors(&table, generator.generate_vectors(6));
+            let live_nodes = table.list_live_nodes();
+            let deletes: Vec<_> = live_nodes.sample(&mut generator.rng, 6).copied().collect();
+            let record = table.create_record(&batch.vectors, &deletes);
+            let inserts: Vec<_> = (record.inserts.iter())
+                .map(|(node, vector)| (*node, vector.as_slice()))
+                .collect();
+            let request = PlanRequest {
+                inserts: &inserts,
+                hints: &batch.hints.iter().map(Option::as_ref).collect::<Vec<_>>(),
+                deletes: &deletes,
+                repairs: repairs.as_ref(),
+                ..PlanRequest::default()
+            };
+            let delta = table.graph.plan(request, &table.vectors).unwrap().unwrap();
+            let prepare_repairs = || {
+                let step = delta.next_repair_step.clone()?;
+                Some(table.graph.prepare_repairs(step, &table.vectors))
+            };
+            let early_repairs = (round % 2 == 0).then(prepare_repairs);
+            table.write_vectors(&record);
+            table.graph.apply(&delta.bytes, &table.vectors).unwrap();
+            // Every seventh plan gets outdated repairs, which it must ignore.
+            if round % 7 != 0 {
+                repairs = early_repairs.unwrap_or_else(prepare_repairs);
+                step_count += usize::from(repairs.is_some());
+            }
+            table.check_invariants();
+        }
+        assert!(step_count > 200, "step_count is {step_count}");
+        let slot_count = table.graph.get_counts().slot_count;
+        assert!(slot_count < 1750, "slot_count is {slot_count}");
+        let recall = table.measure_recall(&generator.generate_vectors(200), 32);
         assert!(recall > 0.97, "recall is {recall} at dimension {dimension}");
     }
 }

@@ -5,7 +5,7 @@
 
 use super::lookahead::RecentNodes;
 use super::training::Trainer;
-use super::{Batch, NeighborHints};
+use super::{Batch, NeighborHints, RepairSteps, TableRepairs};
 use crate::catalog::{Catalog, TableEntry};
 use crate::decoded_document::DecodedDocument;
 use crate::document::{Document, DocumentBuilder, ReferenceList, VectorReference};
@@ -15,9 +15,17 @@ use crate::table::Table;
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
-use vecgraft_graph::{Graph, GraphError, PlanRequest};
+use vecgraft_graph::{Graph, GraphError, PlanRequest, RepairStep};
 use vecgraft_model::{Digests, NodeId, TableId};
 use vecgraft_vectors::StorageConfig;
+
+/// The results of the work that runs beside the plans.
+pub(super) struct GraphInputs<'a> {
+    pub hints: &'a NeighborHints,
+    pub repairs: &'a TableRepairs,
+    pub trainer: &'a Trainer,
+    pub recent_nodes: &'a mut RecentNodes,
+}
 
 /// The changes of one table.
 struct TablePlan<'a> {
@@ -29,18 +37,17 @@ struct TablePlan<'a> {
     inserts: Vec<(NodeId, &'a [u8])>,
     releases: Vec<NodeId>,
     graph_delta: Vec<u8>,
+    next_repair_step: Option<RepairStep>,
 }
 
 impl Batch<'_> {
-    /// Returns `None` if the batch changes nothing. Adds its inserts to `recent_nodes`.
+    /// The record is `None` if the batch changes nothing. Adds its inserts to `inputs.recent_nodes`.
     pub(super) fn build_record(
         self,
         storage: &StorageConfig,
         sweep_percent: u8,
-        hints: &NeighborHints,
-        trainer: &Trainer,
-        recent_nodes: &mut RecentNodes,
-    ) -> Result<Option<Vec<u8>>, GraphError> {
+        inputs: &mut GraphInputs<'_>,
+    ) -> Result<(Option<Vec<u8>>, RepairSteps), GraphError> {
         let (state, catalog) = (self.overlay.state, &*self.overlay.catalog);
         let tables = state.list_tables(catalog, storage);
         let load_graph = |(table, entry): (&Arc<Table>, &TableEntry)| {
@@ -74,9 +81,13 @@ impl Batch<'_> {
         for plan in &mut plans {
             digests.vectors = digests.vectors.wrapping_add(plan.compute_vector_digest());
             if self.may_change_graphs() {
-                let digest =
-                    plan.plan_graph(hints, trainer, &recent_nodes.list_nodes(plan.table.id))?;
-                digests.links = digests.links.wrapping_add(digest);
+                digests.links = digests.links.wrapping_add(plan.plan_graph(inputs)?);
+            }
+        }
+        let mut repair_steps = RepairSteps::default();
+        for ((plan, table), graph) in plans.iter_mut().zip(&tables).zip(&graphs) {
+            if let (Some(step), Some(graph)) = (plan.next_repair_step.take(), graph) {
+                repair_steps.0.push((table.clone(), graph.clone(), step));
             }
         }
         let mut record = Record {
@@ -94,18 +105,18 @@ impl Batch<'_> {
                 .filter_map(TablePlan::take_change)
                 .collect(),
         };
-        recent_nodes.push_batch(&record.table_changes);
+        inputs.recent_nodes.push_batch(&record.table_changes);
         if record.position == state.cursor.position {
             if record.catalog.is_none()
                 && record.changes.is_empty()
                 && record.table_changes.is_empty()
             {
-                return Ok(None);
+                return Ok((None, repair_steps));
             }
             // Background work alone takes a position, so that equal positions have equal digests.
             record.position.0 += 1;
         }
-        Ok(Some(record.encode_record()))
+        Ok((Some(record.encode_record()), repair_steps))
     }
 }
 
@@ -217,6 +228,7 @@ impl<'a> TablePlan<'a> {
             inserts: Vec::new(),
             releases: Vec::new(),
             graph_delta: Vec::new(),
+            next_repair_step: None,
         }
     }
 
@@ -243,28 +255,24 @@ impl<'a> TablePlan<'a> {
     }
 
     /// Returns the link digest after the planned delta.
-    fn plan_graph(
-        &mut self,
-        hints: &NeighborHints,
-        trainer: &Trainer,
-        recent_nodes: &[NodeId],
-    ) -> Result<u64, GraphError> {
+    fn plan_graph(&mut self, inputs: &GraphInputs<'_>) -> Result<u64, GraphError> {
         self.free_slots = None;
         let Some(graph) = self.graph else {
             return Ok(0);
         };
-        let hints = hints.find_hints(self.table.id, &self.inserts);
+        let hints = inputs.hints.find_hints(self.table.id, &self.inserts);
         let request = PlanRequest {
             inserts: &self.inserts,
             hints: &hints,
-            training: trainer.get_training(self.table.id),
-            recent_nodes,
+            training: inputs.trainer.get_training(self.table.id),
+            recent_nodes: &inputs.recent_nodes.list_nodes(self.table.id),
+            repairs: inputs.repairs.0.get(&self.table.id),
             deletes: &self.releases,
         };
         let Some(delta) = graph.plan(request, self.table)? else {
             return Ok(graph.get_digest());
         };
-        self.graph_delta = delta.bytes;
+        (self.graph_delta, self.next_repair_step) = (delta.bytes, delta.next_repair_step);
         Ok(delta.digest)
     }
 

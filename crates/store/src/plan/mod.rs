@@ -9,11 +9,13 @@ mod expiry;
 mod finalize;
 mod key_commands;
 mod lookahead;
+mod repairs;
 mod sweep;
 mod training;
 
 pub(crate) use conform::check_vector;
 pub use lookahead::{NeighborFinder, NeighborHints};
+pub use repairs::{RepairSteps, TableRepairs};
 
 use crate::keyspace::PREFETCH_GROUP_SIZE;
 use crate::overlay::Overlay;
@@ -22,6 +24,8 @@ use crate::record::compute_record_hash;
 use crate::store::{GraphMode, State};
 use crate::{Calibration, Store};
 use bytes::Bytes;
+use finalize::GraphInputs;
+use std::mem::take;
 use sweep::Sweep;
 use vecgraft_model::*;
 
@@ -43,6 +47,7 @@ pub struct PlannedBatch {
     pub record: Option<Bytes>,
     /// One for each transaction. They hold only if the record is applied, not skipped.
     pub results: Vec<TransactionResult>,
+    pub repair_steps: RepairSteps,
 }
 
 /// One per leadership term. Plan the next batch only after the last one was applied or abandoned.
@@ -51,8 +56,9 @@ pub struct Planner {
     /// The sweep before and after the last batch, each with the record hash at which it is valid.
     sweeps: [(u64, Option<Sweep>); 2],
     recent_nodes: lookahead::RecentNodes,
-    /// Used and cleared by the next plan.
+    /// Used and cleared by the next plan, like `repairs`.
     pub hints: NeighborHints,
+    pub repairs: TableRepairs,
     trainer: training::Trainer,
     pub(crate) limits: StepLimits,
 }
@@ -134,7 +140,7 @@ impl Planner {
         maintenance: &[Maintenance],
         now_unix_ms: u64,
     ) -> PlannedBatch {
-        let hints = std::mem::take(&mut self.hints);
+        let (hints, repairs) = (take(&mut self.hints), take(&mut self.repairs));
         let _gate = store.apply_gate.read();
         let state = store.state.read();
         self.trainer.update_jobs(&state.tables);
@@ -176,19 +182,19 @@ impl Planner {
             return refuse_batch(&state, transactions, "the graph must be rebuilt".to_owned());
         }
         let sweep_percent = sweep.as_ref().map_or(0, |sweep| sweep.get_percent(&state));
-        let record = batch.build_record(
-            &store.options.vector_storage,
-            sweep_percent,
-            &hints,
-            &self.trainer,
-            &mut self.recent_nodes,
-        );
+        let mut inputs = GraphInputs {
+            hints: &hints,
+            repairs: &repairs,
+            trainer: &self.trainer,
+            recent_nodes: &mut self.recent_nodes,
+        };
+        let record = batch.build_record(&store.options.vector_storage, sweep_percent, &mut inputs);
         // A failed disk read yields zeros, which must reach neither a record nor a reply.
         if let Some(damage) = state.get_damage() {
             return refuse_batch(&state, transactions, damage.to_string());
         }
-        let record = match record {
-            Ok(record) => record,
+        let (record, repair_steps) = match record {
+            Ok(outputs) => outputs,
             Err(error) => return refuse_batch(&state, transactions, error.to_string()),
         };
         let record_hash = record.as_deref().map_or(parent_hash, compute_record_hash);
@@ -196,6 +202,7 @@ impl Planner {
         PlannedBatch {
             record: record.map(Bytes::from),
             results,
+            repair_steps,
         }
     }
 
@@ -225,6 +232,7 @@ fn refuse_batch(state: &State, transactions: &[Transaction], reason: String) -> 
     PlannedBatch {
         record: None,
         results: transactions.iter().map(refuse).collect(),
+        repair_steps: RepairSteps::default(),
     }
 }
 
@@ -247,7 +255,7 @@ impl<'a> Batch<'a> {
 
     /// Takes the next position if something changed since the last one.
     fn take_position(&mut self) {
-        self.position.0 += u64::from(std::mem::take(&mut self.has_change));
+        self.position.0 += u64::from(take(&mut self.has_change));
     }
 
     fn execute_maintenance(&mut self, request: &Maintenance) {

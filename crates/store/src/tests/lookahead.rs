@@ -1,4 +1,4 @@
-//! Neighbor searches and trainings that run while records are applied.
+//! Neighbor searches, repairs and trainings that run while records are applied.
 
 use super::fixture::*;
 use crate::*;
@@ -29,8 +29,11 @@ fn keep_all_nodes_equal_across_failovers_skipped_records_and_slot_reuse() {
     let (mut primary, mut follower) = (Primary::new(4), create_store(7));
     primary.write_one(create_index("products", "p:"));
     let mut transactions = generate_batch(&mut random);
-    for batch_index in 0..BATCH_COUNT {
-        let record = primary.plan_batch(&transactions, &[]).record.unwrap();
+    let mut repair_step_count = 0;
+    for batch_index in 0..2 * BATCH_COUNT {
+        let planned = primary.plan_batch(&transactions, &[]);
+        let record = planned.record.unwrap();
+        repair_step_count += usize::from(!planned.repair_steps.is_empty());
         let is_deposed = batch_index % 20 == 19;
         if is_deposed {
             primary.feed_follower(&follower);
@@ -43,8 +46,13 @@ fn keep_all_nodes_equal_across_failovers_skipped_records_and_slot_reuse() {
             primary.run_batch(&[], &[begin]);
         }
         transactions = generate_batch(&mut random);
+        if batch_index >= BATCH_COUNT {
+            // A sweep then spans several batches.
+            transactions.truncate(10);
+        }
         let log_index = primary.log.len() as u64 + 1;
-        let (outcome, hints) = std::thread::scope(|scope| {
+        let (outcome, hints, repairs) = std::thread::scope(|scope| {
+            let repair = scope.spawn(|| planned.repair_steps.prepare_repairs());
             let search = scope.spawn(|| {
                 let (mut finder, mut hints) = (NeighborFinder::default(), NeighborHints::default());
                 for transaction in &transactions {
@@ -53,7 +61,7 @@ fn keep_all_nodes_equal_across_failovers_skipped_records_and_slot_reuse() {
                 hints
             });
             let outcome = primary.store.apply(log_index, &record).unwrap();
-            (outcome, search.join().unwrap())
+            (outcome, search.join().unwrap(), repair.join().unwrap())
         });
         assert_eq!(outcome == ApplyOutcome::Skipped, is_deposed);
         primary.log.push((log_index, record));
@@ -62,9 +70,13 @@ fn keep_all_nodes_equal_across_failovers_skipped_records_and_slot_reuse() {
             51 => _ = primary.write_one(create_index("products", "p:")),
             _ => {}
         }
-        primary.planner.hints = hints;
+        (primary.planner.hints, primary.planner.repairs) = (hints, repairs);
         check_derived_state(&primary.store);
     }
+    assert!(
+        repair_step_count > 10,
+        "repair_step_count is {repair_step_count}"
+    );
     primary.feed_follower(&follower);
     check_derived_state(&follower);
     assert_eq!(follower.get_cursor(), primary.store.get_cursor());
