@@ -32,7 +32,11 @@ A later comparison of that table with the documents closed these gaps:
 
 Not checked here: `FAILOVER FORCE` where it may lose writes, `BACKUP`, `FLUSHALL`, TEXT filters,
 `VECTOR_RANGE`, searches without KNN, `FLAT` indexes and a full disk. They have black-box tests of
-their own, without random faults.
+their own, without random faults. A third comparison, with the command reference, found statements that
+only the parser's and the store's tests covered: half-precision vectors, `--max-memory`, a `SCAN` cursor
+on another node, `SKIPINITIALSCAN`, and TEXT, `ismissing` and range queries after a sync.
+`tests/server/test_command_reference.py` now runs them through the socket. It found one defect: `SHUTDOWN`
+replied `OK`, which redis-py reports as a failure.
 
 ## Unknown outcomes
 
@@ -150,5 +154,36 @@ On c88681d, three 8-core voters and three 4-core replicas took 53.9M writes at 1
 failovers with no violation or rebuild. Latency was not level: in the last ten minutes the write p99 rose
 from under 0.6 s to 3.3 to 3.9 s. In one of those minutes the primary logged 78 commits of over 200 ms,
 and those that we read waited for the followers. The primary ran near its machine's capacity, and other
-runs on such machines lost CPU time to their hosts, but neither was shown to be the cause. The next soak
-should record each node's stolen CPU time.
+runs on such machines lost CPU time to their hosts, but neither was shown to be the cause.
+
+Its logs had not been kept, so we repeated ten minutes of it with each machine's counters sampled every
+5 s. One voter's host began to withhold CPU time, and the symptom returned whenever that voter led:
+
+| Primary | Stolen CPU time | Median fsync | Disk writes, which follow the write rate | Commits over 200 ms |
+|---|---|---|---|---|
+| The other two voters | 0.4 to 4% | 0.7 to 0.8 ms | 36 to 52 MB/s | 0 |
+| That voter | 40 to 47%, later 19% | 5 ms, later 2 ms | 22 MB/s, later 37 | 20 |
+
+- The primary needs 4.5 of its 8 virtual cores for this load, so it cannot sustain the rate on half of them.
+- A p99 of 3.3 to 3.9 s is no stall. The client skips requests that are 3 s late, and 8,192 more are in
+  flight, so any sustained overload shows as that figure.
+- "Waited for the followers" was a wrong reading. The slow commits again had all their time in
+  `majority_fsync_ms` while both followers were healthy. That span includes the primary's own Raft and
+  network threads.
+
+This shows a cause that is sufficient, not that the first soak had it. The `trend` now has one entry
+for each minute, names the primary, and separates failovers from steady latency.
+
+## Second reading of three replaced checks
+
+| Check | Finding | Change |
+|---|---|---|
+| The simulation's comparison of commits across a forced failover | As strict as both earlier forms. The fork index comes from the forced node, which cannot lower it unnoticed, because truncating a committed entry is a violation of its own. | None |
+| The write delay on losing a follower | The three phases had replaced the figure from loss to rejoin, and the headline gave only the first. An outage across the restart was also split in two. | `overall` is that figure again. |
+| Field writes leave links alone | Retrying until one round passed hid a defect that acts only once, such as on a document's first new field. | The vector digest may never change. A second case has too few rows for a quantizer, and gets no retry. |
+
+## The cost of a check
+
+The check of ten minutes had not ended after six more on 4 cores. In a build without link-time
+optimization, `zip` stayed a call inside the matrix kernel. Index loops, and generating each answer's
+vectors once and together instead of twice and singly, cut the CPU time of a check from 47 s to 16 s.

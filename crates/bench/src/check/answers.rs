@@ -12,7 +12,7 @@ pub fn check_answers(checker: &Checker) {
     checker.history.events.par_iter().for_each(|event| {
         let result = match &event.kind {
             EventKind::Search(search) => check_search(checker, search),
-            EventKind::Read { key, content, .. } => check_content(checker, *key, content),
+            EventKind::Read { key, content, .. } => check_read(checker, *key, content),
             EventKind::Malformed(message) => Err(message.clone()),
             _ => Ok(()),
         };
@@ -30,19 +30,30 @@ fn report_answer(checker: &Checker, event: &Event, message: &str) {
 
 /// Returns true if `score` is the distance from the query of `search` to the vector of `row`.
 pub fn is_score_of_row(checker: &Checker, search: &Search, score: f32, row: u32) -> bool {
-    let mut vector = Vec::new();
-    checker.dataset.fill_vectors(&[row], &mut vector);
+    is_score_of_vector(checker, search, score, &generate_vectors(checker, &[row]))
+}
+
+fn is_score_of_vector(checker: &Checker, search: &Search, score: f32, vector: &[f32]) -> bool {
     let query = checker.history.queries.get_vector(search.query_index);
-    let expected_score = checker.dataset.spec.metric.compute_distance(query, &vector);
+    let expected_score = checker.dataset.spec.metric.compute_distance(query, vector);
     (score - expected_score).abs() <= SCORE_TOLERANCE * expected_score.abs().max(1.0)
 }
 
-fn check_content(checker: &Checker, key: u32, content: &Content) -> Result<(), String> {
-    let (row, mut vector) = (content.document.row, Vec::new());
-    checker
-        .dataset
-        .fill_vectors((row != ABSENT).then_some(row).as_slice(), &mut vector);
-    if content.row_hash != compute_row_hash(&checker.dataset, row, &vector) {
+fn generate_vectors(checker: &Checker, rows: &[u32]) -> Vec<f32> {
+    let mut vectors = Vec::new();
+    checker.dataset.fill_vectors(rows, &mut vectors);
+    vectors
+}
+
+fn check_read(checker: &Checker, key: u32, content: &Content) -> Result<(), String> {
+    let row = Some(content.document.row).filter(|&row| row != ABSENT);
+    check_content(checker, key, content, &generate_vectors(checker, row.as_slice()))
+}
+
+/// `vector` is that of the content's row, or empty if it has none.
+fn check_content(checker: &Checker, key: u32, content: &Content, vector: &[f32]) -> Result<(), String> {
+    let row = content.document.row;
+    if content.row_hash != compute_row_hash(&checker.dataset, row, vector) {
         return Err(format!(
             "the fields of {} are not those of row {row}",
             format_key(key)
@@ -65,10 +76,16 @@ fn check_search(checker: &Checker, search: &Search) -> Result<(), String> {
     if !hits.is_sorted_by_key(|hit| hit.score) {
         return Err(format!("hits are not sorted by score: {hits:?}"));
     }
-    for (hit, content) in hits.iter().zip(&search.contents) {
-        check_content(checker, hit.key, content)?;
+    let rows = Vec::from_iter(search.contents.iter().map(|content| content.document.row));
+    if let Some(index) = rows.iter().position(|&row| row == ABSENT) {
+        return Err(format!("{:?} has no vector", hits[index]));
+    }
+    let vectors = generate_vectors(checker, &rows);
+    let vectors = vectors.chunks(checker.dataset.get_dimension());
+    for ((hit, content), vector) in hits.iter().zip(&search.contents).zip(vectors) {
+        check_content(checker, hit.key, content, vector)?;
         let document = content.document;
-        if document.row == ABSENT || !is_score_of_row(checker, search, hit.score, document.row) {
+        if !is_score_of_vector(checker, search, hit.score, vector) {
             return Err(format!("the score of {hit:?} is not that of {document:?}"));
         }
         let taxonomy = checker.dataset.get_taxonomy(document.row);

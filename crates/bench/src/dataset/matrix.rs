@@ -75,6 +75,10 @@ fn multiply_panels(matrix: &PackedMatrix, rows: &[f32], output: &mut [f32]) {
 }
 
 #[inline(always)]
+#[expect(
+    clippy::needless_range_loop,
+    reason = "without link-time optimization `zip` is not inlined here, which is 4 times slower"
+)]
 fn multiply_tile<const ROW_COUNT: usize>(
     panel: &[PanelRow],
     rows: &[f32],
@@ -85,10 +89,10 @@ fn multiply_tile<const ROW_COUNT: usize>(
         std::array::from_fn(|index| &rows[index * panel.len()..][..panel.len()]);
     let mut sums = [[0.0f32; PANEL_WIDTH]; ROW_COUNT];
     for (inner, weights) in panel.iter().enumerate() {
-        for (row, row_sums) in rows.iter().zip(&mut sums) {
-            let factor = row[inner];
-            for (sum, weight) in row_sums.iter_mut().zip(&weights.0) {
-                *sum = factor.mul_add(*weight, *sum);
+        for index in 0..ROW_COUNT {
+            let factor = rows[index][inner];
+            for lane in 0..PANEL_WIDTH {
+                sums[index][lane] = factor.mul_add(weights.0[lane], sums[index][lane]);
             }
         }
     }
