@@ -3,7 +3,6 @@
 The parser and the store have tests of their own. These check the whole path, through the socket.
 """
 
-import contextlib
 import time
 from collections.abc import Callable
 from typing import Any
@@ -167,7 +166,6 @@ def test_refuse_growth_at_the_memory_limit_until_data_is_deleted(cluster: Cluste
 
 def test_exit_cleanly_on_the_shutdown_command(primary: Node) -> None:
     run_command(primary, "HSET k a 1")
-    with contextlib.suppress(redis.ConnectionError):
-        primary.execute("SHUTDOWN")
+    primary.connect().shutdown()
     assert primary.wait_for_exit() == 0
     assert run_command(primary.start().wait_until_serving(), "HGET k a") == b"1"

@@ -38,8 +38,12 @@ pub struct Node {
 }
 
 impl Node {
-    /// Opens the data directory and returns while the data loads. Blocks the calling thread.
+    /// Opens the data directory and returns while the data loads. Blocks the calling thread. A
+    /// process can start only one node.
     pub fn start(config: NodeConfig) -> Result<Arc<Self>, NodeError> {
+        // Otherwise the pool would take the name and the priority of the first thread that uses it.
+        let pool = rayon::ThreadPoolBuilder::new().thread_name(|_| "worker".to_owned());
+        pool.build_global().map_err(std::io::Error::other)?;
         let (directory, temporary_directory) = match &config.data_directory {
             Some(directory) => (directory.clone(), None),
             None => {

@@ -47,11 +47,21 @@ fn generate_vectors(checker: &Checker, rows: &[u32]) -> Vec<f32> {
 
 fn check_read(checker: &Checker, key: u32, content: &Content) -> Result<(), String> {
     let row = Some(content.document.row).filter(|&row| row != ABSENT);
-    check_content(checker, key, content, &generate_vectors(checker, row.as_slice()))
+    check_content(
+        checker,
+        key,
+        content,
+        &generate_vectors(checker, row.as_slice()),
+    )
 }
 
 /// `vector` is that of the content's row, or empty if it has none.
-fn check_content(checker: &Checker, key: u32, content: &Content, vector: &[f32]) -> Result<(), String> {
+fn check_content(
+    checker: &Checker,
+    key: u32,
+    content: &Content,
+    vector: &[f32],
+) -> Result<(), String> {
     let row = content.document.row;
     if content.row_hash != compute_row_hash(&checker.dataset, row, vector) {
         return Err(format!(

@@ -310,6 +310,7 @@ impl Connection {
         self.channel.finish_writes().await?;
         let written_position = self.channel.replies.get_last_write_position();
         let is_abandonable = matches!(command, NodeCommand::Wait { .. });
+        let is_shutdown = matches!(command, NodeCommand::Shutdown);
         let execution = execute_node_command(self.server.clone(), command, written_position);
         let reply = match is_abandonable {
             true => self.channel.wait_while_open(execution).await?,
@@ -321,6 +322,8 @@ impl Connection {
                 .map_err(io::Error::from)?,
         };
         match reply {
+            // Redis clients take any reply to `SHUTDOWN` for a failure.
+            Ok(_) if is_shutdown => return Err(CloseReason::CloseRequested),
             Ok(NodeReply::Value(reply)) => self.write_reply(&reply),
             Ok(NodeReply::Text(text)) => self.channel.replies.get_writer().write_verbatim(&text),
             Err(error) => self.write_reply(&Reply::Error(error)),
