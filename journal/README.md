@@ -47,6 +47,7 @@ product as it is.
 - [The log on disk](log-segments.md)
 - [Checkpoints](checkpoints.md)
 - [Vectors on disk](disk-mode-vectors.md)
+- [Resident memory under mixed writes](resident-memory.md)
 
 ## Clients
 

@@ -13,31 +13,6 @@ pub const BLOCK_BYTES: usize = 4096;
 /// Before this Linux version, ext4 runs direct writes of partial blocks one at a time.
 const MIN_SECTOR_WRITE_KERNEL_VERSION: [u32; 2] = [6, 5];
 
-/// Reusable scratch memory that starts at a multiple of [`BLOCK_BYTES`].
-#[derive(Default)]
-pub struct AlignedBuffer {
-    storage: Vec<u8>,
-}
-
-impl AlignedBuffer {
-    /// Returns `byte_count` bytes, whose content is unspecified if the buffer had to grow.
-    pub fn get_bytes_mut(&mut self, byte_count: usize) -> &mut [u8] {
-        if self.storage.len() < byte_count + BLOCK_BYTES {
-            self.storage = vec![0; (byte_count + BLOCK_BYTES).max(2 * self.storage.len())];
-        }
-        let start = self.storage.as_ptr().align_offset(BLOCK_BYTES);
-        &mut self.storage[start..start + byte_count]
-    }
-}
-
-impl AsRef<[u8]> for AlignedBuffer {
-    /// Returns at least the bytes of the last [`AlignedBuffer::get_bytes_mut`] call.
-    fn as_ref(&self) -> &[u8] {
-        let start = self.storage.as_ptr().align_offset(BLOCK_BYTES);
-        self.storage.get(start..).unwrap_or_default()
-    }
-}
-
 /// A file opened twice: for buffered I/O and, if the file system supports it, for direct I/O.
 pub struct BlockFile {
     buffered: File,
@@ -124,21 +99,6 @@ impl BlockFile {
         if let Some(length) = NonZeroU64::new(byte_count as u64) {
             // The advice is optional: without it, the read that follows waits for the disk.
             let _ = rustix::fs::fadvise(&self.buffered, offset, Some(length), Advice::WillNeed);
-        }
-    }
-
-    /// Drops the clean blocks that overlap a range from the page cache.
-    pub fn evict_range(&self, offset: u64, byte_count: usize) {
-        let skipped_bytes = offset as usize % BLOCK_BYTES;
-        let length =
-            NonZeroU64::new((skipped_bytes + byte_count).next_multiple_of(BLOCK_BYTES) as u64);
-        if length.is_some() {
-            let _ = rustix::fs::fadvise(
-                &self.buffered,
-                offset - skipped_bytes as u64,
-                length,
-                Advice::DontNeed,
-            );
         }
     }
 

@@ -30,7 +30,15 @@ enum Command {
     Bench(Box<vecgraft_bench::BenchCommand>),
 }
 
+/// The allocator is built without huge pages, because it cannot return a partly free one to the
+/// kernel. At its start it disables them for the whole process, but tables and I/O buffers need them.
+fn allow_huge_pages() {
+    // Without huge pages the process is only slower.
+    let _ = rustix::thread::disable_transparent_huge_pages(false);
+}
+
 fn main() -> ExitCode {
+    allow_huge_pages();
     let result = match Command::parse() {
         Command::Server(options) => vecgraft_server::run_server(*options),
         Command::Cluster(options) => cluster::run_cluster(options),

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::thread;
-use vecgraft_disk::BlockFile;
+use vecgraft_disk::{AlignedBuffer, BlockFile};
 use vecgraft_model::NodeId;
 
 /// Reads that one caller keeps in flight.
@@ -121,7 +121,8 @@ impl DiskRows {
                 if let Some(buffered_vector) = &buffered_vectors[index] {
                     vector.copy_from_slice(buffered_vector);
                 } else {
-                    self.read_slot(file, slot, vector)?;
+                    file.read_cached(vector, self.layout.get_slot_offset(slot.0))
+                        .map_err(|error| self.report_damage(error.into()))?;
                     self.verify_vector(file, checksums, slot, vector)?;
                 }
                 visit(group_index * READ_QUEUE_DEPTH + index, vector);
@@ -166,8 +167,7 @@ impl DiskRows {
         if let Some(buffered_vector) = state.get_vector(slot) {
             vector.copy_from_slice(buffered_vector);
         } else {
-            file.evict_range(self.layout.get_slot_offset(slot.0), vector.len());
-            self.read_slot(file, slot, vector)?;
+            self.read_slot_uncached(file, slot, vector)?;
         }
         let (checksum, expected_checksum) = (
             checksums.compute_checksum(vector),
@@ -184,14 +184,22 @@ impl DiskRows {
         }))
     }
 
-    fn read_slot(
+    fn read_slot_uncached(
         &self,
         file: &BlockFile,
         slot: NodeId,
         vector: &mut [u8],
     ) -> Result<(), VectorError> {
-        file.read_cached(vector, self.layout.get_slot_offset(slot.0))
-            .map_err(|error| self.report_damage(error.into()))
+        let sectors = self
+            .layout
+            .get_slot_sectors(slot.0, file.get_sector_bytes());
+        let mut buffer = AlignedBuffer::default();
+        let bytes = buffer.get_bytes_mut((sectors.end - sectors.start) as usize);
+        file.read_uncached(bytes, sectors.start)
+            .map_err(|error| self.report_damage(error.into()))?;
+        let offset = (self.layout.get_slot_offset(slot.0) - sectors.start) as usize;
+        vector.copy_from_slice(&bytes[offset..][..vector.len()]);
+        Ok(())
     }
 
     fn report_damage(&self, error: VectorError) -> VectorError {

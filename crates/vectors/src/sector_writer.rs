@@ -30,8 +30,7 @@ pub(crate) fn write_slots(
     slot_writes: &[SlotWrite],
     finish_run: impl Fn(&[SlotWrite]) + Sync,
 ) -> io::Result<()> {
-    let sector_bytes = file.get_sector_bytes() as u64;
-    let runs = Mutex::new(split_runs(layout, sector_bytes, slot_writes));
+    let runs = Mutex::new(split_runs(layout, file.get_sector_bytes(), slot_writes));
     let take_run = || runs.lock().next();
     let write_runs = || {
         let mut buffer = AlignedBuffer::default();
@@ -66,14 +65,11 @@ pub(crate) fn write_slots(
 /// Splits `slot_writes` into runs, each with the disjoint range of whole sectors that holds it.
 fn split_runs(
     layout: FileLayout,
-    sector_bytes: u64,
+    sector_bytes: usize,
     mut slot_writes: &[SlotWrite],
 ) -> impl Iterator<Item = (Range<u64>, &[SlotWrite])> {
-    let get_sectors = move |(slot_index, _): &SlotWrite| {
-        let offset = layout.get_slot_offset(*slot_index);
-        let end = offset + layout.vector_bytes as u64;
-        offset - offset % sector_bytes..end.next_multiple_of(sector_bytes)
-    };
+    let get_sectors =
+        move |(slot_index, _): &SlotWrite| layout.get_slot_sectors(*slot_index, sector_bytes);
     std::iter::from_fn(move || {
         let mut sectors = get_sectors(slot_writes.first()?);
         let mut run_length = 1;
@@ -112,10 +108,10 @@ mod tests {
                 let (mut previous_end, mut covered_writes) = (0, Vec::new());
                 for (sectors, run) in split_runs(layout, sector_bytes, &slot_writes) {
                     assert!(sectors.start >= previous_end);
-                    assert_eq!((sectors.start | sectors.end) % sector_bytes, 0);
+                    assert_eq!((sectors.start | sectors.end) % sector_bytes as u64, 0);
                     assert!(sectors.start <= layout.get_slot_offset(run[0].0));
                     assert!(sectors.end >= layout.get_slot_offset(run[run.len() - 1].0 + 1));
-                    if (vector_bytes as u64).is_multiple_of(sector_bytes) {
+                    if vector_bytes.is_multiple_of(sector_bytes) {
                         let byte_count = sectors.end - sectors.start;
                         assert_eq!(byte_count, (run.len() * vector_bytes) as u64);
                         assert!(byte_count < MAX_WRITE_BYTES + vector_bytes as u64);

@@ -9,6 +9,7 @@
 //! verifies them after the redo.
 
 use crate::VectorError;
+use std::ops::Range;
 use std::path::Path;
 use vecgraft_disk::{BLOCK_BYTES, BlockFile};
 use vecgraft_model::TableId;
@@ -27,6 +28,13 @@ pub(crate) struct FileLayout {
 impl FileLayout {
     pub fn get_slot_offset(self, slot_index: u32) -> u64 {
         HEADER_BYTES + u64::from(slot_index) * self.vector_bytes as u64
+    }
+
+    /// Returns the smallest range of whole sectors that holds a slot.
+    pub fn get_slot_sectors(self, slot_index: u32, sector_bytes: usize) -> Range<u64> {
+        let (offset, sector_bytes) = (self.get_slot_offset(slot_index), sector_bytes as u64);
+        let end = offset + self.vector_bytes as u64;
+        offset - offset % sector_bytes..end.next_multiple_of(sector_bytes)
     }
 
     pub fn create_file(self, path: &Path) -> Result<BlockFile, VectorError> {

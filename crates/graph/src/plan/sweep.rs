@@ -9,11 +9,11 @@ use crate::rows::{FREE, Rows};
 use std::ops::Range;
 
 /// A sweep begins at one dead node per this many live ones.
-const LIVE_NODES_PER_DEAD_NODE: u32 = 25;
+const LIVE_NODES_PER_DEAD_NODE: u32 = 40;
 /// The cost of repairing a used row, where reading a slot's state costs 1.
 const ROW_COST: usize = 16;
 /// Rows swept per delete: enough to end a sweep before the next one is due.
-const ROWS_PER_DELETE: usize = 32;
+const ROWS_PER_DELETE: usize = 50;
 /// Rows swept per batch that has inserts or deletes, and per batch that has none.
 const BUSY_ROW_COUNT: usize = 16;
 const IDLE_ROW_COUNT: usize = 2048;
