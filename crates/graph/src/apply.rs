@@ -86,10 +86,7 @@ impl Graph {
     fn apply_row_edits(&self, deltas: &[Delta], slot_count: u32) {
         let edit_count: usize = deltas.iter().map(|delta| delta.edits.len()).sum();
         if edit_count < MIN_PARALLEL_EDIT_COUNT {
-            deltas
-                .iter()
-                .for_each(|delta| self.rows.apply_edits(&delta.edits));
-            return;
+            return (self.rows).apply_edits(deltas.iter().flat_map(|delta| &delta.edits));
         }
         let max_count = (edit_count / MIN_PARTITION_EDIT_COUNT).min(MAX_PARTITION_COUNT);
         let range_bits = (slot_count as usize)
@@ -121,8 +118,7 @@ impl Graph {
             .rev()
             .with_max_len(1)
             .for_each(|index| {
-                let edits: Vec<_> = groups.iter().map(|group| &group[index][..]).collect();
-                self.rows.apply_edits(&edits.concat());
+                (self.rows).apply_edits(groups.iter().flat_map(|group| &group[index]));
             });
     }
 }

@@ -234,11 +234,12 @@ impl Rows {
     }
 
     /// Applies `edits` in order. No other thread may be writing to their rows.
-    pub fn apply_edits(&self, edits: &[Edit]) {
+    pub fn apply_edits<'a>(&self, edits: impl Iterator<Item = &'a Edit> + Clone) {
         const PREFETCH_DISTANCE: usize = 32;
         let mut digest_change = 0_u64;
-        for (index, &edit) in edits.iter().enumerate() {
-            if let Some(later_edit) = edits.get(index + PREFETCH_DISTANCE) {
+        let mut later_edits = edits.clone().skip(PREFETCH_DISTANCE);
+        for &edit in edits {
+            if let Some(later_edit) = later_edits.next() {
                 match self
                     .get_words(later_edit.node)
                     .get(usize::from(later_edit.column))
