@@ -3,12 +3,15 @@
 //! The key table uses linear hashing with chains through the slots. It splits one bucket per
 //! insert, so it never rehashes as a whole and never holds two copies.
 
+use super::PREFETCH_GROUP_SIZE;
 use super::arena::{Arena, CellAddress};
 use super::buffer::Buffer;
 use crate::document::Document;
 use vecgraft_memory::prefetch_bytes;
 
 const NO_SLOT: u32 = u32::MAX;
+/// The size of the bitmap with which a rebuild of the key table looks for repeated keys.
+const HASH_BITS_PER_SLOT: usize = 8;
 
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]
@@ -61,12 +64,55 @@ impl DocumentTable {
             + self.arena.get_memory_bytes()
     }
 
-    /// Sizes the key table for `document_count` documents, if no document is stored.
-    pub fn reserve_documents(&mut self, document_count: usize) {
-        if self.document_count == 0 && document_count > self.buckets.len() {
-            self.buckets.grow_to(document_count);
-            self.buckets.fill(NO_SLOT);
+    /// Stores a document in a new slot and returns its index. No lookup finds it, and no other
+    /// change is allowed, until [`Self::rebuild_key_table`].
+    #[inline]
+    pub fn append_document(&mut self, stripe_hash: u32, document: Document) -> u32 {
+        let slot_index = self.get_slot_count();
+        self.slots.push_element(Slot {
+            cell: self.arena.allocate_cell(slot_index, document.get_bytes()),
+            bucket_hash: stripe_hash.reverse_bits(),
+            next_index: NO_SLOT,
+        });
+        self.document_count += 1;
+        slot_index
+    }
+
+    /// Links all slots, none of which may be free, into a key table of their number. Returns the
+    /// stripe hash and key of each slot whose key an earlier slot has too.
+    pub fn rebuild_key_table(&mut self) -> Vec<(u32, Vec<u8>)> {
+        let slot_count = self.slots.len();
+        self.buckets.grow_to(slot_count.max(1));
+        self.buckets.fill(NO_SLOT);
+        // A clear bit proves that a key is new, which saves the cache misses of walking a chain.
+        let bit_count = (HASH_BITS_PER_SLOT * slot_count).next_power_of_two();
+        let mut seen_hashes = vec![0_u64; bit_count.div_ceil(64)];
+        let mut repeated_keys = Vec::new();
+        for slot_index in 0..slot_count {
+            if let Some(later_slot) = self.slots.get(slot_index + PREFETCH_GROUP_SIZE) {
+                let bucket = &self.buckets[self.get_bucket_index(later_slot.bucket_hash)];
+                prefetch_bytes(std::ptr::from_ref(bucket).cast(), 1);
+            }
+            let Slot {
+                cell, bucket_hash, ..
+            } = self.slots[slot_index];
+            let bucket_index = self.get_bucket_index(bucket_hash);
+            let bit_index = bucket_hash as usize & (bit_count - 1);
+            let (word, bit) = (&mut seen_hashes[bit_index / 64], 1 << (bit_index % 64));
+            if std::mem::replace(word, *word | bit) & bit != 0
+                && (self.iterate_chain(bucket_index))
+                    .any(|(_, slot)| slot.bucket_hash == bucket_hash)
+            {
+                let key = Document::from_valid_bytes(self.arena.get_bytes(cell)).get_key();
+                let stripe_hash = bucket_hash.reverse_bits();
+                if self.find_document(stripe_hash, key).is_some() {
+                    repeated_keys.push((stripe_hash, key.to_vec()));
+                }
+            }
+            self.slots[slot_index].next_index =
+                std::mem::replace(&mut self.buckets[bucket_index], slot_index as u32);
         }
+        repeated_keys
     }
 
     /// Returns `None` if the slot is free or out of range.
@@ -181,11 +227,7 @@ impl DocumentTable {
     fn get_bucket_index(&self, bucket_hash: u32) -> usize {
         let level_size = 1 << self.buckets.len().ilog2();
         let index = bucket_hash as usize & (2 * level_size - 1);
-        if index < self.buckets.len() {
-            index
-        } else {
-            index - level_size
-        }
+        std::hint::select_unpredictable(index < self.buckets.len(), index, index & !level_size)
     }
 
     #[inline]

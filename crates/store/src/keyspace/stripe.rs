@@ -107,9 +107,25 @@ impl Stripe {
             + self.expiries.len() * EXPIRY_ENTRY_BYTES
     }
 
-    /// Sizes the key table of an empty stripe for a bulk load.
-    pub fn reserve_documents(&mut self, document_count: usize) {
-        self.documents.reserve_documents(document_count);
+    /// Stores a document of a bulk load in a new slot, and returns its index. Call
+    /// [`Self::index_keys`] after the last one and before any other change or lookup.
+    #[inline]
+    pub fn append_document(
+        &mut self,
+        catalog: &Catalog,
+        stripe_hash: u32,
+        document: Document,
+    ) -> u32 {
+        let slot_index = self.documents.append_document(stripe_hash, document);
+        self.update_derived_state(catalog, slot_index, false, Some(document));
+        slot_index
+    }
+
+    /// Makes the appended documents findable. Of those with equal keys, it keeps one.
+    pub fn index_keys(&mut self, catalog: &Catalog) {
+        for (stripe_hash, key) in self.documents.rebuild_key_table() {
+            self.write_document(catalog, stripe_hash, &key, None);
+        }
     }
 
     /// Leaves fields out of the filter indexes until [`Self::build_filter_segment`]. The stripe
@@ -157,27 +173,35 @@ impl Stripe {
         key: &[u8],
         document: Option<Document>,
     ) -> Option<u32> {
-        let (slot_index, old_document) = match self.documents.find_document(stripe_hash, key) {
-            Some((slot_index, old_document)) => (slot_index, Some(old_document)),
-            None => (self.documents.insert_document(stripe_hash, document?), None),
+        let Some((slot_index, _)) = self.documents.find_document(stripe_hash, key) else {
+            let slot_index = self.documents.insert_document(stripe_hash, document?);
+            self.update_derived_state(catalog, slot_index, false, document);
+            return Some(slot_index);
         };
-        // Filled in place: moving a value that was just written stalls the load pipeline.
+        self.update_derived_state(catalog, slot_index, true, document);
+        match document {
+            Some(document) => self.documents.replace_document(slot_index, document),
+            None => self.documents.remove_document(slot_index),
+        }
+        Some(slot_index)
+    }
+
+    /// Accounts for `document` in `slot_index`, in place of the stored one if `is_replacement`.
+    #[inline(always)]
+    fn update_derived_state(
+        &mut self,
+        catalog: &Catalog,
+        slot_index: u32,
+        is_replacement: bool,
+        document: Option<Document>,
+    ) {
+        let old_document = is_replacement
+            .then(|| self.documents.get_document(slot_index))
+            .flatten();
+        // Filled in place and read last: a wide load of what was just written stalls.
         let (mut old_membership, mut membership) = (Membership::default(), Membership::default());
         old_document.inspect(|&document| catalog.fill_membership(document, &mut old_membership));
         document.inspect(|&document| catalog.fill_membership(document, &mut membership));
-        if old_document.is_some() != document.is_some() || old_membership != membership {
-            old_document.inspect(|_| self.counts.add_documents(&old_membership, -1));
-            document.inspect(|_| self.counts.add_documents(&membership, 1));
-        }
-        for (index, (_, filter)) in catalog.indexes.iter().zip(&mut self.filters) {
-            let old = old_document.filter(|_| old_membership.contains_index(index.id));
-            let old = old.map(|document| IndexedDocument { document, index });
-            let new = document.filter(|_| membership.contains_index(index.id));
-            let new = new.map(|document| IndexedDocument { document, index });
-            if old.is_some() || new.is_some() {
-                filter.update_document(slot_index, old.as_ref(), new.as_ref());
-            }
-        }
         if let Some(old_document) = old_document {
             self.digest = self.digest.wrapping_sub(old_document.compute_digest());
             count_references(
@@ -189,10 +213,6 @@ impl Stripe {
             );
             if let Some(expiry_unix_ms) = old_document.get_expiry_unix_ms() {
                 self.expiries.remove(&(expiry_unix_ms, slot_index));
-            }
-            match document {
-                Some(document) => self.documents.replace_document(slot_index, document),
-                None => self.documents.remove_document(slot_index),
             }
         }
         if let Some(document) = document {
@@ -208,7 +228,19 @@ impl Stripe {
                 self.expiries.insert((expiry_unix_ms, slot_index));
             }
         }
-        Some(slot_index)
+        if old_document.is_some() != document.is_some() || old_membership != membership {
+            old_document.inspect(|_| self.counts.add_documents(&old_membership, -1));
+            document.inspect(|_| self.counts.add_documents(&membership, 1));
+        }
+        for (index, (_, filter)) in catalog.indexes.iter().zip(&mut self.filters) {
+            let old = old_document.filter(|_| old_membership.contains_index(index.id));
+            let old = old.map(|document| IndexedDocument { document, index });
+            let new = document.filter(|_| membership.contains_index(index.id));
+            let new = new.map(|document| IndexedDocument { document, index });
+            if old.is_some() || new.is_some() {
+                filter.update_document(slot_index, old.as_ref(), new.as_ref());
+            }
+        }
     }
 }
 
@@ -235,4 +267,37 @@ fn count_references(
             None => counts.push((reference.table_id, 1)),
         }
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::varint::push_string;
+
+    #[test]
+    fn keep_one_of_the_appended_documents_with_equal_keys() {
+        let catalog = Catalog::default();
+        let (mut appended, mut expected) = (Stripe::default(), Stripe::default());
+        // Ten keys share each hash, and the first 200 keys are appended twice or three times.
+        let get_hash = |number: u32| (number / 10).wrapping_mul(0x9e37_79b9);
+        for number in (0..1000_u32).chain(0..200).chain(0..50) {
+            let (key, mut bytes) = (number.to_le_bytes(), Vec::new());
+            push_string(&mut bytes, &key);
+            bytes.push(0);
+            let document = Document::parse(&bytes).unwrap();
+            appended.append_document(&catalog, get_hash(number), document);
+            expected.write_document(&catalog, get_hash(number), &key, Some(document));
+        }
+        appended.index_keys(&catalog);
+        assert_eq!(appended.get_digest(), expected.get_digest());
+        assert_eq!(appended.get_counts().count_keys(&catalog), 1000);
+        for number in 0..1000_u32 {
+            let mut delete_key =
+                || appended.write_document(&catalog, get_hash(number), &number.to_le_bytes(), None);
+            assert!(
+                delete_key().is_some() && delete_key().is_none(),
+                "key {number}"
+            );
+        }
+    }
 }

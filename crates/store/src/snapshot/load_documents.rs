@@ -2,16 +2,15 @@
 //!
 //! Invariant: a chunk is parsed completely before any stripe changes.
 //!
-//! Filter indexes are built from the stripes once the last chunk has been loaded, in the background
-//! while the other sections arrive.
+//! A chunk only appends to the stripes. Key tables and filter indexes are built once the last chunk
+//! has been loaded, one stripe at a time, in the background while the other sections arrive.
 
 use super::Manifest;
 use super::export::push_document;
 use super::renumber::{IdMap, OriginSlotAddress};
 use crate::catalog::Catalog;
 use crate::document::Document;
-use crate::keyspace::PREFETCH_GROUP_SIZE;
-use crate::keyspace::{KeyLocation, Keyspace, ShardLayout, SlotAddress, Stripe, prefetch_lookups};
+use crate::keyspace::{Keyspace, ShardLayout, SlotAddress, Stripe};
 use crate::varint::take_string;
 use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
@@ -23,29 +22,30 @@ use std::thread::JoinHandle;
 /// Documents per acquisition of a stripe's lock.
 const LOCKED_DOCUMENT_COUNT: usize = 1024;
 
-/// Building filter indexes in the background takes one of this many cores.
-const CORES_PER_FILTER_THREAD: usize = 2;
+/// Building indexes in the background takes one of this many cores.
+const CORES_PER_INDEX_THREAD: usize = 2;
 
 pub(super) struct DocumentLoader {
     layout: ShardLayout,
     shared: Arc<SharedStripes>,
     id_map: IdMap,
     missing_slot_count: AtomicUsize,
-    filter_threads: Mutex<Vec<JoinHandle<()>>>,
+    index_threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
 struct SharedStripes {
     catalog: Arc<Catalog>,
     stripes: Vec<RwLock<Stripe>>,
-    /// The first stripe whose filter indexes no thread has begun to build.
+    /// The first stripe whose indexes no thread has begun to build.
     next_stripe_index: AtomicUsize,
 }
 
 impl SharedStripes {
-    /// Builds filter indexes until every stripe has been begun.
-    fn build_filters(&self) {
+    /// Builds key tables and filter indexes until every stripe has been begun.
+    fn build_indexes(&self) {
         let take_index = || self.next_stripe_index.fetch_add(1, Ordering::Relaxed);
         while let Some(stripe) = self.stripes.get(take_index()) {
+            stripe.write().index_keys(&self.catalog);
             // A relay can read the stripe between segments.
             let mut segment_index = 0;
             while stripe
@@ -60,7 +60,7 @@ impl SharedStripes {
 
 struct ParsedDocument<'a> {
     document: Document<'a>,
-    location: KeyLocation,
+    stripe_hash: u32,
     origin_slot_index: u32,
 }
 
@@ -79,7 +79,7 @@ impl DocumentLoader {
             }),
             missing_slot_count: AtomicUsize::new(id_map.get_entry_count()),
             id_map,
-            filter_threads: Mutex::default(),
+            index_threads: Mutex::default(),
         }
     }
 
@@ -92,29 +92,30 @@ impl DocumentLoader {
     ) -> Result<(), String> {
         let slot_count = slots.len();
         let documents = self.parse_chunk(slots, bytes)?;
-        let batches = (documents.iter()).flat_map(|run| run.chunks(LOCKED_DOCUMENT_COUNT));
-        for batch in batches {
-            self.insert_documents(origin_stripe_index, batch);
+        for (stripe_index, documents) in (0..).zip(&documents) {
+            for batch in documents.chunks(LOCKED_DOCUMENT_COUNT) {
+                self.append_documents(origin_stripe_index, stripe_index, batch);
+            }
         }
         if self
             .missing_slot_count
             .fetch_sub(slot_count, Ordering::AcqRel)
             == slot_count
         {
-            self.start_filter_threads();
+            self.start_index_threads();
         }
         Ok(())
     }
 
     /// The threads inherit the caller's priority. `finish` does the work of one that cannot start.
-    fn start_filter_threads(&self) {
+    fn start_index_threads(&self) {
         let spawn_thread = |_| {
             let shared = self.shared.clone();
-            let builder = std::thread::Builder::new().name("filter-build".to_owned());
-            builder.spawn(move || shared.build_filters()).ok()
+            let builder = std::thread::Builder::new().name("index-build".to_owned());
+            builder.spawn(move || shared.build_indexes()).ok()
         };
-        let thread_count = rayon::current_num_threads().div_ceil(CORES_PER_FILTER_THREAD);
-        *self.filter_threads.lock() = (0..thread_count).filter_map(spawn_thread).collect();
+        let thread_count = rayon::current_num_threads().div_ceil(CORES_PER_INDEX_THREAD);
+        *self.index_threads.lock() = (0..thread_count).filter_map(spawn_thread).collect();
     }
 
     /// Returns the documents of each stripe in the origin's order, which is close to the order of
@@ -138,7 +139,7 @@ impl DocumentLoader {
                 let location = self.layout.locate_key(document.get_key());
                 documents[location.stripe_index as usize].push(ParsedDocument {
                     document,
-                    location,
+                    stripe_hash: location.stripe_hash,
                     origin_slot_index,
                 });
             }
@@ -149,46 +150,29 @@ impl DocumentLoader {
         }
     }
 
-    /// All of `batch` belongs to one stripe.
-    fn insert_documents(&self, origin_stripe_index: u32, batch: &[ParsedDocument]) {
-        let stripe_index = batch[0].location.stripe_index;
+    fn append_documents(
+        &self,
+        origin_stripe_index: u32,
+        stripe_index: u32,
+        batch: &[ParsedDocument],
+    ) {
         let mut stripe = self.shared.stripes[stripe_index as usize].write();
-        stripe.reserve_documents(self.id_map.get_entry_count() / self.shared.stripes.len());
-        for group in batch.chunks(PREFETCH_GROUP_SIZE) {
-            let table = stripe.get_documents();
-            prefetch_lookups(
-                group
-                    .iter()
-                    .map(|parsed| (table, parsed.location.stripe_hash)),
-            );
-            for &ParsedDocument {
-                document,
-                location,
-                origin_slot_index,
-            } in group
-            {
-                let slot_index = stripe
-                    .write_document(
-                        &self.shared.catalog,
-                        location.stripe_hash,
-                        document.get_key(),
-                        Some(document),
-                    )
-                    .expect("a stored document has a slot");
-                let origin_address = OriginSlotAddress(SlotAddress {
-                    stripe_index: origin_stripe_index,
-                    slot_index: origin_slot_index,
-                });
-                let id = self.layout.get_document_id(SlotAddress {
-                    stripe_index,
-                    slot_index,
-                });
-                self.id_map.insert_id(origin_address, id);
-            }
+        for parsed in batch {
+            let slot_index =
+                stripe.append_document(&self.shared.catalog, parsed.stripe_hash, parsed.document);
+            let origin_address = OriginSlotAddress(SlotAddress {
+                stripe_index: origin_stripe_index,
+                slot_index: parsed.origin_slot_index,
+            });
+            let id = self.layout.get_document_id(SlotAddress {
+                stripe_index,
+                slot_index,
+            });
+            self.id_map.insert_id(origin_address, id);
         }
     }
 
-    /// Appends a loaded chunk. A key that arrived twice has its last loaded content in both slots.
+    /// Appends a loaded chunk. Of the slots of a key that arrived twice, one may be empty.
     pub fn export_chunk(&self, stripe_index: u32, slots: Range<u32>, output: &mut Vec<u8>) {
         let addresses: Vec<Option<SlotAddress>> = slots
             .map(|slot_index| {
@@ -226,13 +210,11 @@ impl DocumentLoader {
         let tasks = (0..rayon::current_num_threads()).into_par_iter();
         tasks
             .with_max_len(1)
-            .for_each(|_| self.shared.build_filters());
-        for thread in self.filter_threads.into_inner() {
-            thread
-                .join()
-                .expect("building filter indexes must not panic");
+            .for_each(|_| self.shared.build_indexes());
+        for thread in self.index_threads.into_inner() {
+            thread.join().expect("building indexes must not panic");
         }
-        let shared = Arc::into_inner(self.shared).expect("the filter threads have ended");
+        let shared = Arc::into_inner(self.shared).expect("the index threads have ended");
         let stripes = shared.stripes.into_iter().map(RwLock::into_inner).collect();
         (
             Keyspace {
