@@ -11,6 +11,7 @@
 
 mod connection_budget;
 mod connection_thread;
+mod delay_probe;
 mod error;
 mod fetch;
 mod pacer;

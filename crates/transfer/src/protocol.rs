@@ -5,6 +5,7 @@
 //! chunk connection:       Hello::Read -> ReadReply, then repeatedly
 //!                         ChunkRequest -> ChunkReply, followed by the chunk's bytes if it has any
 //! scrub connection:       Hello::Scrub -> ScrubReply
+//! probe connection:       Hello::Probe, then repeatedly the receiver's rate: u64 -> ()
 //! ```
 
 use crate::TransferError;
@@ -40,6 +41,8 @@ pub enum Hello {
     },
     /// The sender loaded a snapshot that was damaged although every chunk passed its checksum.
     Scrub,
+    /// The sender is a donor that measures the queue on its link.
+    Probe,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

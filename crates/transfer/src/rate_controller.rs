@@ -1,135 +1,198 @@
 //! Finds the rate just below which a queue forms on a donor's link, where chunks would delay commits
 //! and search replies. It does no I/O and reads no clock. Rates are in bytes per second.
 //!
+//! The rate grows until a queue forms, falls by more than it can have overshot, and returns more
+//! slowly each time, so queues become short and rare. Once it passes the rate of the last queue, its
+//! growth accelerates again.
+//!
 //! Invariant: a delay that a lower rate does not remove suspends the limit, so jitter or other
 //! traffic cannot starve a sync. See `journal/sync-yields-to-clients.md`.
 
 use std::time::Duration;
 
-/// A longer delay is a queue. On a long path, the threshold is an eighth of the round trip.
+pub const INITIAL_RATE: f64 = 32e6;
 const MIN_DELAY_THRESHOLD: Duration = Duration::from_micros(300);
-/// The limit starts after this many consecutive periods with a queue and a steady throughput.
-const START_PERIOD_COUNT: u32 = 2;
-const MAX_STEADY_CHANGE: f64 = 0.1;
-const MIN_DECREASE: f64 = 0.015;
-const MAX_DECREASE: f64 = 0.05;
-/// The increase per period, which doubles every `PERIODS_PER_DOUBLING` periods without a queue.
-const MIN_INCREASE: f64 = 0.001;
-const MAX_INCREASE: f64 = 0.03;
-const PERIODS_PER_DOUBLING: f64 = 16.0;
+/// The kernel sends up to 64 KiB at once, so no rate avoids a queue of this size.
+const UNAVOIDABLE_QUEUE_BYTES: f64 = 96e3;
+/// Bursts and scheduling delays rarely last for this many consecutive periods.
+const QUEUE_PERIOD_COUNT: u32 = 3;
+/// Bounds of the relative increase per period.
+const MIN_INCREASE: f64 = 0.0001;
+const MAX_INCREASE: f64 = 0.06;
+/// Applies while a queue may be forming.
+const MAX_DELAYED_INCREASE: f64 = 0.01;
+/// Applies while the receivers are the limit: once they recover, the link gets the whole rate.
+const MAX_UNUSED_INCREASE: f64 = 0.002;
+/// Each queue divides the increase by this.
+const INCREASE_DIVISOR: f64 = 10.0;
+/// Each period above the rate of the last queue multiplies the increase by this.
+const INCREASE_MULTIPLIER: f64 = 1.07;
+const MIN_DECREASE: f64 = 0.03;
+const MAX_DECREASE: f64 = 0.25;
+/// A link that permits bursts shows a queue only after about this many periods of excess.
+const OVERSHOOT_PERIOD_COUNT: f64 = 8.0;
+const MAX_DRAIN_FRACTION: f64 = 0.75;
 /// The weight of one period in the mean throughput.
-const THROUGHPUT_WEIGHT: f64 = 0.1;
-/// The limit is suspended once it falls to this fraction of the highest mean throughput.
-const MIN_RATE_FRACTION: f64 = 0.8;
-/// The limit is removed once it is this multiple of the highest mean throughput.
-const MAX_RATE_FRACTION: f64 = 2.0;
+const THROUGHPUT_WEIGHT: f64 = 0.04;
+/// Multiples of the highest mean throughput: the limit is suspended below the first, and does not
+/// grow beyond the second.
+const MIN_RATE_FRACTION: f64 = 0.75;
+const MAX_RATE_FRACTION: f64 = 4.0;
 const SUSPENSION_DURATION: Duration = Duration::from_secs(1);
 
-/// What the donor's connections measured in one period.
+/// What the donor measured in one period.
 #[derive(Clone, Copy)]
 pub struct LinkPeriod {
     pub duration: Duration,
     pub acknowledged_bytes: u64,
+    /// The least of the period.
     pub round_trip_time: Duration,
-    pub base_round_trip_time: Duration,
+    /// False if every connection has lately sent less than the rate allows.
+    pub is_rate_limited: bool,
 }
 
+/// Consecutive periods with a delay.
 #[derive(Default)]
+struct DelayedPeriods {
+    count: u32,
+    first_delay: Duration,
+    throughput_sum: f64,
+}
+
 pub struct RateController {
-    limit: Option<Limit>,
+    rate: f64,
+    increase: f64,
+    /// The rate at which the last queue formed.
+    saturation_rate: f64,
+    delayed_periods: DelayedPeriods,
+    /// The rate has been decreased since the last period without a delay.
+    is_queue_known: bool,
+    /// The time that the link still needs to drain the last queue.
+    drain_duration: Duration,
+    /// The part of the next period that is left to that queue.
+    drain_fraction: f64,
+    base_round_trip_time: Duration,
     mean_throughput: f64,
-    /// The estimate of the link's capacity.
     max_mean_throughput: f64,
-    last_throughput: f64,
-    /// Consecutive periods with a queue and a steady throughput.
-    saturated_period_count: u32,
     remaining_suspension: Duration,
 }
 
-struct Limit {
-    rate: f64,
-    /// The part of the next period that is left to the queue, so that it drains.
-    drain_fraction: f64,
-    clear_period_count: u32,
-}
-
 impl RateController {
+    pub fn new() -> Self {
+        Self {
+            rate: INITIAL_RATE,
+            increase: MAX_INCREASE,
+            saturation_rate: 0.0,
+            delayed_periods: DelayedPeriods::default(),
+            is_queue_known: false,
+            drain_duration: Duration::ZERO,
+            drain_fraction: 0.0,
+            base_round_trip_time: Duration::MAX,
+            mean_throughput: INITIAL_RATE,
+            max_mean_throughput: INITIAL_RATE,
+            remaining_suspension: Duration::ZERO,
+        }
+    }
+
     /// Returns the limit for all connections together during the next period, if any.
     pub fn get_rate(&self) -> Option<f64> {
-        (self.limit.as_ref()).map(|limit| limit.rate * (1.0 - limit.drain_fraction))
+        (self.remaining_suspension.is_zero()).then_some(self.rate * (1.0 - self.drain_fraction))
+    }
+
+    /// Returns an estimate that is too low while the rate is growing.
+    pub fn get_capacity(&self) -> f64 {
+        self.max_mean_throughput
+    }
+
+    /// Returns `Duration::MAX` before the first period.
+    pub fn get_base_round_trip_time(&self) -> Duration {
+        self.base_round_trip_time
     }
 
     pub fn record_period(&mut self, period: &LinkPeriod) {
         let throughput = period.acknowledged_bytes as f64 / period.duration.as_secs_f64();
-        let last_throughput = std::mem::replace(&mut self.last_throughput, throughput);
         self.mean_throughput += THROUGHPUT_WEIGHT * (throughput - self.mean_throughput);
         self.max_mean_throughput = self.max_mean_throughput.max(self.mean_throughput);
-        self.remaining_suspension = self.remaining_suspension.saturating_sub(period.duration);
-        let min_rate = MIN_RATE_FRACTION * self.max_mean_throughput;
+        self.base_round_trip_time = self.base_round_trip_time.min(period.round_trip_time);
+        let delay = period.round_trip_time - self.base_round_trip_time;
+        if !self.remaining_suspension.is_zero() {
+            self.remaining_suspension = self.remaining_suspension.saturating_sub(period.duration);
+            // The capacity may have changed, so the limit resumes from the unlimited throughput.
+            self.max_mean_throughput = self.mean_throughput;
+            (self.rate, self.saturation_rate) = (self.mean_throughput, 0.0);
+            self.increase = MAX_INCREASE / INCREASE_DIVISOR;
+        } else if delay <= self.compute_delay_threshold() {
+            (self.delayed_periods, self.drain_duration) = Default::default();
+            self.is_queue_known = false;
+            self.increase_rate(period.is_rate_limited, delay);
+        } else if self.drain_duration.is_zero() {
+            self.record_delay(delay, throughput);
+        }
+        let drain_duration = self
+            .drain_duration
+            .min(period.duration.mul_f64(MAX_DRAIN_FRACTION));
+        self.drain_duration -= drain_duration;
+        self.drain_fraction = drain_duration.div_duration_f64(period.duration);
+    }
 
-        let delay = period
-            .round_trip_time
-            .saturating_sub(period.base_round_trip_time);
-        let drain_fraction = self
-            .limit
-            .as_ref()
-            .map_or(0.0, |limit| limit.drain_fraction);
-        // A queue on the link keeps the link busy. Any other delay comes from a host's scheduler.
-        let has_queue = delay > MIN_DELAY_THRESHOLD.max(period.base_round_trip_time / 8)
-            && throughput >= (1.0 - drain_fraction) * min_rate;
-        let queue_fraction = has_queue.then(|| delay.div_duration_f64(period.duration));
-        let is_steady = (throughput - last_throughput).abs() < MAX_STEADY_CHANGE * throughput;
-        match (&mut self.limit, queue_fraction) {
-            (Some(limit), _) => {
-                limit.update_rate(queue_fraction);
-                if limit.rate < min_rate {
-                    (self.limit, self.remaining_suspension) = (None, SUSPENSION_DURATION);
-                } else if limit.rate > MAX_RATE_FRACTION * self.max_mean_throughput.max(throughput)
-                {
-                    self.limit = None;
-                }
-            }
-            (None, Some(queue_fraction)) if is_steady && self.remaining_suspension.is_zero() => {
-                self.saturated_period_count += 1;
-                if self.saturated_period_count == START_PERIOD_COUNT {
-                    self.saturated_period_count = 0;
-                    self.mean_throughput = throughput.min(last_throughput);
-                    self.limit = Some(Limit {
-                        rate: self.mean_throughput,
-                        drain_fraction: compute_drain_fraction(queue_fraction),
-                        clear_period_count: 0,
-                    });
-                }
-            }
-            (None, _) => self.saturated_period_count = 0,
+    /// A longer delay may be a queue.
+    fn compute_delay_threshold(&self) -> Duration {
+        let burst_duration =
+            Duration::from_secs_f64(UNAVOIDABLE_QUEUE_BYTES / self.max_mean_throughput);
+        MIN_DELAY_THRESHOLD
+            .max(burst_duration)
+            .max(self.base_round_trip_time / 8)
+    }
+
+    fn increase_rate(&mut self, is_rate_limited: bool, delay: Duration) {
+        let mut increase = self.increase;
+        if !is_rate_limited {
+            increase = increase.min(MAX_UNUSED_INCREASE);
+        } else if delay > MIN_DELAY_THRESHOLD {
+            increase = increase.min(MAX_DELAYED_INCREASE);
+        } else if self.rate > self.saturation_rate {
+            self.increase = (increase * INCREASE_MULTIPLIER).min(MAX_INCREASE);
+        }
+        let max_rate = MAX_RATE_FRACTION * self.max_mean_throughput;
+        self.rate = (self.rate * (1.0 + increase)).min(max_rate);
+    }
+
+    fn record_delay(&mut self, delay: Duration, throughput: f64) {
+        let periods = &mut self.delayed_periods;
+        if periods.count == 0 {
+            periods.first_delay = delay;
+        }
+        periods.count += 1;
+        periods.throughput_sum += throughput;
+        // Too high a rate makes the queue grow, unless it is full.
+        let is_growing = delay >= periods.first_delay;
+        if periods.count < QUEUE_PERIOD_COUNT * if is_growing { 1 } else { 2 } {
+            return;
+        }
+        let periods = std::mem::take(periods);
+        let throughput = periods.throughput_sum / f64::from(periods.count);
+        // A queue keeps the link busy, and a stalled host does not.
+        if throughput >= MIN_RATE_FRACTION * self.mean_throughput {
+            self.decrease_rate(throughput);
+            self.drain_duration = delay;
         }
     }
-}
 
-impl Limit {
-    /// `queue_fraction` is the delay of the queue, if there is one, over the period's duration.
-    fn update_rate(&mut self, queue_fraction: Option<f64>) {
-        let was_draining = std::mem::take(&mut self.drain_fraction) > 0.0;
-        if let Some(queue_fraction) = queue_fraction {
-            // The measured delay is an average, which trails a queue that has just drained.
-            let max_decrease = if was_draining {
-                MIN_DECREASE
-            } else {
-                MAX_DECREASE
-            };
-            self.rate *= 1.0 - (queue_fraction / 4.0).clamp(MIN_DECREASE, max_decrease);
-            self.drain_fraction = compute_drain_fraction(queue_fraction);
-            self.clear_period_count = 0;
-        } else {
-            let doublings = f64::from(self.clear_period_count) / PERIODS_PER_DOUBLING;
-            self.rate *= 1.0 + (MIN_INCREASE * doublings.exp2()).min(MAX_INCREASE);
-            self.clear_period_count += 1;
+    fn decrease_rate(&mut self, throughput: f64) {
+        // The rate is far above the throughput if the receivers were the limit until now.
+        let max_rate = self.max_mean_throughput.max(throughput) * (1.0 + MAX_DECREASE);
+        self.rate = self.rate.min(max_rate);
+        let mut decrease = MIN_DECREASE;
+        if !std::mem::replace(&mut self.is_queue_known, true) {
+            self.saturation_rate = self.rate;
+            decrease += OVERSHOOT_PERIOD_COUNT * self.increase;
+            self.increase = (self.increase / INCREASE_DIVISOR).max(MIN_INCREASE);
+        }
+        self.rate *= 1.0 - decrease.min(MAX_DECREASE);
+        if self.rate < MIN_RATE_FRACTION * self.max_mean_throughput {
+            self.remaining_suspension = SUSPENSION_DURATION;
         }
     }
-}
-
-fn compute_drain_fraction(queue_fraction: f64) -> f64 {
-    (0.7 * queue_fraction).min(0.5)
 }
 
 #[cfg(test)]
@@ -137,32 +200,41 @@ mod tests {
     use super::*;
 
     const PERIOD: Duration = Duration::from_millis(5);
-    const BASE_TIME: Duration = Duration::from_micros(100);
+    const BASE_SECONDS: f64 = 100e-6;
     const PERIOD_COUNT: usize = 4000;
     /// What TCP alone keeps in the queue.
-    const MAX_QUEUE_SECONDS: f64 = 0.005;
+    const MAX_QUEUE_SECONDS: f64 = 0.01;
 
-    /// Sends through a queue that drains at `get_link_rate(period_index)`. Returns the fraction of
-    /// the link that was used, and the 99th percentile of the queueing delay in seconds.
-    fn simulate_link(get_link_rate: impl Fn(usize) -> f64, other_delay: Duration) -> (f64, f64) {
-        let mut controller = RateController::default();
-        let (mut queued_bytes, mut sent_bytes, mut link_bytes) = (0.0_f64, 0.0, 0.0);
-        let mut delays = Vec::new();
-        for link_rate in (0..PERIOD_COUNT).map(get_link_rate) {
+    /// Sends through a queue that drains at `get_link_rate(period_index)`, and lets `burst_seconds`
+    /// of unused capacity accumulate. Returns the fraction of the link that was used, and the 99th
+    /// percentile of the queueing delay in seconds.
+    fn simulate_link(
+        get_link_rate: impl Fn(usize) -> f64,
+        burst_seconds: f64,
+        get_other_delay_seconds: impl Fn(usize) -> f64,
+    ) -> (f64, f64) {
+        let mut controller = RateController::new();
+        // A negative backlog is accumulated capacity.
+        let (mut backlog_bytes, mut sent_bytes, mut link_bytes) = (0.0_f64, 0.0, 0.0);
+        let mut delays = vec![0.0_f64];
+        for period_index in 0..PERIOD_COUNT {
+            let link_rate = get_link_rate(period_index);
             let capacity_bytes = link_rate * PERIOD.as_secs_f64();
-            queued_bytes += controller.get_rate().unwrap_or(f64::MAX) * PERIOD.as_secs_f64();
-            let drained_bytes = queued_bytes.min(capacity_bytes);
-            queued_bytes = (queued_bytes - drained_bytes).min(link_rate * MAX_QUEUE_SECONDS);
+            let offered_bytes = controller.get_rate().unwrap_or(1e15) * PERIOD.as_secs_f64();
+            let drained_bytes = (backlog_bytes.max(0.0) + offered_bytes)
+                .min(capacity_bytes - backlog_bytes.min(0.0));
+            backlog_bytes = (backlog_bytes + offered_bytes - capacity_bytes)
+                .clamp(-link_rate * burst_seconds, link_rate * MAX_QUEUE_SECONDS);
             sent_bytes += drained_bytes;
             link_bytes += capacity_bytes;
-            delays.push(queued_bytes / link_rate);
+            delays.push(backlog_bytes.max(0.0) / link_rate);
+            let min_delay = delays[period_index].min(delays[period_index + 1]);
+            let seconds = BASE_SECONDS + min_delay + get_other_delay_seconds(period_index);
             controller.record_period(&LinkPeriod {
                 duration: PERIOD,
                 acknowledged_bytes: drained_bytes as u64,
-                round_trip_time: BASE_TIME
-                    + other_delay
-                    + Duration::from_secs_f64(queued_bytes / link_rate),
-                base_round_trip_time: BASE_TIME,
+                round_trip_time: Duration::from_secs_f64(seconds),
+                is_rate_limited: true,
             });
         }
         delays.sort_by(f64::total_cmp);
@@ -171,36 +243,68 @@ mod tests {
 
     #[test]
     fn fill_the_link_and_keep_its_queue_short() {
-        let (utilization, delay) = simulate_link(|_| 1250e6, Duration::ZERO);
-        assert!(utilization > 0.97, "utilization {utilization}");
-        assert!(delay < 0.0005, "delay {delay}");
+        for link_rate in [60e6, 250e6, 1250e6, 12.5e9] {
+            for burst_seconds in [0.0, 0.002] {
+                let (utilization, delay) = simulate_link(|_| link_rate, burst_seconds, |_| 0.0);
+                let case = format!("link_rate {link_rate}, burst_seconds {burst_seconds}");
+                assert!(utilization > 0.96, "{case}: utilization {utilization}");
+                let max_delay = (1.25 * UNAVOIDABLE_QUEUE_BYTES / link_rate).max(0.0005);
+                assert!(delay < max_delay, "{case}: delay {delay}");
+            }
+        }
     }
 
     #[test]
-    fn fill_the_link_despite_a_delay_that_no_rate_removes() {
-        let (utilization, _) = simulate_link(|_| 250e6, Duration::from_millis(2));
-        assert!(utilization > 0.95, "utilization {utilization}");
+    fn fill_the_link_despite_delays_that_no_rate_removes() {
+        for (interval, min_utilization) in [(1, 0.95), (2, 0.9), (7, 0.85), (50, 0.85)] {
+            let get_delay = |index| 0.002 * f64::from(index > 0 && index % interval == 0);
+            let (utilization, _) = simulate_link(|_| 250e6, 0.0, get_delay);
+            assert!(
+                utilization > min_utilization,
+                "interval {interval}: utilization {utilization}"
+            );
+        }
     }
 
-    #[test]
-    fn take_no_limit_from_a_period_in_which_the_host_stalled() {
-        let mut controller = RateController::default();
-        for acknowledged_bytes in [1_300_000, 1_200_000, 150_000, 700_000, 90_000] {
+    /// Starts at 250 MB/s, and returns the relative change of the rate over `periods`, each of which
+    /// is a throughput, a delay in milliseconds and `is_rate_limited`.
+    fn compute_rate_change(periods: &[(f64, u64, bool)]) -> f64 {
+        let mut controller = RateController {
+            rate: 250e6,
+            base_round_trip_time: Duration::ZERO,
+            mean_throughput: 250e6,
+            max_mean_throughput: 250e6,
+            ..RateController::new()
+        };
+        for &(throughput, delay_ms, is_rate_limited) in periods {
             controller.record_period(&LinkPeriod {
                 duration: PERIOD,
-                acknowledged_bytes,
-                round_trip_time: Duration::from_millis(3),
-                base_round_trip_time: BASE_TIME,
+                acknowledged_bytes: (throughput * PERIOD.as_secs_f64()) as u64,
+                round_trip_time: Duration::from_millis(delay_ms),
+                is_rate_limited,
             });
-            assert_eq!(controller.get_rate(), None);
         }
+        controller.rate / 250e6
+    }
+
+    #[test]
+    fn decrease_only_for_a_lasting_delay_on_a_busy_link() {
+        assert!(compute_rate_change(&[(250e6, 3, true); 3]) < 1.0);
+        assert_eq!(compute_rate_change(&[(250e6, 3, true); 2]), 1.0);
+        assert_eq!(compute_rate_change(&[(60e6, 3, true); 9]), 1.0);
+    }
+
+    #[test]
+    fn grow_slowly_while_the_receivers_are_the_limit() {
+        assert!(compute_rate_change(&[(250e6, 0, true); 20]) > 2.0);
+        assert!(compute_rate_change(&[(100e6, 0, false); 20]) < 1.05);
     }
 
     #[test]
     fn follow_a_link_whose_rate_changes() {
         for rates in [[125e6, 500e6], [500e6, 125e6]] {
             let get_link_rate = |period_index| rates[usize::from(period_index > 400)];
-            let (utilization, _) = simulate_link(get_link_rate, Duration::ZERO);
+            let (utilization, _) = simulate_link(get_link_rate, 0.0, |_| 0.0);
             assert!(utilization > 0.93, "utilization {utilization}");
         }
     }

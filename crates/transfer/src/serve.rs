@@ -4,6 +4,7 @@
 //! receiver costs one thread and one chunk buffer, and only until the send timeout.
 
 use crate::connection_thread::lower_thread_priority;
+use crate::delay_probe::answer_probes;
 use crate::packing::pack_chunk;
 use crate::protocol::{
     ChunkHeader, ChunkReply, ChunkRequest, Hello, JoinReply, JoinRequest, ReadReply, Refusal,
@@ -49,6 +50,7 @@ pub async fn serve_peer(transfer: &Transfer, peer: IncomingPeer) -> Result<(), T
             serve_member(transfer, connection, &address, &request).await
         }
         Hello::Scrub => Ok(connection.send(&transfer.scrub_store()).await?),
+        Hello::Probe => answer_probes(connection, &transfer.pacer.donor_share_sum).await,
         Hello::Read {
             address,
             session_id,
@@ -63,6 +65,7 @@ pub async fn serve_peer(transfer: &Transfer, peer: IncomingPeer) -> Result<(), T
             serve_chunks(
                 transfer,
                 connection,
+                &address,
                 source.map_err(TransferError::Refused)?,
             )
             .await
@@ -139,17 +142,21 @@ fn open_source(
 async fn serve_chunks(
     transfer: &Transfer,
     mut connection: PeerConnection,
+    address: &str,
     mut source: ChunkSource,
 ) -> Result<(), TransferError> {
     mark_bulk_traffic(&connection);
-    let _pacing = match source {
-        // A relay has no clients to protect.
-        ChunkSource::Relay { .. } => None,
-        ChunkSource::Store { .. } => transfer.pacer.add_connection(&connection)?,
-    };
+    let control = Arc::new(connection.open_control()?);
+    let is_relay = source.get_role() == SourceRole::Relay;
+    if !is_relay && !connection.is_loopback() {
+        transfer.pacer.add_donor_socket(&control, address);
+    }
     let mut buffer = Vec::new();
     loop {
         let request: ChunkRequest = connection.receive_unless_idle(SEND_TIMEOUT).await?;
+        if is_relay && request.chunk_id.is_some() {
+            transfer.pacer.pace_relay(&control);
+        }
         let chunk = source.check_availability().and_then(|()| {
             let Some(chunk_id) = request.chunk_id else {
                 return Ok(None);

@@ -41,7 +41,7 @@ pub struct Transfer {
     pub(crate) sessions: SessionRegistry,
     pub(crate) connection_permits: Arc<Semaphore>,
     pub(crate) document_export_pool: rayon::ThreadPool,
-    pub(crate) pacer: Arc<Pacer>,
+    pub(crate) pacer: Pacer,
     pub(crate) scrub_lock: Mutex<()>,
     /// The latest round, and when its fetch began.
     round: Mutex<(Weak<Round>, Instant)>,
@@ -68,6 +68,7 @@ impl Transfer {
             .build()
             .expect("cannot start the document export threads");
         Arc::new(Self {
+            pacer: Pacer::start(transport.clone()).expect("cannot start the pacer thread"),
             address,
             transport,
             log,
@@ -76,7 +77,6 @@ impl Transfer {
             sessions: SessionRegistry::default(),
             connection_permits: Arc::new(Semaphore::new(MAX_DONOR_CONNECTION_COUNT)),
             document_export_pool,
-            pacer: Arc::default(),
             scrub_lock: Mutex::default(),
             round: Mutex::new((Weak::new(), Instant::now())),
         })

@@ -113,12 +113,10 @@ impl<'round> Worker<'round> {
 
     fn can_send_request(&self) -> bool {
         let sources = self.round.sources.lock();
-        // Members keep each other's links busy, and more requests would only lengthen the queues.
-        let has_members = sources.iter().any(|source| source.is_member);
-        let max_count = if has_members {
-            1
-        } else {
-            MAX_PENDING_REQUEST_COUNT
+        // A relay sends faster than it acquires chunks, and a waiting request could go to another.
+        let max_count = match self.role {
+            SourceRole::Relay => 1,
+            _ => MAX_PENDING_REQUEST_COUNT,
         };
         self.pending_requests.len() < max_count
             && !sources[self.source_index].has_excess_connection()

@@ -56,6 +56,11 @@ impl PeerConnection {
         Ok(SocketControl(self.get_socket().try_clone()?.into()))
     }
 
+    pub fn is_loopback(&self) -> bool {
+        let address = self.get_socket().peer_addr().ok();
+        (address.and_then(|address| address.as_socket())).is_some_and(|a| a.ip().is_loopback())
+    }
+
     /// Returns the TCP socket, for setting options.
     pub fn get_socket(&self) -> SockRef<'_> {
         match &self.stream {

@@ -14,16 +14,17 @@ struct TcpInfo {
     rtt_us: u32,
     _before_bytes_acked: [u32; 12],
     bytes_acked: u64,
-    _before_min_rtt: [u32; 5],
-    min_rtt_us: u32,
+    _before_notsent_bytes: [u32; 4],
+    notsent_bytes: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct TcpStatistics {
     /// A moving average.
     pub round_trip_time: Duration,
-    pub min_round_trip_time: Duration,
     pub acknowledged_bytes: u64,
+    /// Written to the socket and not yet sent.
+    pub unsent_bytes: u32,
 }
 
 /// A second descriptor of a connection, for use on any thread. It keeps the connection open.
@@ -47,7 +48,7 @@ impl SocketControl {
         })?;
         Ok(TcpStatistics {
             round_trip_time: Duration::from_micros(info.rtt_us.into()),
-            min_round_trip_time: Duration::from_micros(info.min_rtt_us.into()),
+            unsent_bytes: info.notsent_bytes,
             acknowledged_bytes: info.bytes_acked,
         })
     }
@@ -94,6 +95,7 @@ mod tests {
         control.set_max_rate(1 << 40).unwrap();
         let statistics = control.read_statistics().unwrap();
         assert_eq!(statistics.acknowledged_bytes, 1000);
-        assert!(statistics.min_round_trip_time <= statistics.round_trip_time);
+        assert_eq!(statistics.unsent_bytes, 0);
+        assert!(statistics.round_trip_time > Duration::ZERO);
     }
 }
