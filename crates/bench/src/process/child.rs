@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use nix::sched::{CloneFlags, CpuSet, sched_setaffinity, setns};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, getpid, getppid};
+use std::io::Write;
 use std::os::fd::BorrowedFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus};
@@ -79,6 +80,11 @@ impl ChildProcess {
 
     pub fn send_signal(&self, signal: Signal) -> Result<()> {
         Ok(kill(Pid::from_raw(self.0.id() as i32), signal)?)
+    }
+
+    pub fn write_input(&self, bytes: &[u8]) -> Result<()> {
+        let mut input = self.0.stdin.as_ref().context("stdin must be a pipe")?;
+        Ok(input.write_all(bytes)?)
     }
 
     pub fn get_exit_status(&mut self) -> Option<ExitStatus> {

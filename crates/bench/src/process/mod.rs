@@ -163,12 +163,30 @@ impl LocalCluster {
 
     /// The process ends when the calling thread does.
     pub fn start_node(&mut self, node: usize, config: &NodeConfig) -> Result<()> {
+        let mut command = Command::new(&self.binary);
+        command.stdin(Stdio::null());
+        self.spawn_node(node, config, command)
+    }
+
+    /// Like `start_node`, but the server starts only on `release_node`. A fork stops this process's
+    /// threads for tens of milliseconds, which a measurement would take for a slow server.
+    pub fn prepare_node(&mut self, node: usize, config: &NodeConfig) -> Result<()> {
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"read line && exec "$0" "$@""#]);
+        command.arg(&self.binary).stdin(Stdio::piped());
+        self.spawn_node(node, config, command)
+    }
+
+    pub fn release_node(&self, node: usize) -> Result<()> {
+        self.get_process(node)?.write_input(b"\n")
+    }
+
+    fn spawn_node(&mut self, node: usize, config: &NodeConfig, mut command: Command) -> Result<()> {
         ensure!(!self.is_running(node), "node {node} is already running");
         let addresses = &self.cluster.addresses;
         let (ip, port) = addresses[node]
             .rsplit_once(':')
             .context("address must have a port")?;
-        let mut command = Command::new(&self.binary);
         command.args([
             "server",
             "--bind",
@@ -215,10 +233,7 @@ impl LocalCluster {
             .append(true)
             .open(self.get_log_path(node))?
             .into_file();
-        command
-            .stdin(Stdio::null())
-            .stdout(log.try_clone()?)
-            .stderr(log);
+        command.stdout(log.try_clone()?).stderr(log);
         let namespace = self
             .network
             .as_ref()

@@ -118,6 +118,9 @@ pub struct TimeToServeOptions {
     /// Pauses the replicas for this many seconds early in their sync, so that a backlog builds up
     #[arg(long = "pause-replicas", value_parser = crate::parse_seconds)]
     pub pause_duration: Option<Duration>,
+    /// Answers of each node that are compared with exact search
+    #[arg(long = "recall-queries", default_value = "2000", value_parser = crate::parse_positive_count)]
+    pub recall_sample_count: usize,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -229,7 +232,9 @@ fn run_trial(
         (0..local.get_node_count()).try_for_each(|node| network.enable_priority_queue(node))?;
     }
 
-    let mut replica_memory = WarmMemory::touch_bytes(raw_bytes / 3 * 4 * options.replica_count)?;
+    prepare_replicas(local, options, pair.replica)?;
+    let node_bytes = local.get_process(primary)?.read_resident_bytes()? as usize;
+    let mut replica_memory = WarmMemory::touch_bytes(node_bytes * options.replica_count)?;
     let search_pacing = Pacing::for_searches(16, Some(options.search_rate));
     let writers = recording.start_writers(
         WriteMix::Standard,
@@ -258,7 +263,10 @@ fn run_trial(
     } else {
         search_pacing
     };
-    start_replicas(local, options, pair.replica, &mut recording)?;
+    for node in replicas.clone() {
+        (recording.events).push(Event::create_now(node, EventKind::Start));
+        local.release_node(node)?;
+    }
     if let Some(duration) = options.pause_duration {
         std::thread::sleep(PAUSE_DELAY);
         let send_signal = |signal| {
@@ -306,7 +314,11 @@ fn run_trial(
         .try_for_each(|node| remove_directory(&local.get_data_directory(node)))?;
 
     let history = recording.into_history();
-    let check = check_history(&history, CheckOptions::default())?;
+    let check_options = CheckOptions {
+        recall_sample_count: options.recall_sample_count,
+        ..CheckOptions::default()
+    };
+    let check = check_history(&history, check_options)?;
     let summarize_replica = |(node, resource_use)| {
         ReplicaResult::new(
             &history.events,
@@ -337,11 +349,10 @@ fn run_trial(
     ))
 }
 
-fn start_replicas(
+fn prepare_replicas(
     local: &mut LocalCluster,
     options: &TimeToServeOptions,
     shard_count: u32,
-    recording: &mut Recording,
 ) -> Result<()> {
     let config = NodeConfig {
         shard_count,
@@ -351,10 +362,7 @@ fn start_replicas(
     };
     for node in options.voter_count..local.get_node_count() {
         remove_directory(&local.get_data_directory(node))?;
-        recording
-            .events
-            .push(Event::create_now(node, EventKind::Start));
-        local.start_node(node, &config)?;
+        local.prepare_node(node, &config)?;
     }
     Ok(())
 }
