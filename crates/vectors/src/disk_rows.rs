@@ -3,6 +3,7 @@
 //! Invariant: bytes read from the file are returned only if they match the slot's checksum.
 
 use crate::checksums::Checksums;
+use crate::imported_slots::ImportedSlots;
 use crate::vector_file::FileLayout;
 use crate::write_buffer::WriteBuffer;
 use crate::{VectorError, WriteBarrier};
@@ -25,6 +26,7 @@ pub(crate) struct DiskRows {
     /// Serializes the creation and extension of `file`.
     file_lock: Mutex<()>,
     buffer: Arc<WriteBuffer>,
+    pub imports: ImportedSlots,
     damage: OnceLock<VectorError>,
 }
 
@@ -41,6 +43,7 @@ impl DiskRows {
             file: OnceLock::new(),
             file_lock: Mutex::default(),
             buffer: Arc::new(WriteBuffer::new(layout, write_barrier)),
+            imports: ImportedSlots::new(),
             damage: OnceLock::new(),
         }
     }
@@ -89,7 +92,12 @@ impl DiskRows {
             "vector.len() must equal vector_bytes"
         );
         self.get_file()?;
-        let (checksum, vector) = (checksums.compute_checksum(vector), Arc::from(vector));
+        let checksum = checksums.compute_checksum(vector);
+        if checksum == checksums.get_checksum(slot) && self.imports.holds_vector(slot, vector) {
+            return Ok(());
+        }
+        self.imports.forget_slot(slot);
+        let vector = Arc::from(vector);
         let mut state = self.buffer.wait_for_capacity()?;
         state.insert_vector(slot, vector);
         checksums.set_checksums(slot, [checksum]);

@@ -7,6 +7,7 @@ mod checksums;
 mod config;
 mod disk_rows;
 mod error;
+mod imported_slots;
 mod memory_rows;
 mod save;
 mod sector_writer;

@@ -14,10 +14,10 @@ use vecgraft_disk::{AlignedBuffer, BlockFile};
 
 /// A run of slots is split after this many bytes. A log fsync can be queued behind one such write.
 const MAX_WRITE_BYTES: u64 = 512 << 10;
-/// The queue depth grows with the backlog: it is low while the writes keep up, which leaves the disk
-/// to searches and the log, and high when they compete with a deep queue of reads or catch up.
-const BYTES_PER_THREAD: usize = 1 << 20;
-const MAX_THREAD_COUNT: usize = 64;
+/// The queue depth grows with the backlog, so that a flush takes this many disk latencies even
+/// behind a deep queue of searches' reads.
+const WRITES_PER_THREAD: usize = 64;
+const MAX_THREAD_COUNT: usize = 128;
 
 /// A slot index and the slot's new bytes.
 pub(crate) type SlotWrite = (u32, Arc<[u8]>);
@@ -30,7 +30,9 @@ pub(crate) fn write_slots(
     slot_writes: &[SlotWrite],
     finish_run: impl Fn(&[SlotWrite]) + Sync,
 ) -> io::Result<()> {
-    let runs = Mutex::new(split_runs(layout, file.get_sector_bytes(), slot_writes));
+    let runs = Vec::from_iter(split_runs(layout, file.get_sector_bytes(), slot_writes));
+    let thread_count = runs.len().div_ceil(WRITES_PER_THREAD);
+    let runs = Mutex::new(runs.into_iter());
     let take_run = || runs.lock().next();
     let write_runs = || {
         let mut buffer = AlignedBuffer::default();
@@ -48,7 +50,6 @@ pub(crate) fn write_slots(
         }
         Ok(())
     };
-    let thread_count = (slot_writes.len() * layout.vector_bytes).div_ceil(BYTES_PER_THREAD);
     thread::scope(|scope| {
         // If a thread cannot be started, the others do its work.
         let spawn_thread = |_| thread::Builder::new().spawn_scoped(scope, write_runs).ok();

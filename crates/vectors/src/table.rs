@@ -90,7 +90,8 @@ impl VectorTable {
         let resident_bytes = if self.is_resident() {
             self.layout.vector_bytes
         } else {
-            0
+            // The fingerprint of an imported slot.
+            size_of::<u32>()
         };
         u64::from(self.get_slot_count()) * (resident_bytes + size_of::<u32>()) as u64
     }
@@ -323,6 +324,9 @@ impl ChunkImport<'_> {
                 run.chunks(vector_bytes)
                     .map(|vector| table.checksums.compute_checksum(vector)),
             );
+            if let Rows::Disk(rows) = &table.rows {
+                rows.imports.record_vectors(slot, run.chunks(vector_bytes));
+            }
             visit(slot, run);
             slot.0 += (run.len() / vector_bytes) as u32;
         }

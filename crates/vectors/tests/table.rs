@@ -5,7 +5,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::{io, thread};
 use tempfile::TempDir;
 use vecgraft_model::{NodeId, TableId};
@@ -409,5 +409,39 @@ fn keep_the_neighbors_of_overwritten_slots_readable_and_intact() {
             };
             assert!(saved_vector == expected_vector, "slot {slot} differs");
         }
+    }
+}
+
+#[test]
+fn skip_the_disk_write_only_if_the_slot_holds_the_same_imported_bytes() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("saved");
+    // All byte strings of one length that end in their own CRC-32C have the same CRC-32C.
+    let [imported_vector, colliding_vector] = [1, 2].map(|seed| {
+        let payload = create_vector(seed, 508);
+        [&payload[..], &crc_fast::crc32_iscsi(&payload).to_le_bytes()].concat()
+    });
+    let flush_count = Arc::new(AtomicUsize::new(0));
+    let barrier_count = flush_count.clone();
+    let write_barrier = WriteBarrier::new(move || {
+        barrier_count.fetch_add(1, Ordering::SeqCst);
+        Ok(())
+    });
+    let config = create_disk_config(&directory, write_barrier);
+    let table = VectorTable::new(&config, TABLE_ID, 512);
+    let mut buffer = AlignedBuffer::default();
+    let mut import = table.begin_import(0..1, &mut buffer);
+    import.get_bytes_mut().copy_from_slice(&imported_vector);
+    import.finish(|_, _| {}).unwrap();
+    assert_eq!(table.compute_digest_delta(NodeId(0), &colliding_vector), 0);
+    for (vector, expected_flush_count) in [
+        (&imported_vector, 0),
+        (&colliding_vector, 1),
+        (&imported_vector, 2),
+    ] {
+        table.write_vector(NodeId(0), vector).unwrap();
+        save_table(&table, &path);
+        assert_eq!(&fs_err::read(&path).unwrap()[HEADER_BYTES..][..512], vector);
+        assert_eq!(flush_count.load(Ordering::SeqCst), expected_flush_count);
     }
 }
