@@ -12,8 +12,9 @@ use vecgraft_model::{NodeId, VectorOptions};
 /// One slot in this many may stay free, which bounds the mean scan for a free slot.
 const MAX_MEAN_FREE_GAP: u32 = 256;
 
-/// All methods take `&self`. Searches, `find_neighbor_hint` and `export_rows` may run at any time; the caller serializes
-/// `plan`, `apply`, `redo`, `verify` and `export_header` with each other and with vector writes.
+/// All methods take `&self`. Searches, hints, `prepare_repairs` and `export_rows` may run at any
+/// time; the caller serializes `plan`, `apply`, `redo`, `verify` and `export_header` with each other
+/// and with vector writes.
 pub struct Graph {
     pub(crate) config: Config,
     pub(crate) rows: Rows,

@@ -60,7 +60,12 @@ impl Store {
                 return false;
             };
             let graph = table.graph.load_full();
-            let find_hint = |vector: &&[u8]| graph.as_ref()?.find_neighbor_hint(vector, &**table);
+            let insert_count = table_hints.nodes.len();
+            let find_hint = |vector: &&[u8]| {
+                graph
+                    .as_ref()?
+                    .find_neighbor_hint(vector, insert_count, &**table)
+            };
             table_hints.hints = vectors[table_id].par_iter().map(find_hint).collect();
             true
         });

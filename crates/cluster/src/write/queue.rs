@@ -151,11 +151,11 @@ impl WriteQueue {
     }
 
     /// Waits up to `timeout` for a write that needs a search, then calls `search` for one write after
-    /// another until none is left. Several threads may call it.
+    /// another, with the number of queued writes, until none is left. Several threads may call it.
     pub(super) fn search_ahead(
         &self,
         timeout: Duration,
-        mut search: impl FnMut(Transaction) -> NeighborHints,
+        mut search: impl FnMut(Transaction, usize) -> NeighborHints,
     ) {
         let mut pending = self.pending.lock();
         let is_notified = !pending.lacks_lookahead_thread()
@@ -164,7 +164,8 @@ impl WriteQueue {
         while pending.count_searchable_writes() > 0
             && let Some((sequence, transaction)) = pending.backlog.start_search()
         {
-            let hints = MutexGuard::unlocked(&mut pending, || search(transaction));
+            let write_count = pending.backlog.count_writes();
+            let hints = MutexGuard::unlocked(&mut pending, || search(transaction, write_count));
             pending.backlog.finish_search(sequence, hints);
             if pending.backlog.is_batch_ready() {
                 self.work_added.notify_one();

@@ -15,23 +15,32 @@ use vecgraft_model::NodeId;
 const PLACEHOLDER_NODE: NodeId = NodeId(u32::MAX - 2);
 /// A hint is discarded if more than one of this many of its nodes is no longer live.
 const LOST_NODE_DIVISOR: usize = 4;
+/// Full rows are pruned ahead only if at most one row in this many changes before the plan.
+const CHANGED_ROW_DIVISOR: usize = 16;
 
 /// The stored nodes to which a vector should link.
 pub struct NeighborHint {
     /// The chosen links with the nearest first if `is_pruned`, and otherwise all candidates.
     nodes: Vec<u32>,
     is_pruned: bool,
-    shrunk_rows: Vec<ShrunkRow>,
+    shrunk_rows: Option<Vec<ShrunkRow>>,
     extent: SearchExtent,
+}
+
+impl NeighborHint {
+    pub(super) fn has_shrunk_rows(&self) -> bool {
+        self.shrunk_rows.is_some()
+    }
 }
 
 impl Graph {
     /// Does the part of an insert's planning that needs no exclusive access. Like a search, it may
     /// run at any time. Returns `None` if the result would depend on the slot of `vector`, or if
-    /// the graph is smaller than a beam.
+    /// the graph is smaller than a beam. About `pending_insert_count` inserts may be planned first.
     pub fn find_neighbor_hint(
         &self,
         vector: &[u8],
+        pending_insert_count: usize,
         vectors: &dyn VectorSource,
     ) -> Option<NeighborHint> {
         let view = self.view.load_full();
@@ -58,9 +67,12 @@ impl Graph {
                 workspace.prune_repeating_candidates(&batch, node);
             }
             let neighbors = workspace.neighbors.clone();
-            let targets = if is_pruned { &neighbors[..] } else { &[] };
+            let changed_row_count = pending_insert_count * self.config.row_width;
+            let are_rows_stable =
+                changed_row_count * CHANGED_ROW_DIVISOR <= view.header.counts.live_count as usize;
             Some(NeighborHint {
-                shrunk_rows: workspace.shrink_target_rows(&batch, node, targets),
+                shrunk_rows: (is_pruned && are_rows_stable)
+                    .then(|| workspace.shrink_target_rows(&batch, node, &neighbors)),
                 nodes: neighbors.iter().map(|neighbor| neighbor.node).collect(),
                 is_pruned,
                 extent,
@@ -112,7 +124,7 @@ impl Workspace {
         Some(LinkChoice {
             node,
             neighbors: self.neighbors.clone(),
-            shrunk_rows: hint.shrunk_rows.clone(),
+            shrunk_rows: hint.shrunk_rows.clone().unwrap_or_default(),
         })
     }
 }

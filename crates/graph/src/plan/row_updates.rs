@@ -3,6 +3,7 @@
 //! Each affected row is updated once, by one task: with its own choice or removal, with the links
 //! back to the nodes that chose it, and with its ring link and state.
 
+use super::NeighborHint;
 use super::batch::{Batch, Endpoint};
 use super::links::{LinkChoice, WORKSPACE, Workspace};
 use super::repair::LinkRemoval;
@@ -11,8 +12,10 @@ use crate::delta::EncodedRows;
 use crate::rows::Edit;
 use rayon::prelude::*;
 
-/// Rows that one task updates. Fewer take less time than waking another thread for them.
-const TASK_ROW_COUNT: usize = 384;
+/// Rows that one task updates, if full rows must be pruned and if hints have done that. Fewer take
+/// less time than waking another thread for them.
+const PRUNING_TASK_ROW_COUNT: usize = 128;
+const HINTED_TASK_ROW_COUNT: usize = 4096;
 /// Rows that are prefetched together.
 const PREFETCH_ROW_COUNT: usize = 32;
 const MIN_PARALLEL_SORT_LENGTH: usize = 16384;
@@ -93,7 +96,15 @@ impl RowChanges {
             }
             (encoded_rows, digest_change)
         };
-        let (parts, digest_changes): (_, Vec<u64>) = (groups.par_chunks(TASK_ROW_COUNT))
+        let task_row_count = match batch
+            .hints
+            .iter()
+            .all(|hint| hint.is_some_and(NeighborHint::has_shrunk_rows))
+        {
+            true => HINTED_TASK_ROW_COUNT,
+            false => PRUNING_TASK_ROW_COUNT,
+        };
+        let (parts, digest_changes): (_, Vec<u64>) = (groups.par_chunks(task_row_count))
             .map(|groups| WORKSPACE.with_borrow_mut(|workspace| encode_task(groups, workspace)))
             .unzip();
         (parts, digest_changes.into_iter().fold(0, u64::wrapping_add))

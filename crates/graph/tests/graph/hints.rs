@@ -18,7 +18,7 @@ struct HintedBatch {
 impl HintedBatch {
     fn search_neighbors(table: &Table, vectors: Vec<Vector>) -> Self {
         let find_hint = |vector: &Vector| {
-            (table.graph).find_neighbor_hint(bytemuck::cast_slice(vector), &table.vectors)
+            (table.graph).find_neighbor_hint(bytemuck::cast_slice(vector), 0, &table.vectors)
         };
         let hints = vectors.iter().map(find_hint).collect();
         Self { vectors, hints }

@@ -53,7 +53,12 @@ pub struct NeighborFinder {
 impl NeighborFinder {
     /// Returns hints for the vectors that `transaction` writes. A long transaction gets none: the
     /// planner searches on all cores.
-    pub fn find_hints(&mut self, store: &Store, transaction: &Transaction) -> NeighborHints {
+    pub fn find_hints(
+        &mut self,
+        store: &Store,
+        transaction: &Transaction,
+        queued_write_count: usize,
+    ) -> NeighborHints {
         let state = match self.catalog {
             Some(_) => store.state.try_read(),
             None => Some(store.state.read()),
@@ -70,7 +75,11 @@ impl NeighborFinder {
         let find_hint = |(table_id, vector): (TableId, &[u8])| {
             let table = find_table(&self.tables, table_id)?;
             check_vector(&table.options, vector).ok()?;
-            let hint = (table.graph.load().as_ref()?).find_neighbor_hint(vector, &**table)?;
+            let hint = (table.graph.load().as_ref()?).find_neighbor_hint(
+                vector,
+                queued_write_count,
+                &**table,
+            )?;
             Some(((table_id, xxh3_64(vector)), hint))
         };
         let vectors = (self.catalog.iter())

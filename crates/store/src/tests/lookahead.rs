@@ -56,7 +56,7 @@ fn keep_all_nodes_equal_across_failovers_skipped_records_and_slot_reuse() {
             let search = scope.spawn(|| {
                 let (mut finder, mut hints) = (NeighborFinder::default(), NeighborHints::default());
                 for transaction in &transactions {
-                    hints.append_hints(finder.find_hints(&primary.store, transaction));
+                    hints.append_hints(finder.find_hints(&primary.store, transaction, 0));
                 }
                 hints
             });
