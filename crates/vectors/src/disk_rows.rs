@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::thread;
+use std::time::Duration;
 use vecgraft_disk::{AlignedBuffer, BlockFile};
 use vecgraft_model::NodeId;
 
@@ -98,8 +99,9 @@ impl DiskRows {
         }
         self.imports.forget_slot(slot);
         let vector = Arc::from(vector);
-        let mut state = self.buffer.wait_for_capacity()?;
-        state.insert_vector(slot, vector);
+        self.buffer.wait_for_capacity()?;
+        let mut locked_slot = self.buffer.vectors.lock_slot(slot);
+        locked_slot.insert_vector(vector);
         checksums.set_checksums(slot, [checksum]);
         Ok(())
     }
@@ -115,11 +117,9 @@ impl DiskRows {
         let file = self.get_file()?;
         for (group_index, group) in slots.chunks(READ_QUEUE_DEPTH).enumerate() {
             let mut buffered_vectors = [const { None }; READ_QUEUE_DEPTH];
-            let state = self.buffer.lock_state();
             for (slot, buffered_vector) in group.iter().zip(&mut buffered_vectors) {
-                *buffered_vector = state.get_vector(*slot).cloned();
+                *buffered_vector = self.buffer.vectors.lock_slot(*slot).get_vector().cloned();
             }
-            drop(state);
             let slots_on_disk = (group.iter().zip(&buffered_vectors))
                 .filter(|(_, buffered_vector)| buffered_vector.is_none());
             for (slot, _) in slots_on_disk.skip(1) {
@@ -146,7 +146,7 @@ impl DiskRows {
         bytes: &mut [u8],
     ) -> Result<(), VectorError> {
         let file = self.get_file()?;
-        let buffered_vectors = self.buffer.lock_state().list_vectors(slots.clone());
+        let buffered_vectors = (self.buffer.vectors).list_vectors(slots.clone(), Duration::ZERO);
         file.read_uncached(bytes, self.layout.get_slot_offset(slots.start))
             .map_err(|error| self.report_damage(error.into()))?;
         for (slot_index, vector) in buffered_vectors {
@@ -160,7 +160,7 @@ impl DiskRows {
     }
 
     /// A mismatch is damage, a race with a write, or a cached page that a direct write could not
-    /// invalidate. Reading from the disk again, under the buffer's lock, excludes the last two.
+    /// invalidate. Reading from the disk again, with the slot locked, excludes the last two.
     fn verify_vector(
         &self,
         file: &BlockFile,
@@ -171,8 +171,8 @@ impl DiskRows {
         if checksums.compute_checksum(vector) == checksums.get_checksum(slot) {
             return Ok(());
         }
-        let state = self.buffer.lock_state();
-        if let Some(buffered_vector) = state.get_vector(slot) {
+        let locked_slot = self.buffer.vectors.lock_slot(slot);
+        if let Some(buffered_vector) = locked_slot.get_vector() {
             vector.copy_from_slice(buffered_vector);
         } else {
             self.read_slot_uncached(file, slot, vector)?;

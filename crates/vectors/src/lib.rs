@@ -3,6 +3,7 @@
 //! This crate knows nothing of element types, liveness or the log: a vector is a byte string of
 //! fixed length, and a slot keeps its bytes until it is overwritten.
 
+mod buffered_vectors;
 mod checksums;
 mod config;
 mod disk_rows;

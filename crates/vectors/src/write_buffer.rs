@@ -1,16 +1,14 @@
 //! Holds disk-mode writes in memory until their records are durable, then writes them in place.
 //!
-//! Invariant: a slot leaves the buffer only after the file holds the same bytes. So, under the
-//! buffer's lock, a slot that is not in the buffer is current in the file.
+//! Invariant: a slot leaves the buffer only after the file holds the same bytes. So a locked slot
+//! that is not in the buffer is current in the file.
 
+use crate::buffered_vectors::BufferedVectors;
 use crate::sector_writer::{SlotWrite, write_slots};
 use crate::vector_file::FileLayout;
 use crate::{VectorError, WriteBarrier};
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use std::collections::BTreeMap;
-use std::ops::Range;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use vecgraft_disk::BlockFile;
 use vecgraft_model::NodeId;
 
@@ -24,41 +22,18 @@ const MIN_FLUSHED_AGE: Duration = Duration::from_millis(200);
 /// Waiting writers are woken when this many bytes are free.
 const WAKE_BYTES: usize = 1 << 20;
 
-struct BufferedVector {
-    bytes: Arc<[u8]>,
-    write_time: Instant,
-}
-
 #[derive(Default)]
-pub(crate) struct BufferState {
-    vectors: BTreeMap<u32, BufferedVector>,
+struct FlusherState {
     /// Outcome of the last flush.
     flush_error: Option<VectorError>,
     is_closed: bool,
 }
 
-impl BufferState {
-    pub fn get_vector(&self, slot: NodeId) -> Option<&Arc<[u8]>> {
-        Some(&self.vectors.get(&slot.0)?.bytes)
-    }
-
-    pub fn list_vectors(&self, slots: Range<u32>) -> Vec<SlotWrite> {
-        (self.vectors.range(slots))
-            .map(|(slot_index, vector)| (*slot_index, vector.bytes.clone()))
-            .collect()
-    }
-
-    pub fn insert_vector(&mut self, slot: NodeId, bytes: Arc<[u8]>) {
-        let write_time = Instant::now();
-        self.vectors
-            .insert(slot.0, BufferedVector { bytes, write_time });
-    }
-}
-
 pub(crate) struct WriteBuffer {
     layout: FileLayout,
     write_barrier: WriteBarrier,
-    state: Mutex<BufferState>,
+    pub vectors: BufferedVectors,
+    state: Mutex<FlusherState>,
     flush_requested: Condvar,
     flush_progressed: Condvar,
     /// Serializes flushes. It holds the error of the first failed `fdatasync`, after which the disk
@@ -71,6 +46,7 @@ impl WriteBuffer {
         Self {
             layout,
             write_barrier,
+            vectors: BufferedVectors::new(),
             state: Mutex::default(),
             flush_requested: Condvar::new(),
             flush_progressed: Condvar::new(),
@@ -78,23 +54,22 @@ impl WriteBuffer {
         }
     }
 
-    pub fn lock_state(&self) -> MutexGuard<'_, BufferState> {
-        self.state.lock()
-    }
-
     /// Waits until one more vector fits. Fails if the buffer is full and cannot be flushed.
-    pub fn wait_for_capacity(&self) -> Result<MutexGuard<'_, BufferState>, VectorError> {
+    pub fn wait_for_capacity(&self) -> Result<(), VectorError> {
+        if self.count_bytes() < URGENT_BYTES {
+            return Ok(());
+        }
         let mut state = self.state.lock();
         if self.is_urgent(&state) {
             self.flush_requested.notify_one();
         }
-        while self.count_bytes(&state) >= MAX_BUFFERED_BYTES {
+        while self.count_bytes() >= MAX_BUFFERED_BYTES {
             if let Some(error) = &state.flush_error {
                 return Err(error.clone());
             }
             self.flush_progressed.wait(&mut state);
         }
-        Ok(state)
+        Ok(())
     }
 
     /// Flushes periodically until [`Self::close`] is called.
@@ -142,25 +117,18 @@ impl WriteBuffer {
 
     /// Writes the vectors that are at least `min_age` old. The caller holds `flush_lock`.
     fn flush_vectors(&self, file: &BlockFile, min_age: Duration) -> Result<(), VectorError> {
-        let state = self.state.lock();
-        let now = Instant::now();
-        let slot_writes: Vec<_> = (state.vectors.iter())
-            .filter(|(_, vector)| now - vector.write_time >= min_age)
-            .map(|(slot_index, vector)| (*slot_index, vector.bytes.clone()))
-            .collect();
-        drop(state);
+        let slot_writes = self.vectors.list_vectors(.., min_age);
         if slot_writes.is_empty() {
             return Ok(());
         }
         self.write_barrier.wait_for_log()?;
         let remove_run = |run: &[SlotWrite]| {
-            let mut state = self.state.lock();
-            for (slot_index, bytes) in run {
-                if Arc::ptr_eq(&state.vectors[slot_index].bytes, bytes) {
-                    state.vectors.remove(slot_index);
-                }
+            for (slot_index, vector) in run {
+                let mut slot = self.vectors.lock_slot(NodeId(*slot_index));
+                slot.remove_vector(vector);
             }
-            if self.count_bytes(&state) + WAKE_BYTES <= MAX_BUFFERED_BYTES {
+            // A writer that misses this notification gets a later one, from the flusher at the latest.
+            if self.count_bytes() + WAKE_BYTES <= MAX_BUFFERED_BYTES {
                 self.flush_progressed.notify_all();
             }
         };
@@ -168,12 +136,12 @@ impl WriteBuffer {
     }
 
     /// A failed flush is retried only after `FLUSH_INTERVAL`.
-    fn is_urgent(&self, state: &BufferState) -> bool {
-        state.flush_error.is_none() && self.count_bytes(state) >= URGENT_BYTES
+    fn is_urgent(&self, state: &FlusherState) -> bool {
+        state.flush_error.is_none() && self.count_bytes() >= URGENT_BYTES
     }
 
-    fn count_bytes(&self, state: &BufferState) -> usize {
+    fn count_bytes(&self) -> usize {
         const ENTRY_OVERHEAD_BYTES: usize = 64;
-        state.vectors.len() * (self.layout.vector_bytes + ENTRY_OVERHEAD_BYTES)
+        self.vectors.count_vectors() * (self.layout.vector_bytes + ENTRY_OVERHEAD_BYTES)
     }
 }
