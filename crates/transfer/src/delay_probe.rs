@@ -19,6 +19,9 @@ use vecgraft_transport::{PeerConnection, Service, Transport};
 
 /// Keeps the total rate of probes independent of the receiver count.
 const PROBE_INTERVAL_PER_RECEIVER: Duration = Duration::from_micros(400);
+/// Smaller shares would make a chunk cross a relay too slowly, and the bursts of that many relays
+/// even out.
+const MAX_SHARE_COUNT: usize = 10;
 const NO_SAMPLE: u64 = u64::MAX;
 
 struct SharedState {
@@ -56,7 +59,7 @@ impl DelayProbes {
         let addresses: HashSet<_> = addresses.collect();
         self.tasks.retain(|address, _| addresses.contains(address));
         (self.state.receiver_count).store(addresses.len() as u32, Relaxed);
-        let share = bytes_per_second / addresses.len() as f64;
+        let share = bytes_per_second / addresses.len().min(MAX_SHARE_COUNT) as f64;
         (self.state.share_bytes_per_second).store(share as u64, Relaxed);
         for address in addresses {
             if !self.tasks.contains_key(address) {

@@ -6,7 +6,7 @@
 use crate::connection_budget::ConnectionBudget;
 use crate::connection_thread::{lower_thread_priority, spawn_connection_thread};
 use crate::protocol::{JoinRequest, RECEIVE_TIMEOUT, SourceRole};
-use crate::round::{ChunkSink, Round};
+use crate::round::{ChunkSink, Round, Source};
 use crate::transfer::JoinedSession;
 use crate::worker::run_worker;
 use crate::{Transfer, TransferError};
@@ -126,17 +126,30 @@ impl Fetch {
     }
 
     /// Divides `total_count` connections among the sources, and gives each at least one.
+    ///
+    /// While other members relay, one copy from the origin fills every member's link. More copies
+    /// would only load more serving nodes, so those get no connection unless the origin fails.
     fn open_connections(&self, total_count: usize) -> Result<(), TransferError> {
-        for address in self.transfer.list_donors().iter().take(MAX_DONOR_COUNT) {
+        let donor_addresses = self.transfer.list_donors();
+        for address in donor_addresses.iter().take(MAX_DONOR_COUNT) {
             self.round.add_source(address, false);
         }
         let mut sources = self.round.sources.lock();
-        let usable_count = sources
-            .iter()
-            .filter(|source| source.role.is_some() || source.failure_time.is_none())
+        let origin_address = sources[0].address.clone();
+        let needs_other_donors =
+            sources[0].is_failing() || !sources.iter().any(|source| source.is_member);
+        let is_needed = |source: &Source| {
+            needs_other_donors
+                || source.is_member
+                || source.address == origin_address
+                || !donor_addresses.contains(&source.address)
+        };
+        let usable_count = (sources.iter())
+            .filter(|source| is_needed(source) && !source.is_failing())
             .count();
         for (source_index, source) in sources.iter_mut().enumerate() {
             source.connection_limit = match source.role {
+                _ if !is_needed(source) => 0,
                 Some(_) => total_count.div_ceil(usable_count),
                 None => 1,
             };

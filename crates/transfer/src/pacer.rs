@@ -28,6 +28,10 @@ const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(50);
 const PERIOD_WEIGHT: f64 = 0.1;
 /// A connection that sends this fraction of its share is limited by it.
 const MIN_LIMITED_FRACTION: f64 = 0.88;
+/// The larger bursts of many slow connections would often coincide and form a queue.
+const SMALL_BURST_BYTES: usize = 16 << 10;
+/// Above this rate of one connection, small bursts would cost too many system calls.
+const MAX_SMALL_BURST_RATE: u64 = 40_000_000;
 /// Lets a relay catch up after a delay.
 const RELAY_RATE_FACTOR: f64 = 1.4;
 
@@ -53,6 +57,8 @@ struct SocketTotals {
 pub struct Pacer {
     sockets: Arc<Mutex<Vec<PacedSocket>>>,
     wake_sender: mpsc::Sender<()>,
+    /// The current limit of each of `sockets`.
+    socket_rate: Arc<AtomicU64>,
     /// The bytes per second that donors say they can send to this node.
     pub donor_share_sum: AtomicU64,
 }
@@ -62,17 +68,28 @@ impl Pacer {
     pub fn start(transport: Arc<Transport>) -> io::Result<Self> {
         let sockets = Arc::<Mutex<Vec<PacedSocket>>>::default();
         let (wake_sender, mut wake_receiver) = mpsc::channel(1);
-        let thread_sockets = sockets.clone();
+        let socket_rate = Arc::<AtomicU64>::default();
+        let (thread_sockets, thread_rate) = (sockets.clone(), socket_rate.clone());
         spawn_connection_thread("transfer-pacer", async move {
             while wake_receiver.recv().await.is_some() {
-                control_rate(&thread_sockets, DelayProbes::new(transport.clone())).await;
+                let probes = DelayProbes::new(transport.clone());
+                control_rate(&thread_sockets, &thread_rate, probes).await;
             }
         })?;
         Ok(Self {
             sockets,
             wake_sender,
+            socket_rate,
             donor_share_sum: AtomicU64::new(0),
         })
+    }
+
+    /// Returns the most that a donor should pass to the kernel at once.
+    pub fn get_max_burst_bytes(&self) -> usize {
+        match self.socket_rate.load(Relaxed) {
+            0..MAX_SMALL_BURST_RATE => SMALL_BURST_BYTES,
+            _ => usize::MAX,
+        }
     }
 
     /// Sets the rate of a relay's connection for its next chunk.
@@ -102,7 +119,11 @@ impl Pacer {
 }
 
 /// Returns once no connection is left.
-async fn control_rate(sockets: &Mutex<Vec<PacedSocket>>, mut probes: DelayProbes) {
+async fn control_rate(
+    sockets: &Mutex<Vec<PacedSocket>>,
+    socket_rate: &AtomicU64,
+    mut probes: DelayProbes,
+) {
     let mut controller = RateController::new();
     let (mut start_time, mut min_duration) = (Instant::now(), MIN_PERIOD);
     let (mut share_rate, mut mean_share_bytes) = (0.0, 0.0);
@@ -136,6 +157,7 @@ async fn control_rate(sockets: &Mutex<Vec<PacedSocket>>, mut probes: DelayProbes
         let rate = controller
             .get_rate()
             .map_or(u64::MAX, |_| share_rate as u64);
+        socket_rate.store(rate, Relaxed);
         for control in sockets.iter().filter_map(|socket| socket.control.upgrade()) {
             limit_rate(&control, rate);
         }

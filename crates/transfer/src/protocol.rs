@@ -137,9 +137,11 @@ impl ChunkHeader {
 pub async fn send_chunk_bytes(
     connection: &mut PeerConnection,
     mut bytes: &[u8],
+    max_burst_bytes: usize,
 ) -> Result<(), TransferError> {
     while !bytes.is_empty() {
-        match limit_duration(SEND_TIMEOUT, connection.write(bytes)).await? {
+        let burst = &bytes[..bytes.len().min(max_burst_bytes)];
+        match limit_duration(SEND_TIMEOUT, connection.write_burst(burst)).await? {
             0 => return Err(TransportError::Closed.into()),
             written_bytes => bytes = &bytes[written_bytes..],
         }

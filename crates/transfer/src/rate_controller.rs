@@ -18,15 +18,15 @@ const UNAVOIDABLE_QUEUE_BYTES: f64 = 96e3;
 const QUEUE_PERIOD_COUNT: u32 = 3;
 /// Bounds of the relative increase per period.
 const MIN_INCREASE: f64 = 0.0001;
-const MAX_INCREASE: f64 = 0.06;
+const MAX_INCREASE: f64 = 0.1;
 /// Applies while a queue may be forming.
 const MAX_DELAYED_INCREASE: f64 = 0.01;
 /// Applies while the receivers are the limit: once they recover, the link gets the whole rate.
 const MAX_UNUSED_INCREASE: f64 = 0.002;
 /// Each queue divides the increase by this.
-const INCREASE_DIVISOR: f64 = 10.0;
+const INCREASE_DIVISOR: f64 = 8.0;
 /// Each period above the rate of the last queue multiplies the increase by this.
-const INCREASE_MULTIPLIER: f64 = 1.07;
+const INCREASE_MULTIPLIER: f64 = 1.1;
 const MIN_DECREASE: f64 = 0.03;
 const MAX_DECREASE: f64 = 0.25;
 /// A link that permits bursts shows a queue only after about this many periods of excess.
@@ -88,8 +88,8 @@ impl RateController {
             drain_duration: Duration::ZERO,
             drain_fraction: 0.0,
             base_round_trip_time: Duration::MAX,
-            mean_throughput: INITIAL_RATE,
-            max_mean_throughput: INITIAL_RATE,
+            mean_throughput: 0.0,
+            max_mean_throughput: 0.0,
             remaining_suspension: Duration::ZERO,
         }
     }
@@ -101,7 +101,7 @@ impl RateController {
 
     /// Returns an estimate that is too low while the rate is growing.
     pub fn get_capacity(&self) -> f64 {
-        self.max_mean_throughput
+        self.max_mean_throughput.max(INITIAL_RATE)
     }
 
     /// Returns `Duration::MAX` before the first period.
@@ -137,8 +137,7 @@ impl RateController {
 
     /// A longer delay may be a queue.
     fn compute_delay_threshold(&self) -> Duration {
-        let burst_duration =
-            Duration::from_secs_f64(UNAVOIDABLE_QUEUE_BYTES / self.max_mean_throughput);
+        let burst_duration = Duration::from_secs_f64(UNAVOIDABLE_QUEUE_BYTES / self.get_capacity());
         MIN_DELAY_THRESHOLD
             .max(burst_duration)
             .max(self.base_round_trip_time / 8)
@@ -153,7 +152,7 @@ impl RateController {
         } else if self.rate > self.saturation_rate {
             self.increase = (increase * INCREASE_MULTIPLIER).min(MAX_INCREASE);
         }
-        let max_rate = MAX_RATE_FRACTION * self.max_mean_throughput;
+        let max_rate = MAX_RATE_FRACTION * self.get_capacity();
         self.rate = (self.rate * (1.0 + increase)).min(max_rate);
     }
 
@@ -243,7 +242,7 @@ mod tests {
 
     #[test]
     fn fill_the_link_and_keep_its_queue_short() {
-        for link_rate in [60e6, 250e6, 1250e6, 12.5e9] {
+        for link_rate in [20e6, 60e6, 250e6, 1250e6, 12.5e9] {
             for burst_seconds in [0.0, 0.002] {
                 let (utilization, delay) = simulate_link(|_| link_rate, burst_seconds, |_| 0.0);
                 let case = format!("link_rate {link_rate}, burst_seconds {burst_seconds}");

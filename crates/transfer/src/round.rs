@@ -50,6 +50,10 @@ pub struct Source {
 }
 
 impl Source {
+    pub fn is_failing(&self) -> bool {
+        self.role.is_none() && self.failure_time.is_some()
+    }
+
     pub fn has_excess_connection(&self) -> bool {
         self.established_count > self.connection_limit
     }

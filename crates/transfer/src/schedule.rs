@@ -8,8 +8,9 @@
 //! 3. any missing chunk.
 //!
 //! It asks a relay for a random missing chunk that the relay holds. So serving nodes send a chunk
-//! a second time only once every chunk has been sent. An idle connection finally repeats a request
-//! that is overdue at another source. See `journal/snapshot-distribution.md`.
+//! a second time only once every chunk has been sent. Once every missing chunk is requested, an idle
+//! connection repeats a request that is overdue at another source.
+//! See `journal/snapshot-distribution.md`.
 
 use crate::protocol::SourceRole;
 use rand::rngs::SmallRng;
@@ -228,6 +229,10 @@ impl Schedule {
         role: SourceRole,
         overdue_time: Instant,
     ) -> Option<u32> {
+        // An earlier repetition would only take the link from a chunk that is still to be requested.
+        if self.loaded_indexes.len() + self.requests.len() < self.chunks.len() {
+            return None;
+        }
         let can_supply = |index: usize| match role {
             SourceRole::Origin => true,
             SourceRole::Donor => !self.chunks[index].is_origin_specific,
@@ -311,6 +316,14 @@ mod tests {
         schedule.end_request(1, 0, false);
         schedule.remove_relay(1);
         assert!(schedule.needs_origin());
+    }
+
+    #[test]
+    fn repeat_no_request_while_a_chunk_is_unrequested() {
+        let mut schedule = create_schedule(3);
+        assert_eq!(request_all(&mut schedule, 1, Donor), [2]);
+        let later = Instant::now() + Duration::from_secs(1);
+        assert_eq!(schedule.begin_request(2, Donor, later, Some(later)), None);
     }
 
     #[test]

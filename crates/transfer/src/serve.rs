@@ -148,7 +148,8 @@ async fn serve_chunks(
     mark_bulk_traffic(&connection);
     let control = Arc::new(connection.open_control()?);
     let is_relay = source.get_role() == SourceRole::Relay;
-    if !is_relay && !connection.is_loopback() {
+    let is_paced_donor = !is_relay && !connection.is_loopback();
+    if is_paced_donor {
         transfer.pacer.add_donor_socket(&control, address);
     }
     let mut buffer = Vec::new();
@@ -173,7 +174,11 @@ async fn serve_chunks(
         };
         limit_duration(SEND_TIMEOUT, connection.send(&reply)).await?;
         if reply.chunk.map_err(TransferError::Refused)?.is_some() {
-            send_chunk_bytes(&mut connection, &buffer).await?;
+            let max_burst_bytes = match is_paced_donor {
+                true => transfer.pacer.get_max_burst_bytes(),
+                false => usize::MAX,
+            };
+            send_chunk_bytes(&mut connection, &buffer, max_burst_bytes).await?;
         }
     }
 }
