@@ -16,7 +16,7 @@ A search at 20M × 128 measures about 4,200 nodes, each a cache miss. Random rea
 
 The three "not built" rows were rejected by arithmetic, not by measurement.
 
-The projection is an `i8` matrix applied to an `i16` input, so all instruction sets give identical codes. A random rotation inside the subspace equalizes the variances. The step is chosen so that the error is orthogonal to the vector, as in RaBitQ; the error of an estimate then shrinks with the distance.
+The projection is an `i8` matrix applied to an `i8` input ([at first `i16`](time-to-serve-stages.md#third-pass)), so all instruction sets give identical codes. A random rotation inside the subspace equalizes the variances. The step is chosen so that the error is orthogonal to the vector, as in RaBitQ; the error of an estimate then shrinks with the distance.
 
 ## Code length, and the part outside the subspace
 
