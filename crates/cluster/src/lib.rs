@@ -21,6 +21,7 @@ mod local_state;
 mod node;
 mod operator;
 mod rate_meter;
+mod scheduling;
 mod status;
 mod stream;
 mod temporary_directory;

@@ -4,6 +4,7 @@ use crate::applier::Applier;
 use crate::context::Context;
 use crate::host::NodeHost;
 use crate::rate_meter::RateMeter;
+use crate::scheduling::request_short_time_slice;
 use crate::temporary_directory::TemporaryDirectory;
 use crate::topology::{self, Topology};
 use crate::{NodeConfig, NodeError, PendingWrite, StoreGuard};
@@ -70,7 +71,7 @@ impl Node {
             topology: Topology::new(),
             writes: Default::default(),
             search_rate: RateMeter::new(),
-            runtime: start_runtime("replication")?,
+            runtime: start_runtime("replication", || {})?,
             shutdown: Default::default(),
             consensus: OnceLock::new(),
             transfer: OnceLock::new(),
@@ -89,13 +90,18 @@ impl Node {
         context.transfer.get_or_init(|| transfer);
         let consensus_config = get_consensus_config(config);
         let consensus = Consensus::start(consensus_config, log.clone(), transport.clone(), host);
-        let consensus = start_runtime("consensus")?.block_on(consensus)?;
+        let consensus =
+            start_runtime("consensus", request_short_time_slice)?.block_on(consensus)?;
         context.consensus.get_or_init(|| consensus);
 
         spawn_thread(&context, "applier", move |context| {
+            request_short_time_slice();
             Applier::new(context).run(initial_bounds, snapshots)
         })?;
-        spawn_thread(&context, "pipeline", write::run_pipeline)?;
+        spawn_thread(&context, "pipeline", |context| {
+            request_short_time_slice();
+            write::run_pipeline(context)
+        })?;
         for _ in 0..rayon::current_num_threads() {
             spawn_thread(&context, "lookahead", write::run_lookahead)?;
         }
@@ -241,7 +247,10 @@ async fn serve_peer(context: &Context, socket: std::net::TcpStream) -> Result<()
 
 /// Opens the log. A damaged log is set aside on a node that can fetch its data from others.
 fn open_log(directory: &Path, config: &NodeConfig) -> Result<Arc<Log>, NodeError> {
-    let mut options = LogOptions::default();
+    let mut options = LogOptions {
+        on_writer_start: request_short_time_slice,
+        ..LogOptions::default()
+    };
     if let Some(retention_bytes) = config.log_retention_bytes {
         options.min_retained_bytes = retention_bytes;
         options.segment_bytes =
@@ -289,10 +298,11 @@ fn get_consensus_config(config: &NodeConfig) -> ConsensusConfig {
 }
 
 /// Starts a runtime that lasts as long as the process.
-fn start_runtime(name: &str) -> io::Result<Handle> {
+fn start_runtime(name: &str, on_thread_start: fn()) -> io::Result<Handle> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(RUNTIME_THREAD_COUNT)
         .thread_name(name)
+        .on_thread_start(on_thread_start)
         .enable_all()
         .build()?;
     Ok(Box::leak(Box::new(runtime)).handle().clone())
