@@ -25,7 +25,7 @@ document, and takes 25 to 45 ms at 5M. Peak memory measured 1.000 to 1.006 times
 The map is an anonymous mapping and not a `Vec` per chunk, so that freeing it returns the memory.
 
 **A relay re-encodes documents through the id map** and keeps no received bytes. A key that arrived
-twice is sent with the same content in both slots. It changed after S, so the redo overwrites it.
+twice is sent in one or both slots. It changed after S, so the redo overwrites it.
 
 **Losing the origin keeps S.** Another node reissues the manifest with its own document layout and
 the old cursor. Documents that are untouched since S are in its layout, and the redo covers the

@@ -5,7 +5,7 @@
 //!
 //! Invariant: the store changes only in the final swap, after the new graphs have been verified.
 
-use super::loader::{ChunkLedger, ChunkState};
+use super::ledger::{ChunkLedger, ChunkState};
 use super::verify::{check_graph, compare_digest};
 use super::{ChunkId, Manifest, SnapshotError};
 use crate::record::{Record, compute_record_hash};

@@ -1,8 +1,8 @@
 //! Builds a store from chunks that arrive in any order, on any number of threads.
 //!
-//! Invariants: a chunk takes effect once, however often it arrives, and a rejected chunk can be
-//! loaded again. Codes and digests are current after each chunk.
+//! Invariant: codes and digests are current after each chunk.
 
+use super::ledger::{ChunkLedger, ChunkState};
 use super::load_documents::DocumentLoader;
 use super::sections::{
     check_byte_count, export_table_chunk, import_labels, import_vector_bytes, import_vectors,
@@ -13,9 +13,6 @@ use crate::keyspace::ShardLayout;
 use crate::recent_changes::RecentChanges;
 use crate::store::{GraphMode, State, Store, StoreOptions, drop_in_background};
 use crate::table::{Table, find_table};
-use parking_lot::Mutex;
-use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use vecgraft_graph::Graph;
 use vecgraft_model::{LogIndex, TableId};
@@ -34,72 +31,6 @@ pub struct LoaderOptions {
 pub struct LoadedStore {
     pub store: Store,
     pub redo_until: LogIndex,
-}
-
-#[derive(Clone, Copy, Eq, PartialEq)]
-pub(super) enum ChunkState {
-    Missing,
-    Loaded,
-    /// The table or its graph no longer existed at the source.
-    Dropped,
-    /// Labels or links that arrived intact but are invalid.
-    Damaged,
-}
-
-/// The state of each chunk of a manifest, and the highest of their upper bounds.
-pub(super) struct ChunkLedger {
-    states: HashMap<ChunkId, Mutex<ChunkState>>,
-    upper_bound: AtomicU64,
-}
-
-impl ChunkLedger {
-    pub fn new(manifest: &Manifest) -> Self {
-        let chunk_ids = manifest.list_chunks().into_iter();
-        Self {
-            states: chunk_ids
-                .map(|id| (id, Mutex::new(ChunkState::Missing)))
-                .collect(),
-            upper_bound: AtomicU64::new(manifest.get_cursor().log_index),
-        }
-    }
-
-    /// Runs `load` and returns true if the chunk is still missing.
-    pub fn load_once(
-        &self,
-        chunk_id: ChunkId,
-        upper_bound: LogIndex,
-        load: impl FnOnce() -> Result<ChunkState, SnapshotError>,
-    ) -> Result<bool, SnapshotError> {
-        let mut state = self
-            .states
-            .get(&chunk_id)
-            .ok_or(SnapshotError::UnknownChunk(chunk_id))?
-            .lock();
-        if *state != ChunkState::Missing {
-            return Ok(false);
-        }
-        // The bound is raised first, so that it covers whatever a concurrent relay can read.
-        self.upper_bound.fetch_max(upper_bound, Ordering::SeqCst);
-        *state = load()?;
-        Ok(true)
-    }
-
-    pub fn get_state(&self, chunk_id: ChunkId) -> ChunkState {
-        self.states
-            .get(&chunk_id)
-            .map_or(ChunkState::Missing, |state| *state.lock())
-    }
-
-    pub fn get_upper_bound(&self) -> LogIndex {
-        self.upper_bound.load(Ordering::SeqCst)
-    }
-
-    pub fn iterate_missing_chunks(&self) -> impl Iterator<Item = ChunkId> {
-        let states = self.states.iter();
-        states
-            .filter(|(_, state)| *state.lock() == ChunkState::Missing)
-            .map(|(id, _)| *id)
-    }
 }
 
 pub struct Loader {
@@ -302,14 +233,7 @@ impl Loader {
             return Err(SnapshotError::OtherHistory);
         }
         Arc::make_mut(&mut self.manifest.0).documents = reissued_manifest.0.documents.clone();
-        let mut ledger = ChunkLedger::new(&self.manifest);
-        *ledger.upper_bound.get_mut() = self.ledger.get_upper_bound();
-        for (&chunk_id, state) in &mut ledger.states {
-            if !chunk_id.is_origin_specific() {
-                *state.get_mut() = self.ledger.get_state(chunk_id);
-            }
-        }
-        self.ledger = ledger;
+        self.ledger = self.ledger.restart_documents(&self.manifest);
         let documents = DocumentLoader::new(self.layout, &self.manifest);
         drop_in_background(std::mem::replace(&mut self.documents, documents));
         Ok(())

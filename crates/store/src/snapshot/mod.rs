@@ -21,6 +21,7 @@
 mod adopt;
 mod error;
 mod export;
+mod ledger;
 mod load_documents;
 mod loader;
 mod manifest;
