@@ -97,8 +97,14 @@ impl State {
     }
 
     pub fn get_memory_bytes(&self) -> u64 {
-        let table_bytes = self.tables.iter().map(|table| table.get_memory_bytes());
-        self.keyspace.get_memory_bytes() as u64 + table_bytes.sum::<u64>()
+        self.keyspace.get_memory_bytes() as u64 + self.get_table_bytes()
+    }
+
+    pub fn get_table_bytes(&self) -> u64 {
+        self.tables
+            .iter()
+            .map(|table| table.get_memory_bytes())
+            .sum()
     }
 }
 

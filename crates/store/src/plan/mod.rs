@@ -9,6 +9,7 @@ mod expiry;
 mod finalize;
 mod key_commands;
 mod lookahead;
+mod memory;
 mod repairs;
 mod sweep;
 mod training;
@@ -25,6 +26,7 @@ use crate::store::{GraphMode, State};
 use crate::{Calibration, Store};
 use bytes::Bytes;
 use finalize::GraphInputs;
+use memory::{MemoryEstimator, MemoryUse};
 use std::mem::take;
 use sweep::Sweep;
 use vecgraft_model::*;
@@ -60,6 +62,7 @@ pub struct Planner {
     pub hints: NeighborHints,
     pub repairs: TableRepairs,
     trainer: training::Trainer,
+    memory: MemoryEstimator,
     pub(crate) limits: StepLimits,
 }
 
@@ -100,25 +103,6 @@ struct Batch<'a> {
     limits: StepLimits,
 }
 
-#[derive(Clone, Copy)]
-struct MemoryUse {
-    used_bytes: u64,
-    limit_bytes: u64,
-}
-
-impl MemoryUse {
-    fn measure_store(store: &Store, state: &State) -> Self {
-        Self {
-            used_bytes: state.get_memory_bytes(),
-            limit_bytes: store.options.memory_limit_bytes,
-        }
-    }
-
-    fn is_exhausted(self) -> bool {
-        self.used_bytes >= self.limit_bytes
-    }
-}
-
 impl Planner {
     pub fn new() -> Self {
         Self::default()
@@ -156,7 +140,7 @@ impl Planner {
             has_change: false,
             begins_graph_epoch: false,
             written_bytes: 0,
-            memory: MemoryUse::measure_store(store, &state),
+            memory: self.memory.estimate_memory(store, &state),
             limits: self.limits,
         };
         maintenance
@@ -197,6 +181,8 @@ impl Planner {
             Ok(outputs) => outputs,
             Err(error) => return refuse_batch(&state, transactions, error.to_string()),
         };
+        self.memory
+            .add_record(record.as_deref().unwrap_or_default());
         let record_hash = record.as_deref().map_or(parent_hash, compute_record_hash);
         self.sweeps = [(parent_hash, old_sweep), (record_hash, sweep)];
         PlannedBatch {

@@ -244,6 +244,21 @@ fn refuse_growth_but_allow_deletes_at_the_memory_limit() {
 }
 
 #[test]
+fn refuse_the_first_small_write_that_finds_the_memory_limit_reached() {
+    let mut primary = Primary::new(1);
+    let limit_bytes = primary.store.get_memory_bytes() + (8 << 20);
+    primary.store.options.memory_limit_bytes = limit_bytes;
+    for key in 0.. {
+        let is_exhausted = primary.store.get_memory_bytes() >= limit_bytes;
+        let reply = primary.write_one(set_field(&key.to_string(), "f", vec![1; 4000]));
+        if is_exhausted {
+            return assert_error_contains(reply, "OOM");
+        }
+        assert_eq!(reply, Reply::Integer(1));
+    }
+}
+
+#[test]
 fn set_and_read_a_hash_with_many_fields() {
     let mut primary = Primary::new(1);
     let names: Vec<_> = (0..100_000)
