@@ -28,6 +28,7 @@ product as it is.
 - [Reachability, equal vectors and inner products](graph-reachability.md)
 - [Backfill and drops: logical at one position, physical in the background](catalog-versions-and-sweep.md)
 - [Searching a batch's neighbors ahead of its plan](write-lookahead.md)
+- [Shortening the serial path of a small batch](write-serial-path.md)
 - [Pruning on interleaved codes](graph-pruning.md)
 
 ## Searches

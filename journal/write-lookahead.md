@@ -76,3 +76,4 @@ before. That is a smaller gain than the first table suggests, whose baseline ran
 those cores take 15,000 writes/s at p99 27 and 44 ms, against 120 ms, which misses the goal of 10 ms. A batch
 of 100 writes still takes about 7 ms, of which the commit is 2.6 and the row updates 1.7. The next step would be
 to plan a batch's rows while its predecessor commits, which needs the speculative state rejected above.
+Hints turned out to be enough for most of that: see `write-serial-path.md`.
