@@ -1,4 +1,4 @@
-//! Measures chunk import in both modes, and batched disk reads with a cold page cache.
+//! Measures chunk import in both modes, and scans and batched disk reads with a cold page cache.
 //!
 //! Usage: `measure_vectors DIRECTORY [VECTOR_BYTES [THREAD_COUNT]]`. It writes 4 GiB under `DIRECTORY`.
 
@@ -12,6 +12,7 @@ use vecgraft_vectors::{AlignedBuffer, StorageConfig, VectorTable};
 
 const TABLE_BYTES: usize = 4 << 30;
 const CHUNK_SLOT_COUNT: u32 = 512;
+const SCAN_SLOT_COUNT: u32 = 100_000;
 const BATCH_SLOT_COUNT: usize = 16;
 /// Few enough that the reads rarely meet a page that an earlier one cached.
 const BATCH_COUNT: usize = 3200;
@@ -45,12 +46,26 @@ fn main() -> Result<(), Box<dyn Error>> {
             "import, {label}: {:.2} GB/s",
             TABLE_BYTES as f64 / seconds / 1e9
         );
+        // Every twentieth slot is free, as under churn. The random reads use the other slots.
+        let scanned_slots = Vec::from_iter(
+            (0..SCAN_SLOT_COUNT)
+                .filter(|slot| slot % 20 != 0)
+                .map(NodeId),
+        );
+        let seconds = time_threads(1, |_, buffer| {
+            (table.visit_vectors(&scanned_slots, buffer, |_, _| {}))
+                .expect("the scan must succeed");
+        });
+        println!(
+            "scan on one thread, {label}: {:.0} vectors/s",
+            scanned_slots.len() as f64 / seconds
+        );
         for cache_label in ["first pass", "second pass"] {
             let seconds = time_threads(thread_count, |thread_index, buffer| {
                 let mut rng = SmallRng::seed_from_u64(thread_index.into());
                 for _ in 0..BATCH_COUNT / thread_count as usize {
-                    let slots =
-                        [(); BATCH_SLOT_COUNT].map(|()| NodeId(rng.random_range(0..slot_count)));
+                    let slots = [(); BATCH_SLOT_COUNT]
+                        .map(|()| NodeId(rng.random_range(SCAN_SLOT_COUNT..slot_count)));
                     let check_vector = |index: usize, vector: &[u8]| {
                         assert_eq!(vector[0], (slots[index].0 / CHUNK_SLOT_COUNT) as u8)
                     };

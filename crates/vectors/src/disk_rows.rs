@@ -18,6 +18,8 @@ use vecgraft_model::NodeId;
 
 /// Reads that one caller keeps in flight.
 const READ_QUEUE_DEPTH: usize = 64;
+/// Reading this many unneeded bytes costs less than a second request.
+const MAX_GAP_BYTES: u64 = 16 << 10;
 
 pub(crate) struct DiskRows {
     layout: FileLayout,
@@ -122,9 +124,7 @@ impl DiskRows {
             }
             let slots_on_disk = (group.iter().zip(&buffered_vectors))
                 .filter(|(_, buffered_vector)| buffered_vector.is_none());
-            for (slot, _) in slots_on_disk.skip(1) {
-                file.prefetch_range(self.layout.get_slot_offset(slot.0), vector.len());
-            }
+            self.prefetch_slots(file, slots_on_disk.map(|(slot, _)| *slot).skip(1));
             for (index, &slot) in group.iter().enumerate() {
                 if let Some(buffered_vector) = &buffered_vectors[index] {
                     vector.copy_from_slice(buffered_vector);
@@ -137,6 +137,21 @@ impl DiskRows {
             }
         }
         Ok(())
+    }
+
+    /// Starts one read for each ascending run of nearby `slots`, so that a scan reads sequentially.
+    fn prefetch_slots(&self, file: &BlockFile, slots: impl Iterator<Item = NodeId>) {
+        let mut offsets = (slots.map(|slot| self.layout.get_slot_offset(slot.0))).peekable();
+        let vector_bytes = self.layout.vector_bytes as u64;
+        while let Some(start) = offsets.next() {
+            let mut end = start + vector_bytes;
+            while let Some(offset) =
+                offsets.next_if(|next| (end..=end + MAX_GAP_BYTES).contains(next))
+            {
+                end = offset + vector_bytes;
+            }
+            file.prefetch_range(start, (end - start) as usize);
+        }
     }
 
     pub fn read_slots(
