@@ -1,7 +1,7 @@
 # Where time-to-serve goes
 
 The first sections describe commit 07765e1, under 15,000 writes/s on a machine whose load average was
-40 to 190 from other work. [The second pass](#second-pass) starts from them.
+40 to 190 from other work. [The second pass](#second-pass) starts from them, and [the third](#third-pass) from that.
 
 ## Stages at 20M × 128
 
@@ -135,3 +135,78 @@ left 8.84M changes in the replica's log. It redid them in 16.3 s, on 8 cores of 
 5. I suspected the disk, but a log in memory was no faster (1.1M changes in 2.8 s). The likely cause is
 that each batch has several parallel phases, and each waits for its slowest thread. The rate on idle
 cores was not measured again.
+
+## Third pass
+
+20M × 128 on 32 hardware threads of a Zen 5 that other jobs shared. The unit is CPU seconds of one sync,
+from 500 Hz samples; 1 s is 50 ns per vector. The host's speed drifts by a third, so only differences
+between rows of one profile, and pairs of runs, mean anything.
+
+### The limit is the sum of both sides' CPU time
+
+In a sync of 2.0 s, all but one or two threads were busy from the first chunk to the end of
+verification. So overlapping stages could gain nothing on loopback, and only less work could.
+
+| Work | Before | After | Roofline |
+|---|---|---|---|
+| Codes | 5.3 | 3.0 | 0.8: 256 `vpdpbusd` per vector, two per cycle |
+| Documents, on both sides | 4.8 | 3.2 | About 1: two sequential passes |
+| Packing, unpacking and importing links | 1.9 | 0.6 | 0.3: two passes over 2.6 GB |
+| Copies to and from the chunk buffers | 3.4 | 2.2 to 3.5 | 0 |
+| Checksums of chunks and vectors | 1.9 | 1.1 to 1.9 | 0.8: three passes in the cache |
+| Renumbering and verification | 1.6 | 1.6 | 0.5: 640M reads of the L3 cache |
+| Kernel: socket copies, page zeroing, timers | 11.3 | 9 to 10 | The raw copy pays these too |
+| Both processes | 31, 32 | 22 to 27 | |
+
+| Change | Gain by itself |
+|---|---|
+| 8-bit inputs for the projection, with integer sums after it (f1bdb41) | 175 to 125 ns per vector; 1,040 to 690 ns at 768 dimensions; none with AVX2 |
+| Links are copied in bulk, packed in place and unpacked into a reused buffer (48d7117) | 1.3 s |
+| Key tables are built after the last documents chunk (435ba88) | 1.1 s of 4.2; the totals of two alternating pairs did not resolve it |
+
+**8-bit inputs** were rejected in the second pass for changing recall. They do not: on the same graph,
+recall@10 at three efforts was 0.9734, 0.9734 and 0.9835 before and 0.9737, 0.9737 and 0.9830 after on
+the real embeddings, and 0.886 and 0.903 against 0.889 and 0.905 on 3M synthetic vectors. The rounding
+error is a fifteenth of a 4-bit component's. I expected 75 ns. The multiplications now take a quarter
+of the time, and the rest is spread over seven short loops. The float sums had cost a quarter of the
+old encoder, because their fixed order goes through memory; integer sums have no order.
+
+**Links** were imported word by word, with a read of the old value for the digest. On a fresh page that
+read is a page fault of its own. A chunk is loaded once, so the import now only writes.
+
+**Documents** spent most of their time on a lookup that almost never finds anything: a key arrives
+twice only if it was deleted and written again during the copy. A chunk now appends, and each stripe
+builds its key table at the end, with a bitmap of seen hashes in place of most chain walks.
+
+### What did not help, and what was left
+
+| Idea | Result |
+|---|---|
+| Chunks of 256, 512 or 1,024 KiB, to stay in the cache | 24 to 27, 23 to 27 and 24 to 27 s in four alternating runs each on 16 cores, against 24 to 31 s. The donor's system time rose by a third, which cancels the rest. |
+| Receive vectors straight into their table | Not built. It would save at most 1.2 s, 5%, but a stalled connection would then own its chunk, and no other could race it. |
+| Send vectors straight from their table | Not built. A row that changes between checksum and send fails the chunk, so it needs a second path; the kernel would then take the cache misses of the copy that it saves. |
+| Another congestion control on loopback | Not built. BBR's pacing timers cost 2 s in this virtual machine, but the raw copy pays them too, and no real link would gain. |
+| Verification during the transfer | Not built. It moves 1.4 s of CPU time and removes none. At 10 Gbit/s it would save about 1% with 16 cores. |
+
+### Replay
+
+A saved log of 1.32M mixed changes at 3M vectors, read from disk on 8 cores, alternating:
+
+| Version | Seconds |
+|---|---|
+| Before | 1.88, 1.70, 1.20 |
+| Reused read buffers, and link edits partitioned in one pass (79be167) | 1.26, 0.93, 0.91 |
+| The same without joining each partition's slices (3b86f2a) | 0.81, 0.95, 0.81, against 0.86, 0.84, 0.97 |
+
+The second pass blamed the barriers between phases. In a profile of a replay at 20M, the cores were
+idle for 57% of the time, and the reading thread spent half of the wall time zeroing a fresh 16 MiB
+mapping for each read. Reuse cut that from 0.3 to 1.2 s, depending on whether the host had the pages, to 0.1 s.
+
+Each task had also searched every delta for its range of slots. My first replacement interleaved the
+slots in runs of 64, because new nodes get half of all edits and fall in one range. It was **twice as
+slow**: 2.9 s of CPU against 1.5 s, three quarters of it on the prefetch instruction. The limit is page
+walks, and a narrow range keeps the page tables in the cache. With up to 512 ranges, and a prefetch of
+the edited word in place of its whole row, it takes 1.0 s.
+
+A change now costs 2.9 µs of CPU, of which 1.3 µs are decoding, partitioning and applying its link
+edits. Its 850 bytes would allow 2.4M changes/s from this disk.
