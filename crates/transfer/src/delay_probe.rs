@@ -18,7 +18,9 @@ use vecgraft_model::NodeAddress;
 use vecgraft_transport::{PeerConnection, Service, Transport};
 
 /// Keeps the total rate of probes independent of the receiver count.
-const PROBE_INTERVAL_PER_RECEIVER: Duration = Duration::from_micros(400);
+const PROBE_INTERVAL_PER_RECEIVER: Duration = Duration::from_micros(800);
+/// The first probe often has to wake a core on each side, and the next one finds them running.
+const PROBES_PER_INTERVAL: usize = 2;
 /// Smaller shares would make a chunk cross a relay too slowly, and the bursts of that many relays
 /// even out.
 const MAX_SHARE_COUNT: usize = 10;
@@ -85,10 +87,12 @@ async fn send_probes(state: &SharedState, address: &str) -> Result<(), TransferE
     let mut connection = state.transport.connect(address, Service::Transfer).await?;
     connection.send(&Hello::Probe).await?;
     loop {
-        let send_time = Instant::now();
-        (connection.send(&state.share_bytes_per_second.load(Relaxed))).await?;
-        connection.receive::<()>().await?;
-        (state.min_round_trip_us).fetch_min(send_time.elapsed().as_micros() as u64, Relaxed);
+        for _ in 0..PROBES_PER_INTERVAL {
+            let send_time = Instant::now();
+            (connection.send(&state.share_bytes_per_second.load(Relaxed))).await?;
+            connection.receive::<()>().await?;
+            (state.min_round_trip_us).fetch_min(send_time.elapsed().as_micros() as u64, Relaxed);
+        }
         tokio::time::sleep(PROBE_INTERVAL_PER_RECEIVER * state.receiver_count.load(Relaxed)).await;
     }
 }

@@ -12,6 +12,12 @@ use std::time::Duration;
 
 pub const INITIAL_RATE: f64 = 32e6;
 const MIN_DELAY_THRESHOLD: Duration = Duration::from_micros(300);
+/// On a busy host, the threshold rises to this multiple of the mean delay, up to the maximum.
+const THRESHOLD_PER_MEAN_DELAY: u32 = 4;
+const MAX_DELAY_THRESHOLD: Duration = Duration::from_millis(2);
+const INITIAL_MEAN_DELAY: Duration = Duration::from_micros(100);
+/// The weight of one period in the mean delay.
+const DELAY_WEIGHT: f64 = 0.01;
 /// The kernel sends up to 64 KiB at once, so no rate avoids a queue of this size.
 const UNAVOIDABLE_QUEUE_BYTES: f64 = 96e3;
 /// Bursts and scheduling delays rarely last for this many consecutive periods.
@@ -21,8 +27,10 @@ const MIN_INCREASE: f64 = 0.0001;
 const MAX_INCREASE: f64 = 0.1;
 /// Applies while a queue may be forming.
 const MAX_DELAYED_INCREASE: f64 = 0.01;
-/// Applies while the receivers are the limit: once they recover, the link gets the whole rate.
-const MAX_UNUSED_INCREASE: f64 = 0.002;
+/// These apply while the hosts are the limit. Connections need spare rate to make up for scheduling
+/// delays, but once the hosts recover, the link gets the whole rate.
+const MIN_UNUSED_INCREASE: f64 = 0.002;
+const UNUSED_INCREASE_DIVISOR: f64 = 4.0;
 /// Each queue divides the increase by this.
 const INCREASE_DIVISOR: f64 = 8.0;
 /// Each period above the rate of the last queue multiplies the increase by this.
@@ -31,6 +39,8 @@ const MIN_DECREASE: f64 = 0.03;
 const MAX_DECREASE: f64 = 0.25;
 /// A link that permits bursts shows a queue only after about this many periods of excess.
 const OVERSHOOT_PERIOD_COUNT: f64 = 8.0;
+/// A link is busy at this fraction of the mean throughput.
+const MIN_BUSY_FRACTION: f64 = 0.85;
 const MAX_DRAIN_FRACTION: f64 = 0.75;
 /// The weight of one period in the mean throughput.
 const THROUGHPUT_WEIGHT: f64 = 0.04;
@@ -72,6 +82,8 @@ pub struct RateController {
     /// The part of the next period that is left to that queue.
     drain_fraction: f64,
     base_round_trip_time: Duration,
+    /// Each period adds at most the threshold, so that a queue hardly changes it.
+    mean_delay: Duration,
     mean_throughput: f64,
     max_mean_throughput: f64,
     remaining_suspension: Duration,
@@ -88,6 +100,7 @@ impl RateController {
             drain_duration: Duration::ZERO,
             drain_fraction: 0.0,
             base_round_trip_time: Duration::MAX,
+            mean_delay: INITIAL_MEAN_DELAY,
             mean_throughput: 0.0,
             max_mean_throughput: 0.0,
             remaining_suspension: Duration::ZERO,
@@ -115,13 +128,16 @@ impl RateController {
         self.max_mean_throughput = self.max_mean_throughput.max(self.mean_throughput);
         self.base_round_trip_time = self.base_round_trip_time.min(period.round_trip_time);
         let delay = period.round_trip_time - self.base_round_trip_time;
+        let threshold = self.compute_delay_threshold();
+        self.mean_delay = self.mean_delay.mul_f64(1.0 - DELAY_WEIGHT)
+            + delay.min(threshold).mul_f64(DELAY_WEIGHT);
         if !self.remaining_suspension.is_zero() {
             self.remaining_suspension = self.remaining_suspension.saturating_sub(period.duration);
             // The capacity may have changed, so the limit resumes from the unlimited throughput.
             self.max_mean_throughput = self.mean_throughput;
             (self.rate, self.saturation_rate) = (self.mean_throughput, 0.0);
             self.increase = MAX_INCREASE / INCREASE_DIVISOR;
-        } else if delay <= self.compute_delay_threshold() {
+        } else if delay <= threshold {
             (self.delayed_periods, self.drain_duration) = Default::default();
             self.is_queue_known = false;
             self.increase_rate(period.is_rate_limited, delay);
@@ -138,7 +154,8 @@ impl RateController {
     /// A longer delay may be a queue.
     fn compute_delay_threshold(&self) -> Duration {
         let burst_duration = Duration::from_secs_f64(UNAVOIDABLE_QUEUE_BYTES / self.get_capacity());
-        MIN_DELAY_THRESHOLD
+        (THRESHOLD_PER_MEAN_DELAY * self.mean_delay)
+            .clamp(MIN_DELAY_THRESHOLD, MAX_DELAY_THRESHOLD)
             .max(burst_duration)
             .max(self.base_round_trip_time / 8)
     }
@@ -146,7 +163,7 @@ impl RateController {
     fn increase_rate(&mut self, is_rate_limited: bool, delay: Duration) {
         let mut increase = self.increase;
         if !is_rate_limited {
-            increase = increase.min(MAX_UNUSED_INCREASE);
+            increase = (increase / UNUSED_INCREASE_DIVISOR).max(MIN_UNUSED_INCREASE);
         } else if delay > MIN_DELAY_THRESHOLD {
             increase = increase.min(MAX_DELAYED_INCREASE);
         } else if self.rate > self.saturation_rate {
@@ -171,7 +188,7 @@ impl RateController {
         let periods = std::mem::take(periods);
         let throughput = periods.throughput_sum / f64::from(periods.count);
         // A queue keeps the link busy, and a stalled host does not.
-        if throughput >= MIN_RATE_FRACTION * self.mean_throughput {
+        if throughput >= MIN_BUSY_FRACTION * self.mean_throughput {
             self.decrease_rate(throughput);
             self.drain_duration = delay;
         }
@@ -197,6 +214,8 @@ impl RateController {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
 
     const PERIOD: Duration = Duration::from_millis(5);
     const BASE_SECONDS: f64 = 100e-6;
@@ -265,6 +284,16 @@ mod tests {
         }
     }
 
+    #[test]
+    fn fill_the_link_despite_scheduling_noise() {
+        let mut random = SmallRng::seed_from_u64(1);
+        let delays: Vec<f64> = (0..PERIOD_COUNT)
+            .map(|_| random.random_range(0.0..0.0007))
+            .collect();
+        let (utilization, _) = simulate_link(|_| 1250e6, 0.002, |index| delays[index]);
+        assert!(utilization > 0.96, "utilization {utilization}");
+    }
+
     /// Starts at 250 MB/s, and returns the relative change of the rate over `periods`, each of which
     /// is a throughput, a delay in milliseconds and `is_rate_limited`.
     fn compute_rate_change(periods: &[(f64, u64, bool)]) -> f64 {
@@ -295,8 +324,8 @@ mod tests {
 
     #[test]
     fn grow_slowly_while_the_receivers_are_the_limit() {
-        assert!(compute_rate_change(&[(250e6, 0, true); 20]) > 2.0);
-        assert!(compute_rate_change(&[(100e6, 0, false); 20]) < 1.05);
+        assert!(compute_rate_change(&[(250e6, 0, true); 20]) > 3.0);
+        assert!(compute_rate_change(&[(100e6, 0, false); 20]) < 2.0);
     }
 
     #[test]
