@@ -5,6 +5,7 @@
 //! round's connections touches the loader again.
 
 use crate::TransferError;
+use crate::buffer_pool::BufferPool;
 use crate::protocol::{Membership, Refusal, SessionId, SourceRole};
 use crate::schedule::{Schedule, SourceIndex};
 use parking_lot::{Mutex, RwLock};
@@ -77,6 +78,8 @@ pub struct Round {
     /// Notified when the fetch should look at the round before its next tick.
     pub changed: Notify,
     pub cancellation: CancellationToken,
+    pub relay_buffers: BufferPool<u8>,
+    pub unpacking_buffers: BufferPool<u32>,
     sink: Arc<RwLock<ChunkSink>>,
 }
 
@@ -115,6 +118,8 @@ impl Round {
             load_error: Mutex::default(),
             changed: Notify::new(),
             cancellation: CancellationToken::new(),
+            relay_buffers: BufferPool::default(),
+            unpacking_buffers: BufferPool::default(),
             sink,
         };
         round.add_source(origin_address, false);

@@ -147,16 +147,16 @@ async fn serve_chunks(
 ) -> Result<(), TransferError> {
     mark_bulk_traffic(&connection);
     let control = Arc::new(connection.open_control()?);
-    let is_relay = source.get_role() == SourceRole::Relay;
-    let is_paced_donor = !is_relay && !connection.is_loopback();
+    let is_paced_donor = source.get_role() != SourceRole::Relay && !connection.is_loopback();
     if is_paced_donor {
         transfer.pacer.add_donor_socket(&control, address);
     }
     let mut buffer = Vec::new();
     loop {
         let request: ChunkRequest = connection.receive_unless_idle(SEND_TIMEOUT).await?;
-        if is_relay && request.chunk_id.is_some() {
+        if let (ChunkSource::Relay { round, .. }, Some(_)) = (&source, request.chunk_id) {
             transfer.pacer.pace_relay(&control);
+            buffer = round.relay_buffers.take_buffer();
         }
         let chunk = source.check_availability().and_then(|()| {
             let Some(chunk_id) = request.chunk_id else {
@@ -179,6 +179,9 @@ async fn serve_chunks(
                 false => usize::MAX,
             };
             send_chunk_bytes(&mut connection, &buffer, max_burst_bytes).await?;
+            if let ChunkSource::Relay { round, .. } = &source {
+                (round.relay_buffers).return_buffer(std::mem::take(&mut buffer));
+            }
         }
     }
 }

@@ -30,7 +30,6 @@ struct Worker<'round> {
     role: SourceRole,
     connection: PeerConnection,
     buffer: Vec<u8>,
-    unpacked_buffer: Vec<u32>,
     /// The chunk index and start time of each request without a reply, oldest first.
     pending_requests: VecDeque<(u32, Instant)>,
     last_request_duration: Duration,
@@ -78,7 +77,6 @@ impl<'round> Worker<'round> {
             role,
             connection,
             buffer: Vec::new(),
-            unpacked_buffer: Vec::new(),
             pending_requests: VecDeque::new(),
             last_request_duration: Duration::ZERO,
         })
@@ -165,19 +163,26 @@ impl<'round> Worker<'round> {
             }
         };
         let header_delay = wait_time.elapsed();
+        if self.role == SourceRole::Relay {
+            self.buffer = round.relay_buffers.take_buffer();
+        }
         let bytes = receive_chunk_bytes(&mut self.connection, header, &mut self.buffer).await?;
         let load_time = Instant::now();
         let byte_count = round.manifest.estimate_chunk_bytes(chunk_id) as usize;
         if is_packable(chunk_id) && (1..byte_count).contains(&bytes.len()) {
-            let bytes =
-                unpack_chunk(bytes, byte_count, &mut self.unpacked_buffer).ok_or_else(|| {
-                    TransferError::Protocol(format!(
-                        "{chunk_id:?} does not unpack to {byte_count} bytes"
-                    ))
-                })?;
+            let mut words = round.unpacking_buffers.take_buffer();
+            let bytes = unpack_chunk(bytes, byte_count, &mut words).ok_or_else(|| {
+                TransferError::Protocol(format!(
+                    "{chunk_id:?} does not unpack to {byte_count} bytes"
+                ))
+            })?;
             round.load_chunk(chunk_id, header.upper_bound, bytes)?;
+            round.unpacking_buffers.return_buffer(words);
         } else {
             round.load_chunk(chunk_id, header.upper_bound, bytes)?;
+        }
+        if self.role == SourceRole::Relay {
+            (round.relay_buffers).return_buffer(std::mem::take(&mut self.buffer));
         }
         *round.busy_duration.lock() += header_delay + load_time.elapsed();
         let source = &mut round.sources.lock()[self.source_index];

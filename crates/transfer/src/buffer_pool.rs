@@ -1,0 +1,19 @@
+//! Chunk buffers that the connections between members share. A member has a connection to and from
+//! every other one, and few of them carry a chunk at a time.
+
+use parking_lot::Mutex;
+
+/// Holds at most as many buffers as were in use at once.
+#[derive(Default)]
+pub struct BufferPool<Element>(Mutex<Vec<Vec<Element>>>);
+
+impl<Element> BufferPool<Element> {
+    /// The result holds the contents of its last use.
+    pub fn take_buffer(&self) -> Vec<Element> {
+        self.0.lock().pop().unwrap_or_default()
+    }
+
+    pub fn return_buffer(&self, buffer: Vec<Element>) {
+        self.0.lock().push(buffer);
+    }
+}
