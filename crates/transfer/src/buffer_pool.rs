@@ -1,11 +1,11 @@
 //! Chunk buffers that the connections between members share. A member has a connection to and from
 //! every other one, and few of them carry a chunk at a time.
 
-use parking_lot::Mutex;
+use crate::unfair_mutex::UnfairMutex;
 
 /// Holds at most as many buffers as were in use at once.
 #[derive(Default)]
-pub struct BufferPool<Element>(Mutex<Vec<Vec<Element>>>);
+pub struct BufferPool<Element>(UnfairMutex<Vec<Vec<Element>>>);
 
 impl<Element> BufferPool<Element> {
     /// The result holds the contents of its last use.

@@ -25,6 +25,7 @@ mod scrub;
 mod serve;
 mod session;
 mod transfer;
+mod unfair_mutex;
 mod worker;
 
 pub use error::TransferError;

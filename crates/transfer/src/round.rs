@@ -8,7 +8,8 @@ use crate::TransferError;
 use crate::buffer_pool::BufferPool;
 use crate::protocol::{Membership, Refusal, SessionId, SourceRole};
 use crate::schedule::{Schedule, SourceIndex};
-use parking_lot::{Mutex, RwLock};
+use crate::unfair_mutex::UnfairMutex;
+use parking_lot::RwLock;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -66,15 +67,15 @@ pub struct Round {
     pub manifest: Manifest,
     /// All members derive the same order from the manifest.
     pub chunk_ids: Vec<ChunkId>,
-    pub schedule: Mutex<Schedule>,
+    pub schedule: UnfairMutex<Schedule>,
     /// Never shrinks. The first entry is the origin.
-    pub sources: Mutex<Vec<Source>>,
+    pub sources: UnfairMutex<Vec<Source>>,
     pub loaded_bytes: AtomicU64,
     /// Time that connections spent on chunks other than receiving them, since the last tick.
-    pub busy_duration: Mutex<Duration>,
-    pub last_error: Mutex<String>,
+    pub busy_duration: UnfairMutex<Duration>,
+    pub last_error: UnfairMutex<String>,
     /// A failure to load a chunk that arrived intact. It ends the fetch.
-    pub load_error: Mutex<Option<TransferError>>,
+    pub load_error: UnfairMutex<Option<TransferError>>,
     /// Notified when the fetch should look at the round before its next tick.
     pub changed: Notify,
     pub cancellation: CancellationToken,
@@ -110,12 +111,12 @@ impl Round {
             session_id: membership.session_id,
             manifest,
             chunk_ids,
-            schedule: Mutex::new(schedule),
-            sources: Mutex::default(),
+            schedule: UnfairMutex::new(schedule),
+            sources: UnfairMutex::default(),
             loaded_bytes: AtomicU64::new(loaded_bytes),
-            busy_duration: Mutex::default(),
-            last_error: Mutex::new("none".to_owned()),
-            load_error: Mutex::default(),
+            busy_duration: UnfairMutex::default(),
+            last_error: UnfairMutex::new("none".to_owned()),
+            load_error: UnfairMutex::default(),
             changed: Notify::new(),
             cancellation: CancellationToken::new(),
             relay_buffers: BufferPool::default(),
