@@ -5,7 +5,7 @@
 At 15,000 writes/s on three voters the p99 was 27 to 44 ms, against a goal of 10 ms. One batch is in
 flight at a time, so a write waits for the rest of one cycle and then for its own. With a fixed cost
 `F` for each cycle and a serial cost `c` for each write, a cycle takes `F / (1 - 15,000 c)`. Timers
-between the stages gave `F` = 1.7 ms and `c` = 43 µs, so the serial path was 65% busy and tripled the
+between the stages gave `F` = 1.8 ms and `c` = 46 µs, so the serial path was 69% busy and tripled the
 fixed cost. `write-lookahead.md` had concluded that only planning on a speculative state could help.
 
 Figures are from three voters on one idle 32-core machine with AVX2 and one disk: 16 cores for the
@@ -46,7 +46,7 @@ The table separates them roughly: repair is in the second row, and the other two
 
 - **Hinted rows stay on the calling thread.** Without pruning, a row takes 0.2 µs. With tasks of 4,096
   rows instead of 384 the stage took 8 instead of 11 µs for each write, on 6 busy cores, and the pool
-  had spent a third of its time in the scheduler.
+  had spent over a third of its time in the scheduler.
 - **Pruning ahead made bulk loads of a small graph slower**, which I expected and underestimated: 800,000
   vectors loaded at 45,100 to 47,700/s against 49,700 to 52,500. Two queued batches touch half a million
   rows, so most results were outdated. A hint now prunes only if at most one row in 16 can change first.
@@ -61,5 +61,5 @@ The table separates them roughly: repair is in the second row, and the other two
 ## What is left
 
 The commit, with two fsyncs and a round trip, is now the largest stage, and a write waits for up to
-two. `docs/performance.md` has the result. Updating the filter indexes takes 4 to 6 µs for each write,
-nearly all in cache misses, and is the largest serial cost for each write after the row edits.
+two. `docs/performance.md` has the result. Publishing the documents takes 5 to 6 µs for each write,
+mostly in the filter indexes, and is the largest serial cost for each write after the row edits.
