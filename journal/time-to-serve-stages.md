@@ -155,8 +155,8 @@ verification. So overlapping stages could gain nothing on loopback, and only les
 | Copies to and from the chunk buffers | 3.4 | 2.2 to 3.5 | 0 |
 | Checksums of chunks and vectors | 1.9 | 1.1 to 1.9 | 0.8: three passes in the cache |
 | Renumbering and verification | 1.6 | 1.6 | 0.5: 640M reads of the L3 cache |
-| Kernel: socket copies, page zeroing, timers | 11.3 | 9 to 10 | The raw copy pays these too |
-| Both processes | 31, 32 | 22 to 27 | |
+| Kernel: socket copies, page zeroing, timers | 11 to 12 | 9 to 11 | The raw copy pays these too |
+| Both processes | 31, 32 | 24 to 27; once 31 | |
 
 | Change | Gain by itself |
 |---|---|
@@ -167,7 +167,7 @@ verification. So overlapping stages could gain nothing on loopback, and only les
 **8-bit inputs** were rejected in the second pass for changing recall. They do not: on the same graph,
 recall@10 at three efforts was 0.9734, 0.9734 and 0.9835 before and 0.9737, 0.9737 and 0.9830 after on
 the real embeddings, and 0.886 and 0.903 against 0.889 and 0.905 on 3M synthetic vectors. The rounding
-error is a fifteenth of a 4-bit component's. I expected 75 ns. The multiplications now take a quarter
+error is a fifteenth of a 4-bit component's. I expected 75 ns. The multiplications now take a third
 of the time, and the rest is spread over seven short loops. The float sums had cost a quarter of the
 old encoder, because their fixed order goes through memory; integer sums have no order.
 
