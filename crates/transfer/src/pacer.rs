@@ -153,10 +153,8 @@ async fn control_rate(
             min_duration = MIN_PERIOD.max(2 * controller.get_base_round_trip_time());
         }
         let share_count = f64::from(totals.active_count.max(1));
-        share_rate = controller.get_rate().map_or(0.0, |rate| rate / share_count);
-        let rate = controller
-            .get_rate()
-            .map_or(u64::MAX, |_| share_rate as u64);
+        share_rate = controller.get_rate() / share_count;
+        let rate = share_rate as u64;
         socket_rate.store(rate, Relaxed);
         for control in sockets.iter().filter_map(|socket| socket.control.upgrade()) {
             limit_rate(&control, rate);

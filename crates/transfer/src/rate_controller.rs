@@ -5,7 +5,7 @@
 //! slowly each time, so queues become short and rare. Once it passes the rate of the last queue, its
 //! growth accelerates again.
 //!
-//! Invariant: a delay that a lower rate does not remove suspends the limit, so jitter or other
+//! Invariant: a delay that a lower rate does not remove raises the threshold, so jitter or other
 //! traffic cannot starve a sync. See `journal/sync-yields-to-clients.md`.
 
 use std::time::Duration;
@@ -44,11 +44,12 @@ const MIN_BUSY_FRACTION: f64 = 0.85;
 const MAX_DRAIN_FRACTION: f64 = 0.75;
 /// The weight of one period in the mean throughput.
 const THROUGHPUT_WEIGHT: f64 = 0.04;
-/// Multiples of the highest mean throughput: the limit is suspended below the first, and does not
-/// grow beyond the second.
+/// Multiples of the highest mean throughput: below the first, the delay is not the chunks' queue.
+/// The rate does not grow beyond the second.
 const MIN_RATE_FRACTION: f64 = 0.75;
 const MAX_RATE_FRACTION: f64 = 4.0;
-const SUSPENSION_DURATION: Duration = Duration::from_secs(1);
+/// Each period multiplies the tolerated delay by this.
+const TOLERATED_DELAY_DECAY: f64 = 0.9995;
 
 /// What the donor measured in one period.
 #[derive(Clone, Copy)]
@@ -86,7 +87,8 @@ pub struct RateController {
     mean_delay: Duration,
     mean_throughput: f64,
     max_mean_throughput: f64,
-    remaining_suspension: Duration,
+    /// A delay that lower rates did not remove.
+    tolerated_delay: Duration,
 }
 
 impl RateController {
@@ -103,13 +105,13 @@ impl RateController {
             mean_delay: INITIAL_MEAN_DELAY,
             mean_throughput: 0.0,
             max_mean_throughput: 0.0,
-            remaining_suspension: Duration::ZERO,
+            tolerated_delay: Duration::ZERO,
         }
     }
 
-    /// Returns the limit for all connections together during the next period, if any.
-    pub fn get_rate(&self) -> Option<f64> {
-        (self.remaining_suspension.is_zero()).then_some(self.rate * (1.0 - self.drain_fraction))
+    /// Returns the limit for all connections together during the next period.
+    pub fn get_rate(&self) -> f64 {
+        self.rate * (1.0 - self.drain_fraction)
     }
 
     /// Returns an estimate that is too low while the rate is growing.
@@ -131,13 +133,8 @@ impl RateController {
         let threshold = self.compute_delay_threshold();
         self.mean_delay = self.mean_delay.mul_f64(1.0 - DELAY_WEIGHT)
             + delay.min(threshold).mul_f64(DELAY_WEIGHT);
-        if !self.remaining_suspension.is_zero() {
-            self.remaining_suspension = self.remaining_suspension.saturating_sub(period.duration);
-            // The capacity may have changed, so the limit resumes from the unlimited throughput.
-            self.max_mean_throughput = self.mean_throughput;
-            (self.rate, self.saturation_rate) = (self.mean_throughput, 0.0);
-            self.increase = MAX_INCREASE / INCREASE_DIVISOR;
-        } else if delay <= threshold {
+        self.tolerated_delay = self.tolerated_delay.mul_f64(TOLERATED_DELAY_DECAY);
+        if delay <= threshold {
             (self.delayed_periods, self.drain_duration) = Default::default();
             self.is_queue_known = false;
             self.increase_rate(period.is_rate_limited, delay);
@@ -157,6 +154,7 @@ impl RateController {
         (THRESHOLD_PER_MEAN_DELAY * self.mean_delay)
             .clamp(MIN_DELAY_THRESHOLD, MAX_DELAY_THRESHOLD)
             .max(burst_duration)
+            .max(self.tolerated_delay)
             .max(self.base_round_trip_time / 8)
     }
 
@@ -164,7 +162,7 @@ impl RateController {
         let mut increase = self.increase;
         if !is_rate_limited {
             increase = (increase / UNUSED_INCREASE_DIVISOR).max(MIN_UNUSED_INCREASE);
-        } else if delay > MIN_DELAY_THRESHOLD {
+        } else if delay > MIN_DELAY_THRESHOLD.max(self.tolerated_delay) {
             increase = increase.min(MAX_DELAYED_INCREASE);
         } else if self.rate > self.saturation_rate {
             self.increase = (increase * INCREASE_MULTIPLIER).min(MAX_INCREASE);
@@ -206,7 +204,11 @@ impl RateController {
         }
         self.rate *= 1.0 - decrease.min(MAX_DECREASE);
         if self.rate < MIN_RATE_FRACTION * self.max_mean_throughput {
-            self.remaining_suspension = SUSPENSION_DURATION;
+            self.tolerated_delay = 2 * self.compute_delay_threshold();
+            // The capacity may have fallen instead, so it is measured anew.
+            self.max_mean_throughput = self.mean_throughput;
+            (self.rate, self.saturation_rate) = (self.mean_throughput, 0.0);
+            self.increase = MAX_INCREASE / INCREASE_DIVISOR;
         }
     }
 }
@@ -238,7 +240,7 @@ mod tests {
         for period_index in 0..PERIOD_COUNT {
             let link_rate = get_link_rate(period_index);
             let capacity_bytes = link_rate * PERIOD.as_secs_f64();
-            let offered_bytes = controller.get_rate().unwrap_or(1e15) * PERIOD.as_secs_f64();
+            let offered_bytes = controller.get_rate() * PERIOD.as_secs_f64();
             let drained_bytes = (backlog_bytes.max(0.0) + offered_bytes)
                 .min(capacity_bytes - backlog_bytes.min(0.0));
             backlog_bytes = (backlog_bytes + offered_bytes - capacity_bytes)
@@ -282,6 +284,13 @@ mod tests {
                 "interval {interval}: utilization {utilization}"
             );
         }
+    }
+
+    #[test]
+    fn keep_sending_behind_a_long_queue_of_other_traffic() {
+        let get_delay = |index| 0.05 * f64::from(index > 100);
+        let (utilization, _) = simulate_link(|_| 250e6, 0.0, get_delay);
+        assert!(utilization > 0.6, "utilization {utilization}");
     }
 
     #[test]
