@@ -64,3 +64,65 @@ FIFO queue overflowed, and the write p50 rose to 3 s. Every replica also applies
 stream on the same machine. Halving the link and moving the logs into memory, on 8 cores, gave 4.4, so
 the shared disk is not the only cause. I did not separate the cores from the queue. Not tried: letting
 the origin send to only a few members at a time.
+
+## 32 members: the scheme or the cores?
+
+Both. To make the links the limit, these runs have 500,000 × 128, 400 Mbit/s and 3,000 writes/s, with
+the replicas on 12 cores and their logs in memory. Each is one run, while other jobs loaded the host.
+
+| Design | Last to serve / raw copy | Bytes received / snapshot |
+|---|---|---|
+| Relays paced at 1.4 / 32 of the origin's rate; replicas started over 1.1 s | 2.28 | 1.06 |
+| The same, all started at once | 2.66 | 1.15 |
+| Relays at 1.4 / 10, overdue requests repeated only at the end, small bursts at the origin | 1.67 | 1.00 |
+
+I made the three changes together, so only the duplicate bytes can be attributed. A request counted as
+overdue after 50 ms on a connection without history, and a paced chunk took 137 ms, so idle
+connections fetched it again. A repetition helps only when nothing else is left to request.
+
+Even then 10 of the 12 cores were busy. In a profile, 41% of their time was the kernel zeroing fresh
+pages, which in this virtual machine includes the host's page fault.
+
+**Why one or two replicas fell behind.** With 32 replicas on 6 cores, one received 2 MB/s for 14 s while
+the others received 23, and its progress log stopped for 8 s. Its 62 low-priority threads share two
+mutexes, and `parking_lot` hands a contended mutex to a sleeping thread, which then waits for a core
+while it holds it. With the standard mutex the replicas served between 16.5 and 18.5 s, against 15.2
+and 25.9 s before (one run each).
+
+**No gain: coalescing the stream.** Following the stream costs mostly wake-ups, so I let the primary send
+at most one batch in 4 ms. At 15,000 writes/s, eight replicas used 2.1 cores with and without it: batches
+are that far apart anyway.
+
+**A two-core replica is not short of CPU.** On separate machines one took 8.2 s for 1M vectors, against
+4.5 s for `iperf3`. Locally, on two cores and 10 Gbit/s, it serves after 1.29 s. The other machines run
+their network tunnel on the same two cores, and `iperf3` touches no fresh memory.
+
+## Several donors and several members
+
+Members used to stripe across all serving nodes. With three voters and eight replicas (400,000 × 128,
+1 Gbit/s, 3,000 writes/s), the members' links were the limit, so all probes were late whatever a donor
+did, and each voter sent almost a whole copy.
+
+| Sources besides the members | Time / raw copy | Primary sent / raw bytes | Search p99, before / during | Write p99, before / during |
+|---|---|---|---|---|
+| Every serving node (35295f9) | 1.08 | 0.92 | 1.7 / 7.1 ms | 7.3 / 33.8 ms |
+| **The origin alone, unless it fails** | 1.19 | 0.06 | 1.5 / 2.2 ms | 6.0 / 9.5 ms |
+
+The origin is a follower, so the primary and one follower, a quorum, carry no chunks. That is worth
+10% of the time. A replica that syncs alone still stripes. The price is that a stalled origin is
+noticed only by the 3 s timeout.
+
+Considered and not built: letting a member ask donors only while it has no backlog at relays. It would
+spread one copy over all donors, but a late joiner would then run at the rate of a slow relay.
+
+## Memory
+
+A donor grew by 178 to 302 MB with 32 replicas. Chunk buffers were the smaller part: each connection
+has a thread, each thread has its own allocator pages, and the heap was in huge pages, so a touched
+byte cost 2 MiB. With the heap in small pages (see [resident memory](resident-memory.md)) and packing in
+place, the growth at 500,000 × 128 fell from 195 to 78 MB. What remains is one chunk for each of at
+most 64 connections.
+
+A member kept three buffers for each other member. They now come from a pool. That changed little
+where I measured it (peak 1.13 and 1.11 of the steady state, at 500,000 vectors), because on
+saturated cores most connections hold a chunk at once.

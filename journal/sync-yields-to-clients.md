@@ -82,9 +82,58 @@ now counts only then. If the rate still falls to 80% of the best, pacing stops f
 **It does not work for several receivers.** Eight relaying replicas at 500 Mbit/s keep queues on their
 own links, so every round trip of the origin stays 2 to 3 ms too long whatever it sends. Pacing then
 backed off and restarted in a cycle: the time went from 1.24 to 1.48 times the raw copy, and the p99
-stayed at 16 ms. Pacing the relays too gave 1.50. So a donor paces only while it sends to one host,
-and members keep one request pending (1.21). A signal for the donor's own queue would need a probe to
-a host that is not syncing.
+stayed at 16 ms. Pacing the relays too gave 1.50. So at first a donor paced only while it sent to
+one host. I thought that a signal for the donor's own queue would need a probe to a host that is not
+syncing. The next section shows that it does not.
+
+## Pacing for many receivers
+
+With eight replicas the donor's search p99 was 21 to 42 ms and its write p99 230 to 290 ms, one
+retransmission timeout. Unless stated, the runs below are single runs with 8 replicas, 1M × 128,
+1 Gbit/s and 4,000 to 5,000 writes/s, while other jobs loaded the host. Their data directory held 10%
+of dead slots, which the raw copy does not count, so the ratios are that much too high.
+
+**The signal.** `TCP_INFO` gives a moving average, and the least of eight averages was 1 to 5 ms. Single
+round trips on a connection of their own, 2,000 a second over all receivers, had a minimum of 60 to
+150 µs in nearly every 20 ms, and of 1 to 9 ms while the donor's link was full. Some receiver's path
+is nearly always empty. I rejected two other signals without building them. The send queue of the
+donor's own interface misses a queue in a hypervisor, and socket priority already covers it. The round
+trip to clients includes their delayed acknowledgements.
+
+**The signal alone was not enough.** With a fixed limit of 110 MB/s the origin sent 80 to 97 MB/s, in
+surges. All members finish a chunk together, and then each pulls seven chunks at line rate. That fills
+every member's link, stalls the origin's connections, and delays every probe.
+
+| Relays | Origin's control | Time / raw copy | Least mean round trip | Note |
+|---|---|---|---|---|
+| Unpaced | Fixed rate | 1.74 | 1 to 4 ms | Replicas short of CPU |
+| Unpaced | Fixed rate, Reno in place of BBR | 1.72 | 2 to 4 ms | The same |
+| Fixed at 1.4 shares | Fixed rate | 1.54 | 0.2 to 1.5 ms | The same |
+| Unpaced | By probes | 1.63 | 1 to 9 ms | False queues took the rate from 105 to 68 MB/s |
+| Fixed at 1.45 shares | By probes | 1.32 | 0.1 to 1.6 ms | |
+| **At 1.4 times the share that the probes announce** | By probes | 1.23 | 0.2 to 0.9 ms | Search p50 0.37 ms before, 0.43 ms during |
+
+The earlier attempt gave relays a delay controller of their own. A relay needs none: it has to pass on
+what it gets, at the rate at which it gets it, and the donor knows that rate.
+
+**The controller** was rewritten, because an unpaced start with many connections overflows the queue
+before the first measurement. It now starts at 32 MB/s and adds 10% every 5 ms, which costs 0.15 s at
+10 Gbit/s. Each of these rules follows a failure:
+
+| Failure | Rule |
+|---|---|
+| One delayed period counted as a queue. Bursts and scheduling produced such periods all the time, and the limit was off for most of the run. | Three consecutive periods, a growing delay and a busy link |
+| While the replicas waited for page faults, the limit rose to 194 MB/s on a link of 125 | Slow growth unless some connection uses its share |
+| On a busy host at 10 Gbit/s, noise of 0.2 to 0.7 ms crossed the fixed threshold of 0.3 ms | The threshold is 4 times the mean delay, up to 2 ms, and probes go in pairs |
+| 32 connections at 1.3 MB/s each still sent 64 KiB at once, and the queue of a 400 Mbit/s link holds ten such bursts | Slow connections write 16 KiB with `MSG_EOR` |
+| After repeated false queues the limit was suspended for a second, which overflowed the queue: stalls of 215 ms | The threshold doubles instead. The suspending design is in b3a6688. |
+
+A longer wait between queues (5 s in place of 1.5 s) would disturb clients less. In the simulation it
+then used only 90% of a link whose rate had risen, so I left it.
+
+**Part of the miss was the benchmark.** It forked each replica from a process that held gigabytes of
+warm memory. That stopped its own clients for 15 to 35 ms a replica, which counted as the donor's
+latency, and spread the start of 32 replicas over 1.1 s. It now forks before the baseline.
 
 ## Options on the CPU
 
