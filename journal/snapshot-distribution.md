@@ -117,10 +117,10 @@ spread one copy over all donors, but a late joiner would then run at the rate of
 
 ## Memory
 
-A donor grew by 178 to 302 MB with 32 replicas. Chunk buffers were the smaller part: each connection
-has a thread, each thread has its own allocator pages, and the heap was in huge pages, so a touched
-byte cost 2 MiB. With the heap in small pages (see [resident memory](resident-memory.md)) and packing in
-place, the growth at 500,000 × 128 fell from 195 to 78 MB. What remains is one chunk for each of at
+A donor grew by 178 to 302 MB with 32 replicas. Chunk buffers were the smaller part: with the heap
+in small pages (see [resident memory](resident-memory.md)), the growth at 500,000 × 128 fell from 195 to
+78 MB. The likely reason is that each connection's thread touches allocator pages of its own, and each
+touch cost a huge page. Packing no longer needs a second buffer either. What remains is one chunk for each of at
 most 64 connections.
 
 A member kept three buffers for each other member. They now come from a pool. That changed little

@@ -117,3 +117,37 @@ pub async fn answer_probes(
     replace_share(0);
     result
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::net::TcpListener;
+    use vecgraft_transport::IncomingPeer;
+
+    #[tokio::test]
+    async fn measure_round_trips_and_announce_the_share_until_the_donor_stops() {
+        let transport = Arc::new(Transport::new(None, None));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let silent_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addresses = [&listener, &silent_listener].map(|l| l.local_addr().unwrap().to_string());
+        let mut probes = DelayProbes::new(transport.clone());
+        probes.set_receivers(addresses.iter(), 600.0);
+
+        let socket = listener.accept().await.unwrap().0.into_std().unwrap();
+        let peer = IncomingPeer::read_preamble(socket).await.unwrap();
+        let mut connection = transport.accept(peer).await.unwrap();
+        assert!(matches!(connection.receive().await, Ok(Hello::Probe)));
+        let other_donor_share = 5;
+        let share_sum = AtomicU64::new(other_donor_share);
+        let stop_after_a_sample = async {
+            while probes.take_min_round_trip_time().is_none() {
+                tokio::time::sleep(PROBE_INTERVAL_PER_RECEIVER).await;
+            }
+            assert_eq!(share_sum.load(Relaxed), other_donor_share + 300);
+            probes.set_receivers(addresses[1..].iter(), 600.0);
+        };
+        let (result, ()) = tokio::join!(answer_probes(connection, &share_sum), stop_after_a_sample);
+        assert!(result.is_err());
+        assert_eq!(share_sum.load(Relaxed), other_donor_share);
+    }
+}

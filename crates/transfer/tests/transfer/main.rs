@@ -154,6 +154,21 @@ async fn share_one_manifest_and_survive_a_failing_relay() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn use_other_donors_beside_a_member_only_once_the_origin_fails() {
+    for has_origin_failure in [false, true] {
+        let mut cluster = Cluster::start(3).await;
+        let idle_member = cluster.network.start_node(None).await;
+        let _idle_fetch = idle_member.begin_fetch(3).await.unwrap();
+        if has_origin_failure {
+            cluster.donors[0].plan_fault(Fault::Death, cluster.total_bytes / 2);
+        }
+        cluster.sync_replica().await;
+        let other_bytes: u64 = cluster.donors[1..].iter().map(Node::get_sent_bytes).sum();
+        assert_eq!(other_bytes > 0, has_origin_failure);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn refuse_before_the_transfer_when_memory_is_insufficient() {
     let cluster = Cluster::start(1).await;
     let replica = cluster.network.start_node(None).await;
