@@ -124,7 +124,8 @@ before the first measurement. It now starts at 32 MB/s and adds 10% every 5 ms, 
 |---|---|
 | One delayed period counted as a queue. Bursts and scheduling produced such periods all the time, and the limit was off for most of the run. | Three consecutive periods, a growing delay and a busy link |
 | While the replicas waited for page faults, the limit rose to 194 MB/s on a link of 125 | Slow growth unless some connection uses its share |
-| On a busy host at 10 Gbit/s, noise of 0.2 to 0.7 ms crossed the fixed threshold of 0.3 ms | The threshold is 4 times the mean delay, up to 2 ms, and probes go in pairs |
+| On a busy host at 10 Gbit/s, noise of 0.2 to 0.7 ms crossed the fixed threshold of 0.3 ms | The threshold rises with the noise, up to 2 ms, and probes go in pairs |
+| With the mean delay as that noise, the donor's own queue raised the threshold, and a queue of 1 to 2 ms stood for 3 s | The noise is the mean change between periods, and a queue brings the limit down to the best throughput |
 | 32 connections at 1.3 MB/s each still sent 64 KiB at once, and the queue of a 400 Mbit/s link holds ten such bursts | Slow connections write 16 KiB with `MSG_EOR` |
 | After repeated false queues the limit was suspended for a second, which overflowed the queue: stalls of 215 ms | The threshold doubles instead. The suspending design is in b3a6688. |
 

@@ -12,12 +12,12 @@ use std::time::Duration;
 
 pub const INITIAL_RATE: f64 = 32e6;
 const MIN_DELAY_THRESHOLD: Duration = Duration::from_micros(300);
-/// On a busy host, the threshold rises to this multiple of the mean delay, up to the maximum.
-const THRESHOLD_PER_MEAN_DELAY: u32 = 4;
+/// On a busy host, the threshold rises to this multiple of the jitter, up to the maximum.
+const THRESHOLD_PER_JITTER: u32 = 4;
 const MAX_DELAY_THRESHOLD: Duration = Duration::from_millis(2);
-const INITIAL_MEAN_DELAY: Duration = Duration::from_micros(100);
-/// The weight of one period in the mean delay.
-const DELAY_WEIGHT: f64 = 0.01;
+const INITIAL_JITTER: Duration = Duration::from_micros(100);
+/// The weight of one period in the jitter.
+const JITTER_WEIGHT: f64 = 0.01;
 /// The kernel sends up to 64 KiB at once, so no rate avoids a queue of this size.
 const UNAVOIDABLE_QUEUE_BYTES: f64 = 96e3;
 /// Bursts and scheduling delays rarely last for this many consecutive periods.
@@ -83,8 +83,9 @@ pub struct RateController {
     /// The part of the next period that is left to that queue.
     drain_fraction: f64,
     base_round_trip_time: Duration,
-    /// Each period adds at most the threshold, so that a queue hardly changes it.
-    mean_delay: Duration,
+    last_delay: Duration,
+    /// The mean change of the delay between periods. Unlike the mean delay, it ignores a queue.
+    jitter: Duration,
     mean_throughput: f64,
     max_mean_throughput: f64,
     /// A delay that lower rates did not remove.
@@ -102,7 +103,8 @@ impl RateController {
             drain_duration: Duration::ZERO,
             drain_fraction: 0.0,
             base_round_trip_time: Duration::MAX,
-            mean_delay: INITIAL_MEAN_DELAY,
+            last_delay: Duration::ZERO,
+            jitter: INITIAL_JITTER,
             mean_throughput: 0.0,
             max_mean_throughput: 0.0,
             tolerated_delay: Duration::ZERO,
@@ -131,8 +133,9 @@ impl RateController {
         self.base_round_trip_time = self.base_round_trip_time.min(period.round_trip_time);
         let delay = period.round_trip_time - self.base_round_trip_time;
         let threshold = self.compute_delay_threshold();
-        self.mean_delay = self.mean_delay.mul_f64(1.0 - DELAY_WEIGHT)
-            + delay.min(threshold).mul_f64(DELAY_WEIGHT);
+        let change = delay.abs_diff(std::mem::replace(&mut self.last_delay, delay));
+        self.jitter =
+            self.jitter.mul_f64(1.0 - JITTER_WEIGHT) + change.min(threshold).mul_f64(JITTER_WEIGHT);
         self.tolerated_delay = self.tolerated_delay.mul_f64(TOLERATED_DELAY_DECAY);
         if delay <= threshold {
             (self.delayed_periods, self.drain_duration) = Default::default();
@@ -151,7 +154,7 @@ impl RateController {
     /// A longer delay may be a queue.
     fn compute_delay_threshold(&self) -> Duration {
         let burst_duration = Duration::from_secs_f64(UNAVOIDABLE_QUEUE_BYTES / self.get_capacity());
-        (THRESHOLD_PER_MEAN_DELAY * self.mean_delay)
+        (THRESHOLD_PER_JITTER * self.jitter)
             .clamp(MIN_DELAY_THRESHOLD, MAX_DELAY_THRESHOLD)
             .max(burst_duration)
             .max(self.tolerated_delay)
@@ -193,16 +196,17 @@ impl RateController {
     }
 
     fn decrease_rate(&mut self, throughput: f64) {
-        // The rate is far above the throughput if the receivers were the limit until now.
-        let max_rate = self.max_mean_throughput.max(throughput) * (1.0 + MAX_DECREASE);
+        let is_new_queue = !std::mem::replace(&mut self.is_queue_known, true);
+        let overshoot = OVERSHOOT_PERIOD_COUNT * self.increase * f64::from(is_new_queue);
+        let decrease = (MIN_DECREASE + overshoot).min(MAX_DECREASE);
+        // The rate is far above the throughput if the hosts were the limit until now.
+        let max_rate = self.max_mean_throughput.max(throughput) * (1.0 + decrease);
         self.rate = self.rate.min(max_rate);
-        let mut decrease = MIN_DECREASE;
-        if !std::mem::replace(&mut self.is_queue_known, true) {
+        if is_new_queue {
             self.saturation_rate = self.rate;
-            decrease += OVERSHOOT_PERIOD_COUNT * self.increase;
             self.increase = (self.increase / INCREASE_DIVISOR).max(MIN_INCREASE);
         }
-        self.rate *= 1.0 - decrease.min(MAX_DECREASE);
+        self.rate *= 1.0 - decrease;
         if self.rate < MIN_RATE_FRACTION * self.max_mean_throughput {
             self.tolerated_delay = 2 * self.compute_delay_threshold();
             // The capacity may have fallen instead, so it is measured anew.
