@@ -48,6 +48,7 @@ product as it is.
 - [The log on disk](log-segments.md)
 - [Checkpoints](checkpoints.md)
 - [Vectors on disk](disk-mode-vectors.md)
+- [Redo and following in disk mode](disk-mode-writes.md)
 - [Resident memory under mixed writes](resident-memory.md)
 
 ## Clients

@@ -27,5 +27,18 @@ between 7.1 and 8.1 s, of which verification is 1.1 to 1.2 s.
 ## What failed
 
 `bench time-to-serve` with a disk-mode replica at 8M × 768 did not end within 220 s in three runs,
-although each sync did. We suspect its final audit: on such a node every hash read goes to the thread
-pool, one at a time for each connection, even if it names no vector.
+although each sync did. We suspected its final audit, which was wrong. Sampling each process's CPU time
+in a run at 6M on 16 cores with AVX-512 showed no stall:
+
+| Phase | Seconds |
+|---|---|
+| Restart of the primary, first audit, three raw copies, baseline | 26 |
+| Sync | 11 |
+| Hold, shortened from the default 60 | 15 |
+| Digests and the final audit of 6.4M keys | 5 |
+| Exact search for the recall of 4,000 answers, 83% of it in one matrix product | 43 |
+
+The exact search grows with count × dimension: 680 CPU-seconds here, and by extrapolation about 1,700 at
+8M with AVX2. With the default hold and that machine's syncs of 12 to 49 s, a run needs 170 to 220 s. So the
+limit was probably just too short. We did not repeat it at 8M. `--recall-queries 500` saves three quarters
+of the search.

@@ -153,8 +153,8 @@ def time_direct_io(paths: list[Path], transfer: Callable[..., int], keeps_bytes:
     return seconds
 
 
-def start_primary(options: argparse.Namespace) -> Server:
-    flags = [f"--shards={options.shards}", f"--vector-storage={options.vector_storage}"]
+def start_primary(options: argparse.Namespace, *flags: str) -> Server:
+    flags += (f"--shards={options.shards}", f"--vector-storage={options.vector_storage}")
     primary = Server(options, options.primary_dir, *flags)
     if primary.client.dbsize() == 0:
         load_flags = [f"--rows={options.rows[-1]}", f"--dimension={options.dimension}"]
@@ -306,9 +306,7 @@ def measure_disk_mode(options: argparse.Namespace) -> None:
             with replica:
                 print_sync(replica)
                 if options.seconds > 0:
-                    measure_replica_searches(options, replica)
-                if options.recall:
-                    measure_recall_parity(primary, replica)
+                    measure_replica_searches(options, primary, replica)
             remove_replica(options)
 
 
@@ -345,11 +343,14 @@ def print_sync(replica: Server) -> None:
     )
 
 
-def measure_replica_searches(options: argparse.Namespace, replica: Server) -> None:
-    """Saturates the replica under writes, between two measurements of the disk's random reads."""
+def measure_replica_searches(options: argparse.Namespace, primary: Server, replica: Server) -> None:
+    """Saturates the replica under writes. The disk's random reads are measured before that, with
+    the replica idle and with it following the same write rate."""
     replica.client.save()
     paths = list(replica.directory.glob("vectors/*"))
-    raw_rates = [measure_random_io(options, path, "read") for path in paths]
+    idle_rates = [measure_random_io(options, path, "read") for path in paths]
+    with write_in_background(options, primary):
+        following_rates = [measure_random_io(options, path, "read") for path in paths]
     flags = [f"--seconds={options.seconds}", f"--write-rate={options.write_rate}"]
     lags_ms = []
 
@@ -361,29 +362,23 @@ def measure_replica_searches(options: argparse.Namespace, replica: Server) -> No
         result, costs = run_bench_with_costs(
             replica, replica.fetch_search_count, "search", "--recall-queries=0", *flags
         )
-    raw_rates += [measure_random_io(options, path, "read") for path in paths]
     key_count = replica.client.dbsize()
     print_result(
         **summarize_search(result),
         **costs,
         reads_per_second=round(costs["file_reads"] * result["searches_per_second"]),
-        raw_reads_per_second=raw_rates,
+        idle_raw_reads_per_second=idle_rates,
+        following_raw_reads_per_second=following_rates,
         max_lag_ms=max(lags_ms),
         resident_bytes_per_key=replica.read_counter("status", "VmRSS") * 1024 // key_count,
         peak_bytes_per_key=replica.read_counter("status", "VmHWM") * 1024 // key_count,
     )
 
 
-def measure_recall_parity(primary: Server, replica: Server) -> None:
-    for name, server in [("primary", primary), ("replica", replica)]:
-        result = server.run_bench("search", RECALL_FLAG, "--seconds=0.1")
-        print_result(node=name, position=server.fetch_position(), **summarize_search(result))
-
-
 def measure_disk_redo(options: argparse.Namespace) -> None:
     """Times a disk-mode replica on a backlog of `--seconds` of writes: first while it serves, then
     in the redo after a restart. The disk's random writes are measured on the same file."""
-    with start_primary(options) as primary:
+    with start_primary(options, "--log-retention=64gb") as primary:
         for _ in range(options.repeats):
             with start_replica(options, primary, "disk") as replica:
                 replica.client.save()
@@ -483,7 +478,6 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3, help="for scenarios with a replica")
     parser.add_argument("--vector-storage", default="memory", help="of the primary")
     parser.add_argument("--replica-storages", nargs="+", default=["disk", "memory"])
-    parser.add_argument("--recall", action="store_true", help="for disk-mode: on both nodes")
     parser.add_argument("--client-cores", default=f"0-{(os.cpu_count() or 1) - 1}")
     options = parser.parse_args()
     options.data_dir.mkdir(parents=True, exist_ok=True)

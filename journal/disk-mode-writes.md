@@ -1,0 +1,75 @@
+# Redo and following in disk mode
+
+## Problem
+
+After a sync of 6M × 768 under 15,000 writes/s, a disk-mode replica's redo took 0.2 to 0.5 times as long
+as the transfer, and up to 1.5 times at 8M. The backlog grows with the transfer, so that share stays at
+300M, where the target allows 0.3 for everything beyond the raw write.
+
+Under churn a new vector reuses a freed slot, so it is a random write. The disk is one virtual queue that
+serves about 75,000 to 100,000 requests/s of any kind, and the flusher (before a8c0895) wasted them:
+
+1. It wrote through the page cache, so each vector first read one or two blocks.
+2. It called `fdatasync` after every 170 vectors, so reads, writes and flushes never overlapped.
+3. It wrote every vector of the backlog, although a chunk that was copied late already holds the
+   earlier ones.
+
+## Options
+
+fio, random writes of 3,072 bytes, on a busy machine:
+
+| Method | Writes/s |
+|---|---|
+| One direct write at a time | 8,300 |
+| 16 threads | 36,400 |
+| Asynchronous, depth 64 | 44,000; 34,000 to 72,500 at depth 128 in later runs |
+
+| Option | Outcome |
+|---|---|
+| Sort the whole backlog by slot and write it in one pass | Not built. Freed slots are 2.5% of the file, so few writes would merge, and a flush is sorted already. |
+| Keep the backlog in memory and serve before it is written | Not built: about 40 GB at 300M |
+| io_uring | Not built. Threads come near fio's asynchronous rate, need no `unsafe`, and work where containers forbid io_uring. |
+| **Direct writes of whole sectors from scoped threads** | Chosen. 3,072 bytes are six sectors, so there is no read. Other lengths read their sectors first, on the same path. |
+| **No `fdatasync` before the checkpoint** | Chosen. The log is kept until then, and direct writes leave no dirty pages to bound. |
+| Skip a record that precedes its chunk's copy | Not built. It needs each chunk's lower bound on the wire and in relays, and does nothing for a restart. |
+| Skip a write whose checksum the slot already has | Wrong. One in 2^32 changed vectors would stay stale with a matching digest: once in about 700 syncs at 300M. |
+| **The same with a second CRC of another polynomial** | Chosen (6348563), for 4 more bytes a slot. It covers only the bytes that a slot was imported with. |
+
+Before Linux 6.5, ext4 runs direct writes of partial blocks one at a time, which on a network disk
+would be far worse than the old design. There the sector is taken to be 4,096 bytes.
+
+The thread count first followed the flush's bytes, one thread for each MiB. Behind a full queue of
+searches' reads a write takes about 6 ms, so a flush would have lasted 2 s and filled the buffer. It now
+follows the number of writes, 64 for each thread, and such a flush lasts 0.35 to 0.6 s.
+
+## Gains
+
+6M × 768, with the primary's files in memory. Changes are the workload's writes, of which 70% store a
+vector.
+
+| Changes/s | Before | Direct writes alone | And skipping |
+|---|---|---|---|
+| Redo after a sync | 45,000, 50,000 | 78,000, 99,000 | 138,000 to 298,000 in five runs |
+| Redo after a restart, 0.3M to 0.4M changes | 70,000 | 165,000 (at 1M, against 106,000) | 849,000 |
+| The same, 1.1M changes | | | 302,000 |
+| Following a backlog while serving, 0.3M to 0.4M changes | 52,000 | | 92,000 |
+| The same, 1.1M changes | | | 87,000 |
+
+Following makes 34,000 to 39,000 disk writes/s, where fio made 34,000 and 53,000 on the same file. The long
+restart is slower than the short one because its log overwrites slots twice, and only an unchanged slot
+is skipped. Memory is bounded by the 64 MiB buffer, so no cost per change depends on the backlog's length.
+
+## The transfer
+
+With the primary off the replica's disk, the device's queue held 10 to 20 writes throughout and 30% of the
+CPU was idle: the disk is the limit. The size of a write matters little. Direct writes to a new file, in GB/s:
+
+| Writes | Three alternating runs |
+|---|---|
+| 4 MiB in order, 16 threads (the raw write) | 2.76, 2.73, 2.57 |
+| 1.5 MiB in order | 2.37, 2.34, 2.18 |
+| 1.5 MiB in random order, as a sync's chunks | 3.24, 2.62, 2.38 |
+| The same on 4 threads | 2.51, 1.98, 2.40 |
+| 384 KiB in random order | 2.19, 1.71, 1.96 |
+
+A sync also writes 4 to 5% more than the raw write, for dead slots, and 2% for the log.
