@@ -210,3 +210,37 @@ the edited word in place of its whole row, it takes 1.0 s.
 
 A change now costs 2.9 µs of CPU, of which 1.3 µs are decoding, partitioning and applying its link
 edits. Its 850 bytes would allow 2.4M changes/s from this disk.
+
+Two real backlogs followed, each a sync on a slow link under 22,000 writes/s:
+
+| Changes | Replica's cores | Machine | Replay |
+|---|---|---|---|
+| 11.8M | 8 | Load average 110, disk shared; not profiled | 26.6 s: 0.44M/s |
+| 9.57M | 16 | Quiet | 6.83 s: 1.40M/s |
+
+In the second, the cores were idle half of the time and the disk delivered 1.07 GB/s, where `dd` got
+1.1 to 2.7. The reading thread still zeroed pages for 1.2 s, so some buffers escape the pool. Reading
+several batches at once is the next step. On a machine whose cores or disk are taken, the target is missed.
+
+### Results, and a raw copy that is no lower bound
+
+Six syncs of 20M took 1.22 to 1.74 s, against 1.61 to 2.29 s in three runs before this pass, two of them
+beside other jobs. Three of the ratios are below 1. The raw copy has 8 connections, so it uses 16
+of the 32 threads, and its best of three varied from 1.10 to 1.77 s. I left it unchanged. The slowest
+sync is 1.58 times the fastest raw copy. With three voters at 8M the raw copy ran at 12 to 16 GB/s, and
+the ratio was 1.75 to 1.99: there, 0.1 s of start-up and tail is a sixth of the time.
+
+At 10 Gbit/s the ratio was 1.20 and 1.16. The donor sent 3.6% more than the raw bytes, stream and headers
+included, and redo and verification took 2.5%. The rest was the donor's pacing, which left the link idle for 10%.
+
+### The first five seconds
+
+Three earlier runs had given 81 to 89% of the later search rate. Nine more gave 76, 86, 90, 94, 99, 102,
+106, 110 and 134%: mean 100%, median 99%. The four with a data directory, whose first checkpoint ran
+throughout, are among the middle ones. Later windows of 5 s ranged from 90 to 114% of the rest of their run.
+
+The 76% was at 20M and looked like a real ramp, from 60,000 to 87,000 searches/s over 8 s. I suspected
+huge pages. In the next run, which was flat at 53,000, 95% of the replica's memory was in huge pages in
+its first second and stayed so, it took about 1,500 page faults per second at most, and its CPU use
+and profile were the same early and late. Lag p99 was under 8 ms, so there is no catching up. I found no
+cost in the replica; that one ramp is unexplained, and the host, which took 2 to 3 cores as steal time, is my guess.
