@@ -59,6 +59,14 @@ Following makes 34,000 to 39,000 disk writes/s, where fio made 34,000 and 53,000
 restart is slower than the short one because its log overwrites slots twice, and only an unchanged slot
 is skipped. Memory is bounded by the 64 MiB buffer, so no cost per change depends on the backlog's length.
 
+## What it costs
+
+A direct write evicts its page, so a vector that is read soon after its flush misses the cache once. A
+disk-mode primary with all of 200,000 × 128 cached read about 3,000 pages/s under 15,000 writes/s, against
+450 before. Its write p99 was 20 and 33 ms against 20 and 27 ms, with other changes to the write path in
+between. On another machine such a voter delayed writes by 250 to 450 ms in its first seconds as primary.
+Data that fit in the page cache belong in memory mode, so we accepted this.
+
 ## The transfer
 
 With the primary off the replica's disk, the device's queue held 10 to 20 writes throughout and 30% of the
