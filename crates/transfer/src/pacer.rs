@@ -27,7 +27,7 @@ const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(50);
 /// The weight of one period in the averages of what a connection may send and does send.
 const PERIOD_WEIGHT: f64 = 0.1;
 /// A connection that sends this fraction of its share is limited by it.
-const MIN_LIMITED_FRACTION: f64 = 0.88;
+const MIN_LIMITED_FRACTION: f64 = 0.93;
 /// The larger bursts of many slow connections would often coincide and form a queue.
 const SMALL_BURST_BYTES: usize = 16 << 10;
 /// Above this rate of one connection, small bursts would cost too many system calls.

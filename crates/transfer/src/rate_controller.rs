@@ -23,7 +23,7 @@ const UNAVOIDABLE_QUEUE_BYTES: f64 = 96e3;
 /// Bursts and scheduling delays rarely last for this many consecutive periods.
 const QUEUE_PERIOD_COUNT: u32 = 3;
 /// Bounds of the relative increase per period.
-const MIN_INCREASE: f64 = 0.0001;
+const MIN_INCREASE: f64 = 0.0004;
 const MAX_INCREASE: f64 = 0.1;
 /// Applies while a queue may be forming.
 const MAX_DELAYED_INCREASE: f64 = 0.01;
@@ -35,7 +35,7 @@ const UNUSED_INCREASE_DIVISOR: f64 = 4.0;
 const INCREASE_DIVISOR: f64 = 8.0;
 /// Each period above the rate of the last queue multiplies the increase by this.
 const INCREASE_MULTIPLIER: f64 = 1.1;
-const MIN_DECREASE: f64 = 0.03;
+const MIN_DECREASE: f64 = 0.02;
 const MAX_DECREASE: f64 = 0.25;
 /// A link that permits bursts shows a queue only after about this many periods of excess.
 const OVERSHOOT_PERIOD_COUNT: f64 = 8.0;
@@ -48,6 +48,8 @@ const THROUGHPUT_WEIGHT: f64 = 0.04;
 /// The rate does not grow beyond the second.
 const MIN_RATE_FRACTION: f64 = 0.75;
 const MAX_RATE_FRACTION: f64 = 4.0;
+/// The same multiple after a queue. Connections leave a little of their rate unused.
+const MAX_RATE_AFTER_QUEUE: f64 = 1.06;
 /// Each period multiplies the tolerated delay by this.
 const TOLERATED_DELAY_DECAY: f64 = 0.9995;
 
@@ -200,7 +202,7 @@ impl RateController {
         let overshoot = OVERSHOOT_PERIOD_COUNT * self.increase * f64::from(is_new_queue);
         let decrease = (MIN_DECREASE + overshoot).min(MAX_DECREASE);
         // The rate is far above the throughput if the hosts were the limit until now.
-        let max_rate = self.max_mean_throughput.max(throughput) * (1.0 + decrease);
+        let max_rate = self.max_mean_throughput.max(throughput) * (MAX_RATE_AFTER_QUEUE + decrease);
         self.rate = self.rate.min(max_rate);
         if is_new_queue {
             self.saturation_rate = self.rate;
