@@ -69,6 +69,12 @@ impl Fetch {
         self.round.sources.lock()[0].address.clone()
     }
 
+    /// Returns how many other nodes are known to be fetching the same snapshot.
+    pub fn count_other_members(&self) -> usize {
+        let sources = self.round.sources.lock();
+        sources.iter().filter(|source| source.is_member).count()
+    }
+
     /// Loads every chunk and renumbers the labels.
     pub async fn run(self) -> Result<LoadedStore, TransferError> {
         let transfer = self.transfer.clone();

@@ -21,6 +21,8 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const MAX_SYNC_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How often a node that streams from the primary retries its assigned upstream node.
 const UPSTREAM_RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// A node needs two polls to become another's upstream node.
+const TREE_LEVEL_DELAY: Duration = Duration::from_millis(150);
 
 /// Where a snapshot that is being fetched starts.
 struct SnapshotStart {
@@ -70,6 +72,7 @@ async fn sync_and_follow(
         .begin_fetch(context.get_store_options(), context.get_loader_options())
         .await?;
     let cursor = fetch.get_manifest().get_cursor();
+    let tree_level = (fetch.count_other_members() / 2 + 1).ilog2();
     let start = SnapshotStart {
         lineage: fetch.get_manifest().get_lineage().clone(),
         position: cursor.position,
@@ -111,9 +114,14 @@ async fn sync_and_follow(
             .await;
         Ok(())
     };
+    // Nodes that start together would all stream from the primary until the tree has formed.
+    let follow_stream = async {
+        sleep(TREE_LEVEL_DELAY * tree_level).await;
+        follow_history(context, Some(&start)).await;
+    };
     tokio::select! {
         result = load_snapshot => result,
-        () = follow_history(context, Some(&start)) => Ok(()),
+        () = follow_stream => Ok(()),
     }
 }
 
