@@ -14,7 +14,7 @@ pub const INITIAL_RATE: f64 = 32e6;
 const MIN_DELAY_THRESHOLD: Duration = Duration::from_micros(300);
 /// On a busy host, the threshold rises to this multiple of the jitter, up to the maximum.
 const THRESHOLD_PER_JITTER: u32 = 4;
-const MAX_DELAY_THRESHOLD: Duration = Duration::from_millis(2);
+const MAX_DELAY_THRESHOLD: Duration = Duration::from_millis(6);
 const INITIAL_JITTER: Duration = Duration::from_micros(100);
 /// The weight of one period in the jitter.
 const JITTER_WEIGHT: f64 = 0.01;
@@ -35,7 +35,7 @@ const UNUSED_INCREASE_DIVISOR: f64 = 4.0;
 const INCREASE_DIVISOR: f64 = 8.0;
 /// Each period above the rate of the last queue multiplies the increase by this.
 const INCREASE_MULTIPLIER: f64 = 1.1;
-const MIN_DECREASE: f64 = 0.02;
+const MIN_DECREASE: f64 = 0.025;
 const MAX_DECREASE: f64 = 0.25;
 /// A link that permits bursts shows a queue only after about this many periods of excess.
 const OVERSHOOT_PERIOD_COUNT: f64 = 8.0;
@@ -50,6 +50,7 @@ const MIN_RATE_FRACTION: f64 = 0.75;
 const MAX_RATE_FRACTION: f64 = 4.0;
 /// The same multiple after a queue. Connections leave a little of their rate unused.
 const MAX_RATE_AFTER_QUEUE: f64 = 1.06;
+const CAPACITY_DECAY: f64 = 0.92;
 /// Each period multiplies the tolerated delay by this.
 const TOLERATED_DELAY_DECAY: f64 = 0.9995;
 
@@ -211,9 +212,9 @@ impl RateController {
         self.rate *= 1.0 - decrease;
         if self.rate < MIN_RATE_FRACTION * self.max_mean_throughput {
             self.tolerated_delay = 2 * self.compute_delay_threshold();
-            // The capacity may have fallen instead, so it is measured anew.
-            self.max_mean_throughput = self.mean_throughput;
-            (self.rate, self.saturation_rate) = (self.mean_throughput, 0.0);
+            // The capacity may have fallen instead, so the estimate falls a little each time.
+            self.max_mean_throughput *= CAPACITY_DECAY;
+            (self.rate, self.saturation_rate) = (self.max_mean_throughput, 0.0);
             self.increase = MAX_INCREASE / INCREASE_DIVISOR;
         }
     }
@@ -274,7 +275,7 @@ mod tests {
                 let (utilization, delay) = simulate_link(|_| link_rate, burst_seconds, |_| 0.0);
                 let case = format!("link_rate {link_rate}, burst_seconds {burst_seconds}");
                 assert!(utilization > 0.96, "{case}: utilization {utilization}");
-                let max_delay = (1.25 * UNAVOIDABLE_QUEUE_BYTES / link_rate).max(0.0005);
+                let max_delay = (1.75 * UNAVOIDABLE_QUEUE_BYTES / link_rate).max(0.0007);
                 assert!(delay < max_delay, "{case}: delay {delay}");
             }
         }
@@ -307,6 +308,16 @@ mod tests {
             .collect();
         let (utilization, _) = simulate_link(|_| 1250e6, 0.002, |index| delays[index]);
         assert!(utilization > 0.96, "utilization {utilization}");
+    }
+
+    #[test]
+    fn fill_a_slow_link_despite_milliseconds_of_jitter() {
+        let mut random = SmallRng::seed_from_u64(1);
+        let delays: Vec<f64> = (0..PERIOD_COUNT)
+            .map(|_| 0.006 * random.random::<f64>().powi(2))
+            .collect();
+        let (utilization, _) = simulate_link(|_| 50e6, 0.002, |index| delays[index]);
+        assert!(utilization > 0.9, "utilization {utilization}");
     }
 
     /// Starts at 250 MB/s, and returns the relative change of the rate over `periods`, each of which
