@@ -89,6 +89,20 @@ mutexes, and `parking_lot` hands a contended mutex to a sleeping thread, which t
 while it holds it. With the standard mutex the replicas served between 16.5 and 18.5 s, against 15.2
 and 25.9 s before (one run each).
 
+**The stream, not the chunks, overflowed the origin's link at the start.** At 15,000 writes/s the origin
+delivered only 8 to 21 MB/s of chunks for 1.5 s, behind a full queue. No replica can pass the stream on
+before it has received some, so all 32 first streamed from the primary: 400 MB/s on a link of 125. A
+member now waits 150 ms for each level of the tree above it before it opens its stream, which loses
+nothing because the log is pinned. One run each, 1M × 128, 1 Gbit/s, 32 cores:
+
+| | Last to serve / raw copy | Slowest search on the primary | Write p99 | Replica's peak / steady memory |
+|---|---|---|---|---|
+| At once | 2.59 | 220 ms | 217 ms | 1.12 |
+| **Level by level** | 1.95 | 12 ms | 26 ms | 1.05 |
+
+The roofline of that run is 1.4: the snapshot had grown to 759 MB, and the stream to two replicas
+leaves 99 MB/s. The transfer took 8.8 s against 7.7 s, and the redo 1.8 s with 32 replicas on 21 cores.
+
 **No gain: coalescing the stream.** Following the stream costs mostly wake-ups, so I let the primary send
 at most one batch in 4 ms. At 15,000 writes/s, eight replicas used 2.1 cores with and without it: batches
 are that far apart anyway.

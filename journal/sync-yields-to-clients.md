@@ -124,13 +124,31 @@ before the first measurement. It now starts at 32 MB/s and adds 10% every 5 ms, 
 |---|---|
 | One delayed period counted as a queue. Bursts and scheduling produced such periods all the time, and the limit was off for most of the run. | Three consecutive periods, a growing delay and a busy link |
 | While the replicas waited for page faults, the limit rose to 194 MB/s on a link of 125 | Slow growth unless some connection uses its share |
-| On a busy host at 10 Gbit/s, noise of 0.2 to 0.7 ms crossed the fixed threshold of 0.3 ms | The threshold rises with the noise, up to 2 ms, and probes go in pairs |
+| On a busy host at 10 Gbit/s, noise of 0.2 to 0.7 ms crossed the fixed threshold of 0.3 ms | The threshold rises with the noise, and probes go in pairs |
 | With the mean delay as that noise, the donor's own queue raised the threshold, and a queue of 1 to 2 ms stood for 3 s | The noise is the mean change between periods, and a queue brings the limit down to the best throughput |
 | 32 connections at 1.3 MB/s each still sent 64 KiB at once, and the queue of a 400 Mbit/s link holds ten such bursts | Slow connections write 16 KiB with `MSG_EOR` |
 | After repeated false queues the limit was suspended for a second, which overflowed the queue: stalls of 215 ms | The threshold doubles instead. The suspending design is in b3a6688. |
 
-A longer wait between queues (5 s in place of 1.5 s) would disturb clients less. In the simulation it
-then used only 90% of a link whose rate had risen, so I left it.
+**How often to touch the limit** is a trade between time-to-serve and the donor's p99.
+
+| Return to the last queue's rate | 20M at 10 Gbit/s, time / raw copy | Simulated p99 of the queue |
+|---|---|---|
+| 5 s | Not run: the simulation used only 90% of a link whose rate had risen | |
+| 1.5 s, and a queue resets the limit to the best throughput (91f329b) | 1.20, 1.16 | Under 0.5 ms |
+| **0.3 s, and to 1.06 times that throughput** | 1.11 | Under 0.7 ms |
+
+Connections never use quite all of their shares, so a limit equal to the best throughput left the link
+idle for 10% of the time. The run of 1.11 had a least decrease of 2%; it is now 2.5%.
+
+On separate machines whose tunnels add milliseconds of jitter, 91f329b took 16 replicas at 400 Mbit/s
+1.9 to 2.3 times the raw copy, against 1.6 to 1.7 unpaced. The threshold could not rise above 2 ms. It now
+reaches 6 ms, which takes a simulation of such a link from 90 to 99.7% of its rate.
+
+**What is left of the donor's p99 is mostly not the link.** With 8 replicas of 5M at 2 Gbit/s, the least
+mean round trip stayed at 0.2 to 0.7 ms, yet the search p99 went from 1.0 to 5.2 ms and the write p99
+from 6.6 to 50 ms. After the sync, with no chunk on the link, they were 6.9 and 49 ms. The voter had
+cores of its own, so I suspect the shared host (hardware threads, memory bandwidth) and the benchmark's
+client. I did not separate those. A second run gave 1.3, 3.0 and 1.7 ms for searches.
 
 **Part of the miss was the benchmark.** It forked each replica from a process that held gigabytes of
 warm memory. That stopped its own clients for 15 to 35 ms a replica, which counted as the donor's
