@@ -134,6 +134,10 @@ that was written while it ran, about 200 at a latency of 20 ms:
   flusher, but timing it showed that the buffer never filled. With 64 partitions (cc21be8), by itself,
   the highest lag in a pair of runs was 30 ms against 1,817 ms, at 2,800 against 2,100 searches/s.
 
+At 6.6M on 32 cores, searches then made 44,800, 55,500 and 52,700 reads/s where fio beside the writes made
+51,400, 56,600 and 48,500: 0.87, 0.98 and 1.09. Against the idle disk they are 0.49, 0.79 and 0.63, so the
+searches are no faster than before; what changed is that the replica keeps up and that the limit is known.
+
 ## Reading fewer vectors
 
 A search reads 23 vectors at 1M and 29 at 6M, of which 10 are the results. We simulated the re-ranking

@@ -49,7 +49,7 @@ vector.
 
 | Changes/s | Before | Direct writes alone | And skipping |
 |---|---|---|---|
-| Redo after a sync | 45,000, 50,000 | 78,000, 99,000 | 138,000 to 298,000 in five runs |
+| Redo after a sync | 45,000, 50,000 | 78,000, 99,000 | 131,000 to 298,000 in nine runs; 55,000 and 74,000 while the host was slow |
 | Redo after a restart, 0.3M to 0.4M changes | 70,000 | 165,000 (at 1M, against 106,000) | 849,000 |
 | The same, 1.1M changes | | | 302,000 |
 | Following a backlog while serving, 0.3M to 0.4M changes | 52,000 | | 92,000 |
@@ -64,8 +64,14 @@ is skipped. Memory is bounded by the 64 MiB buffer, so no cost per change depend
 A direct write evicts its page, so a vector that is read soon after its flush misses the cache once. A
 disk-mode primary with all of 200,000 × 128 cached read about 3,000 pages/s under 15,000 writes/s, against
 450 before. Its write p99 was 20 and 33 ms against 20 and 27 ms, with other changes to the write path in
-between. On another machine such a voter delayed writes by 250 to 450 ms in its first seconds as primary.
-Data that fit in the page cache belong in memory mode, so we accepted this.
+between. In a closed loop on three other machines with loop-device disks, the loss is clear: 22,000 to
+30,000 writes/s against 34,000 to 45,000 before (0.59 to 0.68, six alternating pairs at 400,000 × 128),
+with 4 to 6 times the disk reads. In a fault run such a voter, as primary, fell seconds behind 15,000 writes/s
+for about 55 s.
+
+This is a regression for a primary whose vectors fit in the page cache. We accepted it, because such data
+belong in memory mode and a larger table gains little from a cached page. The design to try next writes
+through the cache when the page is already there, which needs no read either.
 
 ## The transfer
 
@@ -81,3 +87,23 @@ CPU was idle: the disk is the limit. The size of a write matters little. Direct 
 | 384 KiB in random order | 2.19, 1.71, 1.96 |
 
 A sync also writes 4 to 5% more than the raw write, for dead slots, and 2% for the log.
+
+## Result
+
+6.6M to 6.9M × 768 on 32 cores under 15,000 writes/s, each sync just after a raw write, in seconds:
+
+| Raw write | Transfer | Redo | Time-to-serve | Ratio |
+|---|---|---|---|---|
+| 6.4 | 9.6 | 0.8 | 10.5 | 1.66 |
+| 7.5 | 11.4 | 1.4 | 13.0 | 1.72 |
+| 3.8 | 9.6 | 0.9 | 10.6 | 2.79 |
+| 11.6 | 13.1 | 3.6 | 17.2 | 1.48 |
+| 11.8 | 13.3 | 3.2 | 18.9 | 1.61 |
+| 8.5 | 9.2 | 0.7 | 10.0 | 1.18 |
+
+The target of 1.3 is missed in five of six runs. The old flusher's runs took 12.7 and 14.7 s at 6.3M on 16 cores,
+against 10.9 to 11.5 s in alternation; all of that gain is the redo. The rest is in the transfer, although
+the device's queue is full throughout. Without a write load, one sync took 7.4 s, which is the median raw write's rate. So the write load
+slows the virtual disk itself. We suspect that the host's I/O thread competes with our busy cores, which the
+raw write does not face, but we did not measure that. Rewriting each buffer just before its write, as a sync
+does, made no consistent difference.

@@ -66,3 +66,10 @@ Two servers that run at the same time see the same drift. Their CPU seconds for 
 | Searches | 8.95, 10.19 | 9.32, 9.48 |
 | Filtered searches | 12.03, 10.55 | 11.97, 11.71 |
 | Mixed writes | 12.41, 11.73 | 13.14, 11.86 |
+
+## Result
+
+Ten turnovers of 1M with both changes ended at 1.13 times the resident memory after the load (before: 1.19 and
+rising), and `used_memory` at 1.12. It reached 1.19 in turnovers 8 and 9, so the limit is still missed at
+times. We did not profile those two; a second code table, while a quantizer is replaced, would add 0.06.
+20M was not loaded again, so its 1.29 is computed.

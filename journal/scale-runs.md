@@ -40,5 +40,6 @@ in a run at 6M on 16 cores with AVX-512 showed no stall:
 
 The exact search grows with count × dimension: 680 CPU-seconds here, and by extrapolation about 1,700 at
 8M with AVX2. With the default hold and that machine's syncs of 12 to 49 s, a run needs 170 to 220 s. So the
-limit was probably just too short. We did not repeat it at 8M. `--recall-queries 500` saves three quarters
+limit was probably just too short. We did not repeat it at 8M. A run at 6.7M with the default hold, on a slow host, had
+finished its audit and was in that search when we stopped it after 150 s. `--recall-queries 500` saves three quarters
 of the search.
