@@ -24,7 +24,7 @@ None of this was measured; the choice was made on the number of states to get ri
 
 ## Choice
 
-Option 3. `cluster/src/applier.rs` is the whole life of a store in straight-line code, the same for
+Option 3. `cluster/src/applier/` is the whole life of a store in straight-line code, the same for
 every role, and consensus needs only three calls from its host. The cost is one more thread handoff
 per commit (Raft to applier), and a log on disk even for a replica without `--data-dir`, which uses
 a temporary directory. That log is also what makes the backlog of a long sync cost no memory on the

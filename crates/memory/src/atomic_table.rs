@@ -1,7 +1,7 @@
 //! A safe view of a [`RowTable`] whose rows are arrays of atomic integers.
 #![allow(unsafe_code)]
 
-use crate::{CONTIGUOUS_ROW_COUNT, RowTable, copy_shared_bytes};
+use crate::{CONTIGUOUS_ROW_COUNT, RowTable, append_shared_bytes, copy_shared_bytes};
 use std::marker::PhantomData;
 use std::num::NonZeroUsize;
 use std::ops::Range;
@@ -94,14 +94,8 @@ impl<Cell: AtomicCell> AtomicTable<Cell> {
     pub fn export_bytes(&self, rows: Range<usize>, output: &mut Vec<u8>) {
         for rows in split_into_groups(rows) {
             let source = self.rows.get_rows_pointer(rows);
-            output.reserve(source.len());
-            // SAFETY: `get_rows_pointer` checks the source. `reserve` provides `source.len()` bytes
-            // of spare capacity, and the copy initializes them.
-            unsafe {
-                let destination = output.as_mut_ptr().add(output.len());
-                copy_shared_bytes(source.cast(), destination, source.len());
-                output.set_len(output.len() + source.len());
-            }
+            // SAFETY: `get_rows_pointer` checks the source, which is this table's own mapping.
+            unsafe { append_shared_bytes(source.cast(), source.len(), output) };
         }
     }
 

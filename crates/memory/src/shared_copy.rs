@@ -34,3 +34,18 @@ pub unsafe fn copy_shared_bytes(source: *const u8, destination: *mut u8, byte_co
             in("x2") byte_count, clobber_abi("C"));
     }
 }
+
+/// Like [`copy_shared_bytes`], but appends to `output` without initializing it first.
+///
+/// # Safety
+/// `source` must be valid for reads of `byte_count` bytes, and must not point into `output`.
+#[inline]
+pub unsafe fn append_shared_bytes(source: *const u8, byte_count: usize, output: &mut Vec<u8>) {
+    output.reserve(byte_count);
+    // SAFETY: The caller establishes the conditions on `source`. `reserve` provides `byte_count`
+    // bytes of spare capacity, and the copy initializes them.
+    unsafe {
+        copy_shared_bytes(source, output.as_mut_ptr().add(output.len()), byte_count);
+        output.set_len(output.len() + byte_count);
+    }
+}

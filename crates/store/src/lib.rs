@@ -9,6 +9,7 @@ mod calibration;
 mod catalog;
 mod decoded_document;
 mod document;
+mod index_info;
 mod keyspace;
 mod local_links;
 mod overlay;
@@ -34,6 +35,7 @@ pub use local_links::BacklogHints;
 pub use plan::{
     Maintenance, NeighborFinder, NeighborHints, PlannedBatch, Planner, RepairSteps, TableRepairs,
 };
+pub use read::get_unix_ms;
 pub use search::SearchContext;
 pub use snapshot::*;
 pub use store::{CreateError, Store, StoreOptions};

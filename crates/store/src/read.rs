@@ -1,11 +1,12 @@
 //! Read commands, on the applied state or inside a batch that is being planned.
 
 use crate::decoded_document::{DecodedDocument, Field};
+use crate::index_info::describe_index;
 use crate::keyspace::KeyHash;
 use crate::overlay::Overlay;
 use crate::{SearchContext, Store};
 use bytes::Bytes;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 use vecgraft_model::*;
 
 /// Limit on the field bytes that the replies to one transaction copy.
@@ -258,11 +259,7 @@ impl Reader {
             Some(None) => return -1,
             Some(Some(expiry_unix_ms)) => expiry_unix_ms,
         };
-        let now_unix_ms = self.now_unix_ms.unwrap_or_else(|| {
-            SystemTime::now()
-                .duration_since(UNIX_EPOCH)
-                .map_or(0, |elapsed| elapsed.as_millis() as u64)
-        });
+        let now_unix_ms = self.now_unix_ms.unwrap_or_else(get_unix_ms);
         let remaining_ms = expiry_unix_ms.saturating_sub(now_unix_ms);
         (if in_milliseconds {
             remaining_ms
@@ -306,41 +303,7 @@ impl KeyCollector {
     }
 }
 
-fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo, CommandError> {
-    let (state, catalog) = (overlay.state, &overlay.catalog);
-    let index = &catalog.indexes[catalog.find_index_number(index_name)?];
-    let describe_field = |(field, table_id): (&FieldDefinition, &Option<TableId>)| {
-        let table_id = (*table_id)?;
-        let graph = state
-            .find_table(table_id)
-            .and_then(|table| table.graph.load_full());
-        let (search_effort, measured_recall) = match graph {
-            Some(_) => state.describe_calibration(table_id),
-            None => (None, None),
-        };
-        let slot_counts = graph.map(|graph| graph.get_counts()).unwrap_or_default();
-        Some(VectorFieldInfo {
-            attribute: field.attribute.clone(),
-            live_count: state.keyspace.count_references(table_id).into(),
-            dead_count: slot_counts.dead_count.into(),
-            slot_count: slot_counts.slot_count.into(),
-            search_effort,
-            measured_recall,
-        })
-    };
-    let counts = overlay.sum_counts();
-    Ok(IndexInfo {
-        definition: (*index.definition).clone(),
-        document_count: counts.count_members(catalog, index.id),
-        backfill_progress: (!catalog.is_index_ready(index))
-            .then_some(f64::from(state.sweep_percent) / 100.0),
-        indexing_failure_count: counts.count_invalid(catalog, index.id),
-        vector_fields: index
-            .definition
-            .fields
-            .iter()
-            .zip(&index.table_ids)
-            .filter_map(describe_field)
-            .collect(),
-    })
+/// Returns the time by which keys expire.
+pub fn get_unix_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

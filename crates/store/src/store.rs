@@ -138,10 +138,6 @@ impl Store {
         }
     }
 
-    pub fn get_options(&self) -> &StoreOptions {
-        &self.options
-    }
-
     pub fn get_cursor(&self) -> Cursor {
         self.state.read().cursor
     }

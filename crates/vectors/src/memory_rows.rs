@@ -13,7 +13,7 @@ use std::slice;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use vecgraft_disk::BLOCK_BYTES;
-use vecgraft_memory::{AtomicTable, RowTable, copy_shared_bytes};
+use vecgraft_memory::{AtomicTable, RowTable, append_shared_bytes, copy_shared_bytes};
 
 pub(crate) const BLOCKS_PER_WORD: usize = u64::BITS as usize;
 
@@ -68,13 +68,8 @@ impl MemoryRows {
     /// Like [`Self::copy_bytes`], but appends to `output` without initializing it first.
     pub fn append_bytes(&self, offset: usize, byte_count: usize, output: &mut Vec<u8>) {
         let source = self.locate_bytes(offset, byte_count);
-        output.reserve(byte_count);
-        // SAFETY: `locate_bytes` checks the source. `reserve` provides `byte_count` bytes of spare
-        // capacity, and the copy initializes them.
-        unsafe {
-            copy_shared_bytes(source, output.as_mut_ptr().add(output.len()), byte_count);
-            output.set_len(output.len() + byte_count);
-        }
+        // SAFETY: `locate_bytes` checks the source, which is this table's own mapping.
+        unsafe { append_shared_bytes(source, byte_count, output) };
     }
 
     fn locate_bytes(&self, offset: usize, byte_count: usize) -> *const u8 {

@@ -10,10 +10,10 @@ use crate::local_state::Lifecycle;
 use crate::status::describe_missing_quorum;
 use bytes::Bytes;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 use vecgraft_consensus::{ProposeError, Role};
 use vecgraft_model::{CommandError, LogIndex, TransactionResult};
-use vecgraft_store::{Maintenance, PlannedBatch, Planner, Store, TableRepairs};
+use vecgraft_store::{Maintenance, PlannedBatch, Planner, Store, TableRepairs, get_unix_ms};
 
 /// How often an idle pipeline looks for a role change or background work such as expiry.
 const IDLE_INTERVAL: Duration = Duration::from_millis(10);
@@ -251,9 +251,4 @@ async fn wait_for_term_end(context: &Context, term: u64) {
     let _ = status
         .wait_for(|status| !is_leader_of_term(status.role, term))
         .await;
-}
-
-fn get_unix_ms() -> u64 {
-    let elapsed = SystemTime::now().duration_since(UNIX_EPOCH);
-    elapsed.unwrap_or_default().as_millis() as u64
 }

@@ -3,19 +3,20 @@
 //!
 //! Invariant: no other thread changes the store's documents, vectors or cursor.
 
+mod damaged_graphs;
+mod redo;
+mod restore;
+
 use crate::context::Context;
-use crate::graph_adoption::fetch_shared_graph;
 use crate::local_state::{Lifecycle, Stage};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
-use std::time::{Duration, Instant};
-use tokio_util::task::AbortOnDropHandle;
+use std::time::Duration;
 use vecgraft_consensus::Role;
 use vecgraft_log::{LogBounds, LogEntry};
 use vecgraft_model::{HistoryRelation, LogIndex, Position, SyncMode};
-use vecgraft_store::{ApplyError, ApplyOutcome, Damage, LoadedStore, Store};
+use vecgraft_store::{ApplyError, ApplyOutcome, LoadedStore, Store};
 
-const REDO_BATCH_BYTES: usize = 32 << 20;
 const APPLY_BATCH_BYTES: usize = 4 << 20;
 /// How often a store that is not serving rechecks its conditions while no entry arrives.
 const LOADING_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -62,79 +63,6 @@ impl Applier {
         }
     }
 
-    /// A lone primary has no node to fetch from, but a log that was never purged can stand in for
-    /// a checkpoint that failed to load or to verify. Returns `stop` in any other case.
-    fn replay_complete_log(&mut self, bounds: LogBounds, stop: Stop) -> Stop {
-        let context = &self.context;
-        let is_possible = context.config.is_lone_primary()
-            && bounds.first_index == 1
-            && bounds.last_index > 0
-            && !context.local.get_lifecycle().is_verified();
-        let (Stop::Damaged(reason), true) = (&stop, is_possible) else {
-            return stop;
-        };
-        let Ok(store) = Store::create(context.get_store_options()) else {
-            return stop;
-        };
-        tracing::error!(%reason, "the checkpoint is unusable; replaying the whole log");
-        // The log must reach the checkpoint, or the replay would silently lose writes.
-        let checkpoint = context
-            .checkpoints
-            .lock()
-            .as_ref()
-            .and_then(|c| c.get_latest());
-        let redo_until = checkpoint.map_or(0, |info| info.redo_until);
-        if redo_until > bounds.last_index {
-            return stop;
-        }
-        self.has_damaged_checkpoint = true;
-        self.run_store(LoadedStore { store, redo_until }, SyncMode::Resume)
-    }
-
-    fn restore_store(&self, bounds: LogBounds) -> Result<(LoadedStore, SyncMode), Stop> {
-        let context = &self.context;
-        let report_progress = |progress| {
-            let local = &context.local;
-            local.update_lifecycle(|lifecycle| lifecycle.restore_progress = Some(progress));
-        };
-        let restored = match &*context.checkpoints.lock() {
-            Some(checkpoints) => checkpoints
-                .restore(
-                    context.get_store_options(),
-                    context.get_loader_options(),
-                    &report_progress,
-                )
-                .map_err(|error| Stop::Damaged(format!("cannot load the checkpoint: {error}")))?,
-            None => None,
-        };
-        if let Some(loaded) = restored {
-            let log_index = loaded.store.get_cursor().log_index;
-            if bounds.first_index > log_index + 1 || bounds.last_index < log_index {
-                return Err(Stop::Damaged(format!(
-                    "the checkpoint is at log index {log_index}, but the log holds {}..={}",
-                    bounds.first_index, bounds.last_index
-                )));
-            }
-            context.log.set_commit_index(log_index);
-            context.log.purge_before(log_index);
-            return Ok((loaded, SyncMode::Resume));
-        }
-        if bounds.first_index > 1 {
-            return Err(Stop::Damaged(format!(
-                "there is no checkpoint, and the log starts at index {}",
-                bounds.first_index
-            )));
-        }
-        let store = Store::create(context.get_store_options())
-            .map_err(|error| Stop::Damaged(error.to_string()))?;
-        let sync_mode = match bounds.last_index {
-            0 => SyncMode::None,
-            _ => SyncMode::Resume,
-        };
-        let redo_until = 0;
-        Ok((LoadedStore { store, redo_until }, sync_mode))
-    }
-
     fn run_store(&mut self, loaded: LoadedStore, sync_mode: SyncMode) -> Stop {
         let store = Arc::new(loaded.store);
         let is_new = sync_mode == SyncMode::None;
@@ -159,124 +87,6 @@ impl Applier {
                 return stop;
             }
         }
-    }
-
-    /// Redoes the log on a torn copy, verifies the result, and rebuilds a damaged graph.
-    ///
-    /// A checkpoint's vectors can be newer than `redo_until`, but never newer than the cluster's
-    /// commit index, so verification waits for both.
-    fn make_store_exact(
-        &mut self,
-        store: &Arc<Store>,
-        redo_until: LogIndex,
-        sync_mode: SyncMode,
-    ) -> Result<(), Stop> {
-        let start_time = Instant::now();
-        let start_position = store.get_cursor().position;
-        let mut entries = Vec::new();
-        while store.get_cursor().log_index < redo_until || !self.is_caught_up(store) {
-            entries = self.redo_entries(store, entries)?;
-        }
-        let redo_ms = start_time.elapsed().as_millis();
-        let verification = store.verify();
-        tracing::info!(
-            %start_position,
-            position = %store.get_cursor().position,
-            redo_ms,
-            verify_ms = start_time.elapsed().as_millis() - redo_ms,
-            "redo finished"
-        );
-        match verification {
-            Ok(()) => {}
-            // A graph that just came from another node would probably be damaged again.
-            Err(Damage::Graph(reason)) if sync_mode == SyncMode::Graph => {
-                self.rebuild_graphs(store, reason);
-            }
-            Err(Damage::Graph(reason)) => self.replace_graphs(store, reason)?,
-            Err(damage @ Damage::Data(_)) => return Err(Stop::Damaged(damage.to_string())),
-        }
-        if std::mem::take(&mut self.has_damaged_checkpoint)
-            && let Some(Err(error)) = self
-                .context
-                .checkpoints
-                .lock()
-                .as_ref()
-                .map(|c| c.discard())
-        {
-            tracing::warn!(%error, "cannot remove the unusable checkpoint");
-        }
-        self.set_stage(Stage::CatchingUp);
-        Ok(())
-    }
-
-    /// Redoes `entries` and returns the next ones, which it reads from the disk meanwhile.
-    fn redo_entries(&self, store: &Store, entries: Vec<LogEntry>) -> Result<Vec<LogEntry>, Stop> {
-        let Some(last_index) = entries.last().map(|entry| entry.index) else {
-            return self.read_entries(store, REDO_BATCH_BYTES, LOADING_POLL_INTERVAL);
-        };
-        self.check_store(store)?;
-        let records: Vec<_> = entries.into_iter().map(|e| (e.index, e.record)).collect();
-        let commit_index = self.context.log.get_bounds().commit_index;
-        std::thread::scope(|scope| {
-            let reader = scope.spawn(|| self.read_log(last_index, commit_index, REDO_BATCH_BYTES));
-            store.redo(&records).map_err(describe_apply_error)?;
-            self.context.local.publish_store(store);
-            reader.join().expect("a panic ends the process")
-        })
-    }
-
-    /// Replaces damaged graphs by another node's, which takes a fraction of the time of a rebuild.
-    /// Rebuilds them if that fails.
-    fn replace_graphs(&self, store: &Arc<Store>, reason: String) -> Result<(), Stop> {
-        let context = &self.context;
-        tracing::warn!(%reason, "the local graph is unusable");
-        self.set_stage(Stage::Redoing);
-        store.repair_labels();
-        let adoption = context
-            .runtime
-            .spawn(fetch_shared_graph(context.clone(), store.clone()));
-        let adoption = AbortOnDropHandle::new(adoption);
-        // The adoption waits for the store to pass the upper bound of the fetched links.
-        while !adoption.is_finished() {
-            for entry in self.read_entries(store, APPLY_BATCH_BYTES, LOADING_POLL_INTERVAL)? {
-                match store.apply(entry.index, &entry.record) {
-                    // The graph mode below reflects a divergence.
-                    Ok(_) | Err(ApplyError::GraphDiverged { .. }) => {}
-                    Err(error) => return Err(describe_apply_error(error)),
-                }
-                context.local.publish_store(store);
-            }
-        }
-        if store.holds_shared_graph() {
-            context.local.update_lifecycle(|lifecycle| {
-                lifecycle.stage = Stage::CatchingUp;
-                lifecycle.checkpoint_lacks_links = true;
-            });
-        } else {
-            self.rebuild_graphs(store, reason);
-        }
-        Ok(())
-    }
-
-    fn rebuild_graphs(&self, store: &Store, reason: String) {
-        tracing::warn!(%reason, "the graph is damaged; rebuilding it from the vectors");
-        let local = &self.context.local;
-        local.update_lifecycle(|lifecycle| {
-            lifecycle.stage = Stage::Rebuilding;
-            lifecycle.sync_mode = SyncMode::Rebuild;
-            lifecycle.rebuild_count += 1;
-        });
-        let report_progress = |done_count: u64, total_count: u64| {
-            let detail = format!("{reason}; {done_count} of {total_count} vectors are linked");
-            local.update_lifecycle(|lifecycle| lifecycle.damage = Some(detail));
-        };
-        store.rebuild_graphs(&report_progress);
-        local.publish_store(store);
-        local.update_lifecycle(|lifecycle| {
-            lifecycle.stage = Stage::CatchingUp;
-            lifecycle.checkpoint_lacks_links = true;
-            lifecycle.damage = None;
-        });
     }
 
     fn apply_next_entries(&mut self, store: &Arc<Store>) -> Result<(), Stop> {

@@ -1,0 +1,46 @@
+//! Collects the content of `FT.INFO` from the catalog, the keyspace and the graphs.
+
+use crate::overlay::Overlay;
+use vecgraft_model::{CommandError, FieldDefinition, IndexInfo, TableId, VectorFieldInfo};
+
+pub(crate) fn describe_index(
+    overlay: &Overlay,
+    index_name: &[u8],
+) -> Result<IndexInfo, CommandError> {
+    let (state, catalog) = (overlay.state, &overlay.catalog);
+    let index = &catalog.indexes[catalog.find_index_number(index_name)?];
+    let describe_field = |(field, table_id): (&FieldDefinition, &Option<TableId>)| {
+        let table_id = (*table_id)?;
+        let graph = state
+            .find_table(table_id)
+            .and_then(|table| table.graph.load_full());
+        let (search_effort, measured_recall) = match graph {
+            Some(_) => state.describe_calibration(table_id),
+            None => (None, None),
+        };
+        let slot_counts = graph.map(|graph| graph.get_counts()).unwrap_or_default();
+        Some(VectorFieldInfo {
+            attribute: field.attribute.clone(),
+            live_count: state.keyspace.count_references(table_id).into(),
+            dead_count: slot_counts.dead_count.into(),
+            slot_count: slot_counts.slot_count.into(),
+            search_effort,
+            measured_recall,
+        })
+    };
+    let counts = overlay.sum_counts();
+    Ok(IndexInfo {
+        definition: (*index.definition).clone(),
+        document_count: counts.count_members(catalog, index.id),
+        backfill_progress: (!catalog.is_index_ready(index))
+            .then_some(f64::from(state.sweep_percent) / 100.0),
+        indexing_failure_count: counts.count_invalid(catalog, index.id),
+        vector_fields: index
+            .definition
+            .fields
+            .iter()
+            .zip(&index.table_ids)
+            .filter_map(describe_field)
+            .collect(),
+    })
+}
