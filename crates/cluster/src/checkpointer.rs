@@ -26,11 +26,12 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
         if !is_checkpoint_due(&context, &lifecycle) {
             continue;
         }
-        // A voter cannot rejoin until it is recoverable, so that checkpoint runs at full speed.
-        let is_urgent = context.log.is_space_low()
-            || (!lifecycle.is_recoverable && context.get_consensus_status().role != Role::Observer);
+        let is_recoverable = lifecycle.is_recoverable;
         drop(lifecycle);
-        match write_checkpoint(&context, !is_urgent) {
+        // A voter cannot join until it is recoverable, so that checkpoint runs at full speed.
+        // `VOTER ADD` can make a read replica a voter while its first checkpoint is being written.
+        let is_paced = || is_recoverable || context.get_consensus_status().role == Role::Observer;
+        match write_checkpoint(&context, &is_paced) {
             Ok(()) | Err(NodeError::StateReplaced) => {}
             Err(error) => {
                 tracing::error!(%error, "cannot write a checkpoint; the log is kept");
@@ -66,7 +67,10 @@ fn is_checkpoint_due(context: &Context, lifecycle: &Lifecycle) -> bool {
 }
 
 /// Writes a checkpoint of the current store, after any that is in progress.
-pub(crate) fn write_checkpoint(context: &Context, is_paced: bool) -> Result<(), NodeError> {
+pub(crate) fn write_checkpoint(
+    context: &Context,
+    is_paced: &dyn Fn() -> bool,
+) -> Result<(), NodeError> {
     let checkpoints = context.checkpoints.lock();
     let lifecycle = context.local.get_lifecycle();
     let (Some(checkpoints), Some(store)) = (&*checkpoints, lifecycle.get_verified_store()) else {

@@ -60,7 +60,7 @@ impl Node {
         self.get_data_directory("SAVE")?;
         self.get_serving_store()?;
         let context = self.context.clone();
-        self.run_blocking(move || write_checkpoint(&context, false))
+        self.run_blocking(move || write_checkpoint(&context, &|| false))
             .await
             .map_err(|error| CommandError::Invalid(format!("the checkpoint failed: {error}")))
     }

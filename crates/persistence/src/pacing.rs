@@ -20,8 +20,8 @@ const MAX_SLEEP_TIME: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub struct WriteOptions<'a> {
-    /// False writes as fast as the disk allows, for a node that serves nobody.
-    pub is_paced: bool,
+    /// Polled before each sleep. Returning false writes as fast as the disk allows.
+    pub is_paced: &'a dyn Fn() -> bool,
     /// Polled after each write. Returning true ends the write with an error.
     pub is_cancelled: &'a dyn Fn() -> bool,
     pub step_hook: StepHook,
@@ -30,7 +30,7 @@ pub struct WriteOptions<'a> {
 impl Default for WriteOptions<'_> {
     fn default() -> Self {
         Self {
-            is_paced: true,
+            is_paced: &|| true,
             is_cancelled: &|| false,
             step_hook: StepHook::default(),
         }
@@ -90,9 +90,9 @@ impl SaveControl for Pacer<'_> {
             .work_start_time
             .elapsed()
             .mul_f64(SLEEP_RATIO * size_fraction);
-        if self.options.is_paced && self.owed_sleep_time >= MIN_SLEEP_TIME {
+        if self.owed_sleep_time >= MIN_SLEEP_TIME {
             let sleep_time = std::mem::take(&mut self.owed_sleep_time).min(MAX_SLEEP_TIME);
-            if !self.is_behind_log() {
+            if (self.options.is_paced)() && !self.is_behind_log() {
                 thread::sleep(sleep_time);
             }
         }
@@ -105,6 +105,23 @@ impl SaveControl for Pacer<'_> {
 mod tests {
     use super::*;
     use vecgraft_log::{LogEntry, LogOptions};
+
+    #[test]
+    fn ask_before_each_sleep_whether_the_write_is_still_paced() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let log = Log::open(directory.path(), LogOptions::default()).unwrap();
+        let poll_count = std::cell::Cell::new(0);
+        let options = WriteOptions {
+            is_paced: &|| poll_count.replace(poll_count.get() + 1) == 0,
+            ..WriteOptions::default()
+        };
+        let mut pacer = Pacer::new(&log, &options);
+        for expected_count in 1..=3 {
+            pacer.owed_sleep_time = MIN_SLEEP_TIME;
+            pacer.pace_write(0).unwrap();
+            assert_eq!(poll_count.get(), expected_count);
+        }
+    }
 
     #[test]
     fn detect_a_write_that_is_behind_the_log_or_short_of_space() {

@@ -15,7 +15,7 @@ fn create_options(
     callback: impl Fn(&'static str) -> io::Result<()> + Send + Sync + 'static,
 ) -> WriteOptions<'static> {
     WriteOptions {
-        is_paced: false,
+        is_paced: &|| false,
         step_hook: StepHook::new(callback),
         ..WriteOptions::default()
     }

@@ -109,7 +109,7 @@ impl Node {
 
     pub fn write_checkpoint(&self) -> CheckpointInfo {
         let options = WriteOptions {
-            is_paced: false,
+            is_paced: &|| false,
             ..WriteOptions::default()
         };
         self.checkpoints
