@@ -92,6 +92,10 @@ drops packets silently and in one direction, and needs no firewall.
 | A node whose applier lagged wrote a checkpoint every 1 to 3 s | The log of seed 208, whose rebuilding disk-mode voter missed the recovery timeout at 16 dimensions | The schedule counted unapplied log bytes. Fixed. The seed passes now that short vectors stay in memory, but that fault still takes 91 s. |
 | A disk-mode node answered only 20,000 pipelined `HMGET`/s of fields other than the vector | A slow audit | Each read went to another thread. Fixed. |
 | `FAILOVER FORCE` was refused for two minutes as if an election were running, after five voters had been reduced to two | `forced-failover`, seed 221 | A removed voter's log ended at a joint membership in which the running nodes were a quorum, although their later logs ruled out its election. Fixed. It needs a successor that once rejoined with an empty disk and so still knows the removed voters; my first diagnosis, a missing membership test, was wrong. |
+| `VOTER ADD` passed its 60 s timeout at 20M vectors, for the second of two replicas | The set-up of the first fault run at that size | Its first checkpoint had begun while it was a read replica, and stayed paced. Pacing is now decided before each sleep, and the command took 16 s. At 200,000 vectors the same procedure had passed. |
+| A disk-mode primary fell up to 3 s behind 15,000 writes/s, with no slow commit | Gaps between acknowledgements on separate machines, all while that voter led | Direct writes evict the pages that the planner reads. Six alternating pairs gave 0.59 to 0.68 of the rate with buffered writes. Open; see [disk-mode-vectors.md](disk-mode-vectors.md). |
+| 16 replicas at 400 Mbit/s took 27 to 33 s, where they had taken 23 s | Separate machines, whose round trips vary by milliseconds | The pacer took that jitter for a queue. With a higher bound on its threshold: 24 to 27 s. |
+| A rebuilt replica's recall was 0.986 and the primary's 0.975 (P5 allows 0.01) | `churn` after ten turnovers | It calibrates alone, and chose a beam of 188 against 160. Open. |
 
 None of the runs showed a lost write, a wrong hit or a decreasing position.
 
@@ -113,6 +117,10 @@ slowest of 703,505 writes across four kills and restarts of a follower took 110 
 first suspect, and needed no change. The summary reports all three phases. One later delay of 426 ms
 did fall within a loss, with seven nodes on 8 cores and 2 s after a failover. No commit was slow
 then either, and I did not find what delayed the primary.
+
+At 20M vectors, with four nodes on 24 cores, the figure from loss to rejoin was 664 and 1,018 ms. The
+half second before each fault already had 241 and 389 ms, and no commit was slow. That run was not
+profiled.
 
 ## An hour in one history
 
@@ -171,7 +179,9 @@ Its logs had not been kept, so we repeated ten minutes of it with each machine's
   `majority_fsync_ms` while both followers were healthy. That span includes the primary's own Raft and
   network threads.
 
-This shows a cause that is sufficient, not that the first soak had it. The `trend` now has one entry
+A disk that throttles after a while was the other suspect, but two machines took 60 MB/s of fsynced
+writes for 56 minutes without falling behind. This shows a cause that is sufficient, not that the first
+soak had it. The `trend` now has one entry
 for each minute, names the primary, and separates failovers from steady latency.
 
 ## Second reading of three replaced checks
