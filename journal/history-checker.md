@@ -197,3 +197,23 @@ for each minute, names the primary, and separates failovers from steady latency.
 The check of ten minutes had not ended after six more on 4 cores. In a build without link-time
 optimization, `zip` stayed a call inside the matrix kernel. Index loops, and generating each answer's
 vectors once and together instead of twice and singly, cut the CPU time of a check from 47 s to 16 s.
+
+## The second one-hour soak
+
+On 91f329b, three 8-core voters and three 3-core replicas took 54.1M writes through 19 failovers and 40
+restarts of replicas, with no violation or rebuild. No minute fell below 14,967 writes/s. Recall and disk
+were level, and resident memory rose by 1.5% and 3.6% on the two nodes that never restarted.
+
+The write p99 of the minutes without a failover still ranged from 34 to 646 ms. Each machine's counters
+separate the causes:
+
+| Stolen CPU time of the primary | Voter 0 | Voter 1 | Voter 2 |
+|---|---|---|---|
+| Up to 2% | 46 to 68 ms | 127 to 269 ms | 34 to 66 ms |
+| 3 to 6% | 66 to 205 ms | 227 to 296 ms | 100 to 253 ms |
+| 7 to 11% | 153, 153, 154 ms | 353, 534, 646 ms | 145, 159, 212 ms |
+
+The median fsync stayed at 0.5 to 0.8 ms, and no commit took over 200 ms, so the rest of a batch's time is
+planning and apply. Voter 1 was the slowest from the first minutes on. Stolen time also rose during the
+hour, so a small drift of the product's own is not excluded: voter 2 had 34 and 43 ms in minutes 18 and 19,
+and 60 and 66 ms in minutes 45 and 46, both with almost none stolen. A soak on dedicated cores would tell.
