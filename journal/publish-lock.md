@@ -67,3 +67,14 @@ core time was counted instead.
 Wrong guess: I took that 8% for threads that slept on the lock and woke late, and built a lock whose
 readers yield for up to 500 µs before they sleep. With the load generator on cores of its own it left
 1.4 to 1.6% idle, no less than the plain lock, and was dropped.
+
+At 20M vectors the answer is different. Six alternating pairs on 16 quiet cores kept 0.78 to 0.84 of the
+searches/s. On another machine, with the load generator on its own cores, a 12-core replica was idle 7.2,
+7.3 and 7.7% of the time while it followed 15,000 writes/s, and never without writes or while an
+unrelated primary took them. Publishing takes about 5 µs for each write, which is 7.5% of a second, so
+the lock explains the sleep. Applying and receiving took 2.1% of the samples, and the resolve step 0.6%
+more than without writes. So about half of the loss is ours, and versions could win 7% after all.
+The earlier 1.3% was at a fifth of the write rate, and I had not scaled it.
+
+Not built: a lock for each stripe, since an answer must see one position; and letting an event loop start
+its next traversal while the lock is held, which needs a resumable search. The second is the one to try.

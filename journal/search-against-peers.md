@@ -31,3 +31,11 @@ SymphonyQG reads more bytes, but sequentially: one page for each expansion, wher
 So the next steps are those that cut pages rather than lines: allocating slots so that neighbors share
 a page, and interleaving two searches on a core to overlap the page walks. `traversal-page-walks.md`
 tried both; the gain came from elsewhere.
+
+## Comparing two servers on a drifting machine
+
+Two alternating pairs showed a build 15% slower than its predecessor, and three more on a contended host
+showed no gain over `baseline`. Both were drift. Running the servers at the same time on the same cores, and dividing
+each one's CPU time by its `search_count` every 2 s, gave 185, 189, 159, 172 and 185 µs against 188, 186,
+159, 172 and 186 µs for the first pair, and 1.51 to 1.69 times for `baseline`. A heap in huge pages was 0 to
+5% cheaper.
