@@ -22,3 +22,10 @@ new test side by side found one more.
 
 One cause was in the product and one in its checker. The other tests measured something beside their
 subject, or assumed a state without waiting for it.
+
+## A stale Sentinel event
+
+`test_follow_failover_through_sentinel` once received `+switch-master` from `? 0` to the first primary.
+Events come from a poll every 50 ms, and the client had subscribed between the first election and the
+next poll. A real client could have been told of a change that preceded its subscription, so the server
+was fixed and the test is unchanged: a subscription now publishes pending changes first.

@@ -87,6 +87,7 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
             .map(EventLoop::start)
             .collect::<Result<_, _>>()?,
         sentinel_events: tokio::sync::broadcast::Sender::new(SENTINEL_EVENT_CAPACITY),
+        published_topology: Default::default(),
         control_runtime: tokio::runtime::Handle::current(),
         shutdown: Default::default(),
         settings,

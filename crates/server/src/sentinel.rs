@@ -6,6 +6,7 @@ use crate::server::Server;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::broadcast;
 use vecgraft_model::{CommandError, NodeAddress, NodeRole, Reply, quote_bytes};
 use vecgraft_protocol::{SentinelQuery, build_map, build_text};
 
@@ -19,7 +20,7 @@ pub struct SentinelEvent {
 }
 
 #[derive(Default)]
-struct Topology {
+pub struct Topology {
     primary: Option<NodeAddress>,
     ready_replicas: BTreeSet<NodeAddress>,
     /// Read replicas come and go, so clients are told to ask only the voters.
@@ -165,23 +166,33 @@ pub fn answer_query(
 }
 
 pub async fn publish_events(server: Arc<Server>) {
-    let own_address = server.node.get_status().address;
-    let mut published = Topology::default();
     loop {
-        let mut current = Topology::read(&server);
-        // An election is announced once, when it has a winner.
-        current.primary = current.primary.or_else(|| published.primary.clone());
-        for event in published.list_events(&current) {
-            // Sending fails only if no client is subscribed.
-            let _ = server.sentinel_events.send(event);
-        }
-        if published.primary != current.primary && published.primary.as_ref() == Some(&own_address)
-        {
-            disconnect_ioredis_clients(&server);
-        }
-        published = current;
+        publish_changes(&server);
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Returns the events of the changes from now on, and none for a change that awaited the next poll.
+pub fn subscribe_to_events(server: &Server) -> broadcast::Receiver<SentinelEvent> {
+    publish_changes(server);
+    server.sentinel_events.subscribe()
+}
+
+fn publish_changes(server: &Server) {
+    let mut published = server.published_topology.lock();
+    let mut current = Topology::read(server);
+    // An election is announced once, when it has a winner.
+    current.primary = current.primary.or_else(|| published.primary.clone());
+    for event in published.list_events(&current) {
+        // Sending fails only if no client is subscribed.
+        let _ = server.sentinel_events.send(event);
+    }
+    if published.primary != current.primary
+        && published.primary == Some(server.node.get_status().address)
+    {
+        disconnect_ioredis_clients(server);
+    }
+    *published = current;
 }
 
 /// Redis Sentinel disconnects all clients of a demoted primary, and ioredis looks for the new one

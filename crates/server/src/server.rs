@@ -4,7 +4,7 @@ use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
 use crate::machine;
 use crate::metrics::{CommandKind, HistogramSnapshot};
-use crate::sentinel::SentinelEvent;
+use crate::sentinel::{SentinelEvent, Topology};
 use crate::settings::Settings;
 use std::sync::Arc;
 use std::time::Instant;
@@ -23,6 +23,8 @@ pub struct Server {
     pub clients: Arc<ClientRegistry>,
     pub event_loops: Vec<EventLoop>,
     pub sentinel_events: broadcast::Sender<SentinelEvent>,
+    /// The topology after the last of `sentinel_events`.
+    pub published_topology: parking_lot::Mutex<Topology>,
     /// Its blocking threads are the pool for expensive reads.
     pub control_runtime: Handle,
     /// Cancelled when shutdown begins.

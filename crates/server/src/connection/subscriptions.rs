@@ -1,7 +1,7 @@
 //! `SUBSCRIBE` and `PSUBSCRIBE`. The only messages are Sentinel events.
 
 use super::Connection;
-use crate::sentinel::SentinelEvent;
+use crate::sentinel::{SentinelEvent, subscribe_to_events};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use tokio::sync::broadcast;
@@ -65,7 +65,7 @@ impl Connection {
             ));
         }
         let subscriptions = self.subscriptions.get_or_insert_with(|| Subscriptions {
-            events: self.server.sentinel_events.subscribe(),
+            events: subscribe_to_events(&self.server),
             entries: BTreeSet::new(),
         });
         let kind = if is_pattern {
