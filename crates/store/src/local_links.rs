@@ -96,6 +96,7 @@ impl BacklogHints {
             deletes: &change.releases,
             ..PlanRequest::default()
         };
+        table.vectors.request_recaching();
         graph.plan(request, table)
     }
 }

@@ -67,6 +67,10 @@ impl DiskRows {
         Ok(())
     }
 
+    pub fn request_recaching(&self) {
+        (self.buffer.needs_recaching).store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Makes all writes so far durable and gives the file a second name, `saved_path`.
     pub fn save_file(&self, saved_path: &Path, slot_count: u32) -> Result<(), VectorError> {
         self.buffer.save_vectors(self.get_file()?, slot_count)?;
