@@ -73,6 +73,13 @@ This is a regression for a primary whose vectors fit in the page cache. We accep
 belong in memory mode and a larger table gains little from a cached page. The design to try next writes
 through the cache when the page is already there, which needs no read either.
 
+Accepting it was wrong. `bench faults --faults 30 --rows 50k --seed 401` then failed: a rebuilt disk-mode voter,
+which plans its own links, did not catch up with 15,000 writes/s in 120 s. Side by side, the fault took 36 and
+48 s before the direct writes and over 100 s with them. A node that plans links now prefetches each run after
+writing it, which costs the one read that the cached writes had cost. The same command then passed, with 75 s
+for that fault, and a cached primary did 0.90 and 0.84 of its old rate in two pairs at 200,000 × 128 on
+another machine. So part of the loss remains, and the design above is still the one to try.
+
 ## The transfer
 
 With the primary off the replica's disk, the device's queue held 10 to 20 writes throughout and 30% of the
