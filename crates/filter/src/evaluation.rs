@@ -121,7 +121,9 @@ impl<'a, Source: DocumentSource> Evaluator<'a, Source> {
                     .append_offsets(keys, offsets);
             }
             Predicate::Or(operands) => {
-                let mut bits = [0_u8; SEGMENT_DOCUMENT_COUNT as usize / 8];
+                // On the stack, 64 nested calls would need over 2 MiB for this.
+                let last_offset = self.segment.members.max().unwrap_or(0) % SEGMENT_DOCUMENT_COUNT;
+                let mut bits = vec![0_u8; last_offset as usize / 8 + 1];
                 let mut operand_offsets = Vec::new();
                 for operand in operands {
                     self.append_offsets(operand, &mut operand_offsets);

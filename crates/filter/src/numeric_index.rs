@@ -314,11 +314,11 @@ impl NumericIndex {
             return RoaringBitmap::from_sorted_iter(local_indexes)
                 .expect("offsets must be distinct");
         }
-        let mut bits = [0_u8; SEGMENT_DOCUMENT_COUNT as usize / 8];
+        let mut bits = vec![0_u8; self.keys.len().div_ceil(8)];
         for offset in offsets {
             bits[offset as usize / 8] |= 1 << (offset % 8);
         }
-        RoaringBitmap::from_lsb0_bytes(first_local_index, &bits[..self.keys.len().div_ceil(8)])
+        RoaringBitmap::from_lsb0_bytes(first_local_index, &bits)
     }
 
     /// Returns the key of the document at `rank`, counted from 1 at the least or the greatest key,

@@ -53,7 +53,7 @@ pub struct RangeClause {
 #[derive(Debug)]
 pub struct CompiledFilter {
     pub(crate) root: Predicate,
-    /// The distinct fields that `root` names with their type.
+    /// The distinct TAG, NUMERIC and TEXT fields that `root` names.
     pub(crate) column_fields: Vec<usize>,
     ranges: Vec<RangeClause>,
 }
@@ -220,7 +220,7 @@ impl Compiler<'_> {
                 attribute.escape_ascii()
             )));
         }
-        if !self.column_fields.contains(&field_index) {
+        if actual_type != "VECTOR" && !self.column_fields.contains(&field_index) {
             self.column_fields.push(field_index);
         }
         Ok(field_index)

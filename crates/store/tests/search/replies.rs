@@ -1,6 +1,7 @@
 //! Projection, paging and errors, on a few fixed documents.
 
 use crate::fixture::*;
+use std::ops::Bound;
 use vecgraft_model::*;
 use vecgraft_vectors::StorageConfig;
 
@@ -235,4 +236,53 @@ fn sort_many_matches_by_a_number_with_ties_and_missing_values() {
         assert_eq!(response.total_count, 20_000);
         assert_eq!(list_keys(&response), Vec::from_iter(expected_keys));
     }
+}
+
+/// The range has so many matches that the search asks the filter about single documents.
+#[test]
+fn filter_by_a_range_in_a_schema_of_vectors_only() {
+    let mut fixture = create_line(10_000, Metric::L2);
+    let definition = IndexDefinition {
+        name: "vectors".into(),
+        prefixes: Vec::new(),
+        fields: vec![FieldDefinition {
+            identifier: "v".into(),
+            attribute: "v".into(),
+            kind: FieldKind::Vector(create_vector_options(VectorAlgorithm::Graph, 2)),
+            is_sortable: false,
+        }],
+        skips_initial_scan: false,
+    };
+    fixture.commit_writes([WriteCommand::CreateIndex(definition.into())]);
+    fixture.finish_background_work();
+    let filter = Filter::Not(create_range(4.0, None).into());
+    let request = SearchRequest {
+        index_name: "vectors".into(),
+        ..create_knn_request(filter, &[0.0, 0.0], 2, Some(32))
+    };
+    assert_eq!(
+        list_keys(&fixture.search(&request).unwrap()),
+        ["d:1", "d:6"]
+    );
+}
+
+/// The query parser accepts 64 levels.
+#[test]
+fn evaluate_deeply_nested_alternatives_on_a_small_stack() {
+    let fixture = create_line(100, Metric::L2);
+    let create_term = |number: i32| Filter::Numeric {
+        attribute: "number".into(),
+        lower: Bound::Included(number.into()),
+        upper: Bound::Included(number.into()),
+    };
+    let filter = (-64..0).fold(create_term(-65), |filter, number| {
+        Filter::Or(vec![filter, create_term(number)])
+    });
+    let knn_request = create_knn_request(filter.clone(), &[0.0, 0.0], 100, None);
+    let search_keys = move || {
+        let requests = [knn_request, create_request(filter)];
+        requests.map(|request| fixture.search(&request).unwrap().total_count)
+    };
+    let thread = std::thread::Builder::new().stack_size(512 << 10);
+    assert_eq!(thread.spawn(search_keys).unwrap().join().unwrap(), [65, 65]);
 }
