@@ -166,21 +166,22 @@ impl Search<'_> {
                     }
                 },
             )?;
-            match query.approximation {
-                Some((graph, traversal))
-                    if node_ids.len() > MAX_EXACT_NODE_COUNT.max(result_count) =>
-                {
-                    let found = graph.scan(
+            let found = (query.approximation)
+                .filter(|_| node_ids.len() > MAX_EXACT_NODE_COUNT.max(result_count))
+                .map(|(graph, traversal)| {
+                    graph.scan(
                         traversal,
                         node_ids,
                         &*clause.table,
                         &mut context.graph_scratch,
-                    );
-                    found
-                        .iter()
-                        .for_each(|&neighbor| collector.add_neighbor(neighbor));
+                    )
+                });
+            // The graph omits a result that is deleted during its scan, without a replacement.
+            match found.filter(|found| found.len() >= result_count) {
+                Some(found) => {
+                    (found.iter()).for_each(|&neighbor| collector.add_neighbor(neighbor))
                 }
-                _ => context
+                None => context
                     .measure_nodes(&clause.table, |neighbor| collector.add_neighbor(neighbor))?,
             }
             if progress.is_continue() {

@@ -252,6 +252,38 @@ fn find_a_document_whose_node_is_not_in_the_graph_yet() {
     });
 }
 
+/// The filter is narrow enough for a scan, which skips a node that is deleted after it was ranked.
+#[test]
+fn return_k_hits_while_the_nearest_match_of_a_scan_is_deleted() {
+    let options = create_vector_options(VectorAlgorithm::Graph, DIMENSION as u32);
+    let mut fixture = Fixture::new(options, StorageConfig::Memory);
+    let (mut random, mut documents) = (SmallRng::seed_from_u64(3), Documents::new());
+    fixture.commit_writes(generate_batch(&mut random, &mut documents, 12_000, 24_000).0);
+    let filter = Filter::Tag {
+        attribute: "t".into(),
+        tags: vec!["0".into()],
+    };
+    let request = create_knn_request(filter, &[-9.0; DIMENSION], 10, Some(64));
+    let store = fixture.store.clone();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let keys = Vec::from_iter((0..10).map(|number| format!("d:target{number}")));
+            let fields = [("v", encode_vector(&[-9.0; DIMENSION])), ("t", "0".into())];
+            for _ in 0..300 {
+                fixture.commit_writes(keys.iter().map(|key| create_write(key, fields.clone())));
+                for key in &keys {
+                    fixture.commit_writes([create_delete(key)]);
+                }
+            }
+        });
+        let (mut context, mut response) = Default::default();
+        while !writer.is_finished() {
+            store.search(&request, &mut context, &mut response).unwrap();
+            assert_eq!(response.get_hit_count(), 10);
+        }
+    });
+}
+
 /// A reply's vectors are read from disk after the lock is released. Each write here reuses the slot
 /// that another key gave up a moment before, and the vectors are long, so the reads overlap reuse.
 #[test]
