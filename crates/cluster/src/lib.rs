@@ -22,6 +22,7 @@ mod node;
 mod operator;
 mod rate_meter;
 mod scheduling;
+mod startup;
 mod status;
 mod stream;
 mod temporary_directory;

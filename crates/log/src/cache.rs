@@ -1,4 +1,4 @@
-//! Bounded memory that spares readers the disk: recent entries, and recent frame offsets.
+//! Bounded caches of recent entries and of recent frame offsets.
 
 use crate::LogEntry;
 use crate::segment::FrameLocation;

@@ -22,7 +22,7 @@ mod writer;
 pub use error::LogError;
 pub use frame::LogEntry;
 pub use log::Log;
-pub use options::{LogOptions, SyncMode};
+pub use options::{FsyncMode, LogOptions};
 pub use retention::Lease;
 pub use state::{LogBounds, LogUsage};
 pub use vecgraft_disk::StepHook;

@@ -2,7 +2,7 @@
 
 use crate::recovery::recover_log;
 use crate::state::{Shared, State};
-use crate::{Lease, LogBounds, LogEntry, LogError, LogOptions, LogUsage, SyncMode};
+use crate::{FsyncMode, Lease, LogBounds, LogEntry, LogError, LogOptions, LogUsage};
 use parking_lot::{Condvar, Mutex};
 use std::path::Path;
 use std::sync::Arc;
@@ -163,8 +163,8 @@ impl Log {
         }
     }
 
-    pub fn set_sync_mode(&self, sync_mode: SyncMode) {
-        self.shared.state.lock().sync_mode = sync_mode;
+    pub fn set_fsync_mode(&self, fsync_mode: FsyncMode) {
+        self.shared.state.lock().fsync_mode = fsync_mode;
         self.shared.write_requested.notify_one();
     }
 

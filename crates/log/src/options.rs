@@ -4,7 +4,7 @@ use std::time::Duration;
 use vecgraft_disk::StepHook;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum SyncMode {
+pub enum FsyncMode {
     /// An fsync starts as soon as there is something to write. For voters.
     Eager,
     /// An fsync starts after `lazy_sync_interval`, or when a caller waits for it. For read replicas.
@@ -13,7 +13,7 @@ pub enum SyncMode {
 
 #[derive(Clone, Debug)]
 pub struct LogOptions {
-    pub sync_mode: SyncMode,
+    pub fsync_mode: FsyncMode,
     pub lazy_sync_interval: Duration,
     /// A segment ends with the entry that reaches this size. Purging removes whole segments.
     pub segment_bytes: u64,
@@ -39,7 +39,7 @@ pub struct LogOptions {
 impl Default for LogOptions {
     fn default() -> Self {
         Self {
-            sync_mode: SyncMode::Eager,
+            fsync_mode: FsyncMode::Eager,
             lazy_sync_interval: Duration::from_millis(200),
             segment_bytes: 64 << 20,
             cache_bytes: 32 << 20,

@@ -37,9 +37,9 @@ impl AsRef<[u8]> for PooledMapping {
 impl Drop for PooledMapping {
     fn drop(&mut self) {
         let mut spares = self.pool.lock();
-        let has_room = spares.len() < MAX_SPARE_COUNT;
+        let has_capacity = spares.len() < MAX_SPARE_COUNT;
         spares.extend(
-            (self.mapping).take_if(|mapping| has_room && mapping.len() == POOLED_MAPPING_BYTES),
+            (self.mapping).take_if(|mapping| has_capacity && mapping.len() == POOLED_MAPPING_BYTES),
         );
     }
 }

@@ -102,7 +102,7 @@ pub(crate) fn recover_log(
         rewrite_count: 0,
         unsynced_bytes: 0,
         appended_bytes: 0,
-        sync_mode: options.sync_mode,
+        fsync_mode: options.fsync_mode,
         requested_sync_index: 0,
         is_closing: false,
     };

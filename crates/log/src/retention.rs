@@ -105,7 +105,8 @@ impl Shared {
             .saturating_sub(self.reserved_bytes.load(Relaxed))
     }
 
-    /// Optional bytes are given up while `has_space` still holds, so they never cost a write.
+    /// Retained, leased and spare segments are removed while `has_space` still holds, so they never
+    /// cause a write to be refused.
     pub fn is_space_low(&self) -> bool {
         self.get_unreserved_bytes() <= self.options.min_free_bytes
     }

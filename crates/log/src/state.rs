@@ -11,7 +11,7 @@ use crate::retention::Retention;
 use crate::segment::SegmentId;
 use crate::segment_writer::SegmentWriter;
 use crate::status::{Status, StatusFile};
-use crate::{LogError, LogOptions, SyncMode};
+use crate::{FsyncMode, LogError, LogOptions};
 use parking_lot::{Condvar, Mutex};
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -56,7 +56,7 @@ pub(crate) struct State {
     pub rewrite_count: u64,
     pub unsynced_bytes: usize,
     pub appended_bytes: u64,
-    pub sync_mode: SyncMode,
+    pub fsync_mode: FsyncMode,
     /// Entries up to this index are written without delay in lazy mode too.
     pub requested_sync_index: LogIndex,
     pub is_closing: bool,

@@ -6,7 +6,7 @@
 use crate::segment::{FIRST_FRAME_OFFSET, FrameLocation, SegmentId};
 use crate::segment_writer::SegmentWriter;
 use crate::state::{Shared, State};
-use crate::{LogBounds, LogError, LogOptions, SyncMode};
+use crate::{FsyncMode, LogBounds, LogError, LogOptions};
 use std::time::Instant;
 use vecgraft_disk::sync_directory;
 use vecgraft_model::LogIndex;
@@ -17,7 +17,7 @@ const MAX_BATCH_BYTES: usize = 8 << 20;
 impl State {
     /// Returns whether the unsynced entries must be written without waiting for the lazy interval.
     pub fn is_write_urgent(&self, options: &LogOptions) -> bool {
-        self.sync_mode == SyncMode::Eager
+        self.fsync_mode == FsyncMode::Eager
             || self.is_closing
             || self.requested_sync_index > self.bounds.synced_index
             || self.unsynced_bytes >= MAX_BATCH_BYTES.min(options.max_unsynced_bytes)

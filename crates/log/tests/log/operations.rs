@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use std::thread;
 use std::time::Duration;
 use tempfile::TempDir;
-use vecgraft_log::{Log, LogEntry, LogError, LogOptions, SyncMode};
+use vecgraft_log::{FsyncMode, Log, LogEntry, LogError, LogOptions};
 
 #[test]
 fn match_a_reference_model_under_random_operations() {
@@ -15,7 +15,7 @@ fn match_a_reference_model_under_random_operations() {
         let directory = TempDir::new().unwrap();
         let options = LogOptions {
             cache_bytes: [0, 8 << 10, 1 << 20][seed as usize % 3],
-            sync_mode: [SyncMode::Eager, SyncMode::Lazy][seed as usize % 2],
+            fsync_mode: [FsyncMode::Eager, FsyncMode::Lazy][seed as usize % 2],
             ..create_options()
         };
         let mut log = Log::open(&directory, options.clone()).unwrap();
@@ -157,7 +157,7 @@ fn reject_a_gap_and_a_truncation_of_committed_entries() {
 fn defer_the_fsync_in_lazy_mode_until_it_is_needed() {
     let directory = TempDir::new().unwrap();
     let options = LogOptions {
-        sync_mode: SyncMode::Lazy,
+        fsync_mode: FsyncMode::Lazy,
         lazy_sync_interval: Duration::from_secs(3600),
         ..create_options()
     };
@@ -167,7 +167,7 @@ fn defer_the_fsync_in_lazy_mode_until_it_is_needed() {
     assert_eq!(log.get_bounds().synced_index, 0);
     log.wait_for_sync(3).unwrap();
     log.append(create_entries(4..=4, 1)).unwrap();
-    log.set_sync_mode(SyncMode::Eager);
+    log.set_fsync_mode(FsyncMode::Eager);
     wait_until("entry 4 is synced", || log.get_bounds().synced_index == 4);
 }
 
@@ -177,7 +177,7 @@ fn sync_in_lazy_mode_after_the_interval() {
     let log = Log::open(
         &directory,
         LogOptions {
-            sync_mode: SyncMode::Lazy,
+            fsync_mode: FsyncMode::Lazy,
             ..create_options()
         },
     )

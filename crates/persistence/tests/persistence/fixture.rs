@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use tempfile::TempDir;
-use vecgraft_log::{Log, LogEntry, LogOptions, SyncMode};
+use vecgraft_log::{FsyncMode, Log, LogEntry, LogOptions};
 use vecgraft_model::*;
 use vecgraft_persistence::{
     CheckpointInfo, Checkpoints, LOG_DIRECTORY, PersistenceError, WriteOptions, create_disk_storage,
@@ -48,7 +48,7 @@ impl Node {
         // Entries reach the disk only when something waits for them, so a copy of the directory
         // is what a power loss would leave.
         let log_options = LogOptions {
-            sync_mode: SyncMode::Lazy,
+            fsync_mode: FsyncMode::Lazy,
             lazy_sync_interval: Duration::from_secs(3600),
             segment_bytes: 64 << 10,
             min_retained_bytes: 0,

@@ -1,0 +1,180 @@
+//! Opens a node's files and starts its threads, which last as long as the process.
+
+use crate::applier::Applier;
+use crate::context::Context;
+use crate::host::NodeHost;
+use crate::rate_meter::RateMeter;
+use crate::scheduling::request_short_time_slice;
+use crate::temporary_directory::TemporaryDirectory;
+use crate::topology::{self, Topology};
+use crate::{Node, NodeConfig, NodeError, calibration, checkpointer, graph_adoption, write};
+use parking_lot::Mutex;
+use std::path::Path;
+use std::sync::{Arc, OnceLock, mpsc};
+use std::{io, thread};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::Semaphore;
+use vecgraft_consensus::{Consensus, ConsensusConfig, Role};
+use vecgraft_log::{FsyncMode, Log, LogError, LogOptions};
+use vecgraft_persistence::{Checkpoints, LOG_DIRECTORY, create_disk_storage};
+use vecgraft_transfer::Transfer;
+use vecgraft_vectors::StorageConfig;
+
+/// Connections from other nodes that may be open at once, authenticated or not.
+const MAX_PEER_CONNECTION_COUNT: usize = 1024;
+const MIN_SEGMENT_BYTES: u64 = 64 << 10;
+const RUNTIME_THREAD_COUNT: usize = 2;
+
+impl Node {
+    /// Opens the data directory and returns while the data loads. Blocks the calling thread. A
+    /// process can start only one node.
+    pub fn start(config: NodeConfig) -> Result<Arc<Self>, NodeError> {
+        // Otherwise the pool would take the name and the priority of the first thread that uses it.
+        let pool = rayon::ThreadPoolBuilder::new().thread_name(|_| "worker".to_owned());
+        pool.build_global().map_err(io::Error::other)?;
+        let (directory, temporary_directory) = match &config.data_directory {
+            Some(directory) => (directory.clone(), None),
+            None => {
+                let temporary = TemporaryDirectory::create(&std::env::temp_dir())?;
+                (temporary.get_path().to_owned(), Some(temporary))
+            }
+        };
+        // This takes the directory lock, so it comes first.
+        let checkpoints = config.data_directory.as_deref().map(Checkpoints::open);
+        let checkpoints = checkpoints.transpose()?;
+        let log = open_log(&directory.join(LOG_DIRECTORY), &config)?;
+        let initial_bounds = log.get_bounds();
+        let context = Arc::new(Context {
+            checkpoints: Mutex::new(checkpoints),
+            vector_storage: match config.stores_vectors_on_disk {
+                true => create_disk_storage(&directory, &log)?,
+                false => StorageConfig::Memory,
+            },
+            log,
+            directory,
+            config,
+            local: Default::default(),
+            follower: Default::default(),
+            topology: Topology::new(),
+            writes: Default::default(),
+            search_rate: RateMeter::new(),
+            runtime: start_runtime("replication", || {})?,
+            shutdown: Default::default(),
+            consensus: OnceLock::new(),
+            transfer: OnceLock::new(),
+        });
+
+        let (snapshot_sender, snapshots) = mpsc::channel();
+        let host = Arc::new(NodeHost::new(context.clone(), snapshot_sender));
+        let (config, log) = (&context.config, &context.log);
+        let (address, transport) = (&config.address, &config.transport);
+        let transfer = Transfer::new(
+            address.clone(),
+            transport.clone(),
+            log.clone(),
+            host.clone(),
+        );
+        context.transfer.get_or_init(|| transfer);
+        let consensus_config = get_consensus_config(config);
+        let consensus = Consensus::start(consensus_config, log.clone(), transport.clone(), host);
+        let consensus =
+            start_runtime("consensus", request_short_time_slice)?.block_on(consensus)?;
+        context.consensus.get_or_init(|| consensus);
+
+        spawn_thread(&context, "applier", move |context| {
+            request_short_time_slice();
+            Applier::new(context).run(initial_bounds, snapshots)
+        })?;
+        spawn_thread(&context, "pipeline", |context| {
+            request_short_time_slice();
+            write::run_pipeline(context)
+        })?;
+        for _ in 0..rayon::current_num_threads() {
+            spawn_thread(&context, "lookahead", write::run_lookahead)?;
+        }
+        spawn_thread(&context, "checkpointer", checkpointer::run_checkpointer)?;
+        spawn_thread(&context, "calibration", calibration::run_calibration)?;
+        let runtime = &context.runtime;
+        runtime.spawn(topology::run_client(context.clone()));
+        runtime.spawn(update_fsync_mode(context.clone()));
+        runtime.spawn(graph_adoption::run_adoption(context.clone()));
+        Ok(Arc::new(Self {
+            context,
+            peer_permits: Arc::new(Semaphore::new(MAX_PEER_CONNECTION_COUNT)),
+            temporary_directory: Mutex::new(temporary_directory),
+        }))
+    }
+}
+
+/// Opens the log. A damaged log is set aside on a node that can fetch its data from others.
+fn open_log(directory: &Path, config: &NodeConfig) -> Result<Arc<Log>, NodeError> {
+    let mut options = LogOptions {
+        on_writer_start: request_short_time_slice,
+        ..LogOptions::default()
+    };
+    if let Some(retention_bytes) = config.log_retention_bytes {
+        options.min_retained_bytes = retention_bytes;
+        options.segment_bytes =
+            (retention_bytes / 4).clamp(MIN_SEGMENT_BYTES, options.segment_bytes);
+    }
+    match Log::open(directory, options.clone()) {
+        Err(error @ LogError::Damaged { .. }) if !config.is_lone_primary() => {
+            let damaged_directory = directory.with_extension("damaged");
+            tracing::error!(%error, ?damaged_directory, "moving the damaged log aside");
+            if damaged_directory.exists() {
+                fs_err::remove_dir_all(&damaged_directory)?;
+            }
+            fs_err::rename(directory, &damaged_directory)?;
+            Ok(Log::open(directory, options)?)
+        }
+        result => Ok(result?),
+    }
+}
+
+/// Only a voter acknowledges writes with its disk, so a read replica fsyncs lazily.
+async fn update_fsync_mode(context: Arc<Context>) {
+    let mut status = context.get_consensus().watch_status();
+    loop {
+        let role = status.borrow_and_update().role;
+        context.log.set_fsync_mode(match role {
+            Role::Observer => FsyncMode::Lazy,
+            _ => FsyncMode::Eager,
+        });
+        if status.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+fn get_consensus_config(config: &NodeConfig) -> ConsensusConfig {
+    ConsensusConfig {
+        address: config.address.clone(),
+        voters: match config.is_lone_primary() {
+            true => vec![config.address.clone()],
+            false => config.voters.clone(),
+        },
+        directory: config.data_directory.clone(),
+        requires_durable: config.requires_durable,
+    }
+}
+
+/// Starts a runtime that lasts as long as the process.
+fn start_runtime(name: &str, on_thread_start: fn()) -> io::Result<Handle> {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(RUNTIME_THREAD_COUNT)
+        .thread_name(name)
+        .on_thread_start(on_thread_start)
+        .enable_all()
+        .build()?;
+    Ok(Box::leak(Box::new(runtime)).handle().clone())
+}
+
+fn spawn_thread(
+    context: &Arc<Context>,
+    name: &str,
+    run: impl FnOnce(Arc<Context>) + Send + 'static,
+) -> io::Result<()> {
+    let context = context.clone();
+    let builder = thread::Builder::new().name(name.to_owned());
+    builder.spawn(move || run(context)).map(drop)
+}
