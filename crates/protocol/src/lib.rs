@@ -4,7 +4,7 @@
 //! `ReplyWriter` encodes the result.
 
 mod command;
-pub mod query;
+mod query;
 mod reply;
 mod request;
 

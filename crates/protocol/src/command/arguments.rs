@@ -1,10 +1,11 @@
 //! A cursor over a request's arguments, whose errors name the command, parameter and value.
 
+use crate::POSITION_FIELD;
 use bytes::Bytes;
 use std::fmt::Display;
 use std::ops::{Deref, RangeInclusive};
 use std::str::FromStr;
-use vecgraft_model::{CommandError, quote_bytes};
+use vecgraft_model::{CommandError, MAX_NAME_BYTES, quote_bytes};
 
 const MAX_KEYWORD_BYTES: usize = 32;
 
@@ -99,6 +100,16 @@ impl<'a> Arguments<'a> {
         Ok(String::from_utf8_lossy(word).into_owned())
     }
 
+    /// Takes the name of an index, alias or attribute. It is copied, because it outlives the request.
+    pub fn take_name(&mut self, parameter: &str) -> Result<Bytes, CommandError> {
+        let name = self.take_borrowed(parameter)?;
+        if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
+            let expected = format_args!("1 to {MAX_NAME_BYTES} bytes");
+            return Err(create_value_error(parameter, name, expected));
+        }
+        Ok(Bytes::copy_from_slice(name))
+    }
+
     pub fn take_number<T: FromStr + PartialOrd + Display>(
         &mut self,
         parameter: &str,
@@ -172,6 +183,15 @@ impl<'a> Arguments<'a> {
             "wrong number of arguments for {name} command: {cause}"
         ))
     }
+}
+
+pub(super) fn check_unreserved(field_name: &[u8]) -> Result<(), CommandError> {
+    if field_name == POSITION_FIELD {
+        return Err(CommandError::Invalid(
+            "the field name '__position' is reserved for search replies".into(),
+        ));
+    }
+    Ok(())
 }
 
 pub(super) fn parse_number<T: FromStr>(text: &[u8]) -> Option<T> {

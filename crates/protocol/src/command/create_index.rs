@@ -1,7 +1,6 @@
 //! Parses `FT.CREATE`.
 
-use super::arguments::{Arguments, create_unsupported_error, create_value_error};
-use crate::POSITION_FIELD;
+use super::arguments::{Arguments, check_unreserved, create_unsupported_error, create_value_error};
 use bytes::Bytes;
 use vecgraft_model::{
     CommandError, DEFAULT_TARGET_RECALL, ElementType, FieldDefinition, FieldKind, IndexDefinition,
@@ -15,7 +14,7 @@ pub(super) fn parse_index_definition(
     arguments: &mut Arguments,
 ) -> Result<IndexDefinition, CommandError> {
     let mut definition = IndexDefinition {
-        name: take_name(arguments, "index name")?,
+        name: arguments.take_name("index name")?,
         prefixes: Vec::new(),
         fields: Vec::new(),
         skips_initial_scan: false,
@@ -41,28 +40,6 @@ pub(super) fn parse_index_definition(
         definition.fields.push(field);
     }
     Ok(definition)
-}
-
-/// Takes the name of an index, alias or attribute.
-pub(super) fn take_name(arguments: &mut Arguments, parameter: &str) -> Result<Bytes, CommandError> {
-    let name = arguments.take_borrowed(parameter)?;
-    if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
-        return Err(create_value_error(
-            parameter,
-            name,
-            format_args!("1 to {MAX_NAME_BYTES} bytes"),
-        ));
-    }
-    Ok(Bytes::copy_from_slice(name))
-}
-
-pub(super) fn check_unreserved(field_name: &[u8]) -> Result<(), CommandError> {
-    if field_name == POSITION_FIELD {
-        return Err(CommandError::Invalid(
-            "the field name '__position' is reserved for search replies".into(),
-        ));
-    }
-    Ok(())
 }
 
 /// Parses the options up to and including `SCHEMA`.
@@ -120,9 +97,9 @@ fn parse_index_options(
 }
 
 fn parse_field(arguments: &mut Arguments) -> Result<FieldDefinition, CommandError> {
-    let identifier = take_name(arguments, "field name")?;
+    let identifier = arguments.take_name("field name")?;
     let attribute = match arguments.skip_keyword("AS") {
-        true => take_name(arguments, "AS name")?,
+        true => arguments.take_name("AS name")?,
         false => identifier.clone(),
     };
     check_unreserved(&identifier)?;

@@ -1,7 +1,9 @@
 //! Parses the commands that read or change keys and indexes, other than `FT.SEARCH`.
 
-use super::arguments::{Arguments, create_unsupported_error, create_value_error, parse_number};
-use super::create_index::{parse_index_definition, take_name};
+use super::arguments::{
+    Arguments, check_unreserved, create_unsupported_error, create_value_error, parse_number,
+};
+use super::create_index::parse_index_definition;
 use vecgraft_model::{CommandError, ExpiryConditions, ExpiryTime, ReadCommand, WriteCommand};
 
 /// Larger `COUNT` hints of `SCAN` are reduced to this.
@@ -141,7 +143,7 @@ pub(super) fn parse_write(
             }
         }
         "FT.ALIASADD" | "FT.ALIASUPDATE" => WriteCommand::SetAlias {
-            alias: take_name(arguments, "alias")?,
+            alias: arguments.take_name("alias")?,
             index_name: arguments.take_bytes("index")?,
             may_replace: name == "FT.ALIASUPDATE",
         },
@@ -154,7 +156,7 @@ pub(super) fn parse_write(
 
 fn take_field_name(arguments: &mut Arguments) -> Result<bytes::Bytes, CommandError> {
     let name = arguments.take_bytes("field")?;
-    super::create_index::check_unreserved(&name)?;
+    check_unreserved(&name)?;
     Ok(name)
 }
 

@@ -3,10 +3,11 @@
 //! Invariant: an option is either obeyed, cannot change a result, or is refused by name.
 
 mod arguments;
-mod control;
 mod create_index;
 mod data;
+mod node;
 mod search;
+mod session;
 mod unsupported;
 
 use arguments::{Arguments, Keyword};
@@ -14,7 +15,8 @@ use bytes::Bytes;
 use search::SearchParser;
 use vecgraft_model::{CommandError, DataCommand, Position, ReadCommand, SearchRequest};
 
-pub use control::*;
+pub use node::{NodeCommand, SentinelQuery};
+pub use session::{Credentials, SessionCommand};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Command {
@@ -85,9 +87,9 @@ impl CommandParser {
                     Command::Data(DataCommand::Write(write))
                 } else if let Some(read) = data::parse_read(text, arguments)? {
                     Command::Data(DataCommand::Read(read))
-                } else if let Some(command) = parse_session_command(text, arguments)? {
+                } else if let Some(command) = session::parse_session_command(text, arguments)? {
                     Command::Session(command)
-                } else if let Some(command) = parse_node_command(text, arguments)? {
+                } else if let Some(command) = node::parse_node_command(text, arguments)? {
                     Command::Node(command)
                 } else {
                     return Err(unsupported::create_unknown_command_error(&name));

@@ -1,7 +1,6 @@
 //! Parses the options of `FT.SEARCH`. The query string is parsed by `crate::query`.
 
-use super::arguments::{Arguments, create_unsupported_error};
-use super::create_index::check_unreserved;
+use super::arguments::{Arguments, check_unreserved, create_unsupported_error};
 use crate::POSITION_FIELD;
 use crate::query::parse_query;
 use bytes::Bytes;

@@ -9,8 +9,7 @@ use vecgraft_model::Filter;
 use winnow::stream::Stream;
 
 /// Bounds the recursion of the parser and of everything that walks its result.
-pub(super) const MAX_NESTING_DEPTH: usize = 64;
-pub(super) const MAX_TERM_COUNT: usize = 65_536;
+const MAX_NESTING_DEPTH: usize = 64;
 
 pub(super) fn parse_alternation(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter> {
     parse_list(
@@ -43,17 +42,6 @@ fn parse_list<'a>(
         items.push(parse_item(input)?);
     }
     Ok(combine(items))
-}
-
-pub(super) fn count_terms(input: &mut Input, added_count: usize) -> ParseResult<()> {
-    input.state.term_count += added_count;
-    if input.state.term_count > MAX_TERM_COUNT {
-        return Err(create_error(
-            input,
-            format!("the query has more than {MAX_TERM_COUNT} terms"),
-        ));
-    }
-    Ok(())
 }
 
 fn parse_operand(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter> {
@@ -172,9 +160,7 @@ fn parse_atom_attribute(
         }
         // A range search chooses its own effort, and text matches are not ranked.
         (Filter::VectorRange { .. }, b"EPSILON") | (_, b"WEIGHT") => {
-            parse_number(input, "a non-negative number", |&number: &f64| {
-                number >= 0.0
-            })?;
+            parse_non_negative_number(input)?;
         }
         _ => {
             return fail_unsupported(

@@ -1,6 +1,5 @@
 //! Terms on one TAG, NUMERIC or VECTOR field.
 
-use super::expression::count_terms;
 use super::lexer::*;
 use bytes::Bytes;
 use std::ops::Bound;

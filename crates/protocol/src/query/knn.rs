@@ -70,17 +70,9 @@ fn parse_option_value(
                 return fail_expecting(value_start, "BATCHES or ADHOC_BF");
             }
         }
-        b"EPSILON" => {
-            let epsilon: f32 =
-                parse_number(input, "a non-negative number", |&number| number >= 0.0)?;
-            clause.epsilon = epsilon.min(1.0);
-        }
+        b"EPSILON" => clause.epsilon = parse_non_negative_number(input)?.min(1.0),
         // The search chooses its own batches.
-        b"BATCH_SIZE" | b"SHARD_K_RATIO" => {
-            parse_number(input, "a non-negative number", |&number: &f64| {
-                number >= 0.0
-            })?;
-        }
+        b"BATCH_SIZE" | b"SHARD_K_RATIO" => drop(parse_non_negative_number(input)?),
         _ => {
             return fail_unsupported(
                 start,

@@ -1,4 +1,5 @@
-//! Tokens, parameters and errors of the query language. Every token parser skips leading space.
+//! Tokens, parameters, size limits and errors of the query language. Every token parser skips
+//! leading space.
 
 use bytes::Bytes;
 use std::borrow::Cow;
@@ -10,6 +11,8 @@ use winnow::error::ParserError;
 use winnow::stream::{Stateful, Stream};
 use winnow::token::{any, literal, one_of, take_while};
 
+const MAX_TERM_COUNT: usize = 65_536;
+
 pub(super) type Input<'a> = Stateful<&'a [u8], Context<'a>>;
 pub(super) type ParseResult<T> = Result<T, SyntaxError>;
 
@@ -18,7 +21,7 @@ pub(super) struct Context<'a> {
     query: &'a Bytes,
     parameters: &'a [(Bytes, Bytes)],
     pub nesting_depth: usize,
-    pub term_count: usize,
+    term_count: usize,
     pub range_count: usize,
 }
 
@@ -69,6 +72,17 @@ pub(super) fn fail_unsupported<T>(remaining: &[u8], feature: &str) -> ParseResul
         remaining,
         format!("{feature} is not supported"),
     ))
+}
+
+pub(super) fn count_terms(input: &mut Input, added_count: usize) -> ParseResult<()> {
+    input.state.term_count += added_count;
+    if input.state.term_count > MAX_TERM_COUNT {
+        return Err(create_error(
+            input,
+            format!("the query has more than {MAX_TERM_COUNT} terms"),
+        ));
+    }
+    Ok(())
 }
 
 /// Runs `parser`, and consumes nothing if it fails.
@@ -225,6 +239,10 @@ pub(super) fn parse_number<T: FromStr>(
 ) -> ParseResult<T> {
     let start = input.input;
     convert_number(start, parse_literal_value(input)?, description, is_valid)
+}
+
+pub(super) fn parse_non_negative_number(input: &mut Input) -> ParseResult<f32> {
+    parse_number(input, "a non-negative number", |&number| number >= 0.0)
 }
 
 /// Parses `=>{$name: value; …}`, if it starts here. `parse_value` gets the input at the value, the

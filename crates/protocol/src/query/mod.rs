@@ -29,14 +29,14 @@ use vecgraft_model::{CommandError, Filter, KnnClause};
 const ERROR_EXCERPT_BYTES: usize = 24;
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct ParsedQuery {
+pub(crate) struct ParsedQuery {
     pub filter: Filter,
     pub knn: Option<KnnClause>,
 }
 
 /// Parses `query` and substitutes `parameters`, which are (name, value) pairs. An unfiltered KNN
 /// query allocates nothing.
-pub fn parse_query(
+pub(crate) fn parse_query(
     query: &Bytes,
     parameters: &[(Bytes, Bytes)],
 ) -> Result<ParsedQuery, CommandError> {
