@@ -21,4 +21,4 @@ mod server;
 mod settings;
 
 pub use lifecycle::run_server;
-pub use options::*;
+pub use options::ServerOptions;

@@ -4,9 +4,10 @@ use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
 use crate::listener::{accept_connections, bind_listener};
 use crate::metrics::CommandKind;
+use crate::options::LogFormat;
 use crate::server::Server;
 use crate::settings::Settings;
-use crate::{LogFormat, ServerOptions, balancer, http, sentinel};
+use crate::{ServerOptions, balancer, http, sentinel};
 use anyhow::Context;
 use std::io::IsTerminal;
 use std::net::SocketAddr;
@@ -22,7 +23,6 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const SEARCH_REPORT_INTERVAL: Duration = Duration::from_millis(100);
-const SENTINEL_EVENT_CAPACITY: usize = 1024;
 
 /// Installs the log subscriber and runs a node until `SIGTERM`, `SIGINT` or `SHUTDOWN`.
 pub fn run_server(options: ServerOptions) -> anyhow::Result<()> {
@@ -86,8 +86,7 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
         event_loops: (0..thread_count)
             .map(EventLoop::start)
             .collect::<Result<_, _>>()?,
-        sentinel_events: tokio::sync::broadcast::Sender::new(SENTINEL_EVENT_CAPACITY),
-        published_topology: Default::default(),
+        sentinel_events: Default::default(),
         control_runtime: tokio::runtime::Handle::current(),
         shutdown: Default::default(),
         settings,

@@ -82,7 +82,7 @@ pub struct ServerOptions {
     #[arg(long, env = "VECGRAFT_MAX_MEMORY", value_name = "SIZE", value_parser = parse_byte_count)]
     pub max_memory: Option<u64>,
 
-    /// Log kept beyond the last checkpoint, so that replicas can resume without a snapshot
+    /// Log kept beyond the last checkpoint, so that replicas can resume without a snapshot [default: 1gb]
     #[arg(long, env = "VECGRAFT_LOG_RETENTION", value_name = "SIZE", value_parser = parse_byte_count)]
     pub log_retention: Option<u64>,
 

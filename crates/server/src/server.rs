@@ -4,12 +4,11 @@ use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
 use crate::machine;
 use crate::metrics::{CommandKind, HistogramSnapshot};
-use crate::sentinel::{SentinelEvent, Topology};
+use crate::sentinel::SentinelEvents;
 use crate::settings::Settings;
 use std::sync::Arc;
 use std::time::Instant;
 use tokio::runtime::Handle;
-use tokio::sync::broadcast;
 use tokio_util::sync::CancellationToken;
 use vecgraft_cluster::Node;
 use vecgraft_model::{CommandError, NodeStatus, ServingState};
@@ -22,9 +21,7 @@ pub struct Server {
     pub start_time: Instant,
     pub clients: Arc<ClientRegistry>,
     pub event_loops: Vec<EventLoop>,
-    pub sentinel_events: broadcast::Sender<SentinelEvent>,
-    /// The topology after the last of `sentinel_events`.
-    pub published_topology: parking_lot::Mutex<Topology>,
+    pub sentinel_events: SentinelEvents,
     /// Its blocking threads are the pool for expensive reads.
     pub control_runtime: Handle,
     /// Cancelled when shutdown begins.

@@ -1,7 +1,8 @@
 //! Checks the flags against each other and the machine, and resolves their defaults.
 
+use crate::machine;
+use crate::options::{Durability, Failpoint, ServerOptions, VectorStorage};
 use crate::password::Password;
-use crate::{Durability, Failpoint, ServerOptions, VectorStorage, machine};
 use anyhow::{Context, ensure};
 use std::net::SocketAddr;
 use std::sync::Arc;

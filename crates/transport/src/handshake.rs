@@ -117,7 +117,8 @@ impl Transport {
             let socket = match &self.tls {
                 None => Either::Left(socket),
                 Some(tls) => {
-                    let name = parse_server_name(address)?;
+                    let host = split_address(address).0.to_owned();
+                    let name = ServerName::try_from(host).map_err(io::Error::other)?;
                     Either::Right(Box::new(tls.connector.connect(name, socket).await?.into()))
                 }
             };
@@ -216,9 +217,10 @@ async fn write_and_flush(socket: &mut Socket, bytes: &[u8]) -> io::Result<()> {
     socket.flush().await
 }
 
-fn parse_server_name(address: &str) -> io::Result<ServerName<'static>> {
-    let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-    ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).map_err(io::Error::other)
+/// Splits `host:port`, and removes the brackets of an IPv6 host.
+pub fn split_address(address: &str) -> (&str, &str) {
+    let (host, port) = address.rsplit_once(':').unwrap_or((address, "0"));
+    (host.trim_matches(['[', ']']), port)
 }
 
 async fn limit_handshake<Output>(

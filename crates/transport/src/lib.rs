@@ -10,6 +10,6 @@ mod tls;
 
 pub use connection::{Framed, PeerConnection, PeerReader, PeerWriter};
 pub use error::TransportError;
-pub use handshake::{IncomingPeer, PEER_MARKER, Service, Transport};
+pub use handshake::{IncomingPeer, PEER_MARKER, Service, Transport, split_address};
 pub use socket_control::{SocketControl, TcpStatistics};
 pub use tls::TlsConfig;

@@ -3,12 +3,12 @@
 use super::REDIS_VERSION;
 use crate::machine;
 use crate::metrics::CommandKind;
-use crate::sentinel::split_address;
 use crate::server::Server;
 use bytes::Bytes;
 use std::fmt::Display;
 use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_model::{NodeRole, NodeStatus, ServingState};
+use vecgraft_transport::split_address;
 
 type WriteSection = fn(&mut InfoText, &Server, &NodeStatus);
 

@@ -2,13 +2,14 @@
 
 mod info;
 
-use crate::sentinel::{self, split_address};
+use crate::sentinel;
 use crate::server::Server;
 use bytes::Bytes;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use vecgraft_model::{CommandError, NodeRole, Position, Reply, ServingState, matches_glob};
 use vecgraft_protocol::{NodeCommand, build_map, build_text};
+use vecgraft_transport::split_address;
 
 /// The Redis release whose commands and reply shapes vecgraft follows. Clients check it.
 pub const REDIS_VERSION: &str = "7.4.0";

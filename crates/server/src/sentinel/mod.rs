@@ -2,25 +2,20 @@
 //!
 //! Every node answers from its own view of the cluster. It takes no part in failover decisions.
 
+mod events;
+
+pub use events::{SentinelEvent, SentinelEvents, publish_events, subscribe_to_events};
+
 use crate::server::Server;
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::time::Duration;
-use tokio::sync::broadcast;
 use vecgraft_model::{CommandError, NodeAddress, NodeRole, Reply, quote_bytes};
 use vecgraft_protocol::{SentinelQuery, build_map, build_text};
+use vecgraft_transport::split_address;
 
 const SERVICE_NAME: &str = "vecgraft";
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-#[derive(Clone, Debug, Eq, PartialEq)]
-pub struct SentinelEvent {
-    pub channel: &'static str,
-    pub message: String,
-}
 
 #[derive(Default)]
-pub struct Topology {
+struct Topology {
     primary: Option<NodeAddress>,
     ready_replicas: BTreeSet<NodeAddress>,
     /// Read replicas come and go, so clients are told to ask only the voters.
@@ -78,45 +73,6 @@ impl Topology {
             fields.map(|(name, value)| (name, build_text(value))),
         )
     }
-
-    /// Lists the events that lead from this topology to `next`.
-    fn list_events(&self, next: &Self) -> Vec<SentinelEvent> {
-        let format_address = |address: Option<&str>| {
-            let (host, port) = address.map_or(("?", "0"), split_address);
-            format!("{host} {port}")
-        };
-        let primary = format_address(next.primary.as_deref());
-        let format_replica = |address: &NodeAddress| {
-            format!(
-                "slave {address} {} @ {SERVICE_NAME} {primary}",
-                format_address(Some(address))
-            )
-        };
-        let mut events = Vec::new();
-        if self.primary != next.primary {
-            let old_primary = format_address(self.primary.as_deref());
-            events.push((
-                "+switch-master",
-                format!("{SERVICE_NAME} {old_primary} {primary}"),
-            ));
-            // node-redis subscribes to a pattern that cannot match +switch-master.
-            events.push(("+sdown", format!("master {SERVICE_NAME} {old_primary}")));
-        }
-        events.extend(
-            next.ready_replicas
-                .difference(&self.ready_replicas)
-                .map(|a| ("+slave", format_replica(a))),
-        );
-        events.extend(
-            self.ready_replicas
-                .difference(&next.ready_replicas)
-                .map(|a| ("+sdown", format_replica(a))),
-        );
-        events
-            .into_iter()
-            .map(|(channel, message)| SentinelEvent { channel, message })
-            .collect()
-    }
 }
 
 pub fn answer_query(
@@ -165,52 +121,6 @@ pub fn answer_query(
     })
 }
 
-pub async fn publish_events(server: Arc<Server>) {
-    loop {
-        publish_changes(&server);
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-}
-
-/// Returns the events of the changes from now on, and none for a change that awaited the next poll.
-pub fn subscribe_to_events(server: &Server) -> broadcast::Receiver<SentinelEvent> {
-    publish_changes(server);
-    server.sentinel_events.subscribe()
-}
-
-fn publish_changes(server: &Server) {
-    let mut published = server.published_topology.lock();
-    let mut current = Topology::read(server);
-    // An election is announced once, when it has a winner.
-    current.primary = current.primary.or_else(|| published.primary.clone());
-    for event in published.list_events(&current) {
-        // Sending fails only if no client is subscribed.
-        let _ = server.sentinel_events.send(event);
-    }
-    if published.primary != current.primary
-        && published.primary == Some(server.node.get_status().address)
-    {
-        disconnect_ioredis_clients(server);
-    }
-    *published = current;
-}
-
-/// Redis Sentinel disconnects all clients of a demoted primary, and ioredis looks for the new one
-/// only then. Other clients react to `READONLY` or to events, so their searches go on undisturbed.
-fn disconnect_ioredis_clients(server: &Server) {
-    for client in server.clients.list_clients() {
-        if client.labels.lock().library_name.starts_with("ioredis") {
-            client.request_close();
-        }
-    }
-}
-
-/// Splits `host:port`, and removes the brackets of an IPv6 host.
-pub fn split_address(address: &str) -> (&str, &str) {
-    let (host, port) = address.rsplit_once(':').unwrap_or((address, "0"));
-    (host.trim_matches(['[', ']']), port)
-}
-
 fn build_entry(
     name: &str,
     address: &str,
@@ -230,38 +140,4 @@ fn build_entry(
             .into_iter()
             .chain(fields),
     )
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn create_topology(primary: &str, replica: &str) -> Topology {
-        Topology {
-            primary: Some(primary.into()),
-            ready_replicas: [replica.into()].into(),
-            other_voters: Vec::new(),
-        }
-    }
-
-    #[test]
-    fn announce_failover_and_replica_changes() {
-        let (before, after) = (
-            create_topology("a:1", "[::1]:2"),
-            create_topology("[::1]:2", "a:1"),
-        );
-        let lines: Vec<_> = before
-            .list_events(&after)
-            .iter()
-            .map(|e| format!("{} {}", e.channel, e.message))
-            .collect();
-        let expected = [
-            "+switch-master vecgraft a 1 ::1 2",
-            "+sdown master vecgraft a 1",
-            "+slave slave a:1 a 1 @ vecgraft ::1 2",
-            "+sdown slave [::1]:2 ::1 2 @ vecgraft ::1 2",
-        ];
-        assert_eq!(lines, expected);
-        assert_eq!(after.list_events(&after), []);
-    }
 }

@@ -1,0 +1,150 @@
+//! Publishes changes of the topology as Sentinel events.
+//!
+//! Invariant: a subscriber gets no event for a change that preceded its subscription.
+
+use super::{SERVICE_NAME, Topology};
+use crate::server::Server;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::broadcast;
+use vecgraft_model::NodeAddress;
+use vecgraft_transport::split_address;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_QUEUED_EVENT_COUNT: usize = 1024;
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct SentinelEvent {
+    pub channel: &'static str,
+    pub message: String,
+}
+
+pub struct SentinelEvents {
+    sender: broadcast::Sender<SentinelEvent>,
+    /// The topology after the last event.
+    published_topology: Mutex<Topology>,
+}
+
+impl Default for SentinelEvents {
+    fn default() -> Self {
+        Self {
+            sender: broadcast::Sender::new(MAX_QUEUED_EVENT_COUNT),
+            published_topology: Mutex::default(),
+        }
+    }
+}
+
+pub async fn publish_events(server: Arc<Server>) {
+    loop {
+        publish_changes(&server);
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+pub fn subscribe_to_events(server: &Server) -> broadcast::Receiver<SentinelEvent> {
+    publish_changes(server);
+    server.sentinel_events.sender.subscribe()
+}
+
+fn publish_changes(server: &Server) {
+    let mut published = server.sentinel_events.published_topology.lock();
+    let mut current = Topology::read(server);
+    // An election is announced once, when it has a winner.
+    current.primary = current.primary.or_else(|| published.primary.clone());
+    for event in published.list_events(&current) {
+        // Sending fails only if no client is subscribed.
+        let _ = server.sentinel_events.sender.send(event);
+    }
+    if published.primary != current.primary
+        && published.primary == Some(server.node.get_status().address)
+    {
+        disconnect_ioredis_clients(server);
+    }
+    *published = current;
+}
+
+/// Redis Sentinel disconnects all clients of a demoted primary, and ioredis looks for the new one
+/// only then. Other clients react to `READONLY` or to events, so their searches go on undisturbed.
+fn disconnect_ioredis_clients(server: &Server) {
+    for client in server.clients.list_clients() {
+        if client.labels.lock().library_name.starts_with("ioredis") {
+            client.request_close();
+        }
+    }
+}
+
+impl Topology {
+    /// Lists the events that lead from this topology to `next`.
+    fn list_events(&self, next: &Self) -> Vec<SentinelEvent> {
+        let format_address = |address: Option<&str>| {
+            let (host, port) = address.map_or(("?", "0"), split_address);
+            format!("{host} {port}")
+        };
+        let primary = format_address(next.primary.as_deref());
+        let format_replica = |address: &NodeAddress| {
+            format!(
+                "slave {address} {} @ {SERVICE_NAME} {primary}",
+                format_address(Some(address))
+            )
+        };
+        let mut events = Vec::new();
+        if self.primary != next.primary {
+            let old_primary = format_address(self.primary.as_deref());
+            events.push((
+                "+switch-master",
+                format!("{SERVICE_NAME} {old_primary} {primary}"),
+            ));
+            // node-redis subscribes to a pattern that cannot match +switch-master.
+            events.push(("+sdown", format!("master {SERVICE_NAME} {old_primary}")));
+        }
+        events.extend(
+            next.ready_replicas
+                .difference(&self.ready_replicas)
+                .map(|a| ("+slave", format_replica(a))),
+        );
+        events.extend(
+            self.ready_replicas
+                .difference(&next.ready_replicas)
+                .map(|a| ("+sdown", format_replica(a))),
+        );
+        events
+            .into_iter()
+            .map(|(channel, message)| SentinelEvent { channel, message })
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_topology(primary: &str, replica: &str) -> Topology {
+        Topology {
+            primary: Some(primary.into()),
+            ready_replicas: [replica.into()].into(),
+            other_voters: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn announce_failover_and_replica_changes() {
+        let (before, after) = (
+            create_topology("a:1", "[::1]:2"),
+            create_topology("[::1]:2", "a:1"),
+        );
+        let lines: Vec<_> = before
+            .list_events(&after)
+            .iter()
+            .map(|e| format!("{} {}", e.channel, e.message))
+            .collect();
+        let expected = [
+            "+switch-master vecgraft a 1 ::1 2",
+            "+sdown master vecgraft a 1",
+            "+slave slave a:1 a 1 @ vecgraft ::1 2",
+            "+sdown slave [::1]:2 ::1 2 @ vecgraft ::1 2",
+        ];
+        assert_eq!(lines, expected);
+        assert_eq!(after.list_events(&after), []);
+    }
+}
