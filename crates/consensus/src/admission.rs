@@ -14,13 +14,7 @@ use crate::peer_state::PeerState;
 use crate::session::Session;
 use openraft::Precondition;
 use std::io;
-use std::sync::Arc;
 use tokio::time::Instant;
-
-pub fn get_leading_session(context: &Context) -> Result<Arc<Session>, OperatorError> {
-    let session = context.get_session().filter(|session| session.is_leading());
-    session.ok_or(OperatorError::NotLeader)
-}
 
 /// True if `address` is a voter once the current membership change, if any, has ended.
 pub fn is_configured(session: &Session, address: &str) -> bool {
@@ -28,7 +22,7 @@ pub fn is_configured(session: &Session, address: &str) -> bool {
 }
 
 pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict, OperatorError> {
-    let session = get_leading_session(context)?;
+    let session = context.get_leading_session()?;
     let refuse = |error: io::Error| OperatorError::Refused(error.to_string());
     let own = context.read_peer_state().await.map_err(refuse)?;
     if peer.conflicts_with(own.history) || peer.supersedes(own.history) {

@@ -3,10 +3,11 @@
 //! Invariant: only the supervisor changes `session` and `is_following`, and never has both.
 
 use crate::durable_state::{Addresses, DurableState};
+use crate::error::OperatorError;
 use crate::host::Host;
 use crate::membership::{finish_change, list_addresses};
 use crate::message::{Request, Response};
-use crate::network::{CallResult, Channel, Network, describe_refusal};
+use crate::network::{CallResult, Channel, Network, describe_failure};
 use crate::peer_state::PeerState;
 use crate::session::Session;
 use crate::status::{ConsensusConfig, ConsensusStatus, Role};
@@ -82,6 +83,11 @@ impl Context {
 
     pub fn get_session(&self) -> Option<Arc<Session>> {
         self.volatile.lock().session.clone()
+    }
+
+    pub fn get_leading_session(&self) -> Result<Arc<Session>, OperatorError> {
+        let session = self.get_session().filter(|session| session.is_leading());
+        session.ok_or(OperatorError::NotLeader)
     }
 
     pub fn is_voter(&self) -> bool {
@@ -167,10 +173,12 @@ impl Context {
         request: Request,
         timeout: Duration,
     ) -> Result<PeerState, String> {
-        match self.call_peer(address, request, timeout).await? {
-            Response::State(state) if state.address == address => Ok(*state),
-            Response::State(state) => Err(format!("it advertises the address {}", state.address)),
-            response => Err(describe_refusal(response)),
+        match self.call_peer(address, request, timeout).await {
+            Ok(Response::State(state)) if state.address == address => Ok(*state),
+            Ok(Response::State(state)) => {
+                Err(format!("it advertises the address {}", state.address))
+            }
+            result => Err(describe_failure(result)),
         }
     }
 

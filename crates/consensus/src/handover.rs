@@ -110,8 +110,7 @@ pub async fn transfer_leadership(
     context: &Context,
     target: Option<NodeAddress>,
 ) -> Result<NodeAddress, OperatorError> {
-    let session = context.get_session().filter(|session| session.is_leading());
-    let session = session.ok_or(OperatorError::NotLeader)?;
+    let session = context.get_leading_session()?;
     wait_for_successor(&session, target.as_ref()).await;
     if !session.is_leading() {
         return Err(OperatorError::NotLeader);

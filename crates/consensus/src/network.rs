@@ -19,10 +19,10 @@ pub trait Channel: Send + Sync + 'static {
     fn call(&self, request: Request, timeout: Duration) -> BoxFuture<'static, CallResult>;
 }
 
-/// Describes a response of a kind that the caller did not expect.
-pub fn describe_refusal(response: Response) -> String {
-    match response {
-        Response::Refused(reason) => reason,
-        _ => "the response does not match the request".to_owned(),
+/// Describes the result of a call that did not return the expected kind of response.
+pub fn describe_failure(result: CallResult) -> String {
+    match result {
+        Err(reason) | Ok(Response::Refused(reason)) => reason,
+        Ok(_) => "the response does not match the request".to_owned(),
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::entry::{Entry, RaftTypes, SessionId, Vote};
 use crate::message::{AppendOutcome, Fitness, RaftRequest, Request, Response};
-use crate::network::{CallResult, Channel, Network, describe_refusal};
+use crate::network::{CallResult, Channel, Network, describe_failure};
 use futures_util::future::{BoxFuture, ready};
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt};
@@ -63,8 +63,8 @@ impl RaftNetworkFactory<RaftTypes> for RaftNetwork {
     }
 }
 
-fn create_error(reason: impl ToString) -> RPCError<RaftTypes> {
-    RPCError::Unreachable(Unreachable::from_string(reason))
+fn create_error(result: CallResult) -> Unreachable<RaftTypes> {
+    Unreachable::from_string(describe_failure(result))
 }
 
 impl RaftClient {
@@ -107,11 +107,11 @@ impl RaftClient {
             self.call_raft(request, timeout)
         };
         async move {
-            match call.await.map_err(create_error)? {
-                Response::Append { outcome, fitness } => {
+            match call.await {
+                Ok(Response::Append { outcome, fitness }) => {
                     Ok(self.record_outcome(term, outcome, fitness))
                 }
-                response => Err(create_error(describe_refusal(response))),
+                result => Err(RPCError::Unreachable(create_error(result))),
             }
         }
     }
@@ -154,13 +154,9 @@ impl RaftClient {
     }
 
     async fn request_vote(&self, request: RaftRequest) -> RpcResult<VoteResponse<RaftTypes>> {
-        match self
-            .call_raft(request, CALL_TIMEOUT)
-            .await
-            .map_err(create_error)?
-        {
-            Response::Vote(response) => Ok(response),
-            response => Err(create_error(describe_refusal(response))),
+        match self.call_raft(request, CALL_TIMEOUT).await {
+            Ok(Response::Vote(response)) => Ok(response),
+            result => Err(RPCError::Unreachable(create_error(result))),
         }
     }
 }
@@ -216,10 +212,7 @@ impl RaftNetworkV2<RaftTypes> for RaftClient {
         _: RPCOption,
     ) -> Result<SnapshotResponse<RaftTypes>, StreamingError<RaftTypes>> {
         let result = self.call_raft(RaftRequest::Resync, CALL_TIMEOUT).await;
-        let reason = result.map_or_else(|reason| reason, describe_refusal);
-        Err(StreamingError::Unreachable(Unreachable::from_string(
-            reason,
-        )))
+        Err(StreamingError::Unreachable(create_error(result)))
     }
 
     async fn transfer_leader(
@@ -228,9 +221,9 @@ impl RaftNetworkV2<RaftTypes> for RaftClient {
         _: RPCOption,
     ) -> RpcResult<TransferLeaderResponse<RaftTypes>> {
         let call = self.call_raft(RaftRequest::TransferLeader(request), CALL_TIMEOUT);
-        match call.await.map_err(create_error)? {
-            Response::TransferLeader(response) => Ok(response),
-            response => Err(create_error(describe_refusal(response))),
+        match call.await {
+            Ok(Response::TransferLeader(response)) => Ok(response),
+            result => Err(RPCError::Unreachable(create_error(result))),
         }
     }
 }

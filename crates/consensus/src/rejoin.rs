@@ -3,7 +3,7 @@
 use crate::context::PROBE_TIMEOUT;
 use crate::formation::check_formation;
 use crate::message::{Request, Response, Verdict};
-use crate::network::describe_refusal;
+use crate::network::describe_failure;
 use crate::peer_state::PeerState;
 use crate::runtime::generate_id;
 use crate::supervisor::Supervisor;
@@ -194,7 +194,7 @@ impl Supervisor {
         {
             Ok(Response::Verdict(verdict)) => Ok(verdict),
             result => {
-                let reason = result.map_or_else(|reason| reason, describe_refusal);
+                let reason = describe_failure(result);
                 Err(io::Error::other(format!(
                     "cannot join the primary {}: {reason}",
                     leader.address

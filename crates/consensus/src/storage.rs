@@ -1,6 +1,7 @@
 //! The seams between consensus and the disk, and their production implementations.
 //!
-//! Invariant: no method blocks the calling thread on the disk.
+//! Invariant: no method blocks the calling thread on the disk, unless the log's writer is more than
+//! `max_unsynced_bytes` behind.
 
 use crate::entry::Header;
 use futures_util::future::BoxFuture;

@@ -1,15 +1,13 @@
 //! `VOTER ADD` and `VOTER REMOVE`.
 
-use crate::admission::{
-    change_membership, finish_membership_change, get_leading_session, is_configured,
-};
+use crate::admission::{change_membership, finish_membership_change, is_configured};
 use crate::announcement::announce_leader;
 use crate::context::{Context, PROBE_TIMEOUT};
 use crate::error::OperatorError;
 use crate::handover::transfer_leadership;
 use crate::membership::{begin_change, finish_change, is_write_quorum};
 use crate::message::{Readiness, Request, Response};
-use crate::network::describe_refusal;
+use crate::network::describe_failure;
 use std::time::Duration;
 use tokio::time::timeout;
 use vecgraft_model::NodeAddress;
@@ -19,7 +17,7 @@ const ADD_VOTER_TIMEOUT: Duration = Duration::from_secs(60);
 const REMOVE_VOTER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), OperatorError> {
-    let session = get_leading_session(context)?;
+    let session = context.get_leading_session()?;
     let refuse = |reason: String| OperatorError::Refused(format!("cannot add {address}: {reason}"));
     if is_configured(&session, &address) {
         return Err(refuse("it is a voter already".to_owned()));
@@ -68,7 +66,7 @@ pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), Op
 }
 
 pub async fn remove_voter(context: &Context, address: NodeAddress) -> Result<(), OperatorError> {
-    let session = get_leading_session(context)?;
+    let session = context.get_leading_session()?;
     let guard = session.membership_lock.lock().await;
     finish_membership_change(&session).await?;
     let refuse =
@@ -104,9 +102,7 @@ pub async fn remove_voter(context: &Context, address: NodeAddress) -> Result<(),
             .await
         {
             Ok(Response::Outcome(outcome)) => outcome,
-            result => Err(OperatorError::Interrupted(
-                result.map_or_else(|reason| reason, describe_refusal),
-            )),
+            result => Err(OperatorError::Interrupted(describe_failure(result))),
         };
     }
     change_membership(&session, &address, None).await?;

@@ -92,12 +92,12 @@ impl Host for Process {
                 .usable_at
                 .insert(self.node, get_elapsed());
         }
-        let hides_flaws = self.world.settings.defect == Some(Defect::CountUnverifiedVoter);
+        let has_planted_defect = self.world.settings.defect == Some(Defect::CountUnverifiedVoter);
         HostState {
             applied_index: memory.store.as_ref().map_or(0, |store| store.len() as u64),
             has_state: memory.store.is_some(),
-            is_verified: memory.is_verified || hides_flaws,
-            is_recoverable: is_recoverable || hides_flaws,
+            is_verified: memory.is_verified || has_planted_defect,
+            is_recoverable: is_recoverable || has_planted_defect,
             is_following_caught_up: memory.is_caught_up,
             holds_shared_graph: !memory.has_rebuilt_graph,
         }
