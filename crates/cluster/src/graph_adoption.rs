@@ -41,7 +41,7 @@ pub(crate) async fn run_adoption(context: Arc<Context>) {
             delay = CHECK_INTERVAL;
             continue;
         };
-        // The failpoint stands for a fault that a retry would meet again.
+        // The failpoint simulates a persistent fault, so adoption must not end it.
         if context.config.fails_renumbering {
             continue;
         }

@@ -6,9 +6,10 @@
 //! * A *relay* is a syncing node. It supplies every chunk that it has loaded.
 //! * A *session* is one manifest and the syncing nodes, its *members*, that share it.
 //!
-//! Every connection has its own thread and at most one chunk buffer; nothing else is buffered. This crate
-//! knows nothing of what a chunk holds, and does not move log entries.
+//! Every connection has its own thread and at most one chunk buffer; nothing else is buffered. This
+//! crate knows nothing of what a chunk holds, and does not move log entries.
 
+mod adoption;
 mod buffer_pool;
 mod connection_budget;
 mod connection_thread;

@@ -16,7 +16,7 @@ use std::io;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use vecgraft_model::{LogIndex, NodeAddress};
-use vecgraft_store::{ChunkId, Manifest};
+use vecgraft_store::{ChunkId, Manifest, SnapshotError};
 use vecgraft_transport::{PeerConnection, TransportError};
 
 /// A receiver abandons a connection on which no byte has arrived for this long.
@@ -83,6 +83,12 @@ pub enum Refusal {
     /// The node's state cannot supply this manifest or chunk, or not yet.
     #[error("{0}")]
     Unavailable(String),
+}
+
+impl From<SnapshotError> for Refusal {
+    fn from(error: SnapshotError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
 }
 
 #[derive(Serialize, Deserialize)]

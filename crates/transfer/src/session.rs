@@ -137,9 +137,3 @@ fn start_session(
         _lease: lease,
     })
 }
-
-impl From<vecgraft_store::SnapshotError> for Refusal {
-    fn from(error: vecgraft_store::SnapshotError) -> Self {
-        Self::Unavailable(error.to_string())
-    }
-}

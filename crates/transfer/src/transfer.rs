@@ -10,20 +10,16 @@ use crate::{Fetch, TransferError};
 use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use tokio::sync::Semaphore;
 use vecgraft_log::Log;
 use vecgraft_model::{NodeAddress, NodeRole, NodeStatus, ServingState, SyncProgress};
-use vecgraft_store::{LinkLoader, Loader, LoaderOptions, Store, StoreOptions};
+use vecgraft_store::{Loader, LoaderOptions, Store, StoreOptions};
 use vecgraft_transport::{IncomingPeer, PeerConnection, Service, Transport};
 
 const MAX_DOCUMENT_EXPORT_THREAD_COUNT: usize = 8;
 /// A node that lags more is the last choice: the log after its manifest may be purged elsewhere.
 const MAX_PREFERRED_LAG_MS: u64 = 2000;
-/// How long a rebuilt store may take to apply the entries that the fetched links reflect.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
-const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_REDO_BATCH_BYTES: usize = 16 << 20;
 
 /// What a transfer needs from its node. Both methods are called often and must not block.
 pub trait TransferHost: Send + Sync {
@@ -111,49 +107,6 @@ impl Transfer {
             session,
             ChunkSink::Snapshot(Box::new(loader)),
         ))
-    }
-
-    /// Fetches the shared graph's links and switches `store`, a rebuilt one, over to them. The store
-    /// keeps serving and applying meanwhile, and is unchanged after an error.
-    pub async fn adopt_shared_graph(
-        self: &Arc<Self>,
-        store: Arc<Store>,
-    ) -> Result<(), TransferError> {
-        let result = self.fetch_and_adopt_links(store).await;
-        if result.as_ref().is_err_and(TransferError::is_donor_suspect) {
-            self.scrub_donors().await;
-        }
-        result
-    }
-
-    async fn fetch_and_adopt_links(
-        self: &Arc<Self>,
-        store: Arc<Store>,
-    ) -> Result<(), TransferError> {
-        let session = self.join_session(JoinRequest::Links, None).await?;
-        // The manifest's cursor is before or after the store's, depending on which node lags.
-        let manifest_index = session.membership.manifest.get_cursor().log_index;
-        let _lease = self
-            .log
-            .acquire_lease(manifest_index.min(store.get_cursor().log_index).max(1));
-        let loader = LinkLoader::new(session.membership.manifest.clone())?;
-        let fetch = Fetch::new(self.clone(), session, ChunkSink::Links(Box::new(loader)));
-        let ChunkSink::Links(loader) = fetch.fill_sink().await? else {
-            unreachable!("the fetch was created with a link loader");
-        };
-        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
-        while store.get_cursor().log_index < loader.get_redo_until() && Instant::now() < deadline {
-            tokio::time::sleep(CATCH_UP_POLL_INTERVAL).await;
-        }
-        let log = self.log.clone();
-        let read_entries = move |first_index, last_index| {
-            let entries = log.read(first_index, last_index, MAX_REDO_BATCH_BYTES);
-            let entries = entries.map_err(|error| error.to_string())?.into_iter();
-            Ok(entries.map(|entry| (entry.index, entry.record)).collect())
-        };
-        let adoption =
-            tokio::task::spawn_blocking(move || store.adopt_shared_graph(*loader, read_entries));
-        Ok(adoption.await.map_err(std::io::Error::other)??)
     }
 
     /// Returns the progress of the fetch that is running, if any.

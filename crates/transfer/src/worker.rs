@@ -84,7 +84,7 @@ impl<'round> Worker<'round> {
 
     async fn fetch_chunks(mut self) -> Result<(), TransferError> {
         let round = self.round;
-        let mut was_idle = false;
+        let mut has_polled = false;
         loop {
             self.send_requests().await?;
             if let Some(&(chunk_index, start_time)) = self.pending_requests.front() {
@@ -99,7 +99,7 @@ impl<'round> Worker<'round> {
             } else if round.remove_excess_connection(self.source_index) {
                 return Ok(());
             } else {
-                if std::mem::replace(&mut was_idle, true) {
+                if std::mem::replace(&mut has_polled, true) {
                     let source_count = round.sources.lock().len();
                     tokio::time::sleep(POLL_INTERVAL_PER_SOURCE * source_count as u32).await;
                 }

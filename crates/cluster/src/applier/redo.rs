@@ -46,12 +46,8 @@ impl Applier {
             Err(damage @ Damage::Data(_)) => return Err(Stop::Damaged(damage.to_string())),
         }
         if std::mem::take(&mut self.has_damaged_checkpoint)
-            && let Some(Err(error)) = self
-                .context
-                .checkpoints
-                .lock()
-                .as_ref()
-                .map(|c| c.discard())
+            && let Some(checkpoints) = &*self.context.checkpoints.lock()
+            && let Err(error) = checkpoints.discard()
         {
             tracing::warn!(%error, "cannot remove the unusable checkpoint");
         }

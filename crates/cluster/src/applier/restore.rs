@@ -8,7 +8,7 @@ use vecgraft_model::SyncMode;
 use vecgraft_store::{LoadedStore, Store};
 
 impl Applier {
-    /// A lone primary has no node to fetch from, but a log that was never purged can stand in for
+    /// A lone primary has no node to fetch from, but a log that was never purged can replace
     /// a checkpoint that failed to load or to verify. Returns `stop` in any other case.
     pub(super) fn replay_complete_log(&mut self, bounds: LogBounds, stop: Stop) -> Stop {
         let context = &self.context;

@@ -14,7 +14,7 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
-use vecgraft_model::{HistoryRelation, Lineage, NodeAddress, Position};
+use vecgraft_model::{HistoryRelation, Lineage, LogIndex, NodeAddress, Position};
 use vecgraft_store::LoadedStore;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
@@ -35,7 +35,9 @@ struct SnapshotStart {
 pub(crate) async fn run_follower(context: Arc<Context>, snapshots: Sender<LoadedStore>) {
     let local = &context.local;
     let lifecycle = local
-        .wait_for_lifecycle(|l| l.stage != Stage::Restoring && !l.is_discard_requested)
+        .wait_for_lifecycle(|lifecycle| {
+            lifecycle.stage != Stage::Restoring && !lifecycle.is_discard_requested
+        })
         .await;
     let (has_store, generation) = (lifecycle.store.is_some(), lifecycle.generation);
     drop(lifecycle);
@@ -83,20 +85,7 @@ async fn sync_and_follow(
         return Err(NodeError::ForeignSnapshot { primary });
     }
     tracing::info!(position = %cursor.position, "fetching a snapshot");
-
-    context.follower.reset_state();
-    local.update_lifecycle(|l| l.is_discard_requested = l.store.is_some());
-    let generation = local
-        .wait_for_lifecycle(|lifecycle| lifecycle.stage == Stage::Empty)
-        .await
-        .generation;
-    block_in_place(|| -> Result<(), NodeError> {
-        // The checkpoint goes first: after a crash it must never meet a log that does not follow it.
-        if let Some(checkpoints) = &*context.checkpoints.lock() {
-            checkpoints.discard()?;
-        }
-        Ok(context.log.reset(cursor.log_index.max(1))?)
-    })?;
+    let generation = discard_local_data(context, cursor.log_index).await?;
 
     let load_snapshot = async {
         let loaded = fetch.run().await?;
@@ -125,10 +114,30 @@ async fn sync_and_follow(
     }
 }
 
+/// Drops the store and the checkpoint, and empties the log so that it can receive the entry
+/// `snapshot_index`. Returns the lifecycle's new generation.
+async fn discard_local_data(context: &Context, snapshot_index: LogIndex) -> Result<u64, NodeError> {
+    let local = &context.local;
+    context.follower.reset_state();
+    local.update_lifecycle(|lifecycle| lifecycle.is_discard_requested = lifecycle.store.is_some());
+    let generation = local
+        .wait_for_lifecycle(|lifecycle| lifecycle.stage == Stage::Empty)
+        .await
+        .generation;
+    block_in_place(|| {
+        // The checkpoint goes first: after a crash it must never meet a log that does not follow it.
+        if let Some(checkpoints) = &*context.checkpoints.lock() {
+            checkpoints.discard()?;
+        }
+        context.log.reset(snapshot_index.max(1))?;
+        Ok(generation)
+    })
+}
+
 /// Streams the primary's history into the log, across failovers. Returns when the log cannot be
 /// continued and the local data may be replaced.
 ///
-/// `snapshot` stands in for the store while a snapshot is being fetched.
+/// `snapshot` gives the local history while there is no store yet.
 async fn follow_history(context: &Context, snapshot: Option<&SnapshotStart>) {
     let compare_history = |primary: &PrimaryView| {
         let snapshot_history = snapshot.map(|start| (start.lineage.clone(), start.position));
@@ -151,7 +160,9 @@ async fn follow_history(context: &Context, snapshot: Option<&SnapshotStart>) {
             let commit_index = context.log.get_bounds().commit_index;
             if context.local.get_history().is_some() {
                 let local = &context.local;
-                local.wait_for_cursor(|c| c.log_index >= commit_index).await;
+                local
+                    .wait_for_cursor(|cursor| cursor.log_index >= commit_index)
+                    .await;
             }
             match compare_history(&primary) {
                 Some(HistoryRelation::Prefix) | None => return,

@@ -123,7 +123,7 @@ async fn find_primary(context: &Context, candidates: &mut BTreeSet<NodeAddress>)
     }
 }
 
-/// Keeps the most telling problem: an unreachable node never hides a refusal.
+/// A refusal replaces any recorded problem, and an unreachable node replaces none.
 fn report_problem(context: &Context, address: &str, error: &PollError) {
     use TransportError::{Closed, HandshakeTimeout, Idle, Io};
     let is_unreachable = matches!(

@@ -9,28 +9,39 @@ use vecgraft_model::LogIndex;
 /// Beyond this count, a new sample replaces the newest one.
 const MAX_SAMPLE_COUNT: usize = 16_384;
 
+/// Every entry that was committed before `time` has at most `commit_index`.
+struct Sample {
+    time: Instant,
+    commit_index: LogIndex,
+}
+
 pub(super) struct LagTracker {
-    /// Every entry committed before the instant has at most the index. Ordered by time.
-    samples: VecDeque<(Instant, LogIndex)>,
+    /// Ordered by time, and never empty.
+    samples: VecDeque<Sample>,
 }
 
 impl LagTracker {
     pub fn new(start_time: Instant) -> Self {
         Self {
-            samples: VecDeque::from([(start_time, 0)]),
+            samples: VecDeque::from([Sample {
+                time: start_time,
+                commit_index: 0,
+            }]),
         }
     }
 
     /// `time` must precede the moment at which the primary read `commit_index`.
     pub fn add_sample(&mut self, time: Instant, commit_index: LogIndex, applied_index: LogIndex) {
         // A sample above the new index belongs to a history that `FAILOVER FORCE` replaced.
+        let is_replaced = |sample: &Sample| sample.commit_index > commit_index;
         while self.samples.len() >= MAX_SAMPLE_COUNT
-            || (self.samples.len() > 1 && self.samples.back().is_some_and(|s| s.1 > commit_index))
+            || (self.samples.len() > 1 && self.samples.back().is_some_and(is_replaced))
         {
             self.samples.pop_back();
         }
-        self.samples.push_back((time, commit_index));
-        while self.samples.get(1).is_some_and(|s| s.1 <= applied_index) {
+        self.samples.push_back(Sample { time, commit_index });
+        let is_applied = |sample: &Sample| sample.commit_index <= applied_index;
+        while self.samples.get(1).is_some_and(is_applied) {
             self.samples.pop_front();
         }
     }
@@ -38,9 +49,11 @@ impl LagTracker {
     /// Returns the age of the oldest write that a state at `log_index` may lack. The result is low
     /// by at most `POLL_INTERVAL`.
     pub fn get_lag(&self, now: Instant, log_index: LogIndex) -> Duration {
-        let reached_count = self.samples.iter().take_while(|s| s.1 <= log_index).count();
-        let (fresh_time, _) = self.samples[reached_count.saturating_sub(1)];
-        now.duration_since(fresh_time).saturating_sub(POLL_INTERVAL)
+        let is_reached = |sample: &&Sample| sample.commit_index <= log_index;
+        let reached_count = self.samples.iter().take_while(is_reached).count();
+        let last_reached = &self.samples[reached_count.saturating_sub(1)];
+        now.duration_since(last_reached.time)
+            .saturating_sub(POLL_INTERVAL)
     }
 }
 

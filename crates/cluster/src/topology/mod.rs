@@ -22,7 +22,7 @@ use vecgraft_model::{
     HistoryRelation, Lineage, LogIndex, NodeAddress, NodeRole, NodeStatus, Position,
 };
 
-pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The primary's latest answer to this node.
 #[derive(Clone)]

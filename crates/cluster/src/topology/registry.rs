@@ -15,42 +15,61 @@ const FAN_OUT: usize = 2;
 /// A node that has not polled for this long is dropped.
 const REPORT_LIFETIME: Duration = Duration::from_millis(1000);
 
+struct Member {
+    report: Report,
+    report_time: Instant,
+}
+
+impl Member {
+    fn has_address(&self, address: &str) -> bool {
+        self.report.status.address == address
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Registry {
-    /// In order of registration, with the time of the latest report.
-    members: Vec<(Report, Instant)>,
+    /// In order of registration.
+    members: Vec<Member>,
 }
 
 impl Registry {
     pub fn add_report(&mut self, report: Report, now: Instant) {
         self.remove_expired(now);
         let address = &report.status.address;
-        match self
+        let index = self
             .members
             .iter()
-            .position(|m| m.0.status.address == *address)
-        {
-            Some(index) => self.members[index] = (report, now),
-            None => self.members.push((report, now)),
+            .position(|member| member.has_address(address));
+        let member = Member {
+            report,
+            report_time: now,
+        };
+        match index {
+            Some(index) => self.members[index] = member,
+            None => self.members.push(member),
         }
     }
 
     pub fn remove_node(&mut self, address: &str) {
-        self.members.retain(|m| m.0.status.address != address);
+        self.members.retain(|member| !member.has_address(address));
     }
 
     pub fn list_statuses(&mut self, now: Instant) -> Vec<NodeStatus> {
         self.remove_expired(now);
-        self.members.iter().map(|m| m.0.status.clone()).collect()
+        let members = self.members.iter();
+        members.map(|member| member.report.status.clone()).collect()
     }
 
     /// Returns the upstream of `address`, or of a node that is about to register. `None` stands for
     /// the primary, which feeds read replicas only while no other voter can.
     pub fn assign_upstream(&self, address: Option<&str>) -> Option<NodeAddress> {
-        let reports = self.members.iter().map(|(report, _)| report);
+        let reports = self.members.iter().map(|member| &member.report);
         let (replicas, voters): (Vec<_>, Vec<_>) =
             reports.partition(|report| report.status.role == NodeRole::ReadReplica);
-        if voters.iter().any(|v| Some(&*v.status.address) == address) {
+        if voters
+            .iter()
+            .any(|voter| Some(&*voter.status.address) == address)
+        {
             return None;
         }
         let relaying_voters = voters.iter().filter(|voter| voter.can_relay);
@@ -78,7 +97,7 @@ impl Registry {
 
     fn remove_expired(&mut self, now: Instant) {
         self.members
-            .retain(|(_, report_time)| now.duration_since(*report_time) < REPORT_LIFETIME);
+            .retain(|member| now.duration_since(member.report_time) < REPORT_LIFETIME);
     }
 }
 

@@ -1,0 +1,58 @@
+//! Fetches only the links of the shared graph, for a store that has exact documents and vectors.
+
+use crate::protocol::JoinRequest;
+use crate::round::ChunkSink;
+use crate::{Fetch, Transfer, TransferError};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use vecgraft_store::{LinkLoader, Store};
+
+/// How long a rebuilt store may take to apply the entries that the fetched links reflect.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_REDO_BATCH_BYTES: usize = 16 << 20;
+
+impl Transfer {
+    /// Fetches the shared graph's links and switches `store`, a rebuilt one, over to them. The store
+    /// keeps serving and applying meanwhile, and is unchanged after an error.
+    pub async fn adopt_shared_graph(
+        self: &Arc<Self>,
+        store: Arc<Store>,
+    ) -> Result<(), TransferError> {
+        let result = self.fetch_and_adopt_links(store).await;
+        if result.as_ref().is_err_and(TransferError::is_donor_suspect) {
+            self.scrub_donors().await;
+        }
+        result
+    }
+
+    async fn fetch_and_adopt_links(
+        self: &Arc<Self>,
+        store: Arc<Store>,
+    ) -> Result<(), TransferError> {
+        let session = self.join_session(JoinRequest::Links, None).await?;
+        // The manifest's cursor is before or after the store's, depending on which node lags.
+        let manifest_index = session.membership.manifest.get_cursor().log_index;
+        let _lease = self
+            .log
+            .acquire_lease(manifest_index.min(store.get_cursor().log_index).max(1));
+        let loader = LinkLoader::new(session.membership.manifest.clone())?;
+        let fetch = Fetch::new(self.clone(), session, ChunkSink::Links(Box::new(loader)));
+        let ChunkSink::Links(loader) = fetch.fill_sink().await? else {
+            unreachable!("the fetch was created with a link loader");
+        };
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        while store.get_cursor().log_index < loader.get_redo_until() && Instant::now() < deadline {
+            tokio::time::sleep(CATCH_UP_POLL_INTERVAL).await;
+        }
+        let log = self.log.clone();
+        let read_entries = move |first_index, last_index| {
+            let entries = log.read(first_index, last_index, MAX_REDO_BATCH_BYTES);
+            let entries = entries.map_err(|error| error.to_string())?.into_iter();
+            Ok(entries.map(|entry| (entry.index, entry.record)).collect())
+        };
+        let adoption =
+            tokio::task::spawn_blocking(move || store.adopt_shared_graph(*loader, read_entries));
+        Ok(adoption.await.map_err(std::io::Error::other)??)
+    }
+}
