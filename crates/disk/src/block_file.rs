@@ -1,5 +1,6 @@
 //! Bulk file I/O that bypasses the page cache where alignment and the file system allow it.
 
+use crate::page_cache::{CachedPages, start_writeback};
 use fs_err::os::unix::fs::{FileExt, OpenOptionsExt};
 use fs_err::{File, OpenOptions};
 use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, StatxFlags};
@@ -94,6 +95,16 @@ impl BlockFile {
         self.buffered.write_all_at(bytes, offset)
     }
 
+    /// Fails on a file system that cannot map files.
+    pub fn map_cached_pages(&self) -> io::Result<CachedPages> {
+        CachedPages::new(&self.buffered)
+    }
+
+    /// Starts writing the pages that cached writes have changed, which stay in the page cache.
+    pub fn start_writeback(&self) {
+        start_writeback(&self.buffered);
+    }
+
     /// Starts reading a range into the page cache and returns without waiting for the disk.
     pub fn prefetch_range(&self, offset: u64, byte_count: usize) {
         if let Some(length) = NonZeroU64::new(byte_count as u64) {
@@ -135,6 +146,7 @@ impl BlockFile {
         self.buffered.sync_data()
     }
 
+    /// Returns the direct descriptor and how many of `bytes` it can transfer, unless that is none.
     fn find_aligned_prefix(&self, bytes: &[u8], offset: u64) -> Option<(&File, usize)> {
         let is_aligned = bytes.as_ptr().addr().is_multiple_of(BLOCK_BYTES)
             && offset.is_multiple_of(self.sector_bytes as u64);

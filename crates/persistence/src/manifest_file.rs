@@ -22,7 +22,7 @@ const STAGED_MANIFEST_NAME: &str = "manifest.new";
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct CheckpointInfo {
-    /// S: the redo starts after this entry.
+    /// The redo starts after this entry.
     pub cursor: Cursor,
     /// The last entry that the copy may reflect. A later, unfinished checkpoint or disk mode can
     /// make the vectors newer still, but never newer than the durable log.
@@ -91,7 +91,7 @@ impl CheckpointManifest {
                 crc_fast::crc32_iscsi(content).to_le_bytes() == **checksum
             })
             .and_then(|(content, _)| content.strip_prefix(MAGIC)?.split_first_chunk())
-            .ok_or_else(|| describe_damage("the checksum does not match".to_owned()))?;
+            .ok_or_else(|| describe_damage("its magic number or checksum is wrong".to_owned()))?;
         let (version, expected_version) = (u32::from_le_bytes(*version), FORMAT_VERSION);
         if version != expected_version {
             return Err(PersistenceError::UnsupportedVersion {

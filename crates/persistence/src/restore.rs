@@ -52,8 +52,11 @@ pub(crate) fn restore_checkpoint(
                 break;
             };
             if let Err(error) = load_chunk(&loader, *chunk_id, source, manifest, &mut buffer) {
-                let is_graph = matches!(chunk_id, ChunkId::Labels { .. } | ChunkId::Links { .. });
-                if is_graph { &graph_error } else { &data_error }.get_or_init(|| error);
+                let first_error = match chunk_id {
+                    ChunkId::Labels { .. } | ChunkId::Links { .. } => &graph_error,
+                    ChunkId::Documents { .. } | ChunkId::Vectors { .. } => &data_error,
+                };
+                first_error.get_or_init(|| error);
             }
             let received_bytes =
                 loaded_bytes.fetch_add(snapshot.estimate_chunk_bytes(*chunk_id), Relaxed);

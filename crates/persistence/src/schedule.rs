@@ -9,7 +9,7 @@ use vecgraft_store::Store;
 const MIN_LOG_BYTES: u64 = 64 << 20;
 /// Checkpoint bytes per log byte. With the log itself, the disk receives 3.5 bytes per log byte.
 pub(crate) const MEMORY_MODE_WRITE_RATIO: f64 = 2.5;
-/// Disk mode has already written each vector once, in whole blocks.
+/// Disk mode has already written each vector once, in whole sectors or pages.
 const DISK_MODE_WRITE_RATIO: f64 = 1.0;
 
 #[derive(Clone, Copy, Debug, Default)]

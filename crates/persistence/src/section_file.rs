@@ -62,12 +62,13 @@ impl ChunkLocation {
             buffer.get_bytes_mut((skipped_bytes + byte_count).next_multiple_of(BLOCK_BYTES));
         file.read_uncached(blocks, self.offset - skipped_bytes as u64)?;
         let bytes = &blocks[skipped_bytes..][..byte_count];
-        if crc_fast::crc32_iscsi(bytes) != self.checksum {
+        let checksum = crc_fast::crc32_iscsi(bytes);
+        if checksum != self.checksum {
             return Err(PersistenceError::Damaged {
                 path: file.get_path().to_owned(),
                 reason: format!(
-                    "the {byte_count} bytes at offset {} do not match their checksum",
-                    self.offset
+                    "the {byte_count} bytes at offset {} have checksum {checksum:#010x}, expected {:#010x}",
+                    self.offset, self.checksum
                 ),
             });
         }

@@ -96,7 +96,6 @@ impl BacklogHints {
             deletes: &change.releases,
             ..PlanRequest::default()
         };
-        table.vectors.request_recaching();
         graph.plan(request, table)
     }
 }

@@ -67,10 +67,6 @@ impl DiskRows {
         Ok(())
     }
 
-    pub fn request_recaching(&self) {
-        (self.buffer.needs_recaching).store(true, std::sync::atomic::Ordering::Relaxed);
-    }
-
     /// Makes all writes so far durable and gives the file a second name, `saved_path`.
     pub fn save_file(&self, saved_path: &Path, slot_count: u32) -> Result<(), VectorError> {
         self.buffer.save_vectors(self.get_file()?, slot_count)?;
@@ -98,6 +94,7 @@ impl DiskRows {
             self.layout.vector_bytes,
             "vector.len() must equal vector_bytes"
         );
+        // Opening the file starts the flusher.
         self.get_file()?;
         let checksum = checksums.compute_checksum(vector);
         if checksum == checksums.get_checksum(slot) && self.imports.holds_vector(slot, vector) {
@@ -128,6 +125,7 @@ impl DiskRows {
             }
             let slots_on_disk = (group.iter().zip(&buffered_vectors))
                 .filter(|(_, buffered_vector)| buffered_vector.is_none());
+            // The first slot is read at once, so advice for it would only add a system call.
             self.prefetch_slots(file, slots_on_disk.map(|(slot, _)| *slot).skip(1));
             for (index, &slot) in group.iter().enumerate() {
                 if let Some(buffered_vector) = &buffered_vectors[index] {
@@ -158,6 +156,7 @@ impl DiskRows {
         }
     }
 
+    /// Fills `bytes` with the vectors of `slots`, without caching them.
     pub fn read_slots(
         &self,
         checksums: &Checksums,
@@ -236,7 +235,7 @@ impl DiskRows {
         error
     }
 
-    pub fn get_file(&self) -> Result<&BlockFile, VectorError> {
+    fn get_file(&self) -> Result<&BlockFile, VectorError> {
         match self.file.get() {
             Some(file) => Ok(file),
             None => self.initialize_file(|| self.layout.create_file(&self.path)),

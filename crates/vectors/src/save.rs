@@ -93,6 +93,7 @@ impl VectorTable {
     ) -> Result<(), VectorError> {
         let file = self.layout.create_file(path)?;
         file.allocate_bytes(self.layout.get_slot_offset(slot_count))?;
+        // Elements have at least 2 bytes, so every step starts at a block boundary.
         let step_slot_count = (MAX_WRITE_BLOCK_COUNT * BLOCK_BYTES)
             .div_ceil(self.layout.vector_bytes)
             .next_power_of_two()

@@ -86,14 +86,6 @@ impl VectorTable {
         self.slot_count.load(Acquire)
     }
 
-    /// In disk mode, keeps the vectors of the next flush in the page cache. Call it for each batch on
-    /// a node that plans links, which reads recent vectors again.
-    pub fn request_recaching(&self) {
-        if let Rows::Disk(rows) = &self.rows {
-            rows.request_recaching();
-        }
-    }
-
     pub fn get_memory_bytes(&self) -> u64 {
         let resident_bytes = if self.is_resident() {
             self.layout.vector_bytes

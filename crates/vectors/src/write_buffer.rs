@@ -8,7 +8,6 @@ use crate::sector_writer::{SlotWrite, write_slots};
 use crate::vector_file::FileLayout;
 use crate::{VectorError, WriteBarrier};
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use vecgraft_disk::BlockFile;
 use vecgraft_model::NodeId;
@@ -34,8 +33,6 @@ pub(crate) struct WriteBuffer {
     layout: FileLayout,
     write_barrier: WriteBarrier,
     pub vectors: BufferedVectors,
-    /// Makes the next flush read its pages back into the cache, from which direct writes evict them.
-    pub needs_recaching: AtomicBool,
     state: Mutex<FlusherState>,
     flush_requested: Condvar,
     flush_progressed: Condvar,
@@ -50,7 +47,6 @@ impl WriteBuffer {
             layout,
             write_barrier,
             vectors: BufferedVectors::new(),
-            needs_recaching: AtomicBool::new(false),
             state: Mutex::default(),
             flush_requested: Condvar::new(),
             flush_progressed: Condvar::new(),
@@ -126,13 +122,7 @@ impl WriteBuffer {
             return Ok(());
         }
         self.write_barrier.wait_for_log()?;
-        let needs_recaching = self.needs_recaching.swap(false, Relaxed);
         let remove_run = |run: &[SlotWrite]| {
-            if needs_recaching {
-                let [start, end] = [run[0].0, run[run.len() - 1].0 + 1]
-                    .map(|slot_index| self.layout.get_slot_offset(slot_index));
-                file.prefetch_range(start, (end - start) as usize);
-            }
             for (slot_index, vector) in run {
                 let mut slot = self.vectors.lock_slot(NodeId(*slot_index));
                 slot.remove_vector(vector);

@@ -260,7 +260,6 @@ impl<'a> TablePlan<'a> {
         let Some(graph) = self.graph else {
             return Ok(0);
         };
-        self.table.vectors.request_recaching();
         let hints = inputs.hints.find_hints(self.table.id, &self.inserts);
         let request = PlanRequest {
             inserts: &self.inserts,
