@@ -98,13 +98,6 @@ impl<'a> Batch<'a> {
         let (inserts, hints): (Vec<_>, Vec<_>) = (order.iter())
             .map(|&(_, index)| (request.inserts[index], get_hint(index)))
             .unzip();
-        let mut recent_nodes = Vec::new();
-        if hints.iter().any(Option::is_some) {
-            recent_nodes.extend(
-                (request.recent_nodes.iter())
-                    .filter(|node| graph.rows.is_live(node.0) && !deleted_nodes.contains(&node.0)),
-            );
-        }
         let line_count = view
             .codes
             .as_ref()
@@ -112,35 +105,40 @@ impl<'a> Batch<'a> {
         let insert_codes: Vec<CodeLine> = (0..inserts.len() * line_count)
             .map(|_| CodeLine::default())
             .collect();
-        let mut point_codes = CodeBlocks::default();
-        if let Some(codes) = &view.codes {
-            let pairs = inserts
-                .par_iter()
-                .zip(insert_codes.par_chunks(line_count))
-                .with_min_len(64);
-            pairs.for_each(|((_, vector), code)| codes.encode_vector(vector, code));
-            let recent_codes = (recent_nodes.iter()).map(|node: &NodeId| codes.get_code(node.0));
-            point_codes.load_codes(
-                line_count,
-                recent_codes.chain(insert_codes.chunks(line_count)),
-            );
-        }
-        let is_reset = deleted_nodes.len() == view.header.counts.live_count as usize;
-        Ok(Self {
+        let mut batch = Self {
             graph,
             view,
             vectors,
             inserts,
             hints,
             inserted_nodes,
+            is_reset: deleted_nodes.len() == view.header.counts.live_count as usize,
             deleted_nodes,
-            is_reset,
-            recent_nodes,
+            recent_nodes: Vec::new(),
             recent_vectors: OnceLock::new(),
-            point_codes,
+            point_codes: CodeBlocks::default(),
             insert_codes,
             line_count,
-        })
+        };
+        if batch.hints.iter().any(Option::is_some) {
+            let nodes = request.recent_nodes.iter().copied();
+            batch.recent_nodes = nodes.filter(|node| batch.is_linkable(node.0)).collect();
+        }
+        if let Some(codes) = &view.codes {
+            batch.load_point_codes(codes);
+        }
+        Ok(batch)
+    }
+
+    /// Fills `insert_codes` and `point_codes`.
+    fn load_point_codes(&mut self, codes: &CodeTable) {
+        (self.inserts.par_iter())
+            .zip(self.insert_codes.par_chunks(self.line_count))
+            .with_min_len(64)
+            .for_each(|((_, vector), code)| codes.encode_vector(vector, code));
+        let recent_codes = self.recent_nodes.iter().map(|node| codes.get_code(node.0));
+        let insert_codes = self.insert_codes.chunks(self.line_count);
+        (self.point_codes).load_codes(self.line_count, recent_codes.chain(insert_codes));
     }
 
     /// Returns whether the batch only does background work.

@@ -27,12 +27,6 @@ pub struct NeighborHint {
     extent: SearchExtent,
 }
 
-impl NeighborHint {
-    pub(super) fn has_shrunk_rows(&self) -> bool {
-        self.shrunk_rows.is_some()
-    }
-}
-
 impl Graph {
     /// Does the part of an insert's planning that needs no exclusive access. Like a search, it may
     /// run at any time. Returns `None` if the result would depend on the slot of `vector`, or if
@@ -124,7 +118,7 @@ impl Workspace {
         Some(LinkChoice {
             node,
             neighbors: self.neighbors.clone(),
-            shrunk_rows: hint.shrunk_rows.clone().unwrap_or_default(),
+            shrunk_rows: hint.shrunk_rows.clone(),
         })
     }
 }

@@ -31,7 +31,8 @@ pub struct LinkChoice {
     /// For an insert, the nearest comes first.
     pub neighbors: Vec<Endpoint>,
     /// The rows of some of `neighbors`, pruned ahead of the plan for the link back to `node`.
-    pub shrunk_rows: Vec<ShrunkRow>,
+    /// `None` if the plan must prune all that are full.
+    pub shrunk_rows: Option<Vec<ShrunkRow>>,
 }
 
 /// Returns the choice of each insert, in the batch's order.
@@ -45,12 +46,7 @@ pub fn choose_insert_links(batch: &Batch<'_>) -> Vec<LinkChoice> {
             }
             workspace.neighbors.clear();
             (workspace.finder).find_candidates(batch, node, vector, &mut workspace.neighbors);
-            workspace.prune_repeating_candidates(batch, node);
-            LinkChoice {
-                node,
-                neighbors: workspace.neighbors.clone(),
-                shrunk_rows: Vec::new(),
-            }
+            workspace.create_choice(batch, node)
         })
     };
     let task_insert_count = match batch.hints.iter().all(Option::is_some) {
@@ -66,6 +62,16 @@ pub fn choose_insert_links(batch: &Batch<'_>) -> Vec<LinkChoice> {
 }
 
 impl Workspace {
+    /// Prunes the candidates in `neighbors` to the links of `node`.
+    pub fn create_choice(&mut self, batch: &Batch<'_>, node: Endpoint) -> LinkChoice {
+        self.prune_repeating_candidates(batch, node);
+        LinkChoice {
+            node,
+            neighbors: self.neighbors.clone(),
+            shrunk_rows: None,
+        }
+    }
+
     pub fn prune_repeating_candidates(&mut self, batch: &Batch<'_>, node: Endpoint) {
         self.neighbors
             .sort_unstable_by_key(|neighbor| neighbor.node);

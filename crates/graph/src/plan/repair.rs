@@ -58,7 +58,7 @@ impl Graph {
             let mut repair = repair_row(&batch, node, &row)?;
             if let Either::Right(choice) = &mut repair {
                 choice.shrunk_rows = WORKSPACE.with_borrow_mut(|workspace| {
-                    workspace.shrink_target_rows(&batch, choice.node, &choice.neighbors)
+                    Some(workspace.shrink_target_rows(&batch, choice.node, &choice.neighbors))
                 });
             }
             Some((node, row.compute_hash(), repair))
@@ -148,10 +148,5 @@ fn relink_row(
     let node = Endpoint::from_stored(node);
     (workspace.finder).find_candidates(batch, node, vector, &mut workspace.neighbors);
     (workspace.neighbors).retain(|&neighbor| batch.is_in_view(neighbor));
-    workspace.prune_repeating_candidates(batch, node);
-    LinkChoice {
-        node,
-        neighbors: workspace.neighbors.clone(),
-        shrunk_rows: Vec::new(),
-    }
+    workspace.create_choice(batch, node)
 }

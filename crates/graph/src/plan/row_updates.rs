@@ -3,7 +3,6 @@
 //! Each affected row is updated once, by one task: with its own choice or removal, with the links
 //! back to the nodes that chose it, and with its ring link and state.
 
-use super::NeighborHint;
 use super::batch::{Batch, Endpoint};
 use super::links::{LinkChoice, WORKSPACE, Workspace};
 use super::repair::LinkRemoval;
@@ -12,10 +11,10 @@ use crate::delta::EncodedRows;
 use crate::rows::Edit;
 use rayon::prelude::*;
 
-/// Rows that one task updates, if full rows must be pruned and if hints have done that. Fewer take
+/// Rows that one task updates, if it must prune the full ones and if that was done ahead. Fewer take
 /// less time than waking another thread for them.
 const PRUNING_TASK_ROW_COUNT: usize = 128;
-const HINTED_TASK_ROW_COUNT: usize = 4096;
+const PREPARED_TASK_ROW_COUNT: usize = 4096;
 /// Rows that are prefetched together.
 const PREFETCH_ROW_COUNT: usize = 32;
 const MIN_PARALLEL_SORT_LENGTH: usize = 16384;
@@ -96,12 +95,13 @@ impl RowChanges {
             }
             (encoded_rows, digest_change)
         };
-        let task_row_count = match batch
-            .hints
-            .iter()
-            .all(|hint| hint.is_some_and(NeighborHint::has_shrunk_rows))
-        {
-            true => HINTED_TASK_ROW_COUNT,
+        let unprepared_choices =
+            (self.choices.iter()).filter(|choice| choice.shrunk_rows.is_none());
+        let unprepared_row_count: usize = unprepared_choices
+            .map(|choice| choice.neighbors.len())
+            .sum();
+        let task_row_count = match unprepared_row_count <= PRUNING_TASK_ROW_COUNT {
+            true => PREPARED_TASK_ROW_COUNT,
             false => PRUNING_TASK_ROW_COUNT,
         };
         let (parts, digest_changes): (_, Vec<u64>) = (groups.par_chunks(task_row_count))
@@ -179,8 +179,11 @@ impl RowChanges {
         }
         if let [update] = updates
             && draft.is_overfull()
-            && let Some(shrunk_row) = (self.choices[update.get_index()].shrunk_rows.iter())
-                .find(|shrunk_row| shrunk_row.node == node.node)
+            && let Some(shrunk_row) = (self.choices[update.get_index()]
+                .shrunk_rows
+                .iter()
+                .flatten())
+            .find(|shrunk_row| shrunk_row.node == node.node)
         {
             draft.repeat_shrinking(shrunk_row);
         }
