@@ -18,12 +18,10 @@ mod selection;
 mod sorted_keys;
 mod training;
 
-pub use code::CodeBlocks;
-pub use code::{CodeLine, CodeQuery};
+pub use code::{CodeBlocks, CodeLine, CodeQuery};
 pub use element::{decode_vector, is_finite_vector};
 pub use exact::ExactQuery;
-pub use kernels::BLOCK_CODE_COUNT;
-pub use kernels::{get_instruction_set_name, run_vectorized};
+pub use kernels::{BLOCK_CODE_COUNT, run_vectorized};
 pub use measure::Measure;
 pub use quantizer::{EncodeScratch, Quantizer};
 pub use selection::{MAX_SELECTION_LENGTH, find_values_below};

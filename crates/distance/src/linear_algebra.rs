@@ -29,7 +29,7 @@ impl Matrix {
         }
     }
 
-    pub fn get_row_count(&self) -> usize {
+    fn get_row_count(&self) -> usize {
         self.values.len() / self.column_count
     }
 

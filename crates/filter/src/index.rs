@@ -13,14 +13,13 @@ use vecgraft_model::{IndexDefinition, NodeId};
 
 const PREFETCH_BATCH_LENGTH: usize = 48;
 
-/// One version of a document. Each method gets the field both as an index into the schema's fields
-/// and as the name of the hash field.
+/// One version of a document.
 pub trait DocumentFields {
-    /// Returns the value of a TAG, NUMERIC or TEXT field.
-    fn get_value(&self, field_index: usize, identifier: &[u8]) -> Option<&[u8]>;
+    /// Returns the value of the hash field `identifier`, which has the type TAG, NUMERIC or TEXT.
+    fn get_value(&self, identifier: &[u8]) -> Option<&[u8]>;
 
-    /// Returns the node that holds the value of a vector field.
-    fn get_node_id(&self, field_index: usize, identifier: &[u8]) -> Option<NodeId>;
+    /// Returns the node that holds the value of the schema's vector field `field_index`.
+    fn get_node_id(&self, field_index: usize) -> Option<NodeId>;
 }
 
 /// Which of a segment's matches are listed.

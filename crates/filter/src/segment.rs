@@ -34,8 +34,8 @@ impl FieldIndex {
     ) {
         let offset = local_index % SEGMENT_DOCUMENT_COUNT;
         let identifier = &definition.identifier;
-        let old_value = || old_document?.get_value(field_index, identifier);
-        let new_value = || new_document?.get_value(field_index, identifier);
+        let old_value = || old_document?.get_value(identifier);
+        let new_value = || new_document?.get_value(identifier);
         match self {
             Self::Terms(terms, present) => {
                 let (old_value, new_value) = (old_value(), new_value());
@@ -63,7 +63,7 @@ impl FieldIndex {
                     nodes.resize(offset as usize + 1, ABSENT_NODE);
                 }
                 nodes[offset as usize] = new_document
-                    .and_then(|document| document.get_node_id(field_index, identifier))
+                    .and_then(|document| document.get_node_id(field_index))
                     .map_or(ABSENT_NODE, |node_id| node_id.0);
             }
         }
@@ -115,7 +115,7 @@ impl Segment {
                 *numbers =
                     NumericIndex::from_values(self.members.iter().filter_map(|local_index| {
                         let document = get_document(local_index);
-                        let value = document.get_value(field_index, &definition.identifier)?;
+                        let value = document.get_value(&definition.identifier)?;
                         Some((local_index % SEGMENT_DOCUMENT_COUNT, parse_numeric(value)?))
                     }));
                 continue;

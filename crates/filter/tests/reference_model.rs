@@ -25,11 +25,12 @@ struct Document {
 }
 
 impl DocumentFields for Document {
-    fn get_value(&self, field_index: usize, _: &[u8]) -> Option<&[u8]> {
+    fn get_value(&self, identifier: &[u8]) -> Option<&[u8]> {
+        let field_index = (ATTRIBUTES.iter()).position(|name| name.as_bytes() == identifier)?;
         self.values[field_index].as_deref().map(str::as_bytes)
     }
 
-    fn get_node_id(&self, _: usize, _: &[u8]) -> Option<NodeId> {
+    fn get_node_id(&self, _: usize) -> Option<NodeId> {
         self.node_id
     }
 }
@@ -41,7 +42,7 @@ struct Shard {
 
 impl DocumentSource for Shard {
     fn get_value(&self, local_index: u32, field_index: usize) -> Option<&[u8]> {
-        self.documents[&local_index].get_value(field_index, b"")
+        self.documents[&local_index].get_value(ATTRIBUTES[field_index].as_bytes())
     }
 
     fn get_node_id(&self, local_index: u32, _: usize) -> Option<NodeId> {

@@ -1,7 +1,7 @@
 //! A proximity graph over the slots of one vector table. It knows nothing of keys or I/O.
 //!
-//! [`Graph::plan`] reads the graph and returns a delta; [`Graph::apply`] is the only way to change
-//! it. Searches take no lock.
+//! [`Graph::plan`] reads the graph and returns a delta; only [`Graph::apply`] and
+//! [`Graph::redo`] change a loaded graph. Searches take no lock.
 //!
 //! Invariants after each delta:
 //! - The first link of each row forms one ring through all live nodes, so each is reachable.

@@ -57,7 +57,7 @@ impl Edit {
 
 /// Returns the target of a link word.
 #[inline(always)]
-pub fn load_link(word: &AtomicU32) -> Option<u32> {
+fn load_link(word: &AtomicU32) -> Option<u32> {
     word.load(Relaxed).checked_sub(1)
 }
 
@@ -159,7 +159,7 @@ impl Rows {
     }
 
     #[inline(always)]
-    pub fn get_state_cell(&self, node: u32) -> &AtomicU8 {
+    fn get_state_cell(&self, node: u32) -> &AtomicU8 {
         self.states.get_cell(node as usize)
     }
 

@@ -1,4 +1,4 @@
-//! Types that all layers share. This crate has no logic beyond conversions, and no I/O.
+//! Types that all layers share. This crate does no I/O and depends on no other of the workspace.
 //!
 //! `protocol` parses bytes into these types, `store` executes them, and `cluster` moves them
 //! between threads and nodes.

@@ -40,7 +40,7 @@ pub enum HistoryRelation {
 }
 
 impl Lineage {
-    pub fn get_cluster_id(&self) -> Option<u64> {
+    fn get_cluster_id(&self) -> Option<u64> {
         self.terms.first().map(|term| term.nonce)
     }
 
@@ -76,7 +76,10 @@ impl Lineage {
             .rev()
             .find_map(|own_index| {
                 let term = &self.terms[own_index];
-                Some((own_index, primary.terms.iter().rposition(|t| t == term)?))
+                Some((
+                    own_index,
+                    primary.terms.iter().rposition(|other| other == term)?,
+                ))
             })
             .unwrap_or((0, 0));
         let own_successor = self.terms.get(own_index + 1);

@@ -4,6 +4,9 @@ use crate::Position;
 use bytes::Bytes;
 use std::ops::{Bound, Range};
 
+/// Name of the last field of every hit that has fields. Schemas and documents cannot use it.
+pub const POSITION_FIELD: &[u8] = b"__position";
+
 /// Predicate over the documents of an index. `attribute` names a field of its schema.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Filter {
@@ -168,7 +171,9 @@ impl SearchResponse {
     }
 
     fn get_string(&self, index: usize) -> &[u8] {
-        let start = index.checked_sub(1).map_or(0, |i| self.string_ends[i]);
+        let start = index
+            .checked_sub(1)
+            .map_or(0, |previous| self.string_ends[previous]);
         &self.buffer[start..self.string_ends[index]]
     }
 }

@@ -76,7 +76,7 @@ impl PartialEq for Membership {
 
 /// An empty list of prefixes matches every key.
 #[inline]
-pub fn matches_prefixes(prefixes: &[Bytes], key: &[u8]) -> bool {
+fn matches_prefixes(prefixes: &[Bytes], key: &[u8]) -> bool {
     // `starts_with` calls `memcmp`, which costs more than comparing a short prefix.
     let is_prefix = |prefix: &Bytes| key.iter().take(prefix.len()).eq(prefix);
     prefixes.is_empty() || prefixes.iter().any(is_prefix)

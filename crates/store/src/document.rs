@@ -28,7 +28,7 @@ pub struct VectorReference {
     pub node_id: NodeId,
 }
 
-/// States that an index leaves out a document whose key and version it covers.
+/// States that an index excludes a document whose key and version it covers.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct Exclusion {
     pub index_id: IndexId,

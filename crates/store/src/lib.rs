@@ -26,6 +26,7 @@ mod store;
 mod table;
 #[cfg(test)]
 mod tests;
+mod value_check;
 mod varint;
 
 pub use apply::{ApplyError, ApplyOutcome};

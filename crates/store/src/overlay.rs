@@ -146,10 +146,7 @@ impl<'a> Overlay<'a> {
     }
 
     /// Returns `entry.current` unless `FT.DROPINDEX … DD` has deleted it.
-    pub fn get_visible_document<'e>(
-        &self,
-        entry: &'e Entry<'a>,
-    ) -> Option<&'e DecodedDocument<'a>> {
+    fn get_visible_document<'e>(&self, entry: &'e Entry<'a>) -> Option<&'e DecodedDocument<'a>> {
         let catalog = &self.catalog;
         entry.current.as_ref().filter(|document| {
             catalog.deletions.is_empty()

@@ -2,8 +2,8 @@
 
 use crate::apply::set_labels;
 use crate::keyspace::SlotAddress;
+use crate::search::list_labeled_nodes;
 use crate::store::{GraphMode, State, Store};
-use crate::table::Table;
 use rayon::prelude::*;
 use std::sync::Arc;
 use vecgraft_graph::Graph;
@@ -28,7 +28,11 @@ impl Store {
         let tables = self.state.read().tables.clone();
         let indexed_tables: Vec<_> = (tables.iter())
             .filter(|table| table.graph.load().is_some())
-            .map(|table| (table, list_labeled_nodes(table)))
+            .map(|table| {
+                let mut nodes = Vec::new();
+                list_labeled_nodes(table, 0..table.get_slot_count(), &mut nodes);
+                (table, nodes)
+            })
             .collect();
         let total_count = indexed_tables
             .iter()
@@ -78,11 +82,4 @@ impl State {
             }
         });
     }
-}
-
-fn list_labeled_nodes(table: &Table) -> Vec<NodeId> {
-    let node_ids = (0..table.get_slot_count()).into_par_iter().map(NodeId);
-    node_ids
-        .filter(|node_id| table.get_label(*node_id).is_some())
-        .collect()
 }

@@ -8,6 +8,7 @@ use crate::calibration::Calibration;
 use crate::catalog::TableEntry;
 use crate::keyspace::DocumentId;
 use arc_swap::ArcSwapOption;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use vecgraft_graph::{Graph, VectorSource};
@@ -45,6 +46,13 @@ impl Table {
     /// Returns the bound below which all slots lie. It is equal on every node.
     pub fn get_slot_count(&self) -> u32 {
         self.vectors.get_slot_count()
+    }
+
+    /// Divides the slots into ranges of up to `batch_length`.
+    pub fn split_slots(&self, batch_length: u32) -> impl Iterator<Item = Range<u32>> + use<> {
+        let slot_count = self.get_slot_count();
+        let starts = (0..slot_count).step_by(batch_length as usize);
+        starts.map(move |start| start..slot_count.min(start.saturating_add(batch_length)))
     }
 
     /// Returns the live nodes of the graph, which can trail the documents by one record.

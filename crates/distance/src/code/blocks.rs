@@ -3,14 +3,12 @@
 //! The 32-bit words of 16 codes are interleaved, so each SIMD lane accumulates the dot product of
 //! one code and no horizontal sum is needed. The estimates equal those of `estimate_distances`.
 
-use super::{CodeLine, CodeQuery, FACTOR_OFFSET, unpack_factors};
-use crate::Measure;
+use super::{CodeLine, CodeQuery, FACTOR_OFFSET};
 use crate::kernels::{BLOCK_CODE_COUNT, BlockLine, KernelTask, Kernels, run_task};
-use crate::measure::invert_squared_norm;
 use bytemuck::Zeroable;
 use std::ops::Range;
 
-/// It is reusable without allocation.
+/// Codes in blocks of [`BLOCK_CODE_COUNT`]. It is reusable without allocation.
 #[derive(Default)]
 pub struct CodeBlocks {
     line_count: usize,
@@ -78,18 +76,7 @@ impl<Visit: FnMut(usize, &[f32; BLOCK_CODE_COUNT])> KernelTask for BlockTask<'_,
             let lines = &self.blocks.lines[block_index * line_count..][..line_count];
             let dots = kernels.compute_block_dots(&query.weights, lines);
             let factors = lines[0].0[FACTOR_OFFSET / 4].map(u32::from_le_bytes);
-            let mut estimates = [0.0; BLOCK_CODE_COUNT];
-            for lane in 0..BLOCK_CODE_COUNT {
-                let (step, squared_norm) = unpack_factors(factors[lane]);
-                estimates[lane] = (query.offset + query.norm_weight * squared_norm)
-                    + (query.dot_weight * step) * (dots[lane] as f32 - query.dot_origin);
-            }
-            if query.measure == Measure::InvertedL2 {
-                for lane in 0..BLOCK_CODE_COUNT {
-                    estimates[lane] *= invert_squared_norm(unpack_factors(factors[lane]).1);
-                }
-            }
-            (self.visit)(block_index, &estimates);
+            (self.visit)(block_index, &query.convert_dots(dots, factors));
         }
     }
 }

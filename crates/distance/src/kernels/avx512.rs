@@ -1,10 +1,9 @@
 //! Kernels for x86-64 with AVX-512 and VNNI.
 #![allow(unsafe_code)]
 
-use super::{BLOCK_CODE_COUNT, BlockLine};
 use super::{
-    GROUP_SIZE, InputQuad, KernelTask, Kernels, KeyBlock, LINE_COMPONENT_COUNT, LineDots,
-    LineWeights, MatrixBlock,
+    BLOCK_CODE_COUNT, BlockLine, GROUP_SIZE, InputQuad, KernelTask, Kernels, KeyBlock,
+    LINE_COMPONENT_COUNT, LineDots, LineWeights, MatrixBlock,
 };
 use crate::CodeLine;
 use std::arch::asm;

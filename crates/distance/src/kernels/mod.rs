@@ -188,11 +188,6 @@ static SELECTED_SET: LazyLock<InstructionSet> = LazyLock::new(|| {
         .unwrap_or(&sets[0])
 });
 
-/// Returns the name of the selected instruction set: `avx512`, `avx2`, `neon` or `scalar`.
-pub fn get_instruction_set_name() -> &'static str {
-    SELECTED_SET.get_name()
-}
-
 #[inline(always)]
 pub fn run_task<Task: KernelTask>(task: Task) -> Task::Output {
     #[cfg(test)]

@@ -121,17 +121,13 @@ impl CandidateFinder {
                 .map(|&node| Endpoint::from_stored(node)),
         );
         if output.len() - start < config.row_width && !traversal.beam.is_complete() {
-            let (filter, mut budget) = (
-                &mut |node| batch.stays_live(node),
-                LIVE_SEARCH_BUDGET * limits.width,
-            );
             filtered.traverse_links(
                 &mut exact_probe,
                 rows,
                 entry_points,
                 config.row_width,
-                filter,
-                &mut budget,
+                &mut |node| batch.stays_live(node),
+                LIVE_SEARCH_BUDGET * limits.width,
             );
             output.extend(
                 filtered

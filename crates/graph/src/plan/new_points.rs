@@ -10,8 +10,8 @@ use vecgraft_distance::{BLOCK_CODE_COUNT, CodeQuery, ExactQuery, run_vectorized}
 const MAX_POINT_COUNT: u32 = 8192;
 /// Codes are not used if one in this many of a beam's nodes is below their noise floor.
 const UNRESOLVED_DIVISOR: usize = 4;
-/// If the points alone could fill a beam, this many of the first are candidates too. They stand in
-/// for the long way that a traversal would have taken.
+/// If the points alone could fill a beam, this many of the first are candidates too. They provide
+/// the long links that the path of a traversal would.
 const DISTANT_POINT_COUNT: usize = 8;
 /// Distances that are tested together for being within a radius.
 const TEST_GROUP_SIZE: usize = 64;

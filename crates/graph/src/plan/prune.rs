@@ -88,10 +88,10 @@ impl Pruner {
             chosen,
         } = self;
         deferred.clear();
-        let mut position = 0;
-        while position < pending.len() && chosen.len() < max_count {
-            let rank = pending[position] as usize;
-            position += 1;
+        let mut pending_index = 0;
+        while pending_index < pending.len() && chosen.len() < max_count {
+            let rank = pending[pending_index] as usize;
+            pending_index += 1;
             if !chosen.is_empty() && !points.is_visible(rank, occlusion_limit) {
                 deferred.push(rank as u32);
                 continue;
@@ -99,10 +99,10 @@ impl Pruner {
             chosen.push(candidates[points.get_candidate_index(rank)]);
             if chosen.len() + LONG_LINK_COUNT == max_count {
                 let long_distance = LONG_LINK_RATIO * points.get_node_distance(rank);
-                let short_count = pending[position..].partition_point(|&later_rank| {
+                let short_count = pending[pending_index..].partition_point(|&later_rank| {
                     points.get_node_distance(later_rank as usize) < long_distance
                 });
-                pending[position..].rotate_left(short_count);
+                pending[pending_index..].rotate_left(short_count);
             }
             points.add_neighbor(batch, candidates, rank, OCCLUSION_LIMITS[1]);
         }

@@ -81,7 +81,7 @@ pub fn plan_ring_edits(
     } in insert_choices
     {
         let node = node.node;
-        // A dead slot that is reused early keeps its position if it still has one.
+        // A dead slot that is reused early keeps its ring link if it still has one.
         if editor.skip_expiring_nodes(node).is_some() {
             continue;
         }

@@ -1,11 +1,10 @@
 //! A cursor over a request's arguments, whose errors name the command, parameter and value.
 
-use crate::POSITION_FIELD;
 use bytes::Bytes;
 use std::fmt::Display;
 use std::ops::{Deref, RangeInclusive};
 use std::str::FromStr;
-use vecgraft_model::{CommandError, MAX_NAME_BYTES, quote_bytes};
+use vecgraft_model::{CommandError, MAX_NAME_BYTES, POSITION_FIELD, quote_bytes};
 
 const MAX_KEYWORD_BYTES: usize = 32;
 

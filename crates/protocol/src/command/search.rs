@@ -1,11 +1,11 @@
 //! Parses the options of `FT.SEARCH`. The query string is parsed by `crate::query`.
 
 use super::arguments::{Arguments, check_unreserved, create_unsupported_error};
-use crate::POSITION_FIELD;
 use crate::query::parse_query;
 use bytes::Bytes;
 use vecgraft_model::{
-    CommandError, Filter, Projection, ReturnField, SearchRequest, SortOrder, quote_bytes,
+    CommandError, Filter, POSITION_FIELD, Projection, ReturnField, SearchRequest, SortOrder,
+    quote_bytes,
 };
 
 /// Limit on the count of `KNN`, and on the offset plus the count of `LIMIT`.

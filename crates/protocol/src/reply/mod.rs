@@ -9,8 +9,6 @@ use std::fmt::Display;
 use std::io::Write;
 use vecgraft_model::{Position, Reply};
 
-pub use search::POSITION_FIELD;
-
 const MAX_LINE_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]

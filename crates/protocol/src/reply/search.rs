@@ -3,9 +3,6 @@
 use super::{ReplyWriter, RespVersion};
 use vecgraft_model::SearchResponse;
 
-/// Name of the last field of every hit that has fields. Schemas cannot use it.
-pub const POSITION_FIELD: &[u8] = b"__position";
-
 impl ReplyWriter<'_> {
     pub fn write_search_response(&mut self, response: &SearchResponse) {
         let mut position_buffer = itoa::Buffer::new();

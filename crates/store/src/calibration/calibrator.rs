@@ -1,12 +1,12 @@
 //! Decides when each table is measured, within a CPU budget, and which results are worth a record.
 
-use super::Need;
+use super::Priority;
 use super::effort::{Calibration, EffortModel, compute_size_ratio, is_traversal_useful};
 use super::probe_set::{MAX_QUERY_PROBE_COUNT, ProbeSet};
 use super::tuning::MIN_QUERY_PROBE_COUNT;
 use crate::Store;
-use crate::plan::check_vector;
 use crate::table::Table;
+use crate::value_check::check_vector;
 use hashbrown::HashMap;
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::Arc;
@@ -81,28 +81,28 @@ impl Calibrator {
             };
             self.tables.entry(table.id).or_insert_with(create_state);
         }
-        self.absorb_samples(store, &observations);
+        self.add_sampled_queries(store, &observations);
         let (idle_time, last_cpu_time) = self
             .last_run
             .map_or((Duration::MAX, Duration::ZERO), |(end, duration)| {
                 (end.elapsed(), duration)
             });
-        let least_need = if idle_time >= MIN_ROUTINE_PAUSE.max(last_cpu_time * ROUTINE_PAUSE_FACTOR)
-        {
-            Need::Routine
-        } else {
-            Need::Urgent
-        };
+        let min_priority =
+            if idle_time >= MIN_ROUTINE_PAUSE.max(last_cpu_time * ROUTINE_PAUSE_FACTOR) {
+                Priority::Routine
+            } else {
+                Priority::Urgent
+            };
         let due_observation = (observations.into_iter())
             .filter_map(|observation| {
                 let state = self.tables.get_mut(&observation.table.id)?;
                 let last_time = state.last.as_ref().map(|last| last.end_time);
-                let need = state.assess_need(&observation);
-                (need >= least_need).then_some((last_time, need, observation))
+                let priority = state.compute_priority(&observation);
+                (priority >= min_priority).then_some((last_time, priority, observation))
             })
             .min_by_key(|(last_time, ..)| *last_time)
             .filter(|_| idle_time >= last_cpu_time * URGENT_PAUSE_FACTOR);
-        let Some((_, need, observation)) = due_observation else {
+        let Some((_, priority, observation)) = due_observation else {
             std::thread::sleep(IDLE_INTERVAL);
             return None;
         };
@@ -110,7 +110,7 @@ impl Calibrator {
         let result = self
             .tables
             .get_mut(&observation.table.id)?
-            .measure_table(&observation, need);
+            .measure_table(&observation, priority);
         let cpu_time = get_thread_cpu_time().saturating_sub(start_cpu_time);
         self.last_run = Some((Instant::now(), cpu_time));
         tracing::debug!(?result, ?cpu_time, "measured recall");
@@ -127,7 +127,7 @@ impl Calibrator {
         Some(result)
     }
 
-    fn absorb_samples(&mut self, store: &Store, observations: &[Observation]) {
+    fn add_sampled_queries(&mut self, store: &Store, observations: &[Observation]) {
         let received_samples = store.query_sampler.take_received_samples();
         for sample in received_samples
             .into_iter()
@@ -146,9 +146,9 @@ impl Calibrator {
 }
 
 impl TableState {
-    fn assess_need(&mut self, observation: &Observation) -> Need {
+    fn compute_priority(&mut self, observation: &Observation) -> Priority {
         let Some(last) = &self.last else {
-            return Need::Urgent;
+            return Priority::Urgent;
         };
         let has_graph_changed = observation.graph_digest != last.graph_digest;
         let is_outdated =
@@ -158,20 +158,24 @@ impl TableState {
         let has_first_queries = last.query_probe_count < MAX_QUERY_PROBE_COUNT
             && self.probes.get_query_probe_count() >= urgent_probe_count;
         if is_outdated || has_first_queries {
-            Need::Urgent
+            Priority::Urgent
         } else if has_graph_changed
             || self.has_new_queries
             || differs_from_model(&last.result, &observation.model)
             || self.probes.count_unscanned_slots(&observation.table) > 0
         {
-            Need::Routine
+            Priority::Routine
         } else {
-            Need::None
+            Priority::None
         }
     }
 
     /// Returns `None` if vectors could not be read. The next `apply` reports that damage.
-    fn measure_table(&mut self, observation: &Observation, need: Need) -> Option<Calibration> {
+    fn measure_table(
+        &mut self,
+        observation: &Observation,
+        priority: Priority,
+    ) -> Option<Calibration> {
         let Observation {
             table,
             graph,
@@ -189,7 +193,7 @@ impl TableState {
         self.has_new_queries = false;
         let result = self
             .probes
-            .measure_table(table, graph, *live_count, need)
+            .measure_table(table, graph, *live_count, priority)
             .ok()?;
         self.last = Some(LastMeasurement {
             result,
@@ -223,7 +227,7 @@ fn observe_tables(store: &Store) -> Vec<Observation> {
 }
 
 fn differs_from_model(result: &Calibration, model: &EffortModel) -> bool {
-    let Some(current) = model.calibration.filter(|_| !model.is_borrowed) else {
+    let Some(current) = model.calibration.filter(|_| !model.is_from_other_graph) else {
         return true;
     };
     let (Some(new_effort), Some(old_effort)) = (result.effort, current.effort) else {

@@ -139,7 +139,7 @@ pub(super) fn compute_size_ratio(first_count: u32, second_count: u32) -> f64 {
 pub(crate) struct EffortModel {
     pub(super) calibration: Option<Calibration>,
     /// True if `calibration` was measured on another graph.
-    pub(super) is_borrowed: bool,
+    pub(super) is_from_other_graph: bool,
 }
 
 impl EffortModel {
@@ -163,7 +163,7 @@ impl EffortModel {
             },
             None => {
                 let calibration = self.calibration?;
-                let graph_factor = if self.is_borrowed {
+                let graph_factor = if self.is_from_other_graph {
                     REBUILT_GRAPH_FACTOR
                 } else {
                     1.0
@@ -190,7 +190,7 @@ impl State {
         if is_local && let Some(calibration) = &*table.local_calibration.load() {
             return EffortModel {
                 calibration: Some(**calibration),
-                is_borrowed: false,
+                is_from_other_graph: false,
             };
         }
         let calibration = self
@@ -199,7 +199,7 @@ impl State {
             .and_then(|entry| entry.calibration);
         EffortModel {
             calibration,
-            is_borrowed: is_local,
+            is_from_other_graph: is_local,
         }
     }
 

@@ -20,14 +20,14 @@ pub(crate) use sampler::QuerySampler;
 
 /// How soon a table should be measured.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
-enum Need {
+enum Priority {
     None,
     Routine,
     /// Until then, searches are slower or less accurate than they should be.
     Urgent,
 }
 
-impl Need {
+impl Priority {
     /// Called every few hundred microseconds of a measurement. A thread that does not yield keeps a
     /// core for a whole scheduler slice, which shows in the tail latency of searches. One that does
     /// gets almost no time on a saturated machine.

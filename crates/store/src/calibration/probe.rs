@@ -14,7 +14,7 @@ pub(super) struct Probe {
     pub vector: Bytes,
     query: ExactQuery,
     /// The node that a stored vector was taken from. Searches must not see it: its links lead
-    /// straight to the answer, which no real query enjoys.
+    /// straight to the answer, which is true of no real query.
     pub source_node: Option<NodeId>,
     /// Nearest first.
     known_neighbors: Vec<Neighbor>,

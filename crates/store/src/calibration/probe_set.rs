@@ -2,9 +2,9 @@
 //!
 //! Ground truth comes from an exact scan with a fixed budget per measurement. It covers a small
 //! table completely. On a large one it continues where it stopped, and a search with several times
-//! the effort under test stands in for the slots that it has not reached.
+//! the effort under test replaces it for the slots that it has not reached.
 
-use super::Need;
+use super::Priority;
 use super::effort::*;
 use super::probe::Probe;
 use super::tuning::{Trial, Tuner};
@@ -116,7 +116,7 @@ impl ProbeSet {
         table: &Table,
         graph: &Graph,
         live_count: u32,
-        need: Need,
+        priority: Priority,
     ) -> Result<Calibration, VectorError> {
         let live_fraction = f64::from(live_count) / f64::from(table.get_slot_count());
         let slot_cost = estimate_scan_cost(table, 1) * live_fraction;
@@ -124,7 +124,7 @@ impl ProbeSet {
         self.scan_slots(
             table,
             (SCAN_BUDGET_BYTES / (slot_cost * probe_count)) as u32,
-            need,
+            priority,
         )?;
         let outcome = loop {
             let reference_width = REFERENCE_WIDTH_FACTOR * self.tuner.get_beam_width();
@@ -132,9 +132,9 @@ impl ProbeSet {
             let is_exact = unscanned_count * slot_cost / BLOCKED_SCAN_SPEEDUP
                 <= estimate_traversal_cost(table, reference_width.into());
             if is_exact {
-                self.scan_slots(table, u32::MAX, need)?;
+                self.scan_slots(table, u32::MAX, priority)?;
             } else {
-                self.search_references(table, graph, reference_width, need);
+                self.search_references(table, graph, reference_width, priority);
             }
             let mut trial = Trial {
                 table,
@@ -142,7 +142,7 @@ impl ProbeSet {
                 stored_probes: &mut self.stored_probes,
                 query_probes: &mut self.query_probes,
                 scratch: &mut self.scratch,
-                need,
+                priority,
             };
             let Some(fixed_outcome) = self.tuner.tune_beam_width(&mut trial, live_count) else {
                 break None;
@@ -164,7 +164,7 @@ impl ProbeSet {
         &mut self,
         table: &Table,
         max_slot_count: u32,
-        need: Need,
+        priority: Priority,
     ) -> Result<(), VectorError> {
         let slot_count = table.get_slot_count();
         let vector_bytes = table.vectors.get_vector_bytes();
@@ -194,7 +194,7 @@ impl ProbeSet {
                 .chunks(block_length)
                 .zip(vectors.chunks(block_length * vector_bytes))
             {
-                need.yield_unless_urgent();
+                priority.yield_unless_urgent();
                 for probe in &mut probes {
                     for (&node, vector) in nodes.iter().zip(block.chunks_exact(vector_bytes)) {
                         probe.offer_vector(node, vector);
@@ -208,12 +208,18 @@ impl ProbeSet {
         Ok(())
     }
 
-    fn search_references(&mut self, table: &Table, graph: &Graph, beam_width: u32, need: Need) {
+    fn search_references(
+        &mut self,
+        table: &Table,
+        graph: &Graph,
+        beam_width: u32,
+        priority: Priority,
+    ) {
         for probe in self.stored_probes.iter_mut().chain(&mut self.query_probes) {
             if probe.scanned_slot_count < table.get_slot_count()
                 && probe.reference_width < beam_width * 3 / 4
             {
-                need.yield_unless_urgent();
+                priority.yield_unless_urgent();
                 probe.measure_recall(
                     table,
                     graph,

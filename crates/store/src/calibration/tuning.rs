@@ -4,7 +4,7 @@
 //! Invariant: the slack is large enough to widen the beam for a query that is harder than the
 //! probes, even if the probes themselves need none.
 
-use super::Need;
+use super::Priority;
 use super::effort::{Effort, is_traversal_useful};
 use super::probe::Probe;
 use super::probe_set::MAX_QUERY_PROBE_COUNT;
@@ -52,7 +52,7 @@ pub(super) struct Trial<'a> {
     pub stored_probes: &'a mut [Probe],
     pub query_probes: &'a mut [Probe],
     pub scratch: &'a mut SearchScratch,
-    pub need: Need,
+    pub priority: Priority,
 }
 
 impl Trial<'_> {
@@ -62,7 +62,7 @@ impl Trial<'_> {
             let needs_margin = probes.len() >= MIN_MARGIN_PROBE_COUNT;
             let mut cost = 0;
             let recalls = probes.iter_mut().rev().map(|probe| {
-                self.need.yield_unless_urgent();
+                self.priority.yield_unless_urgent();
                 let recall = probe.measure_recall(self.table, self.graph, effort, self.scratch);
                 let costs = self.scratch.get_costs();
                 cost += costs.distance_count + VECTOR_COST_RATIO * costs.vector_count;

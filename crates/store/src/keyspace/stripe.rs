@@ -46,7 +46,7 @@ pub struct IndexedDocument<'a> {
 
 impl DocumentFields for IndexedDocument<'_> {
     #[inline]
-    fn get_value(&self, _field_index: usize, identifier: &[u8]) -> Option<&[u8]> {
+    fn get_value(&self, identifier: &[u8]) -> Option<&[u8]> {
         match self.document.find_field(identifier)? {
             FieldValue::Inline(value) => Some(value),
             FieldValue::Vector(_) => None,
@@ -54,7 +54,7 @@ impl DocumentFields for IndexedDocument<'_> {
     }
 
     #[inline]
-    fn get_node_id(&self, field_index: usize, _identifier: &[u8]) -> Option<NodeId> {
+    fn get_node_id(&self, field_index: usize) -> Option<NodeId> {
         self.document
             .find_node_id(self.index.table_ids[field_index]?)
     }

@@ -2,7 +2,6 @@
 //! documents holds logically at once, and is carried out by the sweep.
 
 use super::Batch;
-use super::conform::POSITION_FIELD;
 use crate::catalog::{Catalog, Deletion, IndexEntry, IndexId, TableEntry, have_common_keys};
 use bytes::Bytes;
 use std::sync::Arc;

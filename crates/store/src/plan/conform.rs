@@ -1,50 +1,19 @@
-//! Validates field values against schemas, and brings a document up to the current catalog.
+//! Brings a document up to the current catalog version.
 
 use crate::catalog::{Catalog, IndexEntry};
 use crate::decoded_document::DecodedDocument;
 use crate::document::Exclusion;
 use crate::overlay::Overlay;
 use crate::table::Table;
+use crate::value_check::check_value;
 use std::sync::Arc;
-use vecgraft_distance::{decode_vector, is_finite_vector};
-use vecgraft_model::{CommandError, ElementType, FieldKind, Metric, VectorOptions, quote_bytes};
-
-/// Search hits carry their position under this name.
-pub const POSITION_FIELD: &[u8] = b"__position";
+use vecgraft_model::FieldKind;
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub enum Writer {
     Client,
     /// A rewrite that no client asked for. It adds nothing to a `SKIPINITIALSCAN` index.
     Sweep,
-}
-
-/// Checks a value that a client writes against every index that matches `key`.
-pub fn check_written_field(
-    catalog: &Catalog,
-    key: &[u8],
-    name: &[u8],
-    value: &[u8],
-) -> Result<(), CommandError> {
-    if name == POSITION_FIELD {
-        return Err(CommandError::Invalid(
-            "field name '__position' is reserved".to_owned(),
-        ));
-    }
-    for index in catalog.list_matching_indexes(key) {
-        for field in index
-            .definition
-            .fields
-            .iter()
-            .filter(|field| field.identifier == name)
-        {
-            check_value(&field.kind, value).map_err(|reason| {
-                let (name, index_name) = (quote_bytes(name), quote_bytes(&index.definition.name));
-                CommandError::Invalid(format!("field {name} of index {index_name} {reason}"))
-            })?;
-        }
-    }
-    Ok(())
 }
 
 /// Sets the version of `document` to that of `catalog`, and decides which indexes exclude it.
@@ -73,7 +42,7 @@ pub fn conform_document(
                 index_id,
                 is_invalid: was_invalid,
             });
-        } else if !admit_document(document, index, tables) {
+        } else if !load_indexed_values(document, index, tables) {
             document.exclusions.push(Exclusion {
                 index_id,
                 is_invalid: true,
@@ -101,7 +70,7 @@ pub fn conform_entries(overlay: &mut Overlay) {
 }
 
 /// Loads the values that `index` reads, and returns whether all are valid.
-fn admit_document(
+fn load_indexed_values(
     document: &mut DecodedDocument,
     index: &IndexEntry,
     tables: &[Arc<Table>],
@@ -121,58 +90,4 @@ fn admit_document(
         }
         is_valid
     })
-}
-
-/// The error continues the sentence "field … of index …".
-fn check_value(kind: &FieldKind, value: &[u8]) -> Result<(), String> {
-    match kind {
-        FieldKind::Numeric if vecgraft_filter::parse_numeric(value).is_none() => {
-            Err(format!("is {}: expected a number", quote_bytes(value)))
-        }
-        FieldKind::Vector(options) => check_vector(options, value),
-        _ => Ok(()),
-    }
-}
-
-pub fn check_vector(options: &VectorOptions, vector: &[u8]) -> Result<(), String> {
-    let format = options.format;
-    if vector.len() != format.get_byte_count() {
-        let type_name = match format.element_type {
-            ElementType::Float32 => "FLOAT32",
-            ElementType::Float16 => "FLOAT16",
-            ElementType::BFloat16 => "BFLOAT16",
-        };
-        return Err(format!(
-            "has {} bytes: expected {} bytes for {} {type_name} elements",
-            vector.len(),
-            format.get_byte_count(),
-            format.dimension
-        ));
-    }
-    if !is_finite_vector(format, vector) {
-        let mut values = Vec::new();
-        decode_vector(format, vector, &mut values);
-        let index = values
-            .iter()
-            .position(|value| !value.is_finite())
-            .unwrap_or(0);
-        return Err(format!(
-            "has {} at element {index}: expected a finite value",
-            values[index]
-        ));
-    }
-    // In every element type the sign is the top bit of the last byte.
-    let is_zero = |element: &[u8]| {
-        element
-            .split_last()
-            .is_some_and(|(last, rest)| last & 0x7f == 0 && rest.iter().all(|byte| *byte == 0))
-    };
-    if options.metric == Metric::Cosine
-        && vector
-            .chunks(vector.len() / format.dimension as usize)
-            .all(is_zero)
-    {
-        return Err("is a zero vector: expected a non-zero norm under COSINE".to_owned());
-    }
-    Ok(())
 }

@@ -3,8 +3,9 @@
 //! Each command validates before it edits the overlay, so one that fails changes nothing.
 
 use super::Batch;
-use super::conform::{Writer, check_written_field, conform_document};
+use super::conform::{Writer, conform_document};
 use crate::decoded_document::{DecodedDocument, Field};
+use crate::value_check::check_written_field;
 use bytes::Bytes;
 use std::borrow::Cow;
 use vecgraft_model::{CommandError, Reply};
@@ -40,7 +41,7 @@ impl<'a> Batch<'a> {
         let is_up_to_date = old_document.catalog_version == self.overlay.catalog.version
             && old_document.exclusions.is_empty();
         let changes_value = !fields.clone().zip(&field_indexes).all(is_unchanged);
-        if !changes_value && (is_up_to_date || !self.is_left_out(old_document)) {
+        if !changes_value && (is_up_to_date || !self.is_skipped_by_index(old_document)) {
             return Ok(0);
         }
         let byte_count = estimate_new_byte_count(old_document, fields.clone(), &field_indexes);
@@ -209,7 +210,7 @@ impl<'a> Batch<'a> {
     }
 
     /// Returns whether `SKIPINITIALSCAN` keeps `document` out of an index. Any `HSET` adds it.
-    fn is_left_out(&self, document: &DecodedDocument) -> bool {
+    fn is_skipped_by_index(&self, document: &DecodedDocument) -> bool {
         let catalog = &self.overlay.catalog;
         let membership = document.compute_membership(catalog);
         catalog.list_matching_indexes(document.key).any(|index| {

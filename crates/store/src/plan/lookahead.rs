@@ -3,11 +3,11 @@
 //! The searches take no lock, so they overlap the commit and the apply of the preceding record.
 //! Their results are hints: the graph checks them against the state on which the batch is planned.
 
-use super::conform::check_vector;
 use crate::Store;
 use crate::catalog::Catalog;
 use crate::record::TableChange;
 use crate::table::{Table, find_table};
+use crate::value_check::check_vector;
 use hashbrown::HashMap;
 use smallvec::SmallVec;
 use std::sync::Arc;

@@ -14,7 +14,6 @@ mod repairs;
 mod sweep;
 mod training;
 
-pub(crate) use conform::check_vector;
 pub use lookahead::{NeighborFinder, NeighborHints};
 pub use repairs::{RepairSteps, TableRepairs};
 

@@ -36,7 +36,7 @@ impl Sweep {
                 .find_table(table_id)
                 .is_none_or(|table| !table.is_indexed)
         };
-        let has_needless_reference = |(_, value)| match value {
+        let has_obsolete_reference = |(_, value)| match value {
             FieldValue::Inline(_) => false,
             FieldValue::Vector(references) => { references }.any(|reference| {
                 self.evacuated_table_ids.contains(&reference.table_id)
@@ -47,7 +47,7 @@ impl Sweep {
             || (catalog.list_matching_indexes(document.get_key()))
                 .any(|index| index.id.0 > version && !index.definition.skips_initial_scan)
             || (catalog.tables.iter().any(|table| !table.is_indexed)
-                && document.get_fields().any(has_needless_reference))
+                && document.get_fields().any(has_obsolete_reference))
     }
 }
 

@@ -70,14 +70,6 @@ impl<'a> NearestCollector<'a> {
     }
 }
 
-/// Divides the slots of `table` into ranges of up to `batch_length`.
-pub(super) fn split_slots(table: &Table, batch_length: u32) -> impl Iterator<Item = Range<u32>> {
-    let slot_count = table.get_slot_count();
-    (0..slot_count)
-        .step_by(batch_length as usize)
-        .map(move |first_slot| first_slot..first_slot.saturating_add(batch_length).min(slot_count))
-}
-
 /// Replaces `node_ids` by the slots in `slots` that a document refers to.
 pub(crate) fn list_labeled_nodes(table: &Table, slots: Range<u32>, node_ids: &mut Vec<NodeId>) {
     node_ids.clear();
@@ -120,7 +112,7 @@ impl SearchContext {
         mut visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
         self.set_exact_query(clause);
-        for slots in split_slots(&clause.table, SCAN_BATCH_SLOT_COUNT) {
+        for slots in clause.table.split_slots(SCAN_BATCH_SLOT_COUNT) {
             list_labeled_nodes(&clause.table, slots, &mut self.node_ids);
             self.measure_nodes(&clause.table, &mut visit)?;
         }

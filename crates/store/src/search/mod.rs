@@ -7,6 +7,7 @@
 //! 3. `resolve` decides anew on every document that has changed, and writes the response, at one
 //!    position. If too few proposed hits are left, the search starts again.
 
+mod cost;
 mod exact;
 mod filtered;
 mod nearest;

@@ -3,12 +3,11 @@
 use super::Interruption;
 use super::order::{SortColumn, SortPlan};
 use super::view::IndexView;
-use crate::Store;
-use crate::calibration::{EffortModel, get_nominal_width};
+use crate::calibration::EffortModel;
 use crate::catalog::{IndexEntry, IndexId};
-use crate::plan::check_vector;
 use crate::store::{GraphMode, State};
 use crate::table::Table;
+use crate::value_check::check_vector;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -16,12 +15,6 @@ use vecgraft_filter::{CompiledFilter, find_field_index};
 use vecgraft_model::*;
 
 const MAX_RETURN_FIELD_COUNT: usize = 1024;
-/// A search that reads more than about this many bytes should not run on an event loop.
-const EXPENSIVE_BYTE_COUNT: u64 = 8 << 20;
-/// Approximate bytes read per unit of beam width, beyond the re-ranked vectors.
-const BEAM_ENTRY_BYTES: u64 = 4 << 10;
-/// Approximate bytes read and written per returned hit.
-const HIT_BYTES: u64 = 8 << 10;
 
 /// A KNN clause or a `VECTOR_RANGE` term.
 pub(super) struct VectorClause {
@@ -126,7 +119,7 @@ impl SearchPlan {
                 .any(|field| field.attribute == alias)
             {
                 "already exists in the schema"
-            } else if alias == "__position" {
+            } else if alias == POSITION_FIELD {
                 "is reserved"
             } else if self.find_score(definition, alias) != Some(clause_index) {
                 "is specified more than once"
@@ -232,59 +225,4 @@ fn bind_clause(
         score_alias: score_alias.clone(),
         effort_model: state.get_effort_model(table),
     })
-}
-
-impl Store {
-    /// Returns whether `request` may block or take long enough to delay an event loop.
-    pub(crate) fn is_expensive_search(&self, request: &SearchRequest) -> bool {
-        let state = self.state.read();
-        let Ok(index_number) = state.catalog.find_index_number(&request.index_name) else {
-            return false;
-        };
-        let index = &state.catalog.indexes[index_number];
-        let mut tables = index
-            .table_ids
-            .iter()
-            .flatten()
-            .filter_map(|&id| state.find_table(id));
-        if tables.any(|table| !table.vectors.is_resident()) {
-            return true;
-        }
-        let knn_table = request
-            .knn
-            .as_ref()
-            .filter(|_| request.filter == Filter::All)
-            .and_then(|knn| {
-                let field_index = find_field_index(&index.definition, &knn.attribute).ok()?;
-                Some((knn, state.find_table(index.table_ids[field_index]?)?))
-            });
-        let byte_count = match knn_table {
-            Some((knn, table)) => {
-                let live_count = table.count_live_nodes();
-                let traversal = state.get_effort_model(table).plan_traversal(
-                    table,
-                    live_count,
-                    &knn.vector,
-                    knn.neighbor_count,
-                    Some(knn),
-                );
-                let hit_count = knn.neighbor_count.min(live_count as usize) as u64;
-                hit_count * HIT_BYTES
-                    + match traversal {
-                        Some(query) => get_nominal_width(&query) as u64 * BEAM_ENTRY_BYTES,
-                        None => u64::from(live_count) * table.vectors.get_vector_bytes() as u64,
-                    }
-            }
-            None => {
-                let stripes = &state.keyspace.stripes;
-                (stripes[0]
-                    .get_filter_index(index_number)
-                    .get_document_count()
-                    + 1)
-                    * stripes.len() as u64
-                    * 512
-            }
-        };
-        byte_count > EXPENSIVE_BYTE_COUNT
-    }
 }

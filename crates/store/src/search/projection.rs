@@ -7,11 +7,11 @@ use crate::table::Table;
 use smallvec::SmallVec;
 use std::ops::Range;
 use std::sync::Arc;
-use vecgraft_model::{CommandError, NodeId, Projection, ReturnField, SearchResponse};
+use vecgraft_model::{
+    CommandError, NodeId, POSITION_FIELD, Projection, ReturnField, SearchResponse,
+};
 
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
-/// The reply appends this field to every hit, so no other field may have its name.
-const POSITION_FIELD: &[u8] = b"__position";
 
 /// A vector on disk. It is read into the response after the publish lock is released.
 pub(super) struct DeferredRead {

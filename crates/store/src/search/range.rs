@@ -1,6 +1,6 @@
 //! Computes the matches of each `VECTOR_RANGE` term, which the filter then treats as a bitmap.
 
-use super::exact::{list_labeled_nodes, split_slots};
+use super::exact::list_labeled_nodes;
 use super::plan::VectorClause;
 use super::{Interruption, Search};
 use crate::keyspace::{DocumentId, ShardLayout};
@@ -114,7 +114,7 @@ impl Search<'_> {
             return context.measure_all_nodes(clause, visit);
         };
         context.set_exact_query(clause);
-        for slots in split_slots(table, CODE_SCAN_SLOT_COUNT) {
+        for slots in table.split_slots(CODE_SCAN_SLOT_COUNT) {
             list_labeled_nodes(table, slots, &mut context.node_ids);
             loop {
                 if query.result_count * MIN_NODES_PER_RESULT > context.node_ids.len() {

@@ -143,7 +143,7 @@ impl DocumentSource for StripeView<'_> {
             document,
             index: self.index,
         }
-        .get_node_id(field_index, b"")
+        .get_node_id(field_index)
     }
 
     fn get_range_matches(&self, range_index: usize) -> Option<&RoaringBitmap> {

@@ -76,16 +76,12 @@ impl Store {
                     .0,
             )
         };
-        let slot_count = table.get_slot_count();
-        let damaged_slot = (0..slot_count)
-            .step_by(RUN_SLOT_COUNT as usize)
-            .find_map(|start| {
-                let slots = start..slot_count.min(start.saturating_add(RUN_SLOT_COUNT));
-                // A slot that is being written mismatches too, but not under the gate.
-                find_mismatch(slots.clone())?;
-                let _gate = self.apply_gate.read();
-                find_mismatch(slots)
-            });
+        let damaged_slot = table.split_slots(RUN_SLOT_COUNT).find_map(|slots| {
+            // A slot that is being written mismatches too, but not under the gate.
+            find_mismatch(slots.clone())?;
+            let _gate = self.apply_gate.read();
+            find_mismatch(slots)
+        });
         match damaged_slot {
             Some(NodeId(slot)) => Err(format!(
                 "the vector in slot {slot} of table {} does not match its checksum",

@@ -34,11 +34,7 @@ impl State {
         let (expected, actual) = (self.cursor.digests, self.sum_digests());
         compare_digest("document", expected.documents, actual.documents).map_err(Damage::Data)?;
         compare_digest("vector", expected.vectors, actual.vectors).map_err(Damage::Data)?;
-        if let Some(error) = self
-            .tables
-            .iter()
-            .find_map(|table| table.vectors.get_damage())
-        {
+        if let Some(error) = self.get_damage() {
             return Err(Damage::Data(error.to_string()));
         }
         match self.graph_mode {

@@ -23,7 +23,7 @@ pub struct Frontier {
 
 /// Moves the nearest `count` candidates, at least one, to the end. Returns the index of the first,
 /// which is the farthest of them.
-fn gather_nearest(candidates: &mut [Candidate], count: usize) -> usize {
+fn partition_nearest(candidates: &mut [Candidate], count: usize) -> usize {
     let first_index = candidates.len().saturating_sub(count);
     candidates.select_nth_unstable_by_key(first_index, |&candidate| Reverse(candidate));
     first_index
@@ -77,17 +77,17 @@ impl Frontier {
         taken.clear();
         let near_length = (count * NEAR_STEP_COUNT).max(self.far.len() / NEAR_DIVISOR);
         if self.near.len() < count && !self.far.is_empty() {
-            let first_index = gather_nearest(&mut self.far, near_length);
+            let first_index = partition_nearest(&mut self.far, near_length);
             self.threshold = Some(self.far[first_index]);
             self.near.extend(self.far.drain(first_index..));
         } else if self.near.len() > 2 * near_length {
-            let first_index = gather_nearest(&mut self.near, near_length);
+            let first_index = partition_nearest(&mut self.near, near_length);
             self.threshold = Some(self.near[first_index]);
             self.far.extend(self.near.drain(..first_index));
         } else if self.near.is_empty() {
             return;
         }
-        let first_index = gather_nearest(&mut self.near, count);
+        let first_index = partition_nearest(&mut self.near, count);
         self.near[first_index..].sort_unstable_by_key(|&candidate| Reverse(candidate));
         while taken.len() < count
             && let Some(candidate) = self.near.pop_if(|candidate| is_within_bound(*candidate))
@@ -97,8 +97,8 @@ impl Frontier {
     }
 }
 
-/// A direct-mapped cache of link words. An exact set spent half of a traversal on probing and
-/// growing, and few nodes are reached again after they were evicted.
+/// A direct-mapped cache of link words. Few nodes are reached again after their eviction, and an
+/// exact set would double the cost of a traversal.
 #[derive(Default)]
 pub struct NodeCache {
     cells: Vec<u32>,
@@ -113,7 +113,7 @@ impl NodeCache {
 
     /// Returns a function that records a link word and returns whether it was absent.
     #[inline(always)]
-    pub fn open_for_insertion(&mut self) -> impl FnMut(u32) -> bool {
+    pub fn create_inserter(&mut self) -> impl FnMut(u32) -> bool {
         let cells = &mut self.cells[..CACHE_CELL_COUNT];
         |word| {
             let index = word.wrapping_mul(0x9e37_79b1) >> (u32::BITS - CACHE_CELL_COUNT.ilog2());

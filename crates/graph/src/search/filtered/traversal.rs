@@ -59,7 +59,7 @@ pub(super) struct Task<'a, Filter> {
     pub distance_count: usize,
 }
 
-/// When a traversal gives up, in distance computations.
+/// When a traversal stops early, in distance computations.
 #[derive(Clone, Copy)]
 pub(super) enum Budget {
     /// Once the task has done more than this many.
@@ -69,8 +69,7 @@ pub(super) enum Budget {
 }
 
 impl FilteredTraversal {
-    /// Collects up to `width` nodes, and subtracts its distance computations from `budget`. It stops
-    /// early if that runs out.
+    /// Collects up to `width` nodes. It stops early after `max_distance_count` distance computations.
     pub fn traverse_links(
         &mut self,
         probe: &mut impl Probe,
@@ -78,7 +77,7 @@ impl FilteredTraversal {
         seeds: &[u32],
         width: usize,
         filter: &mut dyn FnMut(u32) -> bool,
-        budget: &mut usize,
+        max_distance_count: usize,
     ) {
         let mut task = Task {
             rows,
@@ -92,9 +91,8 @@ impl FilteredTraversal {
             distance_count: 0,
         };
         self.start_from(probe, seeds);
-        self.expand_nodes(probe, &mut task, Budget::Total(*budget));
+        self.expand_nodes(probe, &mut task, Budget::Total(max_distance_count));
         self.candidates.truncate(width);
-        *budget = budget.saturating_sub(task.distance_count);
     }
 
     pub(super) fn start_from(&mut self, probe: &mut impl Probe, seeds: &[u32]) {
@@ -201,7 +199,7 @@ impl FilteredTraversal {
         self.nodes
             .resize(self.expanded_nodes.len() * MAX_ROW_WIDTH, 0);
         let (nodes, mut node_count) = (self.nodes.as_mut_slice(), 0);
-        let mut insert_word = self.measured.open_for_insertion();
+        let mut insert_word = self.measured.create_inserter();
         for &node in &self.expanded_nodes {
             for word in rows.get_words(node) {
                 let word = word.load(Relaxed);

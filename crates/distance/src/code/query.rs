@@ -1,0 +1,266 @@
+//! Estimates distances from a query to codes.
+//!
+//! Estimates are of distances between projections. They omit the part of a vector outside the
+//! quantizer's basis, so drift can make a node seem nearer but cannot hide it.
+
+use super::{CodeLine, FACTOR_OFFSET, LINE_BYTES, Projection, count_components, unpack_factors};
+use crate::kernels::{
+    GROUP_SIZE, KernelTask, Kernels, LINE_COMPONENT_COUNT, LineDots, LineWeights, run_task,
+};
+use crate::lanes::{divide_or_zero, round_to_integer};
+use crate::measure::invert_squared_norm;
+use crate::{Measure, run_vectorized};
+
+/// The mean squared error of the 16 levels of a component, in squared steps.
+const ERROR_PER_COMPONENT: f32 = 0.103;
+
+/// A query for estimating distances to codes, in the units of its measure. It is reusable without
+/// allocation.
+///
+/// An estimate is `offset + norm_weight × squared_norm + dot_weight × step × (dot − dot_origin)`,
+/// where `dot` is the integer dot product of `weights` with the code's components.
+#[derive(Default)]
+pub struct CodeQuery {
+    measure: Measure,
+    pub(super) weights: Vec<LineWeights>,
+    offset: f32,
+    norm_weight: f32,
+    dot_weight: f32,
+    dot_origin: f32,
+    /// Of the projected query.
+    squared_norm: f32,
+}
+
+/// Returns the factor by which a query of `squared_norm` scales squared Euclidean distances.
+fn get_distance_scale(measure: Measure, squared_norm: f32) -> f32 {
+    match measure {
+        Measure::Cosine => 0.5,
+        Measure::InvertedL2 => invert_squared_norm(squared_norm),
+        _ => 1.0,
+    }
+}
+
+impl CodeQuery {
+    /// Estimates `offset` minus the dot product with `projection`.
+    #[inline(always)]
+    pub(crate) fn set_dot_product(&mut self, projection: &Projection, offset: f32) {
+        let lines = &projection.lines;
+        let magnitudes = lines
+            .as_flattened()
+            .iter()
+            .map(|value| value.unsigned_abs());
+        let maximum = magnitudes.fold(0, u32::max) as f32;
+        let inverse_unit = divide_or_zero(127.0, maximum);
+        self.weights
+            .resize(lines.len(), LineWeights([0; LINE_COMPONENT_COUNT]));
+        for (weights, components) in self.weights.iter_mut().zip(lines) {
+            for (weight, &component) in weights.0.iter_mut().zip(components) {
+                *weight = round_to_integer(component as f32 * inverse_unit) as i8;
+            }
+        }
+        self.set_weight_unit(projection.unit * maximum / 127.0, offset);
+        self.squared_norm = projection.squared_norm;
+    }
+
+    /// Estimates the distance to `projection` under any measure but the inner product.
+    #[inline(always)]
+    pub(crate) fn set_distance(&mut self, projection: &Projection, measure: Measure) {
+        self.set_dot_product(projection, 0.0);
+        self.convert_to_distance(projection.squared_norm, measure);
+    }
+
+    /// Estimates the distance to the vector of `code` under any measure but the inner product.
+    #[inline]
+    pub fn set_code(&mut self, code: &[CodeLine], measure: Measure) {
+        self.weights
+            .resize(code.len(), LineWeights([0; LINE_COMPONENT_COUNT]));
+        run_vectorized(
+            #[inline(always)]
+            || {
+                const MASKS: [[i8; LINE_BYTES]; 2] = {
+                    let mut masks = [[-1; LINE_BYTES]; 2];
+                    masks[0]
+                        .split_at_mut(FACTOR_OFFSET)
+                        .1
+                        .copy_from_slice(&[0; 4]);
+                    masks
+                };
+                for (line_index, (weights, line)) in self.weights.iter_mut().zip(code).enumerate() {
+                    let (bytes, mask) = (line.load_bytes(), &MASKS[line_index.min(1)]);
+                    for index in 0..LINE_BYTES {
+                        weights.0[index] = (2 * (bytes[index] & 0x0f) as i8 - 15) & mask[index];
+                        weights.0[LINE_BYTES + index] =
+                            (2 * (bytes[index] >> 4) as i8 - 15) & mask[index];
+                    }
+                }
+                let (step, squared_norm) = unpack_factors(code[0].load_factors());
+                self.set_weight_unit(step / 2.0, 0.0);
+                self.convert_to_distance(squared_norm, measure);
+            },
+        );
+    }
+
+    #[inline(always)]
+    fn set_weight_unit(&mut self, weight_unit: f32, offset: f32) {
+        let mut weight_sum = 0;
+        for weights in &self.weights {
+            // Unsigned byte sums compile to one instruction on most CPUs.
+            let biased = weights
+                .0
+                .iter()
+                .map(|&weight| u32::from(weight as u8 ^ 0x80));
+            weight_sum += biased.sum::<u32>() as i32 - 128 * LINE_COMPONENT_COUNT as i32;
+        }
+        self.dot_origin = 7.5 * weight_sum as f32;
+        self.dot_weight = -weight_unit;
+        self.norm_weight = 0.0;
+        self.measure = Measure::InnerProduct;
+        self.offset = offset;
+    }
+
+    #[inline(always)]
+    fn convert_to_distance(&mut self, squared_norm: f32, measure: Measure) {
+        let scale = get_distance_scale(measure, squared_norm);
+        self.measure = measure;
+        self.offset = scale * squared_norm;
+        self.norm_weight = scale;
+        self.dot_weight *= 2.0 * scale;
+    }
+
+    /// Returns the estimated distance from the vector of `code` below which estimates are mostly
+    /// noise, under any measure but the inner product.
+    pub fn compute_noise_floor(code: &[CodeLine], measure: Measure) -> f32 {
+        /// At this multiple of the quantization error, estimates are wrong by about 10%.
+        const ERROR_MULTIPLE: f32 = 6.0;
+        let (step, squared_norm) = unpack_factors(code[0].load_factors());
+        let error = ERROR_PER_COMPONENT * step * step * count_components(code.len()) as f32;
+        let scale = get_distance_scale(measure, squared_norm);
+        ERROR_MULTIPLE
+            * error
+            * if measure == Measure::InvertedL2 {
+                scale * scale
+            } else {
+                scale
+            }
+    }
+
+    /// Returns the largest estimate that a vector as near as that of `code` is likely to have.
+    /// `estimate` is the expected one, and the bound lies `margin` standard deviations above it. The
+    /// deviation is `observed_deviation` or that of the quantization, whichever is larger.
+    pub fn compute_estimate_bound(
+        &self,
+        code: &[CodeLine],
+        estimate: f32,
+        observed_deviation: f32,
+        margin: f32,
+    ) -> f32 {
+        let squared_gradient = if self.measure == Measure::InnerProduct {
+            self.squared_norm
+        } else {
+            4.0 * self.norm_weight * estimate.max(0.0)
+        };
+        let deviation = unpack_factors(code[0].load_factors()).0
+            * (ERROR_PER_COMPONENT * squared_gradient).sqrt();
+        let bound = estimate + margin * deviation.max(observed_deviation);
+        if self.measure == Measure::InnerProduct || bound.is_nan() {
+            bound
+        } else {
+            bound.max(Self::compute_noise_floor(code, self.measure))
+        }
+    }
+
+    /// Returns the least distance that a vector with the norm of `code` can have.
+    pub fn compute_least_distance(&self, code: &[CodeLine]) -> f32 {
+        if self.measure != Measure::InnerProduct {
+            return 0.0;
+        }
+        self.offset - (self.squared_norm * unpack_factors(code[0].load_factors()).1).sqrt()
+    }
+
+    /// Replaces `estimates` with one estimate for each of `indexes`, whose codes `get_code` returns.
+    #[inline(always)]
+    pub fn estimate_distances<'a>(
+        &self,
+        indexes: &[u32],
+        get_code: impl Fn(u32) -> &'a [CodeLine] + Copy,
+        estimates: &mut Vec<f32>,
+    ) {
+        estimates.resize(indexes.len().next_multiple_of(GROUP_SIZE), 0.0);
+        run_task(EstimateTask {
+            query: self,
+            indexes,
+            get_code,
+            estimates,
+        });
+        estimates.truncate(indexes.len());
+    }
+
+    #[inline(always)]
+    fn estimate_group<'a>(
+        &self,
+        kernels: impl Kernels,
+        indexes: &[u32; GROUP_SIZE],
+        get_code: impl Fn(u32) -> &'a [CodeLine] + Copy,
+    ) -> [f32; GROUP_SIZE] {
+        let LineDots { mut dots, factors } = kernels.compute_line_dots(
+            &self.weights[0],
+            #[inline(always)]
+            |lane| &get_code(indexes[lane])[0],
+        );
+        for (line_index, weights) in self.weights.iter().enumerate().skip(1) {
+            let line_dots = kernels.compute_line_dots(
+                weights,
+                #[inline(always)]
+                |lane| &get_code(indexes[lane])[line_index],
+            );
+            for (dot, line_dot) in dots.iter_mut().zip(line_dots.dots) {
+                *dot += line_dot;
+            }
+        }
+        self.convert_dots(dots, factors)
+    }
+
+    /// Returns the estimate for the integer dot product and the factors of each lane's code.
+    #[inline(always)]
+    pub(super) fn convert_dots(
+        &self,
+        dots: [i32; GROUP_SIZE],
+        factors: [u32; GROUP_SIZE],
+    ) -> [f32; GROUP_SIZE] {
+        let mut estimates = [0.0; GROUP_SIZE];
+        for lane in 0..GROUP_SIZE {
+            let (step, squared_norm) = unpack_factors(factors[lane]);
+            estimates[lane] = (self.offset + self.norm_weight * squared_norm)
+                + (self.dot_weight * step) * (dots[lane] as f32 - self.dot_origin);
+        }
+        if self.measure == Measure::InvertedL2 {
+            for lane in 0..GROUP_SIZE {
+                estimates[lane] *= invert_squared_norm(unpack_factors(factors[lane]).1);
+            }
+        }
+        estimates
+    }
+}
+
+struct EstimateTask<'a, GetCode> {
+    query: &'a CodeQuery,
+    indexes: &'a [u32],
+    get_code: GetCode,
+    estimates: &'a mut [f32],
+}
+
+impl<'a, GetCode: Fn(u32) -> &'a [CodeLine] + Copy> KernelTask for EstimateTask<'_, GetCode> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run(self, kernels: impl Kernels) {
+        let (groups, rest) = self.indexes.as_chunks::<GROUP_SIZE>();
+        // A short group is filled with its first code.
+        let mut last_group = [rest.first().copied().unwrap_or_default(); GROUP_SIZE];
+        last_group[..rest.len()].copy_from_slice(rest);
+        for (group_index, estimates) in self.estimates.as_chunks_mut().0.iter_mut().enumerate() {
+            let indexes = groups.get(group_index).unwrap_or(&last_group);
+            *estimates = self.query.estimate_group(kernels, indexes, self.get_code);
+        }
+    }
+}
