@@ -299,6 +299,7 @@ fn write_vectors(table: &Table, change: &TableChange) -> Result<(), VectorError>
     table.reserve_slots(change.slot_count);
     // These labels are clear already. Writing them takes their page faults outside the publish lock.
     (change.inserts.iter()).for_each(|(node_id, _)| table.set_label(*node_id, None));
+    (change.releases.iter()).for_each(|node_id| table.prefetch_label(*node_id));
     let graph = table.graph.load_full();
     if change.count_vector_bytes() < PARALLEL_MIN_VECTOR_BYTES {
         return table.write_vectors(graph.as_deref(), &change.inserts);

@@ -14,6 +14,7 @@ mod keyspace;
 mod local_links;
 mod overlay;
 mod plan;
+mod publish_lock;
 mod read;
 mod rebuild;
 mod recent_changes;

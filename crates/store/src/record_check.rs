@@ -153,8 +153,13 @@ pub fn preview_changes(record: &Record, locations: &[KeyLocation], keyspace: &Ke
     {
         keyspace.prefetch_lookups(locations.iter().copied());
         for (change, location) in changes.iter().zip(locations) {
-            let documents = keyspace.stripes[location.stripe_index as usize].get_documents();
-            let old_entry = documents.find_document(location.stripe_hash, change.get_key());
+            let stripe = &keyspace.stripes[location.stripe_index as usize];
+            let old_entry =
+                (stripe.get_documents()).find_document(location.stripe_hash, change.get_key());
+            stripe.prefetch_write(
+                old_entry.map(|(slot_index, _)| slot_index),
+                change.get_document(),
+            );
             if let Some((_, old_document)) = old_entry.filter(|_| !record.clears_keyspace) {
                 document_digest -= old_document.compute_digest();
                 node_balance -= hash_references(old_document);

@@ -9,6 +9,7 @@
 use crate::calibration::QuerySampler;
 use crate::catalog::Catalog;
 use crate::keyspace::{Keyspace, MAX_SHARD_COUNT, ShardLayout};
+use crate::publish_lock::PublishLock;
 use crate::recent_changes::RecentChanges;
 use crate::table::{Table, find_table};
 use parking_lot::RwLock;
@@ -60,8 +61,7 @@ pub(crate) struct State {
 pub struct Store {
     pub(crate) options: StoreOptions,
     pub(crate) apply_gate: RwLock<()>,
-    /// The publish lock.
-    pub(crate) state: RwLock<State>,
+    pub(crate) state: PublishLock<State>,
     /// Set before an entry changes anything.
     pub(crate) started_index: AtomicU64,
     pub(crate) query_sampler: QuerySampler,
@@ -132,7 +132,7 @@ impl Store {
             options,
             apply_gate: RwLock::default(),
             started_index: AtomicU64::new(state.cursor.log_index),
-            state: RwLock::new(state),
+            state: PublishLock::new(state),
             query_sampler: QuerySampler::default(),
             memory_damage: OnceLock::new(),
         }

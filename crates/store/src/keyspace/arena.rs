@@ -109,6 +109,13 @@ impl Arena {
         moved_cell.first_chunk().copied().map(u32::from_le_bytes)
     }
 
+    /// Returns the slot that refers to the last packed cell for documents of `byte_count` bytes.
+    pub fn get_last_owner(&self, byte_count: u32) -> Option<u32> {
+        let (class, cell_bytes) = get_size_class(byte_count)?;
+        let last_cell = self.classes.get(class)?.rchunks(cell_bytes).next()?;
+        last_cell.first_chunk().copied().map(u32::from_le_bytes)
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         self.memory_bytes
     }

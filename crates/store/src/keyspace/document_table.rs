@@ -223,6 +223,21 @@ impl DocumentTable {
         }
     }
 
+    /// Prefetches for a write of `document` to the occupied `slot_index` or to a new slot. Returns
+    /// the index of the slot that is likely to be written.
+    pub fn prefetch_write(&self, slot_index: Option<u32>, document: Option<Document>) -> u32 {
+        let old_document = slot_index.and_then(|slot_index| self.get_document(slot_index));
+        for document in old_document.into_iter().chain(document) {
+            if let Some(moved_index) = self.arena.get_last_owner(document.get_bytes().len() as u32)
+            {
+                self.prefetch_slot(moved_index);
+            }
+        }
+        let slot_index = slot_index.unwrap_or(self.first_free_index.min(self.get_slot_count()));
+        self.prefetch_slot(slot_index);
+        slot_index
+    }
+
     #[inline]
     fn get_bucket_index(&self, bucket_hash: u32) -> usize {
         let level_size = 1 << self.buckets.len().ilog2();

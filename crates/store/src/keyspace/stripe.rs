@@ -163,6 +163,15 @@ impl Stripe {
         old_filters.into_vec()
     }
 
+    /// Loads what `write_document` will touch into the CPU cache. `slot_index` is that of the key,
+    /// if it is stored.
+    pub fn prefetch_write(&self, slot_index: Option<u32>, document: Option<Document>) {
+        let slot_index = self.documents.prefetch_write(slot_index, document);
+        for (_, filter) in &self.filters {
+            std::hint::black_box(filter.contains_document(slot_index));
+        }
+    }
+
     /// Stores `document` under `key`, or deletes the key if it is `None`. Returns the key's slot
     /// index, or `None` if there was nothing to delete.
     #[inline]

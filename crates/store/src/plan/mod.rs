@@ -375,6 +375,7 @@ impl<'a> Batch<'a> {
     }
 }
 
+/// Unlike the disk limit, the memory limit admits changes of expiry times and aliases.
 fn adds_data(command: &DataCommand) -> bool {
     use WriteCommand::*;
     matches!(
