@@ -34,13 +34,14 @@ impl Node {
         self.context.writes.wait_for_capacity().await;
     }
 
-    /// Queues `transaction`. Transactions take effect in the order of these calls.
-    pub fn submit(&self, transaction: Transaction) -> PendingWrite {
+    /// Queues `transaction`, which holds about `byte_count` bytes of memory. Transactions take
+    /// effect in the order of these calls.
+    pub fn submit(&self, transaction: Transaction, byte_count: usize) -> PendingWrite {
         let context = &self.context;
         // A new leader that already serves reads accepts writes after one more commit.
         let is_about_to_accept = || context.is_leader() && self.get_serving_store().is_ok();
         if context.writes.is_accepting() || is_about_to_accept() {
-            context.writes.push_transaction(transaction)
+            context.writes.push_transaction(transaction, byte_count)
         } else {
             PendingWrite::from_error(context.describe_write_refusal())
         }

@@ -102,6 +102,7 @@ impl Applier {
         };
         if !is_serving && position >= self.served_position && self.is_caught_up(store) && has_role()
         {
+            self.served_position = position;
             self.set_stage(Stage::Serving);
             tracing::info!(%position, "serving reads");
             is_serving = true;

@@ -6,7 +6,7 @@
 use super::queue::ReplySender;
 use std::collections::VecDeque;
 use std::mem::take;
-use vecgraft_model::{CommandError, DataCommand, Transaction, WriteCommand};
+use vecgraft_model::{CommandError, DataCommand, Transaction};
 use vecgraft_store::{Maintenance, NeighborHints};
 
 pub(super) const MAX_BATCH_TRANSACTION_COUNT: usize = 4096;
@@ -107,8 +107,12 @@ impl Backlog {
         size.fills_batches(QUEUED_BATCH_COUNT)
     }
 
-    pub fn push_write(&mut self, transaction: Transaction, reply_sender: ReplySender) {
-        let byte_count = transaction.iter().map(estimate_bytes).sum();
+    pub fn push_write(
+        &mut self,
+        transaction: Transaction,
+        byte_count: usize,
+        reply_sender: ReplySender,
+    ) {
         self.byte_count += byte_count;
         self.writes.push_back(QueuedWrite {
             transaction,
@@ -186,28 +190,26 @@ impl Backlog {
     }
 }
 
-fn estimate_bytes(command: &DataCommand) -> usize {
-    let argument_bytes = match command {
-        DataCommand::Write(WriteCommand::HashSet { key, fields, .. }) => {
-            let field_bytes = fields.iter().map(|(name, value)| name.len() + value.len());
-            key.len() + field_bytes.sum::<usize>()
-        }
-        DataCommand::Write(WriteCommand::HashSetIfAbsent { value, .. }) => value.len(),
-        DataCommand::Write(WriteCommand::Delete { keys }) => {
-            keys.iter().map(|key| size_of_val(key) + key.len()).sum()
-        }
-        _ => 0,
-    };
-    size_of::<DataCommand>() + argument_bytes
-}
-
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
+    use vecgraft_model::WriteCommand;
 
     pub fn create_delete(index: usize) -> Transaction {
         let keys = vec![index.to_string().into()];
         vec![DataCommand::Write(WriteCommand::Delete { keys })]
+    }
+
+    #[test]
+    fn limit_the_backlog_and_a_batch_by_bytes() {
+        let mut backlog = Backlog::default();
+        for index in 0..2 * QUEUED_BATCH_COUNT {
+            assert!(!backlog.is_full());
+            let reply_sender = tokio::sync::oneshot::channel().0;
+            backlog.push_write(create_delete(index), MAX_BATCH_BYTES / 2, reply_sender);
+        }
+        assert!(backlog.is_full());
+        assert_eq!(backlog.take_batch().transactions.len(), 2);
     }
 
     #[test]
@@ -217,7 +219,7 @@ pub(super) mod tests {
             .map(create_delete)
             .collect();
         for transaction in &writes {
-            backlog.push_write(transaction.clone(), tokio::sync::oneshot::channel().0);
+            backlog.push_write(transaction.clone(), 1, tokio::sync::oneshot::channel().0);
         }
         for sequence in 0..5 {
             let expected = (sequence, writes[sequence as usize].clone());

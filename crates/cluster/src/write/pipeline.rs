@@ -20,6 +20,8 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(10);
 /// A batch without writes does more background work, and would delay a client's next write. It
 /// starts only this long after the last reply.
 const BACKGROUND_DELAY: Duration = Duration::from_millis(2);
+/// A batch that takes longer is logged, with the time of each stage.
+const SLOW_BATCH_THRESHOLD: Duration = Duration::from_millis(250);
 
 pub(crate) fn run_pipeline(context: Arc<Context>) {
     while !context.shutdown.is_cancelled() {
@@ -152,6 +154,7 @@ impl<'a> Leadership<'a> {
     /// Plans, commits and answers `batch`. Returns false if that failed.
     fn commit_batch(&mut self, mut batch: Batch) -> bool {
         let _batch_guard = self.context.writes.batch_lock.blocking_lock();
+        let (start_time, write_count) = (Instant::now(), batch.transactions.len());
         self.planner.hints = std::mem::take(&mut batch.hints);
         let PlannedBatch {
             record,
@@ -163,6 +166,7 @@ impl<'a> Leadership<'a> {
             &batch.maintenance,
             get_unix_ms(),
         );
+        let plan_duration = start_time.elapsed();
         if batch.is_full {
             self.context.writes.resume_lookahead();
         }
@@ -174,6 +178,14 @@ impl<'a> Leadership<'a> {
             self.commit_and_reply(batch, record, results)
         });
         self.planner.repairs = repairs;
+        if start_time.elapsed() > SLOW_BATCH_THRESHOLD {
+            tracing::warn!(
+                write_count,
+                plan_ms = plan_duration.as_millis(),
+                commit_and_apply_ms = (start_time.elapsed() - plan_duration).as_millis(),
+                "a batch was slow"
+            );
+        }
         is_committed
     }
 

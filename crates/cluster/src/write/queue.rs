@@ -113,10 +113,10 @@ impl WriteQueue {
         }
     }
 
-    pub fn push_transaction(&self, transaction: Transaction) -> PendingWrite {
+    pub fn push_transaction(&self, transaction: Transaction, byte_count: usize) -> PendingWrite {
         let (sender, receiver) = oneshot::channel();
         let mut pending = self.pending.lock();
-        pending.backlog.push_write(transaction, sender);
+        pending.backlog.push_write(transaction, byte_count, sender);
         self.publish_backlog(&mut pending);
         if pending.backlog.is_batch_ready() {
             self.work_added.notify_one();
@@ -198,7 +198,7 @@ mod tests {
         let queue = WriteQueue::default();
         for index in 0..QUEUED_BATCH_COUNT * MAX_BATCH_TRANSACTION_COUNT {
             assert!(queue.wait_for_capacity().now_or_never().is_some());
-            queue.push_transaction(create_delete(index));
+            queue.push_transaction(create_delete(index), 1);
         }
         let mut waiter = Box::pin(queue.wait_for_capacity());
         assert!(waiter.as_mut().now_or_never().is_none());

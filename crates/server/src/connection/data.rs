@@ -27,6 +27,7 @@ impl Connection {
     pub(super) async fn execute_data_command(
         &mut self,
         command: DataCommand,
+        byte_count: usize,
         min_position: Option<Position>,
     ) -> Result<(), CloseReason> {
         if !self.wait_for_position(min_position).await? {
@@ -35,7 +36,7 @@ impl Connection {
         let reports_position = min_position.is_some();
         let shape = ReplyShape::Single { reports_position };
         let DataCommand::Read(read) = command else {
-            return self.submit_writes(vec![command], shape).await;
+            return self.submit_writes(vec![command], byte_count, shape).await;
         };
         self.channel.finish_writes().await?;
         let start_time = Instant::now();
@@ -73,6 +74,7 @@ impl Connection {
     pub(super) async fn submit_writes(
         &mut self,
         transaction: Transaction,
+        byte_count: usize,
         shape: ReplyShape,
     ) -> Result<(), CloseReason> {
         self.channel
@@ -80,7 +82,7 @@ impl Connection {
             .await?;
         self.channel
             .replies
-            .push_write(self.server.node.submit(transaction), shape);
+            .push_write(self.server.node.submit(transaction, byte_count), shape);
         Ok(())
     }
 

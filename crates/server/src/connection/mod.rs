@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 use subscriptions::Subscriptions;
 use tokio::sync::OwnedSemaphorePermit;
 use transaction::QueuedTransaction;
-use vecgraft_model::{CommandError, Reply};
+use vecgraft_model::{CommandError, DataCommand, Reply};
 use vecgraft_protocol::{
     Command, CommandParser, NodeCommand, ProtocolError, Request, RequestLimits, RequestParser,
     SessionCommand,
@@ -245,6 +245,7 @@ impl Connection {
         if request.is_err() && is_http_request(&self.arguments) {
             return Err(CloseReason::HttpRequest);
         }
+        let byte_count = estimate_command_bytes(&self.arguments);
         if let Some(transaction) = &mut self.transaction {
             transaction.count_request(&self.arguments);
         }
@@ -263,7 +264,9 @@ impl Connection {
                 min_position,
             }) => match command {
                 Command::Data(command) => {
-                    return self.execute_data_command(command, min_position).await;
+                    return self
+                        .execute_data_command(command, byte_count, min_position)
+                        .await;
                 }
                 Command::Session(command) => return self.execute_session_command(command).await,
                 Command::Node(command) => {
@@ -338,6 +341,12 @@ impl Connection {
     fn write_invalid(&mut self, message: impl Into<String>) {
         self.write_reply(&Reply::Error(CommandError::Invalid(message.into())));
     }
+}
+
+/// Returns about how much memory the command that was parsed from `arguments` holds.
+fn estimate_command_bytes(arguments: &[Bytes]) -> usize {
+    let text_bytes: usize = arguments.iter().map(Bytes::len).sum();
+    size_of::<DataCommand>() + size_of_val(arguments) + text_bytes
 }
 
 fn is_http_request(arguments: &[Bytes]) -> bool {

@@ -205,6 +205,7 @@ impl Connection {
         transaction: QueuedTransaction,
         min_position: Option<Position>,
     ) -> Result<(), CloseReason> {
+        let byte_count = transaction.get_byte_count();
         let QueuedTransaction {
             commands, slots, ..
         } = transaction;
@@ -227,7 +228,7 @@ impl Connection {
             .iter()
             .any(|command| matches!(command, DataCommand::Write(_)))
         {
-            return self.submit_writes(commands, shape).await;
+            return self.submit_writes(commands, byte_count, shape).await;
         }
         let reads = commands.into_iter().filter_map(|command| match command {
             DataCommand::Read(read) => Some(read),
