@@ -6,6 +6,7 @@ product as it is.
 
 ## Replication and consensus
 
+- [Shipping the graph: link edits, slot ids and a torn copy](shipping-the-graph.md)
 - [One log and one applier on every node](one-log-one-applier.md)
 - [Which Raft, and how much of it](raft-library.md)
 - [A restarted voter takes a new Raft id, always](voter-recovery.md)
@@ -62,4 +63,5 @@ product as it is.
 - [Benchmark data and ground truth](benchmark-data-and-ground-truth.md)
 - [The history checker and the fault driver](history-checker.md)
 - [Simulating consensus, and what it found](consensus-simulation.md)
+- [Runs at scale](scale-runs.md)
 - [Tests that failed only on a busy machine](flaky-tests.md)

@@ -56,3 +56,13 @@ each later command begins by reading every document's `row`. The same scan after
 A fixed-rate client on tokio would send up to 1 ms late, because its timers have that resolution,
 and latency counts from the scheduled time against a 2 ms target. The driver therefore uses `ppoll`
 with the thread's timer slack set to 1 ns, on a few connections for each thread.
+
+## Two stalls of the client that looked like the server's
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| One pause of about 55 ms in each `bench search --rate` at 20M, which a second client did not see | Reading all keys frees a few hundred MB. mimalloc returns them to the kernel 4 s later, on whichever thread next frees a page, so the warm-up of 1 s did not cover it. `strace` of a run on 20M sparse keys showed a client thread in `madvise` for 50 ms, for 195 MiB. | Collect before clients start. The same trace then had no such call during the measurement. |
+| None had been traced to it | Starting a node forked the client, because `pre_exec` rules out `posix_spawn`. A fork took 62 to 75 ms with 3 GiB resident, against 0.2 ms for a spawn, and blocks every thread that faults a page. It fell into each restart of a node, and grew with the history: 10 GB after an hour. | A hidden subcommand sets the namespace, cores and parent-death signal, then executes the server. It replaces the crate's only `unsafe` block, and a shell that `time-to-serve` had forked ahead of time. |
+
+So the write delays that `bench faults` reported for a follower's return before this change include an
+unknown share of the client's own stall. `bench record` starts no node and was not affected.

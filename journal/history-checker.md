@@ -192,6 +192,22 @@ for each minute, names the primary, and separates failovers from steady latency.
 | The write delay on losing a follower | The three phases had replaced the figure from loss to rejoin, and the headline gave only the first. An outage across the restart was also split in two. | `overall` is that figure again. |
 | Field writes leave links alone | Retrying until one round passed hid a defect that acts only once, such as on a document's first new field. | The vector digest may never change. A second case has too few rows for a quantizer, and gets no retry. |
 
+## Checks that could pass without checking
+
+A reading of the whole crate by someone who had not written it found these.
+
+| Gap | Change |
+|---|---|
+| A soak restarted every node every few minutes, so a leak could not show in its trend | Node 0 and one read replica are never restarted. The first version replaced a kill of node 0 by a handover. Leadership then alternated in step with the schedule, and 70 s passed without one kill; now the successor is killed. |
+| A node that crashed on `SIGTERM`, or hung and was killed after 120 s, passed | Its exit status is checked |
+| A history in which no search, read or write succeeded had no violation | It fails |
+| Filter indexes were checked only through the hits and the recall of searches | The audit compares the match count of one filter on each field with the documents |
+| `search --filter mixed` reported the recall of its unfiltered half only | It reports the lower one |
+| `--kill-voter-after` killed nothing if the replicas served first, and reported a time anyway | The run fails |
+| From the second trial on, the raw copy used the link that `--slow-replica-mbit` had slowed | The link is reset |
+| A failed connection was dated at the end of its attempt, up to 1 s late. That may be the one search that failed outside any fault. | It spans the attempt, and keeps its whole message |
+| An exception ended a thread of the failover tests without failing them | It is raised |
+
 ## The cost of a check
 
 The check of ten minutes had not ended after six more on 4 cores. In a build without link-time

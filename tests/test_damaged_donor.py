@@ -68,25 +68,27 @@ def read_vectors(node: Node) -> list[bytes]:
     return list(pipeline.execute())
 
 
-@pytest.mark.parametrize("victim_role", ["follower", "primary"])
-def test_replace_the_data_of_a_damaged_donor(cluster: Cluster, victim_role: str) -> None:
+@pytest.mark.parametrize("damaged_role", ["follower", "primary"])
+def test_replace_the_data_of_a_damaged_donor(cluster: Cluster, damaged_role: str) -> None:
     voters = cluster.start_voters()
     primary = cluster.wait_for_primary(voters)
     write_documents(primary)
     wait_for_convergence(voters)
     followers = [voter for voter in voters if voter != primary]
     # The other follower is the origin, which may send nothing but documents and labels.
-    victim = primary if victim_role == "primary" else max(followers, key=lambda node: node.address)
-    flip_vector_bits(victim)
+    damaged_node = (
+        primary if damaged_role == "primary" else max(followers, key=lambda node: node.address)
+    )
+    flip_vector_bits(damaged_node)
     replicas: list[Node] = []
-    # A sync stripes its chunks over the voters, and a short one may take none from the victim.
-    while "memory is damaged" not in victim.read_log():
+    # A sync stripes its chunks over the voters, and a short one may take none from that node.
+    while "memory is damaged" not in damaged_node.read_log():
         assert len(replicas) < 20
         replicas.append(cluster.start_replica(*voters).wait_until_serving())
         assert read_vectors(replicas[-1]) == VECTORS
         replicas[-1].kill()
-    wait_until(lambda: "fetching a snapshot" in victim.read_log(), "the victim's resync")
-    assert read_vectors(victim.wait_until_serving()) == VECTORS
+    wait_until(lambda: "fetching a snapshot" in damaged_node.read_log(), "a resync")
+    assert read_vectors(damaged_node.wait_until_serving()) == VECTORS
     assert sum("memory is damaged" in voter.read_log() for voter in voters) == 1
 
 

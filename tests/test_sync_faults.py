@@ -1,18 +1,16 @@
 """Syncs that are slow, stalled or lose their donor, while writes continue."""
 
-import contextlib
 import re
 import threading
 import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+from contextlib import AbstractContextManager
 
 import numpy as np
 import pytest
 import redis
 
-from harness import Cluster, Node, Proxy, encode_vector, wait_for_convergence, wait_until
+from harness import Cluster, Node, encode_vector, wait_for_convergence, wait_until
+from harness.background import run_in_background
 
 MIB = 1 << 20
 BATCH_SIZE = 50
@@ -37,25 +35,17 @@ class Catalog:
     def get_vector_bytes(self) -> int:
         return self.key_count * self.dimension * 4
 
-    @contextlib.contextmanager
-    def keep_writing(self, writes_per_second: float) -> Iterator[None]:
+    def write_in_background(self, writes_per_second: float) -> AbstractContextManager[None]:
         """Inserts, overwrites and deletes on another thread. A failed write fails the test."""
-        is_stopped = threading.Event()
 
-        def write_batches() -> None:
+        def write_batches(stop: threading.Event) -> None:
             due_time = time.monotonic()
-            while not is_stopped.wait(due_time - time.monotonic()):
+            while not stop.wait(due_time - time.monotonic()):
                 keys = self._random.integers(0, self.key_count * 5 // 4, BATCH_SIZE)
                 self._write_keys(keys.tolist(), BATCH_SIZE // 5)
                 due_time += BATCH_SIZE / writes_per_second
 
-        with ThreadPoolExecutor(1) as executor:
-            writer = executor.submit(write_batches)
-            try:
-                yield
-            finally:
-                is_stopped.set()
-            writer.result()
+        return run_in_background(write_batches)
 
     def assert_synced(self, primary: Node, replica: Node) -> None:
         """Asserts that `replica` holds exactly the written vectors, and the primary's graph."""
@@ -87,28 +77,15 @@ class Catalog:
         self.write_count += len(keys)
 
 
-def start_proxied_primary(cluster: Cluster, **flags: object) -> tuple[Node, Proxy]:
-    """Clients reach the primary directly, and other nodes through the proxy."""
-    primary = cluster.create_node(**flags)
-    proxy = cluster.create_proxy(primary)
-    return cluster.wait_for_primary([primary.start(advertise=proxy.address)]), proxy
-
-
 def count_syncs(replica: Node) -> int:
     return replica.read_log().count("fetching a snapshot")
 
 
-def read_resident_bytes(node: Node) -> int:
-    assert node.process is not None
-    status = Path(f"/proc/{node.process.pid}/status").read_text()
-    return int(status.split("RssAnon:")[1].split()[0]) * 1024
-
-
 def test_refuse_searches_until_a_slow_sync_is_consistent(cluster: Cluster) -> None:
-    primary, proxy = start_proxied_primary(cluster)
+    primary, proxy = cluster.start_proxied_primary()
     catalog = Catalog(primary, 50_000, 256)
     proxy.bytes_per_second = 12 * MIB
-    with catalog.keep_writing(1000):
+    with catalog.write_in_background(1000):
         start_position = primary.get_position()
         replica = cluster.start_replica(proxy, shards=6)
         with pytest.raises(redis.BusyLoadingError):
@@ -121,11 +98,11 @@ def test_refuse_searches_until_a_slow_sync_is_consistent(cluster: Cluster) -> No
 
 
 def test_sync_once_when_writes_exceed_the_log_retention(cluster: Cluster) -> None:
-    primary, proxy = start_proxied_primary(cluster, log_retention=0)
+    primary, proxy = cluster.start_proxied_primary(log_retention=0)
     catalog = Catalog(primary, 50_000, 256)
     # The writes take 2 MB/s of the link, which leaves about 30 s for the snapshot.
     proxy.bytes_per_second = 4.2e6
-    with catalog.keep_writing(1600):
+    with catalog.write_in_background(1600):
         replica = cluster.start_replica(proxy, shards=6, log_retention=0)
         replica.wait_until_serving(timeout_s=180)
     catalog.assert_synced(primary, replica)
@@ -133,11 +110,11 @@ def test_sync_once_when_writes_exceed_the_log_retention(cluster: Cluster) -> Non
 
 
 def test_bound_the_memory_of_a_donor_whose_replica_stalls(cluster: Cluster) -> None:
-    primary, proxy = start_proxied_primary(cluster)
+    primary, proxy = cluster.start_proxied_primary()
     catalog = Catalog(primary, 200_000, 128)
     proxy.bytes_per_second = 30 * MIB
-    with catalog.keep_writing(2000):
-        start_bytes = read_resident_bytes(primary)
+    with catalog.write_in_background(2000):
+        start_bytes = primary.read_memory_bytes("RssAnon")
         replica = cluster.start_replica(proxy, shards=6)
         wait_until(lambda: proxy.forwarded_byte_count > 30 * MIB, "a third of the snapshot")
         proxy.pause()
@@ -146,7 +123,7 @@ def test_bound_the_memory_of_a_donor_whose_replica_stalls(cluster: Cluster) -> N
             time.sleep(1)
             wait_until(lambda count=write_count: catalog.write_count > count, "a write", 10)  # type: ignore[misc]
             assert len(catalog.search_nearest(primary)) == 10
-            assert read_resident_bytes(primary) - start_bytes < 256 * MIB
+            assert primary.read_memory_bytes("RssAnon") - start_bytes < 256 * MIB
         assert replica.get_info()["state"] == "syncing"
         proxy.bytes_per_second = None
         proxy.resume()
@@ -155,9 +132,9 @@ def test_bound_the_memory_of_a_donor_whose_replica_stalls(cluster: Cluster) -> N
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-@pytest.mark.parametrize("victim_role", ["origin", "primary"])
+@pytest.mark.parametrize("failed_role", ["origin", "primary"])
 def test_keep_the_loaded_chunks_when_a_donor_fails(
-    cluster: Cluster, fault: str, victim_role: str
+    cluster: Cluster, fault: str, failed_role: str
 ) -> None:
     voters = [cluster.create_node(shards=shard_count) for shard_count in (4, 2, 7)]
     proxies = [cluster.create_proxy(voter) for voter in voters]
@@ -178,11 +155,13 @@ def test_keep_the_loaded_chunks_when_a_donor_fails(
     fault_bytes = start_bytes + catalog.get_vector_bytes() // 4
     wait_until(lambda: count_forwarded_bytes() > fault_bytes, "a quarter of the snapshot")
     origin = next(voter for voter in voters if "sending a snapshot" in voter.read_log())
-    victim = origin if victim_role == "origin" else primary
-    getattr(victim, fault)()
+    failed_node = origin if failed_role == "origin" else primary
+    getattr(failed_node, fault)()
     replica.wait_until_serving()
 
-    catalog.assert_synced(cluster.wait_for_primary([v for v in voters if v != victim]), replica)
+    catalog.assert_synced(
+        cluster.wait_for_primary([v for v in voters if v != failed_node]), replica
+    )
     assert count_syncs(replica) == 1
     match = re.search(r"total_bytes=(\d+) elapsed_ms=\d+ received_bytes=(\d+)", replica.read_log())
     assert match is not None
@@ -192,7 +171,7 @@ def test_keep_the_loaded_chunks_when_a_donor_fails(
 
 
 def test_send_about_one_copy_to_replicas_that_start_together(cluster: Cluster) -> None:
-    primary, proxy = start_proxied_primary(cluster)
+    primary, proxy = cluster.start_proxied_primary()
     catalog = Catalog(primary, 40_000, 256)
     proxy.bytes_per_second = 6 * MIB
     replicas = [cluster.start_replica(proxy, shards=count) for count in (1, 6, 24, 96)]

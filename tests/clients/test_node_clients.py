@@ -67,9 +67,8 @@ def test_follow_failovers_through_sentinel(cluster: Cluster, name: str) -> None:
 
 @pytest.mark.parametrize("name", SCRIPTS)
 def test_read_from_replica_only_once_it_serves(cluster: Cluster, name: str) -> None:
-    primary = cluster.create_node()
-    proxy = cluster.create_proxy(primary, bytes_per_second=200_000)
-    cluster.wait_for_primary([primary.start(advertise=proxy.address)])
+    primary, proxy = cluster.start_proxied_primary()
+    proxy.bytes_per_second = 200_000
     for number in range(20):
         primary.execute("HSET", number, "f", bytes(1 << 20))
     replica = cluster.start_replica(proxy)

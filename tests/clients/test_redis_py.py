@@ -105,9 +105,8 @@ def test_follow_failover_through_sentinel(cluster: Cluster, protocol: int) -> No
 
 
 def test_discover_replica_only_once_it_serves(cluster: Cluster) -> None:
-    primary = cluster.create_node()
-    proxy = cluster.create_proxy(primary, bytes_per_second=200_000)
-    cluster.wait_for_primary([primary.start(advertise=proxy.address)])
+    primary, proxy = cluster.start_proxied_primary()
+    proxy.bytes_per_second = 200_000
     for number in range(20):
         primary.execute("HSET", number, "f", bytes(1 << 20))
     sentinel = Sentinel([("127.0.0.1", primary.port)])

@@ -8,12 +8,7 @@ from functools import partial
 from pathlib import Path
 
 import pytest
-from checked_load import (
-    DIMENSION,
-    KEY_COUNT,
-    CheckedLoad,
-    kill_during_checkpoint,
-)
+from checked_load import DIMENSION, KEY_COUNT, CheckedLoad, kill_during_checkpoint
 
 from harness import Cluster, Node, Proxy, wait_for_convergence, wait_until
 from harness.background import run_in_background
@@ -101,9 +96,7 @@ STAGES: dict[str, Callable[[Setup], None]] = {
 def test_answer_correctly_after_a_kill_with_own_old_and_empty_directory(
     cluster: Cluster, tmp_path: Path, stage: str
 ) -> None:
-    primary = cluster.create_node()
-    proxy = cluster.create_proxy(primary)
-    cluster.wait_for_primary([primary.start(advertise=proxy.address)])
+    primary, proxy = cluster.start_proxied_primary()
     load = CheckedLoad(primary, seed=list(STAGES).index(stage))
     load.load_documents()
     replica = cluster.start_replica(proxy, shards=6).wait_until_serving()

@@ -5,12 +5,14 @@ import shutil
 import threading
 import time
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import redis
 
 from harness import Node, encode_vector, wait_for_convergence, wait_until
+from harness.background import run_in_background
 from harness.products import CREATE_PRODUCTS, build_search
 
 REFUSAL_PREFIXES = ("LOADING", "READONLY", "NOREPLICAS")
@@ -79,19 +81,15 @@ class FailoverLoad:
         self.unknown: list[int] = []
         self.violations: list[str] = []
         self.search_failure_counts = {node.address: 0 for node in nodes}
-        self._stop = threading.Event()
-        self._threads = [threading.Thread(target=self._run_searches, args=(n,)) for n in nodes]
-        self._threads.append(threading.Thread(target=self._run_writes))
+        searchers = (partial(self._run_searches, node) for node in nodes)
+        self._threads = run_in_background(self._run_writes, *searchers)
 
     def __enter__(self) -> "FailoverLoad":
-        for thread in self._threads:
-            thread.start()
+        self._threads.__enter__()
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._stop.set()
-        for thread in self._threads:
-            thread.join()
+        self._threads.__exit__(None, None, None)
 
     def wait_for_writes(self, write_count: int = 100) -> None:
         expected_count = len(self.acknowledged) + write_count
@@ -105,16 +103,16 @@ class FailoverLoad:
         assert not set(self.acknowledged) - keys, "acknowledged writes are missing"
         assert not set(self.refused) & keys, "refused writes were applied"
 
-    def _run_writes(self) -> None:
+    def _run_writes(self, stop: threading.Event) -> None:
         clients = itertools.cycle([node.connect(socket_timeout=5) for node in self.nodes])
         client, last_position = next(clients), 0
-        for number in itertools.takewhile(lambda _: not self._stop.is_set(), itertools.count()):
+        for number in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
             try:
                 # A connection that fails here has carried no write.
                 client.ping()
             except redis.RedisError:
                 client = next(clients)
-                self._stop.wait(0.005)
+                stop.wait(0.005)
                 continue
             try:
                 position = send_write(client, number)
@@ -122,16 +120,16 @@ class FailoverLoad:
                 is_refused = get_error_prefix(error) in REFUSAL_PREFIXES
                 (self.refused if is_refused else self.unknown).append(number)
                 client = next(clients)
-                self._stop.wait(0.005)
+                stop.wait(0.005)
                 continue
             if position <= last_position:
                 self.violations.append(f"write at position {position} after {last_position}")
             last_position = position
             self.acknowledged.append(number)
 
-    def _run_searches(self, node: Node) -> None:
+    def _run_searches(self, node: Node, stop: threading.Event) -> None:
         client, last_position = node.connect(socket_timeout=5), 0
-        while not self._stop.wait(0.005):
+        while not stop.wait(0.005):
             try:
                 position = client.execute_command("WITHPOSITION", *build_search(0))[0]
             except redis.RedisError:

@@ -42,23 +42,23 @@ def test_fail_over_under_load_without_an_unknown_outcome(cluster: Cluster) -> No
 def test_refuse_commands_that_cannot_be_carried_out(cluster: Cluster) -> None:
     primary, follower, _ = cluster.start_voters()
     replica = cluster.start_replica(primary, data_dir=None).wait_until_serving()
-    stranger = cluster.start_primary()
+    foreign_node = cluster.start_primary()
     host = "127.0.0.1"
     cases: list[tuple[Node, list[object], str]] = [
         (follower, ["FAILOVER"], primary.address),
         (follower, ["VOTER", "REMOVE", host, primary.port], primary.address),
         (primary, ["FAILOVER", "TO", host, replica.port], "is not a voter"),
         (primary, ["FAILOVER", "TO", host, primary.port], "is the primary already"),
-        (stranger, ["FAILOVER"], "no other voter"),
+        (foreign_node, ["FAILOVER"], "no other voter"),
         (primary, ["FAILOVER", "FORCE"], "is reachable"),
         (follower, ["FAILOVER", "FORCE"], "is reachable"),
         (replica, ["REPLICAOF", "NO", "ONE"], "is reachable"),
         (primary, ["VOTER", "ADD", host, follower.port], "is a voter already"),
         (primary, ["VOTER", "ADD", host, replica.port], "without --data-dir"),
-        (primary, ["VOTER", "ADD", host, stranger.port], "another cluster"),
+        (primary, ["VOTER", "ADD", host, foreign_node.port], "another cluster"),
         (primary, ["VOTER", "ADD", host, allocate_port()], "cannot add"),
         (primary, ["VOTER", "REMOVE", host, replica.port], "is not a voter"),
-        (stranger, ["VOTER", "REMOVE", host, stranger.port], "cannot remove"),
+        (foreign_node, ["VOTER", "REMOVE", host, foreign_node.port], "cannot remove"),
     ]
     for node, command, expected_message in cases:
         with pytest.raises(redis.ResponseError, match=expected_message):

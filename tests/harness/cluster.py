@@ -31,6 +31,12 @@ class Cluster:
         """Starts a lone primary and waits until it accepts writes."""
         return self.wait_for_primary([self.create_node(**flags).start()])
 
+    def start_proxied_primary(self, **flags: object) -> tuple[Node, Proxy]:
+        """Clients reach the primary directly, and other nodes through the proxy."""
+        primary = self.create_node(**flags)
+        proxy = self.create_proxy(primary)
+        return self.wait_for_primary([primary.start(advertise=proxy.address)]), proxy
+
     def start_replica(self, *upstreams: Node | Proxy, **flags: object) -> Node:
         """Starts a read replica. It may still be syncing: see `Node.wait_until_serving`."""
         addresses = ",".join(upstream.address for upstream in upstreams)

@@ -147,6 +147,12 @@ class Node:
         wait_until(lambda: self.get_info()["state"] != "syncing", f"{self.address} loaded")
         return self
 
+    def read_memory_bytes(self, field: str) -> int:
+        """Returns a field of /proc/PID/status, such as `VmHWM`."""
+        assert self.process is not None, f"{self.address} was not started"
+        status = Path(f"/proc/{self.process.pid}/status").read_text()
+        return int(status.split(f"{field}:")[1].split()[0]) * 1024
+
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace") if self.log_path.exists() else ""
 

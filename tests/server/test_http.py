@@ -52,9 +52,7 @@ def test_show_live_cluster_in_browser(
 ) -> None:
     chromium = require_program("chromium", "chromium-browser", "google-chrome")
     http_port = allocate_port()
-    primary = cluster.create_node(password_file=password_file, http_port=http_port)
-    proxy = cluster.create_proxy(primary)
-    cluster.wait_for_primary([primary.start(advertise=proxy.address)])
+    primary, proxy = cluster.start_proxied_primary(password_file=password_file, http_port=http_port)
     load_products(primary, count=1200)
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=chromium)
@@ -81,8 +79,8 @@ def test_show_live_cluster_in_browser(
 
         markup = "<img src=x onerror=alert(1)>"
         status = page.request.get(f"http://127.0.0.1:{http_port}/nodes").json()[0]
-        hostile_status = status | {"address": markup, "detail": markup, "sync_progress": None}
-        page.route("**/nodes", lambda route: route.fulfill(json=[hostile_status]))
+        markup_status = status | {"address": markup, "detail": markup, "sync_progress": None}
+        page.route("**/nodes", lambda route: route.fulfill(json=[markup_status]))
         expect(page.locator("td.sync")).to_have_text([markup])
         expect(page.locator("img")).to_have_count(0)
         page.unroute("**/nodes")

@@ -1,7 +1,6 @@
 """Over-limit input is refused, and the process stays under a memory cap."""
 
 import contextlib
-import re
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -22,9 +21,7 @@ def node(cluster: Cluster) -> Iterator[Node]:
     load_products(node)
     yield node
     assert node.execute("EXISTS", "p:1") == 1
-    assert node.process is not None
-    status = Path(f"/proc/{node.process.pid}/status").read_text()
-    assert int(re.findall(r"VmHWM:\s*(\d+) kB", status)[0]) * 1024 < MEMORY_CAP_BYTES
+    assert node.read_memory_bytes("VmHWM") < MEMORY_CAP_BYTES
 
 
 def count_clients(node: Node) -> int:

@@ -44,12 +44,12 @@ def test_require_password_for_every_command(cluster: Cluster, password_file: Pat
 def test_sync_only_replica_with_password(cluster: Cluster, password_file: Path) -> None:
     primary = cluster.start_primary(password_file=password_file)
     load_products(primary)
-    outsider = cluster.start_replica(primary)
+    rejected_node = cluster.start_replica(primary)
     replica = cluster.start_replica(primary, password_file=password_file).wait_until_serving()
     assert replica.execute("DBSIZE") == 20
-    wait_until(lambda: "password" in outsider.get_info().get("detail", ""), "the stated cause")
+    wait_until(lambda: "password" in rejected_node.get_info().get("detail", ""), "the stated cause")
     with pytest.raises(redis.BusyLoadingError):
-        outsider.execute("DBSIZE")
+        rejected_node.execute("DBSIZE")
 
 
 def test_refuse_public_bind_without_password(cluster: Cluster) -> None:
@@ -86,7 +86,9 @@ def test_use_tls_for_clients_nodes_and_http(cluster: Cluster, tmp_path: Path) ->
         assert "requires TLS" in client.execute("PING").message
 
     other_flags = create_certificate(tmp_path / "other")
-    outsider = cluster.create_node(replica_of=primary.address, **other_flags)
-    outsider.client_options = {"ssl": True, "ssl_ca_certs": str(other_flags["tls_cert_file"])}
-    outsider.start()
-    wait_until(lambda: "certificate" in outsider.get_info().get("detail", ""), "the stated cause")
+    rejected_node = cluster.create_node(replica_of=primary.address, **other_flags)
+    rejected_node.client_options = {"ssl": True, "ssl_ca_certs": str(other_flags["tls_cert_file"])}
+    rejected_node.start()
+    wait_until(
+        lambda: "certificate" in rejected_node.get_info().get("detail", ""), "the stated cause"
+    )

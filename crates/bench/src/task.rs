@@ -1,5 +1,6 @@
 //! A group of threads that generate load or observe nodes until they are stopped.
 
+use crate::client::resp::get_error_prefix;
 use crate::history::EventBuffer;
 use crate::summary::{Latencies, wait_with_progress};
 use serde::Serialize;
@@ -47,7 +48,7 @@ pub struct TaskOutput {
 
 impl TaskOutput {
     pub fn count_errors(&mut self, message: &str, count: u64) {
-        let prefix = message.split(' ').next().unwrap_or_default();
+        let prefix = get_error_prefix(message);
         let create_entry = || ErrorCount {
             count: 0,
             first_message: message.to_owned(),

@@ -3,7 +3,7 @@
 
 use super::key_model::KeyModel;
 use super::{Checker, Promise};
-use crate::dataset::truth::Version;
+use crate::dataset::truth::{Version, list_versions};
 use crate::history::timeline::PositionTimeline;
 use crate::history::{ABSENT, Change, Document, Effect, Event, EventKind, Outcome};
 use crate::workload::schema::format_key;
@@ -64,19 +64,6 @@ pub fn check_documents(checker: &Checker, known_positions: &PositionTimeline) ->
     let is_unwritten = |version: &Version| !is_written[version.key as usize];
     versions.extend(list_versions(&history.initial_documents).filter(is_unwritten));
     versions
-}
-
-/// Returns one version, live at every position, for each document that has a vector.
-pub fn list_versions(documents: &[Document]) -> impl Iterator<Item = Version> {
-    let present_documents = (0..)
-        .zip(documents)
-        .filter(|(_, document)| document.row != ABSENT);
-    present_documents.map(|(key, document)| Version {
-        key,
-        row: document.row,
-        price: document.price,
-        positions: 0..u64::MAX,
-    })
 }
 
 fn list_steps(event_index: u32, event: &Event) -> impl Iterator<Item = Step> {

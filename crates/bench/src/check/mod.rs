@@ -16,7 +16,7 @@ mod tests;
 use crate::dataset::Dataset;
 use crate::history::timeline::PositionTimeline;
 use crate::history::{Event, EventKind, History, Outcome};
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 use recall::NodeRecall;
 use serde::Serialize;
@@ -96,6 +96,19 @@ impl Report {
         }
         if !lines.is_empty() {
             bail!("{}", lines.join("\n"));
+        }
+        Ok(())
+    }
+
+    /// Fails if a kind of request never succeeded, because its checks then pass trivially.
+    pub fn ensure_coverage(&self) -> Result<()> {
+        for (name, count) in [
+            ("acknowledged_write_count", self.acknowledged_write_count),
+            ("search_count", self.search_count),
+            ("read_count", self.read_count),
+            ("audited_key_count", self.audited_key_count),
+        ] {
+            ensure!(count > 0, "{name} is 0, so the history proves too little");
         }
         Ok(())
     }

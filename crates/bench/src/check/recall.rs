@@ -1,7 +1,5 @@
 //! Compares a sample of each node's answers with exact search at their positions.
 
-pub use super::documents::list_versions;
-
 use super::{CheckOptions, Checker, Promise};
 use crate::dataset::filter::Filter;
 use crate::dataset::truth::{Neighbor, Probe, Version, find_exact_neighbors};

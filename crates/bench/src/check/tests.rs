@@ -324,6 +324,24 @@ fn detect_an_answer_with_too_few_hits() {
 }
 
 #[test]
+fn reject_a_history_in_which_no_search_succeeded() {
+    let mut scenario = Scenario::new();
+    scenario.write_key(7, Change::Delete);
+    scenario.read_key(REPLICA, 7);
+    scenario.audit_node(REPLICA);
+    scenario.push_event(REPLICA, EventKind::SearchFailure("LOADING".into()));
+    let check_coverage = |history| {
+        let report = check_history(history, CheckOptions::default()).unwrap();
+        report.ensure_coverage()
+    };
+    let history = scenario.history.clone();
+    let message = check_coverage(&history).unwrap_err().to_string();
+    assert!(message.starts_with("search_count is 0"), "{message}");
+    scenario.push_search(REPLICA, scenario.create_search(0, Filter::All, 0));
+    check_coverage(&scenario.history).unwrap();
+}
+
+#[test]
 fn find_the_same_violation_in_a_saved_history() {
     let mut scenario = Scenario::new();
     scenario.push_event(REPLICA, EventKind::Malformed("hit has no score".into()));

@@ -70,6 +70,9 @@ pub fn start_clients(
     options: DriverOptions,
     clients: Vec<impl Client>,
 ) -> Task {
+    // The allocator otherwise returns the set-up's freed memory to the kernel a few seconds later,
+    // on a client's thread. That stalls the thread for about 55 ms at 20M keys.
+    mimalloc::collect(true);
     let interval_us = options.requests_per_second.map_or(0.0, |rate| 1e6 / rate);
     let phase_us = interval_us / clients.len() as f64;
     let start_us = get_time_us() as f64;
@@ -155,6 +158,7 @@ impl<C: Client> Driver<'_, C> {
             self.node = node;
         }
         while self.channels.len() < self.options.connection_count {
+            let start_us = get_time_us();
             let connection = self.cluster.connect_with_timeout(node, CONNECT_TIMEOUT);
             let stream = connection.map(|connection| connection.into_stream());
             match stream.and_then(|stream| Ok(stream.set_nonblocking(true).map(|()| stream)?)) {
@@ -170,7 +174,7 @@ impl<C: Client> Driver<'_, C> {
                     let kind = self.client.handle_connect_error(&message);
                     self.output
                         .events
-                        .extend(kind.map(|kind| Event::create_now(node, kind)));
+                        .extend(kind.map(|kind| Event::create_since(node, start_us, kind)));
                     self.close_channels(&message);
                     std::thread::sleep(RECONNECT_DELAY);
                     return false;

@@ -54,6 +54,11 @@ impl Reply {
     }
 }
 
+/// Returns the first word of an error message, such as `LOADING`.
+pub fn get_error_prefix(message: &str) -> &str {
+    message.split(' ').next().unwrap_or_default()
+}
+
 pub fn parse_number<T: FromStr>(bytes: &[u8]) -> Result<T> {
     let number = std::str::from_utf8(bytes)
         .ok()

@@ -1,7 +1,6 @@
 //! `bench churn`: whether recall, speed and size stay level while all documents are replaced.
 
-use super::node_searches::{measure_node_searches, run_on_node};
-use super::search::{compute_truth, find_ef_runtime};
+use super::search_measurement::{compute_truth, find_ef_runtime, measure_searches_with_truth};
 use crate::check::{CheckOptions, check_history};
 use crate::client::ConnectionOptions;
 use crate::history::ABSENT;
@@ -143,7 +142,7 @@ fn run_step(
     let write_count = write_output.latencies.get_count();
     let writes_per_second = write_count as f64 / start.elapsed().as_secs_f64();
     let search_errors = recording.collect_tasks(searchers).errors;
-    recording.record_audit(cluster.get_primary(), false)?;
+    recording.record_audits(&[cluster.get_primary()], false)?;
     let check_options = CheckOptions {
         recall_sample_count: options.recall_query_count.div_ceil(2) as usize,
         ..CheckOptions::default()
@@ -172,7 +171,7 @@ fn measure_nodes(recording: &mut Recording, options: &ChurnOptions) -> Result<Ve
             ..default_search
         };
         let pacing = Pacing::for_searches(64, None);
-        let result = measure_node_searches(recording, node, search, pacing, duration, &truth);
+        let result = measure_searches_with_truth(recording, node, search, pacing, duration, &truth);
         // The checker is to see only the searches during writes.
         recording.events.clear();
         result
@@ -190,9 +189,13 @@ fn measure_nodes(recording: &mut Recording, options: &ChurnOptions) -> Result<Ve
             statistics: fetch_vector_statistics(&mut connection)?,
             recall: measurement.recall.unwrap_or(0.0),
             searches_per_second: measurement.searches_per_second,
-            ef_runtime_at_recall_95: run_on_node(recording, node, |recording| {
-                find_ef_runtime(recording, default_search, &truth, MIN_RECALL)
-            })?,
+            ef_runtime_at_recall_95: find_ef_runtime(
+                recording,
+                node,
+                default_search,
+                &truth,
+                MIN_RECALL,
+            )?,
             searches_per_second_at_recall_95: Vec::new(),
         });
     }

@@ -1,11 +1,10 @@
 //! `bench filters`: searches/s, latency and recall under filters of every kind and selectivity.
 
-use super::node_searches::measure_node_searches;
-use crate::check::recall::list_versions;
+use super::search_measurement::measure_searches_with_truth;
 use crate::check::{CheckOptions, check_history};
 use crate::client::ConnectionOptions;
 use crate::dataset::filter::FilterKind;
-use crate::dataset::truth::{Probe, find_group_neighbors};
+use crate::dataset::truth::{create_probes, find_group_neighbors, list_versions};
 use crate::summary::print_summary;
 use crate::workload::{Pacing, Recording, SearchOptions};
 use anyhow::{Result, ensure};
@@ -45,20 +44,10 @@ pub fn run_filters(options: FilterOptions) -> Result<()> {
         dataset.spec.has_fields,
         "filters need a dataset loaded with --fields"
     );
-    let query_count = options.recall_query_count.min(queries.get_count());
-    let create_probes = |&kind| {
-        (0..query_count).map(move |query_index| Probe {
-            query: queries.get_vector(query_index),
-            position: 0,
-            filter: dataset.create_filter(kind, query_index),
-            neighbor_count: SearchOptions::default().neighbor_count as usize,
-        })
-    };
-    let groups: Vec<Vec<Probe>> = kinds
-        .iter()
-        .map(create_probes)
-        .map(Vec::from_iter)
-        .collect();
+    let query_count = options.recall_query_count;
+    let neighbor_count = SearchOptions::default().neighbor_count as usize;
+    let create_group = |&kind| create_probes(dataset, queries, query_count, kind, neighbor_count);
+    let groups = Vec::from_iter(kinds.iter().map(create_group));
     let truths = find_group_neighbors(
         dataset,
         &Vec::from_iter(list_versions(&recording.initial_documents)),
@@ -73,7 +62,7 @@ pub fn run_filters(options: FilterOptions) -> Result<()> {
         for (node, address) in recording.cluster.addresses.clone().into_iter().enumerate() {
             let duration = options.duration;
             let measurement =
-                measure_node_searches(&mut recording, node, search, pacing, duration, truth)?;
+                measure_searches_with_truth(&mut recording, node, search, pacing, duration, truth)?;
             let mut summary = serde_json::to_value(measurement)?;
             summary["filter"] = options.filter_names[index].clone().into();
             summary["address"] = address.into();

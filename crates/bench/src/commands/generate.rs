@@ -1,9 +1,8 @@
 //! `bench generate`: a dataset as files, for measuring other systems on the same data.
 
-use crate::check::recall::list_versions;
 use crate::dataset::files::MatrixWriter;
-use crate::dataset::filter::Filter;
-use crate::dataset::truth::{Probe, find_exact_neighbors};
+use crate::dataset::filter::FilterKind;
+use crate::dataset::truth::{create_probes, find_exact_neighbors, list_versions};
 use crate::dataset::{Dataset, DatasetSpec};
 use crate::history::{ABSENT, Document};
 use crate::summary::{create_progress_bar, print_summary};
@@ -73,13 +72,13 @@ pub fn run_generate(options: GenerateOptions) -> Result<()> {
         .map(|row| Document { row, price: ABSENT })
         .collect();
     let neighbor_count = options.neighbor_count.min(documents.len());
-    let create_probe = |query_index| Probe {
-        query: queries.get_vector(query_index),
-        position: 0,
-        filter: Filter::All,
+    let probes = create_probes(
+        &dataset,
+        &queries,
+        options.query_count,
+        FilterKind::None,
         neighbor_count,
-    };
-    let probes: Vec<Probe> = (0..queries.get_count()).map(create_probe).collect();
+    );
     let neighbors = find_exact_neighbors(
         &dataset,
         &Vec::from_iter(list_versions(&documents)),

@@ -19,7 +19,7 @@ pub struct LoadCommandOptions {
     #[arg(long)]
     index_target_recall: Option<f64>,
     /// Loads one category after another, which is harder for an incrementally built graph
-    #[arg(long)]
+    #[arg(long, conflicts_with = "first_row")]
     sorted: bool,
 }
 

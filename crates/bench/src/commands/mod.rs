@@ -6,12 +6,13 @@ mod faults;
 mod filters;
 mod generate;
 mod load;
-mod node_searches;
 mod record;
 mod search;
+mod search_measurement;
 pub mod time_to_serve;
 mod write;
 
+use crate::process::{LaunchOptions, run_launcher};
 use anyhow::Result;
 
 #[derive(Debug, clap::Subcommand)]
@@ -38,6 +39,8 @@ pub enum BenchCommand {
     Record(record::RecordOptions),
     /// Check a saved history again
     Check(record::CheckFileOptions),
+    #[command(hide = true)]
+    Launch(LaunchOptions),
 }
 
 pub fn run_bench(command: BenchCommand) -> Result<()> {
@@ -53,5 +56,6 @@ pub fn run_bench(command: BenchCommand) -> Result<()> {
         BenchCommand::Soak(options) => faults::run_soak(options),
         BenchCommand::Record(options) => record::run_record(options),
         BenchCommand::Check(options) => record::run_check(options),
+        BenchCommand::Launch(options) => run_launcher(options),
     }
 }

@@ -59,7 +59,8 @@ pub fn run_check(options: CheckFileOptions) -> Result<()> {
     report_history(&history, CheckOptions::default().recall_sample_count).map(drop)
 }
 
-/// Prints the summary line of a history, and fails if it has a violation.
+/// Prints the summary line of a history, and fails if it has a violation or is too incomplete to
+/// show one.
 pub fn report_history(history: &History, recall_sample_count: usize) -> Result<Availability> {
     let options = CheckOptions {
         recall_sample_count,
@@ -73,7 +74,9 @@ pub fn report_history(history: &History, recall_sample_count: usize) -> Result<A
         "trend": measure_trend(history, recall_samples),
         "check": report,
     }));
-    report.ensure_no_violation().map(|()| availability)
+    report.ensure_no_violation()?;
+    report.ensure_coverage()?;
+    Ok(availability)
 }
 
 /// Keeps both errors, so that a violation is not hidden by a failure to recover, or the reverse.

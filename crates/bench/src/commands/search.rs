@@ -1,27 +1,20 @@
 //! `bench search`: throughput and latency at the default effort, a given one, or the lowest that
 //! reaches a target recall.
 
-use crate::check::recall::{compute_recall, list_versions};
+use super::search_measurement::{compute_truth, find_ef_runtime, find_epsilon, measure_searches};
 use crate::check::{CheckOptions, check_history};
 use crate::client::ConnectionOptions;
 use crate::dataset::files::MatrixFile;
 use crate::dataset::filter::FilterKind;
-use crate::dataset::truth::{Neighbor, Probe, find_exact_neighbors};
-use crate::history::{Event, EventKind};
-use crate::summary::{Latencies, print_summary};
-use crate::task::{ErrorCount, measure_rate};
+use crate::dataset::truth::Neighbor;
+use crate::summary::print_summary;
 use crate::workload::{Pacing, Recording, SearchOptions, WriteMix};
-use anyhow::{Result, bail, ensure};
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use anyhow::{Result, ensure};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-const MAX_EF_RUNTIME: u32 = 8192;
-/// Answers recorded for the checker in one measurement, about.
-const RECORDED_ANSWER_COUNT: f64 = 50_000.0;
-/// Enough to estimate the rate of searches.
-const MIN_WARM_UP_QUERY_COUNT: u32 = 200;
+/// The node that is searched: the first address.
+const NODE: usize = 0;
 
 #[derive(Debug, clap::Args)]
 pub struct SearchCommandOptions {
@@ -68,16 +61,6 @@ pub struct SearchCommandOptions {
     seed: u64,
 }
 
-#[derive(serde::Serialize)]
-pub struct SearchMeasurement {
-    pub ef_runtime: Option<u32>,
-    pub epsilon: Option<f64>,
-    pub searches_per_second: f64,
-    pub recall: Option<f64>,
-    pub latency: Latencies,
-    pub errors: BTreeMap<String, ErrorCount>,
-}
-
 pub fn run_search(options: SearchCommandOptions) -> Result<()> {
     let cluster = options.connection.discover_cluster()?;
     let epsilons = list_settings(&options.epsilons);
@@ -115,10 +98,21 @@ pub fn run_search(options: SearchCommandOptions) -> Result<()> {
                 None => compute_truth(&recording, search, options.recall_query_count),
             };
             if ef_runtime.is_some() {
-                search.epsilon = Some(find_epsilon(&recording, search, &truth, target_recall)?);
+                search.epsilon = Some(find_epsilon(
+                    &recording,
+                    NODE,
+                    search,
+                    &truth,
+                    target_recall,
+                )?);
             } else {
-                search.ef_runtime =
-                    Some(find_ef_runtime(&recording, search, &truth, target_recall)?);
+                search.ef_runtime = Some(find_ef_runtime(
+                    &recording,
+                    NODE,
+                    search,
+                    &truth,
+                    target_recall,
+                )?);
             }
         }
         measure_under_writes(recording, search, &options)?;
@@ -144,6 +138,7 @@ fn measure_under_writes(
     let pacing = Pacing::for_searches(options.connection_count, options.rate);
     let mut measurement = measure_searches(
         &mut recording,
+        NODE,
         search,
         pacing,
         options.duration,
@@ -155,7 +150,12 @@ fn measure_under_writes(
         enforces_recall: false,
     };
     let report = check_history(&recording.into_history(), check_options)?;
-    measurement.recall = report.recalls[0].unfiltered.or(report.recalls[0].filtered);
+    // `--filter mixed` gives both recalls, and the lower is reported.
+    let recalls = [
+        report.recalls[NODE].unfiltered,
+        report.recalls[NODE].filtered,
+    ];
+    measurement.recall = recalls.into_iter().flatten().reduce(f64::min);
     let mut summary = serde_json::to_value(measurement)?;
     summary["checked_answer_count"] = report.search_count.into();
     summary["violations"] = serde_json::to_value(&report.violations)?;
@@ -165,90 +165,6 @@ fn measure_under_writes(
     }
     print_summary(&summary);
     report.ensure_no_violation()
-}
-
-/// Records the first node's answer to each of the first `recall_query_count` queries, then times
-/// its searches and records a sample of them. The caller takes `recall` from the checker.
-pub fn measure_searches(
-    recording: &mut Recording,
-    mut search: SearchOptions,
-    pacing: Pacing,
-    duration: Duration,
-    recall_query_count: u32,
-) -> Result<SearchMeasurement> {
-    let start = Instant::now();
-    let query_count = recall_query_count
-        .max(MIN_WARM_UP_QUERY_COUNT)
-        .min(recording.shared.queries.get_count());
-    recording
-        .events
-        .extend(send_queries_once(recording, search, query_count)?);
-    let estimated_rate = pacing
-        .requests_per_second
-        .unwrap_or(f64::from(query_count) / start.elapsed().as_secs_f64());
-    search.recorded_fraction =
-        (RECORDED_ANSWER_COUNT / (estimated_rate * duration.as_secs_f64())).min(1.0);
-    let searchers = recording.start_searchers(0, search, pacing, None);
-    let searches_per_second = measure_rate("search", &searchers, duration);
-    let output = recording.collect_tasks([searchers]);
-    Ok(SearchMeasurement {
-        ef_runtime: search.ef_runtime,
-        epsilon: search.epsilon,
-        searches_per_second,
-        recall: None,
-        latency: output.latencies,
-        errors: output.errors,
-    })
-}
-
-fn send_queries_once(
-    recording: &Recording,
-    search: SearchOptions,
-    query_count: u32,
-) -> Result<Vec<Event>> {
-    let searchers =
-        recording.start_searchers(0, search, Pacing::for_searches(32, None), Some(query_count));
-    for tick in (0..100).cycle().take_while(|_| !searchers.is_finished()) {
-        // The searchers would try to reconnect to a dead node forever.
-        if tick == 0 {
-            recording.cluster.connect_node(0)?;
-        }
-        std::thread::sleep(Duration::from_millis(2));
-    }
-    let output = searchers.join_threads();
-    if let Some(error) = output.errors.values().next() {
-        bail!(
-            "{} of {query_count} searches failed: {}",
-            error.count,
-            error.first_message
-        );
-    }
-    let mut events = Vec::new();
-    output.events.move_into(&mut events);
-    Ok(events)
-}
-
-/// Returns the exact neighbors of the first queries among the recording's initial documents.
-pub fn compute_truth(
-    recording: &Recording,
-    search: SearchOptions,
-    query_count: u32,
-) -> Vec<Vec<Neighbor>> {
-    let (dataset, queries) = (&recording.shared.dataset, &recording.shared.queries);
-    let create_probe = |query_index| Probe {
-        query: queries.get_vector(query_index),
-        position: 0,
-        filter: dataset.create_filter(search.filter_kind, query_index),
-        neighbor_count: search.neighbor_count as usize,
-    };
-    let probes: Vec<Probe> = (0..query_count.min(queries.get_count()))
-        .map(create_probe)
-        .collect();
-    find_exact_neighbors(
-        dataset,
-        &Vec::from_iter(list_versions(&recording.initial_documents)),
-        &probes,
-    )
 }
 
 fn read_truth(
@@ -276,77 +192,4 @@ fn read_truth(
     Ok(rows
         .map(|row| row[..neighbor_count].iter().map(create_neighbor).collect())
         .collect())
-}
-
-/// Bisects for the lowest `EF_RUNTIME` that reaches `target_recall` on the queries of `truth`.
-pub fn find_ef_runtime(
-    recording: &Recording,
-    search: SearchOptions,
-    truth: &[Vec<Neighbor>],
-    target_recall: f64,
-) -> Result<u32> {
-    let create_search = |ef_runtime| SearchOptions {
-        ef_runtime: Some(ef_runtime),
-        ..search
-    };
-    let settings = search.neighbor_count..=MAX_EF_RUNTIME;
-    find_lowest_setting(recording, create_search, settings, truth, target_recall)
-}
-
-/// Like `find_ef_runtime`, for `EPSILON` in steps of 0.001.
-fn find_epsilon(
-    recording: &Recording,
-    search: SearchOptions,
-    truth: &[Vec<Neighbor>],
-    target_recall: f64,
-) -> Result<f64> {
-    let to_epsilon = |permille| f64::from(permille) / 1000.0;
-    let create_search = |permille| SearchOptions {
-        epsilon: Some(to_epsilon(permille)),
-        ..search
-    };
-    find_lowest_setting(recording, create_search, 1..=1000, truth, target_recall).map(to_epsilon)
-}
-
-fn find_lowest_setting(
-    recording: &Recording,
-    create_search: impl Fn(u32) -> SearchOptions,
-    settings: RangeInclusive<u32>,
-    truth: &[Vec<Neighbor>],
-    target_recall: f64,
-) -> Result<u32> {
-    let measure_recall = |setting| -> Result<f64> {
-        let events = send_queries_once(recording, create_search(setting), truth.len() as u32)?;
-        let recalls = events.iter().map(|event| match &event.kind {
-            EventKind::Search(answer) => Ok(compute_recall(
-                &answer.hits,
-                &truth[answer.query_index as usize],
-            )),
-            other => bail!("expected an answer, got {other:?}"),
-        });
-        Ok(recalls.sum::<Result<f64>>()? / truth.len() as f64)
-    };
-    let (lowest, highest) = settings.into_inner();
-    let (mut too_low, mut sufficient) = (lowest - 1, lowest);
-    loop {
-        let recall = measure_recall(sufficient)?;
-        if recall >= target_recall {
-            break;
-        }
-        ensure!(
-            sufficient < highest,
-            "recall is {recall:.4} with {:?}: expected {target_recall}",
-            create_search(sufficient)
-        );
-        (too_low, sufficient) = (sufficient, highest.min(2 * sufficient));
-    }
-    while sufficient - too_low > 1 {
-        let middle = too_low.midpoint(sufficient);
-        if measure_recall(middle)? < target_recall {
-            too_low = middle;
-        } else {
-            sufficient = middle;
-        }
-    }
-    Ok(sufficient)
 }

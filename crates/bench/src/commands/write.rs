@@ -57,7 +57,7 @@ pub fn run_write(options: WriteOptions) -> Result<()> {
     let output = recording.collect_tasks([writers]);
     recording.collect_tasks([monitors]);
     if options.audit {
-        recording.record_audit(cluster.get_primary(), false)?;
+        recording.record_audits(&[cluster.get_primary()], false)?;
     }
     let report = check_history(&recording.into_history(), CheckOptions::default())?;
     print_summary(&serde_json::json!({

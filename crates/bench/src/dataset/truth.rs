@@ -3,9 +3,10 @@
 //! One pass multiplies all versions by all queries. Liveness and the filter are tested only for a
 //! version that would enter a query's result, so they cost almost nothing.
 
-use super::filter::Filter;
+use super::filter::{Filter, FilterKind};
 use super::matrix::{PackedMatrix, compute_dot_product};
-use super::{Dataset, Metric};
+use super::{Dataset, Metric, Queries};
+use crate::history::{ABSENT, Document};
 use multiversion::multiversion;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -34,6 +35,36 @@ pub struct Probe<'a> {
 pub struct Neighbor {
     pub key: u32,
     pub distance: f32,
+}
+
+/// Returns one version, live at every position, for each document that has a vector.
+pub(crate) fn list_versions(documents: &[Document]) -> impl Iterator<Item = Version> {
+    let present_documents = (0..)
+        .zip(documents)
+        .filter(|(_, document)| document.row != ABSENT);
+    present_documents.map(|(key, document)| Version {
+        key,
+        row: document.row,
+        price: document.price,
+        positions: 0..u64::MAX,
+    })
+}
+
+/// Returns the probes of the first `query_count` queries, for the versions of `list_versions`.
+pub fn create_probes<'a>(
+    dataset: &Dataset,
+    queries: &'a Queries,
+    query_count: u32,
+    filter_kind: FilterKind,
+    neighbor_count: usize,
+) -> Vec<Probe<'a>> {
+    let create_probe = |query_index| Probe {
+        query: queries.get_vector(query_index),
+        position: 0,
+        filter: dataset.create_filter(filter_kind, query_index),
+        neighbor_count,
+    };
+    Vec::from_iter((0..query_count.min(queries.get_count())).map(create_probe))
 }
 
 /// Returns each probe's neighbors, nearest first. Probes in position order are fastest, because
@@ -248,7 +279,6 @@ fn list_improved_probes(
 mod tests {
     use super::*;
     use crate::dataset::DatasetSpec;
-    use crate::dataset::filter::FilterKind;
 
     #[test]
     fn equal_a_naive_search_for_each_metric_position_and_filter() {

@@ -5,6 +5,8 @@ use super::timeline::{
     collect_latencies, find_longest_gap_us, is_acknowledged_write, list_elections,
 };
 use super::{Event, EventKind, Fault, History};
+use crate::client::driver::CONNECTION_ERROR;
+use crate::client::resp::get_error_prefix;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,7 +29,7 @@ pub struct Availability {
     pub follower_loss_delay_ms: BTreeMap<String, Vec<FollowerLossDelay>>,
     /// Times without an acknowledged write that no recorded fault overlaps, as (second, length).
     pub other_outages_ms: Vec<(u64, u64)>,
-    /// By fault, node and error prefix: failed searches on nodes that no recorded fault stopped.
+    /// By fault, node and error: failed searches on nodes that no recorded fault stopped.
     pub failed_searches_on_survivors: BTreeMap<String, u64>,
     /// By fault and node: rebuilds that no failpoint forced.
     pub unforced_rebuilds: BTreeMap<String, u64>,
@@ -127,8 +129,12 @@ pub fn measure_availability(history: &History) -> Availability {
             EventKind::SearchFailure(message)
                 if !overlapping_faults().any(|fault| fault.stopped_nodes.contains(&event.node)) =>
             {
-                let prefix = message.split(' ').next().unwrap_or_default();
-                let label = format!("{}, {prefix}", create_label());
+                // Without a fault, only the whole message can explain a connection error.
+                let error = match get_error_prefix(message) {
+                    CONNECTION_ERROR if overlapping_faults().next().is_none() => message,
+                    prefix => prefix,
+                };
+                let label = format!("{}, {error}", create_label());
                 *result
                     .failed_searches_on_survivors
                     .entry(label)

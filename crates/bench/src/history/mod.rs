@@ -94,12 +94,16 @@ pub struct Event {
 
 impl Event {
     pub fn create_now(node: usize, kind: EventKind) -> Self {
-        let time_us = get_time_us();
+        Self::create_since(node, get_time_us(), kind)
+    }
+
+    /// Returns an event that began at `sent_us` and ends now.
+    pub fn create_since(node: usize, sent_us: u64, kind: EventKind) -> Self {
         Self {
             node,
-            scheduled_us: time_us,
-            sent_us: time_us,
-            received_us: time_us,
+            scheduled_us: sent_us,
+            sent_us,
+            received_us: get_time_us(),
             kind,
         }
     }

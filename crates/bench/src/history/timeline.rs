@@ -1,6 +1,6 @@
 //! Questions about time in a history: what was known when, lag, latency and outages.
 
-use super::{Event, EventKind, Outcome};
+use super::{Event, EventKind};
 use crate::summary::Latencies;
 use std::ops::Range;
 
@@ -39,13 +39,7 @@ impl PositionTimeline {
 }
 
 pub fn is_acknowledged_write(event: &Event) -> bool {
-    matches!(
-        event.kind,
-        EventKind::Write {
-            outcome: Outcome::Acknowledged { .. },
-            ..
-        }
-    )
+    event.get_write_position().is_some()
 }
 
 pub fn is_search_on(event: &Event, node: usize) -> bool {

@@ -1,24 +1,29 @@
 //! Clusters of real server processes on this machine.
 
 mod child;
+mod directories;
+mod launcher;
 mod network;
+mod ports;
 
-pub use child::{ChildProcess, CoreSet};
+pub use child::ChildProcess;
+pub use directories::{clear_directory, list_files, measure_disk_bytes, remove_directory};
+pub use launcher::{CoreSet, LaunchOptions, run_launcher};
 pub use network::Network;
 pub use nix::sys::signal::Signal;
 
 use crate::client::Cluster;
 use crate::wait_until;
 use anyhow::{Context, Result, ensure};
-use std::net::{Ipv4Addr, TcpListener};
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use directories::remove_on_interrupt;
+use launcher::create_launch_command;
+use ports::choose_ports;
+use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
+use std::process::{ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Below the ephemeral range, so that no outgoing connection takes a stopped node's port.
-const PORT_RANGE: std::ops::Range<u16> = 10_000..32_000;
 const NAMESPACE_PORT: u16 = 7000;
 const LOG_TAIL_LINE_COUNT: usize = 10;
 
@@ -163,26 +168,10 @@ impl LocalCluster {
 
     /// The process ends when the calling thread does.
     pub fn start_node(&mut self, node: usize, config: &NodeConfig) -> Result<()> {
-        let mut command = Command::new(&self.binary);
-        command.stdin(Stdio::null());
-        self.spawn_node(node, config, command)
-    }
-
-    /// Like `start_node`, but the server starts only on `release_node`. A fork stops this process's
-    /// threads for tens of milliseconds, which a measurement would take for a slow server.
-    pub fn prepare_node(&mut self, node: usize, config: &NodeConfig) -> Result<()> {
-        let mut command = Command::new("sh");
-        command.args(["-c", r#"read line && exec "$0" "$@""#]);
-        command.arg(&self.binary).stdin(Stdio::piped());
-        self.spawn_node(node, config, command)
-    }
-
-    pub fn release_node(&self, node: usize) -> Result<()> {
-        self.get_process(node)?.write_input(b"\n")
-    }
-
-    fn spawn_node(&mut self, node: usize, config: &NodeConfig, mut command: Command) -> Result<()> {
         ensure!(!self.is_running(node), "node {node} is already running");
+        let namespace = (self.network.as_ref()).map(|network| network.get_namespace_path(node));
+        let mut command =
+            create_launch_command(&self.binary, namespace.as_deref(), config.cores.as_ref());
         let addresses = &self.cluster.addresses;
         let (ip, port) = addresses[node]
             .rsplit_once(':')
@@ -233,16 +222,16 @@ impl LocalCluster {
             .append(true)
             .open(self.get_log_path(node))?
             .into_file();
-        command.stdout(log.try_clone()?).stderr(log);
-        let namespace = self
-            .network
-            .as_ref()
-            .map(|network| network.get_namespace(node));
-        self.processes[node] = Some(ChildProcess::spawn(command, namespace, config.cores)?);
+        command
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log);
+        self.processes[node] = Some(ChildProcess::spawn(command)?);
         Ok(())
     }
 
-    /// Sends `signal` to the running ones of `nodes`, and waits until they have ended.
+    /// Sends `signal` to the running ones of `nodes`, and waits until they have ended. Fails if one
+    /// crashes or hangs instead.
     pub fn stop_nodes(
         &mut self,
         nodes: impl IntoIterator<Item = usize>,
@@ -254,14 +243,19 @@ impl LocalCluster {
         for (_, process) in &processes {
             process.send_signal(signal)?;
         }
-        for (node, process) in processes {
-            process.wait_for_exit();
-            remove_directory(&self.get_scratch_directory(node))?;
-        }
-        Ok(())
+        let wait_for_node = |(node, process): (usize, ChildProcess)| {
+            let status = process.wait_for_exit()?;
+            if !status.success() && status.signal() != Some(signal as i32) {
+                return self.report_crash(node, status);
+            }
+            remove_directory(&self.get_scratch_directory(node))
+        };
+        // One node's failure must not cut the shutdown of the others short.
+        let results = Vec::from_iter(processes.into_iter().map(wait_for_node));
+        results.into_iter().collect()
     }
 
-    /// Fails, with the end of its log, if a node has ended by itself.
+    /// Fails if a node has ended by itself.
     pub fn ensure_no_exit(&mut self) -> Result<()> {
         for node in 0..self.processes.len() {
             if let Some(status) = self.processes[node]
@@ -269,19 +263,24 @@ impl LocalCluster {
                 .and_then(ChildProcess::get_exit_status)
             {
                 self.processes[node] = None;
-                self.keep_directory();
-                let log = fs_err::read(self.get_log_path(node))?;
-                let log = String::from_utf8_lossy(&log);
-                let lines: Vec<&str> = log.lines().collect();
-                anyhow::bail!(
-                    "node {node} at {} ended with {status}; {} ends with:\n{}",
-                    self.cluster.addresses[node],
-                    self.get_log_path(node).display(),
-                    lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
-                );
+                return self.report_crash(node, status);
             }
         }
         Ok(())
+    }
+
+    /// Keeps the directory, and fails with the end of the node's log.
+    fn report_crash(&mut self, node: usize, status: ExitStatus) -> Result<()> {
+        self.keep_directory();
+        let log = fs_err::read(self.get_log_path(node))?;
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<&str> = log.lines().collect();
+        anyhow::bail!(
+            "node {node} at {} ended with {status}; {} ends with:\n{}",
+            self.cluster.addresses[node],
+            self.get_log_path(node).display(),
+            lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+        )
     }
 
     /// Like `wait_until`, but fails at once if a node ends.
@@ -307,78 +306,4 @@ impl LocalCluster {
             cluster.find_primary()
         })
     }
-}
-
-/// Makes Ctrl-C and SIGTERM remove `directory` before the exit, which ends the nodes. A caller
-/// that has set a handler of its own keeps it.
-fn remove_on_interrupt(directory: PathBuf) {
-    let _ = ctrlc::set_handler(move || {
-        // The running nodes can create a file during the removal.
-        let _ = wait_until("the removal", Duration::from_secs(1), || {
-            remove_directory(&directory)
-        });
-        std::process::exit(130);
-    });
-}
-
-/// Voters store each other's addresses, so a directory keeps the ports that it was first used with.
-fn choose_ports(directory: &Path, first_port: Option<u16>, node_count: usize) -> Result<Vec<u16>> {
-    if let Some(first_port) = first_port {
-        let ports: Vec<u16> = (first_port..=u16::MAX).take(node_count).collect();
-        ensure!(
-            ports.len() == node_count,
-            "port {first_port} is too high for {node_count} nodes"
-        );
-        // Otherwise another program on such a port would be taken for the node.
-        for &port in &ports {
-            TcpListener::bind((Ipv4Addr::LOCALHOST, port))
-                .with_context(|| format!("port {port} is not available: choose another --port"))?;
-        }
-        return Ok(ports);
-    }
-    let path = directory.join("ports.json");
-    let mut ports: Vec<u16> = if path.exists() {
-        serde_json::from_slice(&fs_err::read(&path)?)?
-    } else {
-        Vec::new()
-    };
-    while ports.len() < node_count {
-        let port = rand::random_range(PORT_RANGE);
-        match TcpListener::bind((Ipv4Addr::LOCALHOST, port)) {
-            Ok(_) if !ports.contains(&port) => ports.push(port),
-            Err(error) if error.kind() != std::io::ErrorKind::AddrInUse => return Err(error.into()),
-            _ => {}
-        }
-    }
-    fs_err::write(path, serde_json::to_vec(&ports)?)?;
-    ports.truncate(node_count);
-    Ok(ports)
-}
-
-pub fn remove_directory(directory: &Path) -> Result<()> {
-    match fs_err::remove_dir_all(directory) {
-        Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),
-        _ => Ok(()),
-    }
-}
-
-/// Returns the files of a directory tree, apart from those that vanish meanwhile.
-pub fn list_files(directory: &Path) -> Vec<(PathBuf, std::fs::Metadata)> {
-    let mut files = Vec::new();
-    for entry in directory.read_dir().into_iter().flatten().flatten() {
-        match entry.metadata() {
-            Ok(metadata) if metadata.is_dir() => files.extend(list_files(&entry.path())),
-            Ok(metadata) => files.push((entry.path(), metadata)),
-            Err(_) => {}
-        }
-    }
-    files
-}
-
-/// Returns the allocated size of the files in a directory tree.
-pub fn measure_disk_bytes(directory: &Path) -> u64 {
-    list_files(directory)
-        .iter()
-        .map(|(_, metadata)| metadata.blocks() * 512)
-        .sum()
 }

@@ -8,7 +8,7 @@ use nix::sched::{CloneFlags, setns, unshare};
 use std::fs::File;
 use std::io::Write;
 use std::net::Ipv4Addr;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::AsRawFd;
 use std::process::{Command, Stdio};
 
 const MAX_NODE_COUNT: usize = 250;
@@ -38,11 +38,7 @@ impl Network {
         );
         run_batch("ip", &bridge_commands)?;
         for node in 0..node_count {
-            let path = format!(
-                "/proc/{}/fd/{}",
-                std::process::id(),
-                network.namespaces[node].as_raw_fd()
-            );
+            let path = network.get_namespace_path(node);
             let link_commands = format!(
                 "link add port{node} mtu {MTU} type veth peer name eth0 mtu {MTU} address {} netns {path}\n\
                  link set port{node} master hub up\n",
@@ -106,8 +102,10 @@ impl Network {
         Ipv4Addr::new(10, 99, 0, node as u8 + 1)
     }
 
-    pub fn get_namespace(&self, node: usize) -> BorrowedFd<'_> {
-        self.namespaces[node].as_fd()
+    /// Returns a path by which a child process can open the namespace of `node`.
+    pub fn get_namespace_path(&self, node: usize) -> String {
+        let descriptor = self.namespaces[node].as_raw_fd();
+        format!("/proc/{}/fd/{descriptor}", std::process::id())
     }
 
     /// Runs `function` on a new thread in the node's namespace. Sockets that it opens stay there.
@@ -118,7 +116,7 @@ impl Network {
     ) -> Result<T> {
         std::thread::scope(|scope| {
             let thread = scope.spawn(|| {
-                setns(self.get_namespace(node), CloneFlags::CLONE_NEWNET)?;
+                setns(&self.namespaces[node], CloneFlags::CLONE_NEWNET)?;
                 function()
             });
             thread.join().expect("a namespace thread panicked")

@@ -1,12 +1,13 @@
 //! Reads every document of a node: as the initial state of a history, or as its final audit.
 
 use super::schema::{
-    CONTENT_FIELDS, compute_row_hash, encode_read, fetch_document_count, fetch_key_count,
-    format_key, parse_read,
+    CONTENT_FIELDS, compute_row_hash, encode_read, fetch_key_count, fetch_match_count, format_key,
+    parse_read,
 };
 use crate::client::{Cluster, Connection};
 use crate::create_progress_bar;
-use crate::dataset::Dataset;
+use crate::dataset::filter::Filter;
+use crate::dataset::{Dataset, NUMERIC_LIMIT};
 use crate::history::{ABSENT, Document, Event, EventKind, get_time_us};
 use anyhow::{Result, bail};
 
@@ -15,13 +16,19 @@ const CONNECTION_COUNT: u32 = 32;
 const BLOCK_KEY_COUNT: u32 = 512;
 /// After this many absent keys in a row, the documents not yet found are reported as missing.
 const MAX_GAP_KEY_COUNT: u32 = 4 << 20;
+/// One filter on each field. A search could hide a stale or missing entry of its index.
+const COUNTED_FILTERS: [Filter; 3] = [
+    Filter::Price(0, NUMERIC_LIMIT / 2),
+    Filter::Taxonomy(0, NUMERIC_LIMIT / 2),
+    Filter::Categories(0, 99),
+];
 
 pub struct Audit<'a> {
     pub cluster: &'a Cluster,
     pub dataset: &'a Dataset,
     pub node: usize,
-    /// Also reads each vector and compares it with the dataset.
-    pub verifies_vectors: bool,
+    /// Also compares each vector with the dataset, and the filter indexes with the documents.
+    pub verifies_contents: bool,
 }
 
 impl Audit<'_> {
@@ -56,40 +63,16 @@ impl Audit<'_> {
         let mut connections = (0..CONNECTION_COUNT)
             .map(connect)
             .collect::<Result<Vec<_>>>()?;
-        let expected_count = fetch_document_count(&mut connections[0])?;
+        let expected_count = fetch_match_count(&mut connections[0], Filter::All)?;
         let progress = create_progress_bar("read all keys", expected_count as u64);
         let block_count =
             (expected_count as u32 / (16 * CONNECTION_COUNT * BLOCK_KEY_COUNT)).max(1);
         let (mut events, mut next_key, mut found_count, mut gap_start) = (Vec::new(), 0, 0, 0);
         loop {
-            let first_event_index = events.len();
-            std::thread::scope(|scope| -> Result<()> {
-                let mut threads = Vec::new();
-                for connection in &mut connections {
-                    let first_keys =
-                        (0..block_count).map(move |block| next_key + block * BLOCK_KEY_COUNT);
-                    next_key += block_count * BLOCK_KEY_COUNT;
-                    threads.push(scope.spawn(move || -> Result<Vec<_>> {
-                        first_keys
-                            .map(|first_key| self.read_block(connection, first_key))
-                            .collect()
-                    }));
-                }
-                for thread in threads {
-                    events.extend(
-                        thread
-                            .join()
-                            .expect("an audit thread panicked")?
-                            .into_iter()
-                            .flatten(),
-                    );
-                }
-                Ok(())
-            })?;
-            let round_count: usize = events[first_event_index..]
-                .iter()
-                .map(count_documents)
-                .sum();
+            let round_events = self.read_round(&mut connections, next_key, block_count)?;
+            next_key += CONNECTION_COUNT * block_count * BLOCK_KEY_COUNT;
+            let round_count = list_documents(&round_events).count();
+            events.extend(round_events);
             found_count += round_count;
             progress.set_position(found_count as u64);
             if round_count > 0 {
@@ -100,23 +83,67 @@ impl Audit<'_> {
                 break;
             }
         }
-        let mut counts = vec![("FT.SEARCH", expected_count)];
-        if self.verifies_vectors {
-            counts.push(("DBSIZE", fetch_key_count(&mut connections[0])?));
+        let connection = &mut connections[0];
+        let mut counts = vec![("FT.SEARCH *".to_owned(), expected_count, found_count)];
+        if self.verifies_contents {
+            counts.push(("DBSIZE".into(), fetch_key_count(connection)?, found_count));
         }
-        for (command, count) in counts
-            .into_iter()
-            .filter(|(_, count)| *count != found_count)
-        {
-            let message =
-                format!("{command} counts {count} documents, but {found_count} were read");
-            events.push(Event::create_now(self.node, EventKind::Malformed(message)));
+        if self.verifies_contents && self.dataset.spec.has_fields {
+            for filter in COUNTED_FILTERS {
+                let count = fetch_match_count(connection, filter)?;
+                let matches =
+                    list_documents(&events).filter(|document| self.is_match(filter, document));
+                counts.push((format!("FT.SEARCH {filter}"), count, matches.count()));
+            }
+        }
+        for (command, count, read_count) in counts {
+            if count != read_count {
+                let message =
+                    format!("{command} counts {count} documents, but {read_count} were read");
+                events.push(Event::create_now(self.node, EventKind::Malformed(message)));
+            }
         }
         Ok(events)
     }
 
+    /// `filter` is one of `COUNTED_FILTERS`. A document without a row has only a price.
+    fn is_match(&self, filter: Filter, document: &Document) -> bool {
+        match filter {
+            Filter::Price(..) => filter.matches_price(document.price),
+            _ => {
+                document.row != ABSENT
+                    && filter.matches_taxonomy(self.dataset.get_taxonomy(document.row))
+            }
+        }
+    }
+
+    /// Reads `block_count` consecutive blocks on each connection, from `first_key` on.
+    fn read_round(
+        &self,
+        connections: &mut [Connection],
+        first_key: u32,
+        block_count: u32,
+    ) -> Result<Vec<Event>> {
+        let read_blocks = |connection_index: u32, connection: &mut Connection| {
+            let mut events = Vec::new();
+            for block in (connection_index * block_count..).take(block_count as usize) {
+                events.extend(self.read_block(connection, first_key + block * BLOCK_KEY_COUNT)?);
+            }
+            anyhow::Ok(events)
+        };
+        std::thread::scope(|scope| {
+            let spawn_reader =
+                |(index, connection)| scope.spawn(move || read_blocks(index, connection));
+            let mut events = Vec::new();
+            for thread in Vec::from_iter((0..).zip(connections).map(spawn_reader)) {
+                events.extend(thread.join().expect("an audit thread panicked")?);
+            }
+            Ok(events)
+        })
+    }
+
     fn read_block(&self, connection: &mut Connection, first_key: u32) -> Result<Vec<Event>> {
-        let field_count = if self.verifies_vectors {
+        let field_count = if self.verifies_contents {
             CONTENT_FIELDS.len()
         } else {
             2
@@ -144,7 +171,7 @@ impl Audit<'_> {
                     documents: vec![content.document],
                 }),
             }
-            if self.verifies_vectors {
+            if self.verifies_contents {
                 let row = content.document.row;
                 self.dataset
                     .fill_vectors((row != ABSENT).then_some(row).as_slice(), &mut vector);
@@ -157,21 +184,16 @@ impl Audit<'_> {
                 }
             }
         }
-        let create_event = |kind| Event {
-            scheduled_us: sent_us,
-            sent_us,
-            ..Event::create_now(self.node, kind)
-        };
+        let create_event = |kind| Event::create_since(self.node, sent_us, kind);
         Ok(kinds.into_iter().map(create_event).collect())
     }
 }
 
-fn count_documents(event: &Event) -> usize {
-    match &event.kind {
-        EventKind::Audit { documents, .. } => documents
-            .iter()
-            .filter(|document| **document != Document::ABSENT)
-            .count(),
-        _ => 0,
-    }
+/// Returns the documents that were present.
+fn list_documents(events: &[Event]) -> impl Iterator<Item = &Document> {
+    let documents = events.iter().flat_map(|event| match &event.kind {
+        EventKind::Audit { documents, .. } => &documents[..],
+        _ => &[],
+    });
+    documents.filter(|document| **document != Document::ABSENT)
 }

@@ -18,10 +18,10 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct LoadOptions {
     /// Connections for the bulk load
-    #[arg(long = "load-connections", id = "load_connections", default_value_t = 4, value_parser = crate::parse_positive_count)]
+    #[arg(long = "load-connections", id = "load_connections", default_value_t = LoadOptions::default().connection_count, value_parser = crate::parse_positive_count)]
     pub connection_count: usize,
     /// Writes in flight on each of those connections
-    #[arg(long = "load-pipeline", id = "load_pipeline", default_value_t = 2048, value_parser = crate::parse_positive_count)]
+    #[arg(long = "load-pipeline", id = "load_pipeline", default_value_t = LoadOptions::default().pipeline_depth, value_parser = crate::parse_positive_count)]
     pub pipeline_depth: usize,
     /// Extends a loaded dataset of this many rows, which has had no other writes
     #[arg(long, default_value_t = 0)]

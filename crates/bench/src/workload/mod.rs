@@ -101,7 +101,7 @@ impl Recording {
             cluster,
             dataset: &dataset,
             node,
-            verifies_vectors: false,
+            verifies_contents: false,
         };
         let (position, initial_documents) = audit.read_documents()?;
         // An answer from before this position would be checked against the wrong documents.
@@ -278,13 +278,8 @@ impl Recording {
         Ok(())
     }
 
-    /// Records the content of every key on `node`. The writers must have stopped.
-    pub fn record_audit(&mut self, node: usize, verifies_vectors: bool) -> Result<()> {
-        self.record_audits(&[node], verifies_vectors)
-    }
-
-    /// Audits `nodes` at the same time.
-    pub fn record_audits(&mut self, nodes: &[usize], verifies_vectors: bool) -> Result<()> {
+    /// Records the content of every key on `nodes`, in parallel. The writers must have stopped.
+    pub fn record_audits(&mut self, nodes: &[usize], verifies_contents: bool) -> Result<()> {
         let key_count = self.shared.key_count.load(Relaxed);
         std::thread::scope(|scope| {
             let spawn_audit = |&node: &usize| {
@@ -292,7 +287,7 @@ impl Recording {
                     cluster: &self.cluster,
                     dataset: &self.shared.dataset,
                     node,
-                    verifies_vectors,
+                    verifies_contents,
                 };
                 scope.spawn(move || audit.read_events(key_count))
             };

@@ -1,4 +1,5 @@
-//! Polls each node for its role, process, resource usage and digest, and points the writers at the current primary.
+//! Polls each node for its role, process, resource usage and digest, and points the writers at the
+//! current primary.
 
 use crate::client::{Cluster, Connection, Info};
 use crate::history::{Event, EventKind, Status, Usage, get_time_us};
@@ -86,10 +87,9 @@ impl Monitor {
         let process_id = info.get_integer("process_id")?;
         if self.process_id.replace(process_id) != Some(process_id) {
             let max_age_seconds = info.get_integer("uptime_in_seconds")? + UPTIME_MARGIN_SECONDS;
-            self.output.events.push(Event {
-                sent_us: sent_us.saturating_sub(max_age_seconds * 1_000_000),
-                ..Event::create_now(self.node, EventKind::Start)
-            });
+            let earliest_us = sent_us.saturating_sub(max_age_seconds * 1_000_000);
+            let event = Event::create_since(self.node, earliest_us, EventKind::Start);
+            self.output.events.push(event);
         }
         Ok(())
     }
@@ -134,9 +134,6 @@ impl Monitor {
 pub fn fetch_digest_event(connection: &mut Connection, node: usize) -> Result<Event> {
     let sent_us = get_time_us();
     let (position, digest) = connection.fetch_digest()?;
-    Ok(Event {
-        scheduled_us: sent_us,
-        sent_us,
-        ..Event::create_now(node, EventKind::Digest { position, digest })
-    })
+    let kind = EventKind::Digest { position, digest };
+    Ok(Event::create_since(node, sent_us, kind))
 }

@@ -2,6 +2,7 @@
 
 use crate::client::Connection;
 use crate::client::resp::{Reply, encode_command, parse_number};
+use crate::dataset::filter::Filter;
 use crate::dataset::{Dataset, DatasetSpec, find_category};
 use crate::history::{ABSENT, Content, Document};
 use anyhow::{Context, Result, bail, ensure};
@@ -62,9 +63,10 @@ pub fn fetch_spec(connection: &mut Connection) -> Result<Option<DatasetSpec>> {
     }
 }
 
-/// Returns the number of documents in the index.
-pub fn fetch_document_count(connection: &mut Connection) -> Result<usize> {
-    let reply = connection.call_command(&["FT.SEARCH", INDEX_NAME, "*", "LIMIT", "0", "0"])?;
+/// Returns the number of documents in the index that match `filter`.
+pub fn fetch_match_count(connection: &mut Connection, filter: Filter) -> Result<usize> {
+    let query = filter.to_string();
+    let reply = connection.call_command(&["FT.SEARCH", INDEX_NAME, &query, "LIMIT", "0", "0"])?;
     Ok(reply
         .get_elements()?
         .first()

@@ -15,7 +15,7 @@ const PRIMARY_WRITER_COUNT: usize = 4;
 const PINNED_WRITES_PER_SECOND: f64 = 50.0;
 const READS_PER_SECOND: f64 = 200.0;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
-/// Lets the last expiring keys become overdue, so that the audit can require their absence.
+/// Lets a primary delete the last expiring keys, so that the audit can require their absence.
 const AUDIT_DELAY: Duration = Duration::from_millis(MAX_LIFETIME_MS as u64 + 2100);
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -98,7 +98,6 @@ impl StressLoad {
 
 /// Once the clients have stopped, records the digest and every document of every node.
 pub fn record_final_state(recording: &mut Recording, timeout: Duration) -> Result<()> {
-    std::thread::sleep(AUDIT_DELAY);
     let nodes = Vec::from_iter(0..recording.cluster.addresses.len());
     let cluster = &recording.cluster;
     crate::wait_until("all nodes to serve", timeout, || {
@@ -107,6 +106,7 @@ pub fn record_final_state(recording: &mut Recording, timeout: Duration) -> Resul
             .try_for_each(|&node| cluster.ensure_serving(node))?;
         cluster.find_primary()
     })?;
+    std::thread::sleep(AUDIT_DELAY);
     recording.record_final_digests(&nodes, timeout)?;
     recording.record_audits(&nodes, true)
 }

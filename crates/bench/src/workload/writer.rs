@@ -6,7 +6,7 @@
 use super::SharedState;
 use super::schema::{encode_put, format_key};
 use crate::client::driver::{CONNECTION_ERROR, Client};
-use crate::client::resp::{Reply, encode_command};
+use crate::client::resp::{Reply, encode_command, get_error_prefix};
 use crate::dataset::NUMERIC_LIMIT;
 use crate::history::{Change, Document, Effect, EventKind, Outcome};
 use anyhow::{Result, bail, ensure};
@@ -261,7 +261,7 @@ impl Client for Writer {
         };
         let mut effects: Vec<Effect> = changes.iter().map(create_effect).collect();
         if let Reply::Error(message) = reply {
-            let outcome = match message.split(' ').next().unwrap_or_default() {
+            let outcome = match get_error_prefix(message) {
                 "READONLY" | "NOREPLICAS" | "OOM" | "LOADING" => Outcome::Refused,
                 "TIMEOUT" | CONNECTION_ERROR => Outcome::Unknown,
                 _ => bail!("the valid write {changes:?} got the error \"{message}\""),

@@ -7,7 +7,7 @@ use super::injector::Injector;
 use crate::commands::record::{combine_results, report_history};
 use crate::dataset::{Dataset, DatasetSpec};
 use crate::history::availability::Availability;
-use crate::process::{LocalCluster, LocalOptions, Placement};
+use crate::process::{LocalCluster, LocalOptions, Placement, list_files};
 use crate::workload::Recording;
 use crate::workload::loader::{LoadOptions, load_dataset};
 use crate::workload::stress::{StressLoad, StressOptions, record_final_state};
@@ -98,12 +98,12 @@ impl<'a> Campaign<'a> {
 
     fn start_cluster(&mut self) -> Result<()> {
         let (injector, options) = (&mut self.injector, self.options);
-        let is_loaded = injector.local.get_data_directory(0).exists();
+        let is_loaded = !list_files(&injector.local.get_data_directory(0)).is_empty();
         for node in injector.list_nodes().skip(1) {
             let directory = injector.local.get_data_directory(node);
             ensure!(
-                !directory.exists(),
-                "{} exists: --data-dir must hold no earlier run",
+                list_files(&directory).is_empty(),
+                "{} is not empty: --data-dir must hold no earlier run",
                 directory.display()
             );
         }

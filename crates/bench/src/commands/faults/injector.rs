@@ -1,22 +1,19 @@
 //! The actions from which scenarios are made, and the recovery that follows each scenario.
 //!
 //! Invariant: a scenario starts only when every node is caught up and every voter votes. So a
-//! scenario that damages the disks of a minority of the voters stays within what the cluster promises to survive.
+//! scenario that damages the disks of a minority of the voters stays within the fault model.
 
 use super::scenarios::Scenario;
 use crate::client::Cluster;
 use crate::history::{Event, EventKind, Fault, get_time_us};
-use crate::process::{LocalCluster, NodeConfig, Signal, list_files, remove_directory};
+use crate::process::{LocalCluster, NodeConfig, Signal};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use fs_err::os::unix::fs::FileExt;
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use std::io::Write;
 use std::ops::Range;
-use std::path::PathBuf;
-use std::process::Command;
 use std::time::Duration;
 
 /// Every third node, from node 1 on, keeps its vectors on disk.
@@ -35,6 +32,8 @@ pub struct Injector {
     pub log_retention: &'static str,
     pub has_diskless_read_replicas: bool,
     pub allows_disk_mode: bool,
+    /// Nodes whose process a soak never ends, so that a leak has time to show.
+    pub long_running_nodes: Vec<usize>,
     scenario_count: usize,
     paused_nodes: Vec<usize>,
     capped_nodes: Vec<usize>,
@@ -54,6 +53,7 @@ impl Injector {
             log_retention: "64mb",
             has_diskless_read_replicas: false,
             allows_disk_mode: true,
+            long_running_nodes: Vec::new(),
             scenario_count: 0,
             paused_nodes: Vec::new(),
             capped_nodes: Vec::new(),
@@ -101,10 +101,8 @@ impl Injector {
         let result = scenario.inject_fault(self);
         self.fault.undo_us = get_time_us();
         let result = result.and_then(|()| self.restore_cluster());
-        let event = Event {
-            sent_us: start_us,
-            ..Event::create_now(0, EventKind::Fault(std::mem::take(&mut self.fault).into()))
-        };
+        let kind = EventKind::Fault(std::mem::take(&mut self.fault).into());
+        let event = Event::create_since(0, start_us, kind);
         eprintln!(
             "{:8.1} s  {description} took {:.1} s",
             start_us as f64 / 1e6,
@@ -137,7 +135,7 @@ impl Injector {
         let has_diskless_read_replicas = std::mem::take(&mut self.has_diskless_read_replicas);
         (0..voter_count).try_for_each(|node| self.start_node(node))?;
         self.local.wait_until_serving(self.recovery_timeout)?;
-        (1..voter_count).try_for_each(|node| self.call_primary_about("VOTER ADD", node))?;
+        (1..voter_count).try_for_each(|node| self.call_primary_with_address("VOTER ADD", node))?;
         self.local.voter_count = voter_count;
         self.has_diskless_read_replicas = has_diskless_read_replicas;
         self.restore_cluster()
@@ -156,7 +154,7 @@ impl Injector {
     }
 
     /// Adds a line to every node's log, between the lines of the node itself.
-    fn log_action(&self, action: &str) {
+    pub fn log_action(&self, action: &str) {
         let line = format!("=== {:.3} s: {action}\n", get_time_us() as f64 / 1e6);
         for node in self.list_nodes() {
             let log = fs_err::OpenOptions::new()
@@ -298,7 +296,7 @@ impl Injector {
     }
 
     /// Sends `command`, followed by the host and port of `node`, to the current primary.
-    pub fn call_primary_about(&mut self, command: &str, node: usize) -> Result<()> {
+    pub fn call_primary_with_address(&mut self, command: &str, node: usize) -> Result<()> {
         let address = self.local.cluster.addresses[node].replace(':', " ");
         self.call_primary(&format!("{command} {address}"))
     }
@@ -313,81 +311,6 @@ impl Injector {
                     .call_command(&["FAILOVER", "FORCE"])?;
                 Ok(reply.get_text()?.to_owned())
             })
-    }
-
-    /// Flips one bit in a random file of a stopped node, or cuts the file short.
-    pub fn corrupt_random_file(&mut self, node: usize) -> Result<()> {
-        let mut files = list_files(&self.local.get_data_directory(node));
-        files.retain(|(_, metadata)| metadata.len() > 0);
-        files.sort_by(|a, b| a.0.cmp(&b.0));
-        let (path, metadata) = files
-            .choose(&mut self.rng)
-            .context("the data directory is empty")?;
-        let offset = self.rng.random_range(0..metadata.len());
-        let file = fs_err::OpenOptions::new()
-            .read(true)
-            .write(true)
-            .open(path)?;
-        if self.rng.random_ratio(1, 4) {
-            self.log_action(&format!("truncate {} to {offset} bytes", path.display()));
-            return Ok(file.set_len(offset)?);
-        }
-        self.log_action(&format!(
-            "flip a bit at offset {offset} of {}",
-            path.display()
-        ));
-        let mut byte = [0];
-        file.read_exact_at(&mut byte, offset)?;
-        Ok(file.write_all_at(&[byte[0] ^ 0x10], offset)?)
-    }
-
-    pub fn erase_disk(&mut self, node: usize) -> Result<()> {
-        self.log_action(&format!("erase the disk of node {node}"));
-        remove_directory(&self.local.get_data_directory(node))
-    }
-
-    /// Kills a node and erases its disk.
-    pub fn destroy_node(&mut self, node: usize) -> Result<()> {
-        self.kill_node(node)?;
-        self.erase_disk(node)
-    }
-
-    fn get_old_directory(&self, node: usize) -> PathBuf {
-        self.local.get_data_directory(node).with_extension("old")
-    }
-
-    /// Keeps a copy of a stopped node's directory.
-    pub fn save_disk(&mut self, node: usize) -> Result<()> {
-        self.log_action(&format!("copy the disk of node {node}"));
-        remove_directory(&self.get_old_directory(node))?;
-        let paths = [
-            self.local.get_data_directory(node),
-            self.get_old_directory(node),
-        ];
-        let status = Command::new("cp")
-            .arg("-a")
-            .args(&paths)
-            .status()
-            .context("cannot start `cp`")?;
-        ensure!(status.success(), "`cp` of {paths:?} ended with {status}");
-        Ok(())
-    }
-
-    pub fn has_saved_disk(&self, node: usize) -> bool {
-        self.get_old_directory(node).exists()
-    }
-
-    /// Exchanges a stopped node's directory with its copy, so that the next call finds one too.
-    pub fn swap_in_old_disk(&mut self, node: usize) -> Result<()> {
-        self.log_action(&format!("give node {node} its old disk"));
-        let (current, old) = (
-            self.local.get_data_directory(node),
-            self.get_old_directory(node),
-        );
-        let temporary = current.with_extension("swap");
-        fs_err::rename(&current, &temporary)?;
-        fs_err::rename(&old, &current)?;
-        Ok(fs_err::rename(&temporary, &old)?)
     }
 }
 

@@ -1,6 +1,7 @@
 //! `bench faults`: a seeded sequence of faults under load, checked in histories of bounded size.
 
 mod campaign;
+mod disks;
 mod injector;
 mod scenarios;
 mod sequences;

@@ -91,12 +91,12 @@ impl Scenario {
             Self::PauseFollower => lose_node(injector, follower, Injector::pause_node),
             Self::PauseReadReplica => lose_node(injector, read_replica, Injector::pause_node),
             Self::IsolatePrimary => lose_node(injector, primary, |injector, primary| {
-                let companion = if injector.rng.random() {
+                let second_node = if injector.rng.random() {
                     read_replica
                 } else {
                     primary
                 };
-                isolate_nodes(injector, &[primary, companion])
+                isolate_nodes(injector, &[primary, second_node])
             }),
             Self::IsolateOther => lose_node(injector, other, |injector, node| {
                 isolate_nodes(injector, &[node])

@@ -31,7 +31,9 @@ pub fn draw_roles(injector: &mut Injector) -> Roles {
         .map(|step| (primary + step) % voter_count)
         .collect();
     followers.shuffle(&mut injector.rng);
-    let read_replica = injector.rng.random_range(injector.list_read_replicas());
+    let mut read_replicas = Vec::from_iter(injector.list_read_replicas());
+    read_replicas.retain(|node| !injector.long_running_nodes.contains(node));
+    let read_replica = read_replicas[injector.rng.random_range(0..read_replicas.len())];
     Roles {
         primary,
         followers: [followers[0], followers[1]],
@@ -117,7 +119,7 @@ pub fn return_with_old_disk(
     injector.fault.needs_election = was_primary;
     prepare_old_disk(injector, node)?;
     if was_primary && injector.local.cluster.get_primary() != node {
-        injector.call_primary_about("FAILOVER TO", node)?;
+        injector.call_primary_with_address("FAILOVER TO", node)?;
         injector.sleep_ms(200..1000);
     }
     injector.kill_node(node)?;
@@ -262,13 +264,13 @@ pub fn fail_over_during_backfill(injector: &mut Injector, roles: Roles) -> Resul
 }
 
 pub fn remove_and_add_voter(injector: &mut Injector, follower: usize) -> Result<()> {
-    injector.call_primary_about("VOTER REMOVE", follower)?;
+    injector.call_primary_with_address("VOTER REMOVE", follower)?;
     injector.sleep_ms(200..2000);
-    injector.call_primary_about("VOTER ADD", follower)
+    injector.call_primary_with_address("VOTER ADD", follower)
 }
 
 pub fn fail_over_as_planned(injector: &mut Injector, primary: usize) -> Result<()> {
-    if injector.rng.random() {
+    if injector.rng.random() && !injector.long_running_nodes.contains(&primary) {
         return lose_node(injector, primary, |injector, node| {
             injector.stop_nodes(&[node], Signal::SIGTERM)
         });
@@ -335,7 +337,7 @@ pub fn fail_over_by_force(injector: &mut Injector, roles: Roles) -> Result<()> {
         .filter(|&voter| voter != successor)
         .collect();
     for &voter in other_voters.iter().filter(|&&voter| voter != roles.primary) {
-        injector.call_primary_about("VOTER REMOVE", voter)?;
+        injector.call_primary_with_address("VOTER REMOVE", voter)?;
     }
     injector.sleep_ms(200..1000);
     if injector.rng.random() {
@@ -353,5 +355,5 @@ pub fn fail_over_by_force(injector: &mut Injector, roles: Roles) -> Result<()> {
     injector.wait_for_voters(0)?;
     other_voters
         .iter()
-        .try_for_each(|&voter| injector.call_primary_about("VOTER ADD", voter))
+        .try_for_each(|&voter| injector.call_primary_with_address("VOTER ADD", voter))
 }

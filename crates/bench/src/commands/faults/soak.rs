@@ -29,7 +29,11 @@ pub struct SoakOptions {
 
 pub fn run_soak(options: SoakOptions) -> Result<()> {
     let mut campaign = Campaign::create(&options.campaign, false)?;
-    campaign.injector.log_retention = "1gb";
+    let injector = &mut campaign.injector;
+    injector.log_retention = "1gb";
+    let last_of_several_read_replicas = injector.list_read_replicas().skip(1).last();
+    injector.long_running_nodes =
+        Vec::from_iter([0].into_iter().chain(last_of_several_read_replicas));
     campaign.run_histories(|campaign| {
         let availability = campaign.check_history(|injector| inject_faults(injector, &options))?;
         let rebuilds = availability.unforced_rebuilds;
@@ -54,6 +58,11 @@ fn inject_faults(injector: &mut Injector, options: &SoakOptions) -> Result<()> {
         });
         if remaining <= options.pause_duration {
             break;
+        }
+        // A long-running primary hands over, so that its successor is killed instead.
+        let primary = injector.local.cluster.get_primary();
+        if scenario == Scenario::KillPrimary && injector.long_running_nodes.contains(&primary) {
+            injector.run_scenario(Scenario::PlannedFailover)?;
         }
         injector.run_scenario(scenario)?;
     }

@@ -84,7 +84,7 @@ fn start_voters(
     let config = NodeConfig {
         shard_count,
         has_data_directory: true,
-        cores: options.voter_cores,
+        cores: options.voter_cores.clone(),
         flags: String::new(),
     };
     for node in 0..options.voter_count {
@@ -119,25 +119,16 @@ fn run_trial(
     let mut recording = Recording::begin(&cluster, options.seed)?;
     let raw_bytes =
         schema::compute_raw_bytes(&recording.shared.dataset, &recording.initial_documents);
-    drop(WarmMemory::touch_bytes(raw_bytes)?);
-    let link = local
-        .network
-        .as_ref()
-        .map(|network| (network, primary, replicas.start));
-    let measure_copy = |_| measure_raw_copy(raw_bytes, link);
-    let raw_copy_times = (0..if link.is_some() { 1 } else { 3 })
-        .map(measure_copy)
-        .collect::<Result<Vec<_>>>()?;
-
-    if let (Some(network), Some(mbit)) = (&local.network, options.slow_replica_mbit_per_second) {
-        network.set_link_rate(replicas.start, mbit)?;
+    let raw_copy_time = measure_fastest_raw_copy(local, options, raw_bytes)?;
+    if let Some(network) = &local.network {
+        if let Some(mbit) = options.slow_replica_mbit_per_second {
+            network.set_link_rate(replicas.start, mbit)?;
+        }
+        if options.priority_queue {
+            (0..replicas.end).try_for_each(|node| network.enable_priority_queue(node))?;
+        }
     }
-
-    if let Some(network) = local.network.as_ref().filter(|_| options.priority_queue) {
-        (0..local.get_node_count()).try_for_each(|node| network.enable_priority_queue(node))?;
-    }
-
-    prepare_replicas(local, options, pair.replica)?;
+    remove_replica_directories(local)?;
     let node_bytes = local.get_process(primary)?.read_resident_bytes()? as usize;
     let mut replica_memory = WarmMemory::touch_bytes(node_bytes * options.replica_count)?;
     let search_pacing = Pacing::for_searches(16, Some(options.search_rate));
@@ -168,21 +159,7 @@ fn run_trial(
     } else {
         search_pacing
     };
-    for node in replicas.clone() {
-        (recording.events).push(Event::create_now(node, EventKind::Start));
-        local.release_node(node)?;
-    }
-    if let Some(duration) = options.pause_duration {
-        std::thread::sleep(PAUSE_DELAY);
-        let send_signal = |signal| {
-            replicas
-                .clone()
-                .try_for_each(|node| local.get_process(node)?.send_signal(signal))
-        };
-        send_signal(Signal::SIGSTOP)?;
-        wait_with_progress("pause", duration, String::new);
-        send_signal(Signal::SIGCONT)?;
-    }
+    start_replicas(local, options, pair.replica, &mut recording)?;
     tasks.extend(wait_for_replicas(
         local,
         options,
@@ -212,11 +189,9 @@ fn run_trial(
     let write_errors = recording.collect_tasks([writers]).errors;
     recording.collect_tasks(tasks);
     recording.record_final_digests(&local.list_running_nodes(), DIGEST_TIMEOUT)?;
-    recording.record_audit(replicas.start, false)?;
+    recording.record_audits(&[replicas.start], false)?;
     local.stop_nodes(replicas.clone(), Signal::SIGKILL)?;
-    replicas
-        .clone()
-        .try_for_each(|node| remove_directory(&local.get_data_directory(node)))?;
+    remove_replica_directories(local)?;
 
     let history = recording.into_history();
     let check_options = CheckOptions {
@@ -246,7 +221,7 @@ fn run_trial(
     Ok(TrialResult::new(
         pair,
         raw_bytes,
-        &raw_copy_times,
+        raw_copy_time,
         primary_result,
         replica_results,
         results::SearchTimeline::new(&history.events, &phases),
@@ -254,20 +229,55 @@ fn run_trial(
     ))
 }
 
-fn prepare_replicas(
+/// Copies from the primary to the first replica, or three times over loopback.
+fn measure_fastest_raw_copy(
+    local: &LocalCluster,
+    options: &TimeToServeOptions,
+    byte_count: usize,
+) -> Result<Duration> {
+    drop(WarmMemory::touch_bytes(byte_count)?);
+    let Some((network, mbit)) = local.network.as_ref().zip(options.link_mbit_per_second) else {
+        return (0..3).try_fold(Duration::MAX, |fastest, _| {
+            Ok(fastest.min(measure_raw_copy(byte_count, None)?))
+        });
+    };
+    let (primary, replica) = (local.cluster.get_primary(), local.voter_count);
+    // The previous trial may have left this link at --slow-replica-mbit.
+    network.set_link_rate(replica, mbit)?;
+    measure_raw_copy(byte_count, Some((network, primary, replica)))
+}
+
+fn remove_replica_directories(local: &LocalCluster) -> Result<()> {
+    (local.voter_count..local.get_node_count())
+        .try_for_each(|node| remove_directory(&local.get_data_directory(node)))
+}
+
+/// Also carries out --pause-replicas.
+fn start_replicas(
     local: &mut LocalCluster,
     options: &TimeToServeOptions,
     shard_count: u32,
+    recording: &mut Recording,
 ) -> Result<()> {
     let config = NodeConfig {
         shard_count,
         has_data_directory: options.replica_data_dir,
-        cores: options.replica_cores,
+        cores: options.replica_cores.clone(),
         flags: options.replica_flags.clone(),
     };
-    for node in options.voter_count..local.get_node_count() {
-        remove_directory(&local.get_data_directory(node))?;
-        local.prepare_node(node, &config)?;
+    let replicas = local.voter_count..local.get_node_count();
+    for node in replicas.clone() {
+        (recording.events).push(Event::create_now(node, EventKind::Start));
+        local.start_node(node, &config)?;
+    }
+    if let Some(duration) = options.pause_duration {
+        std::thread::sleep(PAUSE_DELAY);
+        let send_signal = |signal| {
+            (replicas.clone()).try_for_each(|node| local.get_process(node)?.send_signal(signal))
+        };
+        send_signal(Signal::SIGSTOP)?;
+        wait_with_progress("pause", duration, String::new);
+        send_signal(Signal::SIGCONT)?;
     }
     Ok(())
 }
@@ -324,5 +334,10 @@ fn wait_for_replicas(
         progress.tick();
         std::thread::sleep(Duration::from_millis(2));
     }
+    ensure!(
+        kill_delay.is_none(),
+        "the replicas served after {:.1?}, so no voter was killed: lower --kill-voter-after",
+        start.elapsed()
+    );
     Ok(tasks)
 }

@@ -260,7 +260,10 @@ impl SearchTimeline {
         let (start_us, end_us) = (phases.baseline_us.start, phases.hold_us.end);
         let interval_us = ((end_us - start_us) / MAX_INTERVAL_COUNT).max(MIN_INTERVAL_US);
         let mut search_counts = vec![0; ((end_us - start_us) / interval_us) as usize];
-        for event in events.iter().filter(|e| is_search_on(e, e.node)) {
+        for event in events
+            .iter()
+            .filter(|event| is_search_on(event, event.node))
+        {
             if let Some(offset_us) = event.received_us.checked_sub(start_us)
                 && let Some(count) = search_counts.get_mut((offset_us / interval_us) as usize)
             {
@@ -296,16 +299,13 @@ impl TrialResult {
     pub fn new(
         pair: ShardPair,
         raw_bytes: usize,
-        raw_copy_times: &[Duration],
+        raw_copy_time: Duration,
         primary: PrimaryResult,
         replicas: Vec<ReplicaResult>,
         search_timeline: SearchTimeline,
         check: Report,
     ) -> Self {
-        let raw_copy_seconds = raw_copy_times
-            .iter()
-            .min()
-            .map_or(0.0, Duration::as_secs_f64);
+        let raw_copy_seconds = raw_copy_time.as_secs_f64();
         let mut times = replicas
             .iter()
             .map(|replica| replica.time_to_serve_seconds.filter(|_| replica.holds));
