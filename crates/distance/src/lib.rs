@@ -27,5 +27,3 @@ pub use quantizer::{EncodeScratch, Quantizer};
 pub use selection::{MAX_SELECTION_LENGTH, find_values_below};
 pub use sorted_keys::SortedKeys;
 pub use training::TrainingSample;
-mod shared;
-pub use shared::SharedQuery;

@@ -4,10 +4,8 @@
 
 mod atomic_table;
 mod row_table;
-mod shared_bytes;
 mod shared_copy;
 
 pub use atomic_table::{AtomicCell, AtomicTable};
 pub use row_table::{CONTIGUOUS_ROW_COUNT, RowTable, prefetch_bytes, prefetch_cache_line};
-pub use shared_bytes::SharedBytes;
 pub use shared_copy::{append_shared_bytes, copy_shared_bytes};

@@ -46,21 +46,7 @@ fn load_line(line: &CodeLine) -> [__m256i; 2] {
     [low, high]
 }
 
-#[inline]
-#[target_feature(enable = "avx2")]
-unsafe fn load_bytes(source: *const u8) -> [__m256; 2] {
-    let (low, high);
-    unsafe {
-        asm!("vmovups {0}, [{2}]", "vmovups {1}, [{2} + 32]", out(ymm_reg) low, out(ymm_reg) high,
-            in(reg) source, options(pure, readonly, nostack, preserves_flags));
-    }
-    [low, high]
-}
 impl Kernels for Avx2 {
-    #[inline(always)]
-    fn take_line(self, bytes: &mut vecgraft_memory::SharedBytes) -> [u8; 64] {
-        bytemuck::cast(unsafe { load_bytes(bytes.take_pointer(64)) })
-    }
     #[inline(always)]
     fn find_lanes_below(self, values: &[f32; GROUP_SIZE], bound: f32) -> u16 {
         let [low, high]: [__m256; 2] = bytemuck::cast(*values);

@@ -49,21 +49,7 @@ fn load_line(line: &CodeLine) -> __m512i {
     bytes
 }
 
-#[inline]
-#[target_feature(enable = "avx512f")]
-unsafe fn load_bytes(source: *const u8) -> __m512 {
-    let bytes;
-    unsafe {
-        asm!("vmovups {}, [{}]", out(zmm_reg) bytes, in(reg) source,
-            options(pure, readonly, nostack, preserves_flags));
-    }
-    bytes
-}
 impl Kernels for Avx512 {
-    #[inline(always)]
-    fn take_line(self, bytes: &mut vecgraft_memory::SharedBytes) -> [u8; 64] {
-        bytemuck::cast(unsafe { load_bytes(bytes.take_pointer(64)) })
-    }
     #[inline(always)]
     fn insert_keys(self, blocks: &mut [KeyBlock], key_count: usize, new_keys: &[u64]) {
         /// Beyond this, rewriting every block is slower than a binary search and a move.

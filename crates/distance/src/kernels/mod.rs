@@ -12,7 +12,6 @@ mod scalar;
 
 use crate::CodeLine;
 use std::sync::LazyLock;
-use vecgraft_memory::SharedBytes;
 
 /// Names the best instruction set to use: `avx512`, `avx2`, `neon` or `scalar`. For measurements.
 const LIMIT_VARIABLE: &str = "VECGRAFT_INSTRUCTION_SET";
@@ -70,14 +69,6 @@ pub trait Kernels: Copy {
     #[inline(always)]
     fn insert_keys(self, blocks: &mut [KeyBlock], key_count: usize, new_keys: &[u64]) {
         scalar::insert_keys(blocks, key_count, new_keys);
-    }
-
-    /// Loads the first 64 of `bytes` and advances past them. Panics if fewer remain.
-    #[inline(always)]
-    fn take_line(self, bytes: &mut SharedBytes) -> [u8; 64] {
-        let mut words = [[0; 4]; 16];
-        words.fill_with(|| bytes.take_array());
-        bytemuck::cast(words)
     }
 
     /// Returns a bit for each of `values` that is below `bound`.
