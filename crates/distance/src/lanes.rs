@@ -5,6 +5,10 @@
 
 pub const LANE_COUNT: usize = 32;
 
+/// Keeps a stored SIMD register within one cache line. Reloading one that spans two stalls.
+#[repr(align(64))]
+struct Aligned<Lanes>(Lanes);
+
 /// Returns the sum of `compute_term` over the pairs of `left` and `right`, of equal length.
 #[inline(always)]
 pub fn sum_terms<Left: Copy, Right: Copy>(
@@ -24,12 +28,12 @@ pub fn sum_terms<Left: Copy, Right: Copy>(
         }
         // Without the barriers, the compiler derives each loop's vector width from the last,
         // narrowest addition of the reduction.
-        let lanes = std::hint::black_box(lanes);
+        let Aligned(lanes) = std::hint::black_box(Aligned(lanes));
         let mut quarter = [0.0; 8];
         for lane in 0..8 {
             quarter[lane] = (lanes[lane] + lanes[lane + 16]) + (lanes[lane + 8] + lanes[lane + 24]);
         }
-        let quarter = std::hint::black_box(quarter);
+        let Aligned(quarter) = std::hint::black_box(Aligned(quarter));
         sum = ((quarter[0] + quarter[4]) + (quarter[2] + quarter[6]))
             + ((quarter[1] + quarter[5]) + (quarter[3] + quarter[7]));
     }
