@@ -176,3 +176,14 @@ drift, whose effort is about 45% higher, six miss it, with up to 23 ms. All of t
 the query's own category. By the cost rules, their slowest searches either traverse regions widely or
 scan 200,000 to 350,000 matches after an abandoned traversal. The scan is within 1.5 times of its two random reads per match. A large gain needs the
 codes stored in the order of the filtered field, or links built for each tag, and neither was built.
+
+## Defects that a reading of the code found
+
+The random tests missed all three, because they had one schema, shallow filters and few deletes of
+results.
+
+| Trigger | Effect | Fix |
+|---|---|---|
+| `KNN` with a broad `VECTOR_RANGE` filter, on a schema of vectors only | The process aborted: the prefetch indexed a column that such a schema lacks | Vector fields are not prefetched |
+| `KNN` with 63 nested ORs, which the parser allows | The stack overflowed: each level held a bit set of 32 KiB | The set is on the heap, and sized by the segment's members |
+| A result is deleted during a scan of the matches without codes | k − 1 hits, because a short list means that no more match | A short list is measured again |

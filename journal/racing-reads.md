@@ -28,10 +28,30 @@ Rejected without building:
   a redo at a million writes per second cannot afford.
 - **A grace period before reuse.** A replica does not choose when a slot is reused, so its `apply`
   would wait for the slowest search. Snapshots read free slots too, so they would still race.
-- **Loads in inline assembly inside the exact kernels.** This costs nothing at run time, and is the way
-  to close the gap. Those kernels are portable loops over three element types that the compiler
-  vectorizes, so it means a hand-written load for each instruction set, and a type other than `&[u8]`
-  for a stored vector in four crates.
+
+## Loads in inline assembly inside the exact kernels
+
+We first assumed that this would cost nothing at run time, and only need a load for each instruction
+set and a type other than `&[u8]` for a stored vector in four crates. Commit `469309f` builds the type and
+the x86-64 loads, and its example `compare_loads` alternates both kernels on cached vectors. Nanoseconds
+for each vector with AVX2, best of 1,000 on a busy machine, plain loads and then assembly, in two runs:
+
+| Vectors | 16-d | 128-d | 768-d |
+|---|---|---|---|
+| `FLOAT32`, `L2` | 5.5 → 8.8, 7.4 → 13.2 | 11.5 → 11.3, 16.0 → 16.9 | 42 → 40, 48 → 48 |
+| `FLOAT32`, `COSINE` | 16 → 21, 24 → 36 | 20 → 21, 32 → 35 | 63 → 60, 84 → 86 |
+| `FLOAT16`, `L2` | 20 → 24, 27 → 31 | 29 → 31, 41 → 45 | 156 → 167, 175 → 193 |
+| `BFLOAT16`, `L2` | 18 → 23, 17 → 19 | 19 → 21, 19 → 21 | 61 → 74, 59 → 69 |
+
+The compiler cannot fold such a load into the instruction that converts or subtracts it, which
+probably explains the loss. Hoisting the bounds checks did not remove it. Long `FLOAT32` vectors lose
+little, and cache misses would hide part of the rest, but it is not free, NEON could not be timed, and it
+adds about 200 lines with `unsafe`. We removed it.
+
+With AVX-512 the assembly version first looked faster: 30 ns against 47 ns for a 128-d cosine distance.
+An unrelated edit reversed that. Both versions pass their partial sums through the stack, and the slow one
+was whichever had them across two cache lines. Aligning them took the plain version from 47-53 ns to
+18-29 ns under `COSINE`, and from 19-20 ns to 11-16 ns under `L2`. That change stayed.
 
 ## Choice
 
@@ -45,5 +65,5 @@ after, which is under 0.1 µs of a search. Turning a code into a query, which on
 from 16 and 10 ns to 21 and 14 ns. Whole searches on the busy machine varied by more than that.
 
 Exact distances are still computed in place. That read overlaps a write only if one search outlasts the
-delete, the repair and the reuse of a slot that it has already found. `docs/architecture.md` says why
+delete, the repair and the reuse of a slot that it has already found; a `FLAT` field has no repair. `docs/architecture.md` says why
 it is harmless on the compiled code, and that it is outside the language's guarantees.
