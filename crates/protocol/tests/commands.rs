@@ -168,6 +168,10 @@ fn name_the_cause_of_each_error() {
         ("EXPIRE k 1 NX GT", "NX excludes"),
         ("SET k v", "strings are not supported"),
         ("a\r\nb", r"unknown command 'a\r\nb'"),
+        (
+            &format!("CONFIG GET{}", " a".repeat(65)),
+            "65 patterns: expected at most 64",
+        ),
         ("SELECT 1", "invalid database '1'"),
         ("WITHPOSITION PING", "reads or writes data"),
         ("FAILOVER TO h 1 FORCE", "unexpected 'FORCE'"),

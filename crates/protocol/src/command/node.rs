@@ -5,6 +5,9 @@ use bytes::Bytes;
 use std::time::Duration;
 use vecgraft_model::{CommandError, NodeAddress};
 
+/// Each pattern is compiled on an event loop, which takes up to 2 ms.
+const MAX_CONFIG_PATTERN_COUNT: usize = 64;
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum SentinelQuery {
     Masters,
@@ -104,9 +107,7 @@ pub(super) fn parse_node_command(
                 ("CLIENT", "KILL") => {
                     return Err(create_unsupported_error("CLIENT KILL without ID"));
                 }
-                ("CONFIG", "GET") => NodeCommand::GetConfig {
-                    patterns: arguments.take_list("parameter")?,
-                },
+                ("CONFIG", "GET") => parse_get_config(arguments)?,
                 ("MODULE", "LIST") => NodeCommand::ListModules,
                 ("VOTER", "ADD") => NodeCommand::AddVoter(take_address(arguments)?),
                 ("VOTER", "REMOVE") => NodeCommand::RemoveVoter(take_address(arguments)?),
@@ -119,6 +120,17 @@ pub(super) fn parse_node_command(
         }
         _ => return Ok(None),
     }))
+}
+
+fn parse_get_config(arguments: &mut Arguments) -> Result<NodeCommand, CommandError> {
+    let patterns = arguments.take_list("parameter")?;
+    if patterns.len() > MAX_CONFIG_PATTERN_COUNT {
+        return Err(CommandError::Invalid(format!(
+            "CONFIG GET has {} patterns: expected at most {MAX_CONFIG_PATTERN_COUNT}",
+            patterns.len()
+        )));
+    }
+    Ok(NodeCommand::GetConfig { patterns })
 }
 
 fn parse_sentinel(arguments: &mut Arguments) -> Result<NodeCommand, CommandError> {

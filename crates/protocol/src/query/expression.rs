@@ -113,6 +113,7 @@ fn parse_field_term(input: &mut Input) -> ParseResult<Filter> {
     }
     let mut attributes = vec![attribute];
     while accept_symbol(input, "|") {
+        count_terms(input, 1)?;
         attributes.push(parse_name(input, "a field name")?);
     }
     expect_symbol(input, ":")?;
@@ -138,6 +139,7 @@ fn parse_text_term(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filt
     if input.starts_with(b"*") {
         return fail_unsupported(input, "prefix matching");
     }
+    count_expanded_bytes(input, phrase.len() * text_fields.len().saturating_sub(1))?;
     let create_term = |attribute: Option<&Bytes>| Filter::Text {
         attribute: attribute.cloned(),
         phrase: phrase.clone(),

@@ -20,6 +20,7 @@ pub(super) fn parse_knn_clause(input: &mut Input) -> ParseResult<KnnClause> {
         epsilon: 0.0,
     };
     while !accept_symbol(input, "]") {
+        count_terms(input, 1)?;
         let start = input.input;
         let Some(name) = INLINE_OPTIONS
             .into_iter()

@@ -1,9 +1,11 @@
 //! Tokens, parameters, size limits and errors of the query language. Every token parser skips
 //! leading space.
 
+use crate::RequestLimits;
 use bytes::Bytes;
 use std::borrow::Cow;
 use std::str::FromStr;
+use vecgraft_model::quote_bytes;
 use winnow::Parser;
 use winnow::ascii::Caseless;
 use winnow::combinator::{alt, not, opt, preceded, repeat, terminated};
@@ -11,7 +13,10 @@ use winnow::error::ParserError;
 use winnow::stream::{Stateful, Stream};
 use winnow::token::{any, literal, one_of, take_while};
 
+/// Attributes, options and the fields of a scope count as terms too.
 const MAX_TERM_COUNT: usize = 65_536;
+/// Each use of a parameter, and each field of a phrase, costs as much work and memory as a copy.
+const MAX_EXPANDED_BYTES: usize = RequestLimits::AUTHENTICATED.max_request_bytes;
 
 pub(super) type Input<'a> = Stateful<&'a [u8], Context<'a>>;
 pub(super) type ParseResult<T> = Result<T, SyntaxError>;
@@ -22,6 +27,7 @@ pub(super) struct Context<'a> {
     parameters: &'a [(Bytes, Bytes)],
     pub nesting_depth: usize,
     term_count: usize,
+    expanded_bytes: usize,
     pub range_count: usize,
 }
 
@@ -32,6 +38,7 @@ impl<'a> Context<'a> {
             parameters,
             nesting_depth: 0,
             term_count: 0,
+            expanded_bytes: 0,
             range_count: 0,
         }
     }
@@ -80,6 +87,19 @@ pub(super) fn count_terms(input: &mut Input, added_count: usize) -> ParseResult<
         return Err(create_error(
             input,
             format!("the query has more than {MAX_TERM_COUNT} terms"),
+        ));
+    }
+    Ok(())
+}
+
+pub(super) fn count_expanded_bytes(input: &mut Input, added_bytes: usize) -> ParseResult<()> {
+    input.state.expanded_bytes += added_bytes;
+    if input.state.expanded_bytes > MAX_EXPANDED_BYTES {
+        return Err(create_error(
+            input,
+            format!(
+                "the query's parameters and phrases expand to more than {MAX_EXPANDED_BYTES} bytes"
+            ),
         ));
     }
     Ok(())
@@ -179,12 +199,12 @@ pub(super) fn parse_parameter<'a>(input: &mut Input<'a>) -> ParseResult<&'a Byte
     }
     let name = take_while(0.., is_word_byte).parse_next(input)?;
     let parameter = input.state.parameters.iter().find(|(key, _)| key == name);
-    parameter.map(|(_, value)| value).ok_or_else(|| {
-        create_error(
-            start,
-            format!("No such parameter {}", vecgraft_model::quote_bytes(name)),
-        )
-    })
+    let Some((_, value)) = parameter else {
+        let message = format!("No such parameter {}", quote_bytes(name));
+        return Err(create_error(start, message));
+    };
+    count_expanded_bytes(input, value.len())?;
+    Ok(value)
 }
 
 /// Parses a string in double or single quotes, if one starts here.
@@ -257,6 +277,7 @@ pub(super) fn accept_attributes<'a>(
         return Ok(());
     }
     while !accept_symbol(input, "}") {
+        count_terms(input, 1)?;
         let start = input.input;
         expect_symbol(input, "$")?;
         let name = parse_name(input, "an attribute name")?.to_ascii_uppercase();

@@ -249,10 +249,37 @@ fn limit_nesting_and_term_count() {
         );
     }
     assert!(parse_text(&format!("{}a{}", "(".repeat(63), ")".repeat(63))).is_ok());
-    let message = parse_text(&format!("@t:{{{}a}}", "a|".repeat(70_000)))
-        .unwrap_err()
-        .to_string();
-    assert!(message.contains("more than 65536 terms"), "{message}");
+    for (start, item, end) in [
+        ("@t:{", "a|", "a}"),
+        ("@", "x|", "x"),
+        ("a=>{", "$weight: $p;", "}"),
+        ("*=>[KNN 1 @v $q ", "EPSILON $p ", "]"),
+    ] {
+        let result = parse_text(&format!("{start}{}{end}", item.repeat(70_000)));
+        let message = result.map(drop).unwrap_err().to_string();
+        assert!(message.contains("more than 65536 terms"), "{message}");
+    }
+}
+
+#[test]
+fn limit_the_bytes_that_repeated_values_expand_to() {
+    let value = "0".repeat(1 << 20);
+    let parameters = [(Bytes::from("p"), Bytes::from(value.clone()))];
+    for (start, item, end) in [
+        ("", "@n:[$p] ", ""),
+        ("", "@t:{$p} ", ""),
+        ("", "$p ", ""),
+        ("@", "x|", "x:$p"),
+        ("@", "x|", &format!("x:{value}")),
+    ] {
+        let parse_items = |count| {
+            let query = format!("{start}{}{end}", item.repeat(count));
+            parse_query(&query.into(), &parameters).map(drop)
+        };
+        assert_eq!(parse_items(60), Ok(()), "item {item:?}");
+        let message = parse_items(70).unwrap_err().to_string();
+        assert!(message.contains("more than 67108864 bytes"), "{message}");
+    }
 }
 
 #[test]

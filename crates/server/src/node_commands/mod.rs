@@ -7,7 +7,7 @@ use crate::server::Server;
 use bytes::Bytes;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
-use vecgraft_model::{CommandError, NodeRole, Position, Reply, ServingState, matches_glob};
+use vecgraft_model::{CommandError, GlobPattern, NodeRole, Position, Reply, ServingState};
 use vecgraft_protocol::{NodeCommand, build_map, build_text};
 use vecgraft_transport::split_address;
 
@@ -164,11 +164,11 @@ fn get_config(server: &Server, patterns: &[Bytes]) -> Reply {
         ("maxmemory-policy", build_text("noeviction")),
         ("port", build_text(server.port)),
     ];
-    let is_requested = |name: &str| {
-        patterns
-            .iter()
-            .any(|pattern| matches_glob(&pattern.to_ascii_lowercase(), name.as_bytes()))
-    };
+    // A pattern that is too long matches nothing.
+    let globs: Vec<_> = (patterns.iter())
+        .flat_map(|pattern| GlobPattern::compile_pattern(&pattern.to_ascii_lowercase()))
+        .collect();
+    let is_requested = |name: &str| globs.iter().any(|glob| glob.matches_text(name.as_bytes()));
     build_map(
         parameters
             .into_iter()
