@@ -6,18 +6,16 @@ use crate::{NodeError, PendingWrite, StoreGuard, stream, topology};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use vecgraft_log::LogUsage;
 use vecgraft_model::{CommandError, NodeStatus, Position, ServingState, Transaction};
-use vecgraft_transport::{IncomingPeer, Service};
+use vecgraft_transport::Service;
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A running node. Its threads last as long as the process. Its futures run on any tokio runtime.
 pub struct Node {
     pub(crate) context: Arc<Context>,
-    pub(crate) peer_permits: Arc<Semaphore>,
     pub(crate) temporary_directory: Mutex<Option<TemporaryDirectory>>,
 }
 
@@ -104,15 +102,11 @@ impl Node {
 
     /// Takes over a connection whose first, unread byte is `vecgraft_transport::PEER_MARKER`.
     pub fn accept_peer(&self, socket: std::net::TcpStream) {
-        let Ok(permit) = self.peer_permits.clone().try_acquire_owned() else {
-            return;
-        };
         let context = self.context.clone();
         self.context.runtime.spawn(async move {
             if let Err(error) = serve_peer(&context, socket).await {
                 tracing::debug!(%error, "a connection from another node ended");
             }
-            drop(permit);
         });
     }
 
@@ -139,8 +133,8 @@ impl Node {
 }
 
 async fn serve_peer(context: &Context, socket: std::net::TcpStream) -> Result<(), NodeError> {
-    let peer = IncomingPeer::read_preamble(socket).await?;
     let transport = &context.config.transport;
+    let peer = transport.read_preamble(socket).await?;
     match peer.get_service() {
         Service::Consensus => context.get_consensus().accept_peer(peer),
         Service::Transfer => context.get_transfer().accept_peer(peer),

@@ -13,15 +13,12 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::{io, thread};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::Semaphore;
 use vecgraft_consensus::{Consensus, ConsensusConfig, Role};
 use vecgraft_log::{FsyncMode, Log, LogError, LogOptions};
 use vecgraft_persistence::{Checkpoints, LOG_DIRECTORY, create_disk_storage};
 use vecgraft_transfer::Transfer;
 use vecgraft_vectors::StorageConfig;
 
-/// Connections from other nodes that may be open at once, authenticated or not.
-const MAX_PEER_CONNECTION_COUNT: usize = 1024;
 const MIN_SEGMENT_BYTES: u64 = 64 << 10;
 const RUNTIME_THREAD_COUNT: usize = 2;
 
@@ -100,7 +97,6 @@ impl Node {
         runtime.spawn(graph_adoption::run_adoption(context.clone()));
         Ok(Arc::new(Self {
             context,
-            peer_permits: Arc::new(Semaphore::new(MAX_PEER_CONNECTION_COUNT)),
             temporary_directory: Mutex::new(temporary_directory),
         }))
     }

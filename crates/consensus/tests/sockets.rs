@@ -11,7 +11,7 @@ use vecgraft_consensus::{
     Consensus, ConsensusConfig, Host, HostState, ProposeError, Role, StartError,
 };
 use vecgraft_log::{Log, LogOptions};
-use vecgraft_transport::{IncomingPeer, Transport};
+use vecgraft_transport::Transport;
 
 /// Applies each entry the moment it is committed, and never fetches anything.
 struct InstantHost(Arc<Log>);
@@ -56,8 +56,8 @@ impl Node {
         let log = Log::open(directory.join("log"), LogOptions::default()).unwrap();
         let transport = Arc::new(Transport::new(Some(b"password"), None));
         let host = Arc::new(InstantHost(log.clone()));
-        let consensus = Consensus::start(config, log.clone(), transport, host).await?;
-        let acceptor = tokio::spawn(accept_peers(listener.clone(), consensus.clone()));
+        let consensus = Consensus::start(config, log.clone(), transport.clone(), host).await?;
+        let acceptor = tokio::spawn(accept_peers(listener.clone(), transport, consensus.clone()));
         Ok(Self {
             consensus,
             log,
@@ -76,9 +76,13 @@ impl Node {
     }
 }
 
-async fn accept_peers(listener: Arc<TcpListener>, consensus: Arc<Consensus>) {
+async fn accept_peers(
+    listener: Arc<TcpListener>,
+    transport: Arc<Transport>,
+    consensus: Arc<Consensus>,
+) {
     while let Ok((socket, _)) = listener.accept().await {
-        if let Ok(peer) = IncomingPeer::read_preamble(socket.into_std().unwrap()).await {
+        if let Ok(peer) = transport.read_preamble(socket.into_std().unwrap()).await {
             consensus.accept_peer(peer);
         }
     }

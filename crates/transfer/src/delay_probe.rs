@@ -122,7 +122,6 @@ pub async fn answer_probes(
 mod tests {
     use super::*;
     use tokio::net::TcpListener;
-    use vecgraft_transport::IncomingPeer;
 
     #[tokio::test]
     async fn measure_round_trips_and_announce_the_share_until_the_donor_stops() {
@@ -134,7 +133,7 @@ mod tests {
         probes.set_receivers(addresses.iter(), 600.0);
 
         let socket = listener.accept().await.unwrap().0.into_std().unwrap();
-        let peer = IncomingPeer::read_preamble(socket).await.unwrap();
+        let peer = transport.read_preamble(socket).await.unwrap();
         let mut connection = transport.accept(peer).await.unwrap();
         assert!(matches!(connection.receive().await, Ok(Hello::Probe)));
         let other_donor_share = 5;

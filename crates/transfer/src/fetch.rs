@@ -24,6 +24,9 @@ const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(5);
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// A failing origin gets this long to recover before its documents are discarded.
 const ORIGIN_TIMEOUT: Duration = Duration::from_millis(100);
+/// An origin that still has the session, but refuses chunk connections, is asked again after this
+/// time. Each request keeps a thread on it for the grace period of its lease.
+const REJOIN_INTERVAL: Duration = Duration::from_secs(1);
 /// Serving nodes to stripe across.
 const MAX_DONOR_COUNT: usize = 8;
 
@@ -34,6 +37,7 @@ pub struct Fetch {
     round: Arc<Round>,
     start_time: Instant,
     earlier_rounds_received_bytes: u64,
+    next_rejoin_time: Instant,
     /// The origin counts this node as a member, and pins its log, while this is open.
     membership_connection: PeerConnection,
 }
@@ -53,6 +57,7 @@ impl Fetch {
             round: Arc::new(round),
             start_time: Instant::now(),
             earlier_rounds_received_bytes: 0,
+            next_rejoin_time: Instant::now(),
             membership_connection: session.connection,
         };
         fetch.transfer.publish_round(&fetch.round, fetch.start_time);
@@ -114,7 +119,7 @@ impl Fetch {
             }
             let tick_time = Instant::now();
             self.open_connections(budget.get_count())?;
-            if self.has_lost_origin() {
+            if tick_time >= self.next_rejoin_time && self.has_lost_origin() {
                 self.replace_origin().await?;
             }
             let _ = tokio::time::timeout(TICK_INTERVAL, self.round.changed.notified()).await;
@@ -199,6 +204,7 @@ impl Fetch {
         };
         self.membership_connection = session.connection;
         if session.membership.session_id == self.round.session_id {
+            self.next_rejoin_time = Instant::now() + REJOIN_INTERVAL;
             return Ok(());
         }
         tracing::warn!(

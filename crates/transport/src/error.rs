@@ -11,6 +11,8 @@ pub enum TransportError {
     Closed,
     #[error("the handshake did not finish within {timeout_ms} ms")]
     HandshakeTimeout { timeout_ms: u128 },
+    #[error("{max_count} other connections have not finished their handshakes")]
+    TooManyHandshakes { max_count: usize },
     #[error("the peer sent nothing for {timeout_ms} ms")]
     Idle { timeout_ms: u128 },
     #[error("the peer is not a vecgraft node: its preamble is {preamble:02x?}")]

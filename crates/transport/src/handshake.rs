@@ -16,9 +16,11 @@ use ring::hmac;
 use ring::rand::{SecureRandom, SystemRandom};
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::either::Either;
 
@@ -27,6 +29,9 @@ pub const PEER_MARKER: u8 = 0;
 /// Covers this handshake and the messages of every service.
 const WIRE_VERSION: u8 = 1;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Accepted connections that are not authenticated yet. Each can hold a thread and five file
+/// descriptors, and together they must not take those that the log needs.
+const MAX_HANDSHAKE_COUNT: usize = 256;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const NONCE_BYTES: usize = 16;
 const PROOF_BYTES: usize = 32;
@@ -75,18 +80,11 @@ impl Preamble {
 pub struct IncomingPeer {
     socket: std::net::TcpStream,
     preamble: Preamble,
+    /// Released when the handshake ends.
+    _permit: OwnedSemaphorePermit,
 }
 
 impl IncomingPeer {
-    /// Reads the preamble, [`PEER_MARKER`] included.
-    pub async fn read_preamble(socket: std::net::TcpStream) -> Result<Self, TransportError> {
-        socket.set_nonblocking(true)?;
-        let mut socket = TcpStream::from_std(socket)?;
-        let preamble = limit_handshake(Preamble::read_from(&mut socket)).await?;
-        let socket = socket.into_std()?;
-        Ok(Self { socket, preamble })
-    }
-
     pub fn get_service(&self) -> Service {
         self.preamble.service
     }
@@ -96,12 +94,17 @@ impl IncomingPeer {
 pub struct Transport {
     password_key: hmac::Key,
     tls: Option<TlsConfig>,
+    handshake_permits: Arc<Semaphore>,
 }
 
 impl Transport {
     pub fn new(password: Option<&[u8]>, tls: Option<TlsConfig>) -> Self {
         let password_key = hmac::Key::new(hmac::HMAC_SHA256, password.unwrap_or_default());
-        Self { password_key, tls }
+        Self {
+            password_key,
+            tls,
+            handshake_permits: Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT)),
+        }
     }
 
     /// Dials `address` (`host:port`). The connection belongs to the calling runtime.
@@ -125,6 +128,25 @@ impl Transport {
             self.exchange_proofs(socket, true).await
         })
         .await
+    }
+
+    /// Begins the handshake of an accepted socket whose [`PEER_MARKER`] is still unread.
+    pub async fn read_preamble(
+        &self,
+        socket: std::net::TcpStream,
+    ) -> Result<IncomingPeer, TransportError> {
+        let permit = self.handshake_permits.clone().try_acquire_owned();
+        let permit = permit.map_err(|_| TransportError::TooManyHandshakes {
+            max_count: MAX_HANDSHAKE_COUNT,
+        })?;
+        socket.set_nonblocking(true)?;
+        let mut socket = TcpStream::from_std(socket)?;
+        let preamble = limit_handshake(Preamble::read_from(&mut socket)).await?;
+        Ok(IncomingPeer {
+            socket: socket.into_std()?,
+            preamble,
+            _permit: permit,
+        })
     }
 
     /// Completes the handshake. The connection belongs to the calling runtime.
@@ -245,7 +267,7 @@ mod tests {
         let [dialer, acceptor] = passwords.map(|password| Transport::new(password, None));
         tokio::join!(dialer.connect(&address, Service::Stream), async {
             let socket = listener.accept().await.unwrap().0.into_std().unwrap();
-            let peer = IncomingPeer::read_preamble(socket).await.unwrap();
+            let peer = acceptor.read_preamble(socket).await.unwrap();
             assert_eq!(peer.get_service(), Service::Stream);
             acceptor.accept(peer).await
         })
@@ -256,6 +278,35 @@ mod tests {
         let (dialer, acceptor) = connect_pair([Some(b"secret"), Some(b"secret")]).await;
         dialer.unwrap().send(&7_u64).await.unwrap();
         assert_eq!(acceptor.unwrap().receive::<u64>().await.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn count_a_connection_toward_the_limit_until_its_handshake_ends() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let transport = Transport {
+            handshake_permits: Arc::new(Semaphore::new(1)),
+            ..Transport::new(None, None)
+        };
+        let accept_socket = async || {
+            let socket = listener.accept().await.unwrap().0.into_std().unwrap();
+            transport.read_preamble(socket).await
+        };
+        let mut connections = Vec::new();
+        for _ in 0..2 {
+            let (dialer, acceptor) =
+                tokio::join!(transport.connect(&address, Service::Transfer), async {
+                    let peer = accept_socket().await.unwrap();
+                    let _excess_socket = TcpStream::connect(&address).await.unwrap();
+                    let result = accept_socket().await;
+                    assert!(matches!(
+                        result,
+                        Err(TransportError::TooManyHandshakes { .. })
+                    ));
+                    transport.accept(peer).await
+                });
+            connections.push((dialer.unwrap(), acceptor.unwrap()));
+        }
     }
 
     #[tokio::test]

@@ -8,6 +8,7 @@ mod source;
 use node::{Fault, Network, Node};
 use source::{Source, create_options};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use vecgraft_log::LogEntry;
 use vecgraft_store::{Damage, LoadedStore, LoaderOptions, SnapshotError, Store, StoreOptions};
 use vecgraft_transfer::TransferError;
@@ -116,6 +117,25 @@ async fn keep_loaded_chunks_when_the_only_donor_is_replaced() {
     let new_donor = cluster.network.start_node(Some(store)).await;
     cluster.assert_exact_copy(run.await.unwrap().unwrap());
     assert!(new_donor.get_sent_bytes() < cluster.total_bytes - kept_bytes / 2);
+}
+
+/// Each join keeps a thread on the origin for 10 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn rejoin_at_most_once_a_second_while_the_origin_refuses_chunk_connections() {
+    let mut cluster = Cluster::start(1).await;
+    let origin = &cluster.donors[0];
+    origin.plan_fault(Fault::ChunkRefusal, 0);
+    let replica = cluster.network.start_node(None).await;
+    let start_time = Instant::now();
+    let run = tokio::spawn(replica.begin_fetch(7).await.unwrap().run());
+    while origin.get_join_count() < 4 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    // The first join, the first rejoin, and two intervals.
+    let elapsed = start_time.elapsed();
+    assert!(elapsed >= Duration::from_secs(2), "elapsed {elapsed:?}");
+    origin.end_fault();
+    cluster.assert_exact_copy(run.await.unwrap().unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread")]

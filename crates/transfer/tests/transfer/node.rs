@@ -11,7 +11,12 @@ use vecgraft_log::{Log, LogOptions};
 use vecgraft_model::{NodeRole, NodeStatus, ServingState};
 use vecgraft_store::{LoaderOptions, Store};
 use vecgraft_transfer::{Fetch, Transfer, TransferError, TransferHost};
-use vecgraft_transport::{IncomingPeer, Transport};
+use vecgraft_transport::Transport;
+
+/// The dialer's first message follows its preamble, nonce and proof, and a frame header.
+const HELLO_OFFSET: u64 = 6 + 16 + 32 + 8;
+const JOIN_TAG: u8 = 0;
+const READ_TAG: u8 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
@@ -21,11 +26,14 @@ pub enum Fault {
     Stall,
     /// Flips one bit, once.
     Corruption,
+    /// Closes every chunk connection, as a node at its connection limit does, and no other.
+    ChunkRefusal,
 }
 
 #[derive(Default)]
 struct Link {
     sent_bytes: AtomicU64,
+    join_count: AtomicU64,
     /// A fault, and the value of `sent_bytes` from which it applies.
     fault: Mutex<Option<(Fault, u64)>>,
 }
@@ -90,16 +98,12 @@ impl Network {
             store,
             nodes: self.nodes.clone(),
         });
-        let transfer = Transfer::new(
-            address,
-            Arc::new(Transport::new(None, None)),
-            log.clone(),
-            host,
-        );
+        let transport = Arc::new(Transport::new(None, None));
+        let transfer = Transfer::new(address, transport.clone(), log.clone(), host);
         let acceptor = transfer.clone();
         tokio::spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
-                if let Ok(peer) = IncomingPeer::read_preamble(socket.into_std().unwrap()).await {
+                if let Ok(peer) = transport.read_preamble(socket.into_std().unwrap()).await {
                     acceptor.accept_peer(peer);
                 }
             }
@@ -116,6 +120,14 @@ impl Network {
 impl Node {
     pub fn get_sent_bytes(&self) -> u64 {
         self.link.sent_bytes.load(SeqCst)
+    }
+
+    pub fn get_join_count(&self) -> u64 {
+        self.link.join_count.load(SeqCst)
+    }
+
+    pub fn end_fault(&self) {
+        *self.link.fault.lock() = None;
     }
 
     pub fn plan_fault(&self, fault: Fault, after_bytes: u64) {
@@ -167,8 +179,19 @@ async fn forward_bytes(
             client_writer.write_all(&buffer[..byte_count]).await?;
         }
     };
+    let forward_requests = async {
+        let mut handshake = (&mut client_reader).take(HELLO_OFFSET);
+        tokio::io::copy(&mut handshake, &mut server_writer).await?;
+        let tag = client_reader.read_u8().await?;
+        link.join_count.fetch_add((tag == JOIN_TAG).into(), SeqCst);
+        if tag == READ_TAG && matches!(*link.fault.lock(), Some((Fault::ChunkRefusal, _))) {
+            return Ok(0);
+        }
+        server_writer.write_u8(tag).await?;
+        tokio::io::copy(&mut client_reader, &mut server_writer).await
+    };
     tokio::select! {
         result = forward_replies => result,
-        result = tokio::io::copy(&mut client_reader, &mut server_writer) => result.map(drop),
+        result = forward_requests => result.map(drop),
     }
 }
