@@ -244,7 +244,8 @@ impl Session {
     fn sample_bounds(&self, bounds: LogBounds) {
         let mut samples = self.bounds_samples.lock();
         samples.push_back((Instant::now(), bounds));
-        while samples[1].0.elapsed() >= STALL_TIMEOUT {
+        // After a pause of the process, even the new sample can be that old.
+        while (samples.get(1)).is_some_and(|(time, _)| time.elapsed() >= STALL_TIMEOUT) {
             samples.pop_front();
         }
     }
