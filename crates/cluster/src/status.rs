@@ -87,7 +87,9 @@ impl Context {
             Some(primary) if !is_leader => primary.voters.len(),
             _ => consensus.voters.len(),
         };
-        let store = lifecycle.store.as_deref();
+        // A redo holds the store's lock almost without a break. The threads that accept connections
+        // and answer probes call this method, and must not wait for it.
+        let store = (lifecycle.store.as_deref()).filter(|_| lifecycle.stage != Stage::Redoing);
         NodeStatus {
             address: self.config.address.clone(),
             role,
