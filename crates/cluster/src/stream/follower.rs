@@ -8,7 +8,7 @@ use super::receiver::{Stream, StreamEnd};
 use crate::NodeError;
 use crate::context::Context;
 use crate::local_state::Stage;
-use crate::topology::PrimaryView;
+use crate::topology::{PrimaryView, compute_tree_level};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
@@ -74,7 +74,7 @@ async fn sync_and_follow(
         .begin_fetch(context.get_store_options(), context.get_loader_options())
         .await?;
     let cursor = fetch.get_manifest().get_cursor();
-    let tree_level = (fetch.count_other_members() / 2 + 1).ilog2();
+    let tree_level = compute_tree_level(fetch.count_other_members());
     let start = SnapshotStart {
         lineage: fetch.get_manifest().get_lineage().clone(),
         position: cursor.position,
@@ -84,7 +84,7 @@ async fn sync_and_follow(
         let primary = primary.address.clone();
         return Err(NodeError::ForeignSnapshot { primary });
     }
-    tracing::info!(position = %cursor.position, "fetching a snapshot");
+    tracing::info!(position = %cursor.position, tree_level, "fetching a snapshot");
     let generation = discard_local_data(context, cursor.log_index).await?;
 
     let load_snapshot = async {

@@ -60,6 +60,7 @@ impl Stream {
 
     /// Appends entries until the stream ends. Dropping the future loses none.
     pub async fn receive_entries(&mut self, context: &Context) -> StreamEnd {
+        tracing::debug!(upstream = self.upstream, "receiving the stream");
         {
             let mut report = context.follower.report.lock();
             report.upstream = Some(self.upstream.clone());

@@ -10,6 +10,7 @@ mod registry;
 mod server;
 
 pub(crate) use client::run_client;
+pub(crate) use registry::compute_tree_level;
 pub(crate) use server::answer_polls;
 
 use lag::LagTracker;

@@ -15,6 +15,12 @@ const FAN_OUT: usize = 2;
 /// A node that has not polled for this long is dropped.
 const REPORT_LIFETIME: Duration = Duration::from_millis(1000);
 
+/// Returns the number of read replicas above the one that registers after `earlier_replica_count`
+/// others, in the deepest tree: that of a lone primary.
+pub(crate) fn compute_tree_level(earlier_replica_count: usize) -> u32 {
+    (earlier_replica_count * (FAN_OUT - 1) / FAN_OUT + 1).ilog(FAN_OUT)
+}
+
 struct Member {
     report: Report,
     report_time: Instant,
@@ -111,7 +117,9 @@ mod tests {
             role,
             ..NodeStatus::default()
         };
-        registry.add_report(Report { status, can_relay }, Instant::now());
+        // All reports have one time, so that none expires.
+        let time = (registry.members.first()).map_or_else(Instant::now, |first| first.report_time);
+        registry.add_report(Report { status, can_relay }, time);
     }
 
     #[test]
@@ -126,6 +134,23 @@ mod tests {
         for (address, upstream) in addresses.iter().zip(&upstreams) {
             assert!(upstream.as_ref() < Some(address));
             assert!(upstreams.iter().filter(|u| *u == upstream).count() <= FAN_OUT);
+        }
+    }
+
+    #[test]
+    fn compute_the_level_at_which_the_next_replica_is_assigned() {
+        let mut registry = Registry::default();
+        for index in 0..40 {
+            let upstreams = std::iter::successors(registry.assign_upstream(None), |upstream| {
+                registry.assign_upstream(Some(upstream))
+            });
+            assert_eq!(compute_tree_level(index), upstreams.count() as u32);
+            add_node(
+                &mut registry,
+                &index.to_string(),
+                NodeRole::ReadReplica,
+                true,
+            );
         }
     }
 
