@@ -46,3 +46,11 @@ the documents. The vector digest is checked after the writes, still before publi
 
 The property test runs random histories with failovers, rebuilds and abandoned plans against a plain
 model, with step limits so small that every sweep spans many records. 600 seeds pass.
+
+## A limit on vector tables
+
+The limits of 1,024 indexes and 256 fields allowed more vector tables than a process can map. A table
+with one vector takes 12 mappings, and the write to the 22nd index of 256 vector fields aborted the
+server at the default `vm.max_map_count` of 65,530. The record is committed by then, so every node
+would fail on it. Dropping the huge-page advice from first segments would let mappings merge, but it
+would slow indexes of up to 65,536 vectors. `FT.CREATE` now refuses more than 2,048 tables.

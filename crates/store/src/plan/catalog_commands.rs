@@ -9,6 +9,8 @@ use vecgraft_model::*;
 
 const MAX_INDEX_COUNT: usize = 1024;
 const MAX_ALIAS_COUNT: usize = 4096;
+/// A table takes 12 or more memory mappings, and Linux allows a process 65,530 by default.
+const MAX_TABLE_COUNT: usize = 2048;
 
 impl Batch<'_> {
     pub(super) fn edit_catalog(&mut self) -> &mut Catalog {
@@ -168,6 +170,16 @@ fn check_definition(catalog: &Catalog, definition: &IndexDefinition) -> Result<(
     check_limit("index count", catalog.indexes.len() + 1, MAX_INDEX_COUNT)?;
     check_limit("field count", fields.len(), MAX_FIELD_COUNT)?;
     check_limit("prefix count", definition.prefixes.len(), MAX_PREFIX_COUNT)?;
+    let is_vector = |field: &FieldDefinition| matches!(field.kind, FieldKind::Vector(_));
+    let new_table_count = fields.iter().filter(|field| is_vector(field)).count();
+    if new_table_count > 0 {
+        let table_count = catalog.tables.len() + new_table_count;
+        check_limit(
+            "VECTOR field count of all indexes",
+            table_count,
+            MAX_TABLE_COUNT,
+        )?;
+    }
     let field_names = fields
         .iter()
         .flat_map(|field| [&field.identifier, &field.attribute]);
@@ -200,7 +212,6 @@ fn check_definition(catalog: &Catalog, definition: &IndexDefinition) -> Result<(
                 "DIM of field {attribute} is {dimension}: expected 1 to {MAX_DIMENSION}"
             ));
         }
-        let is_vector = |field: &FieldDefinition| matches!(field.kind, FieldKind::Vector(_));
         let conflicts = |other: &FieldDefinition| {
             other.identifier == field.identifier && is_vector(other) != is_vector(field)
         };

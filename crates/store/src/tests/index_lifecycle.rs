@@ -156,3 +156,22 @@ fn resolve_and_swap_aliases() {
         Reply::Array(vec![Reply::Bulk("old".into())])
     );
 }
+
+#[test]
+fn limit_the_vector_fields_of_all_indexes() {
+    let mut primary = Primary::new(1);
+    let names = Vec::from_iter((0..MAX_FIELD_COUNT).map(|number| format!("v{number}")));
+    let kind = create_vector_kind(ElementType::Float32, 2, Metric::L2);
+    for number in 0..8 {
+        let fields = names.iter().map(|name| (&name[..], kind.clone())).collect();
+        let definition = create_definition(&format!("i{number}"), "q:", fields);
+        assert_eq!(
+            primary.write_one(WriteCommand::CreateIndex(definition.into())),
+            Reply::OK
+        );
+    }
+    let reply = primary.write_one(create_index("j", "p:"));
+    assert_error_contains(reply, "is 2049: expected at most 2048");
+    primary.write_one(drop_index("i0", false));
+    assert_eq!(primary.write_one(create_index("j", "p:")), Reply::OK);
+}
