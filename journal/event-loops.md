@@ -104,3 +104,18 @@ process on the machine. The loops stay at nice 0.
 A connection with more requests buffered yields after 500 µs. On one loop, beside a client that
 pipelined 1,000 searches at a time (57 ms of work), `PING` had a median of 0.52 ms, against 0.41 ms
 beside an unpipelined client. This is one run on a noisy machine; the p99 was 3 to 4 ms in both.
+
+### Work that blocked a loop or the control thread
+
+Reading the code for work that is not bounded by the size of its request gave these. One run each,
+and three for the last:
+
+| Cause | Before | Change | After |
+|---|---|---|---|
+| A query uses a 1 MiB parameter 10,000 times as a number | 12 s | Each use counts toward 64 MiB | Refused in 0.06 s |
+| The same, 1,000 times as a tag | 1 GB | The same | Refused |
+| `CONFIG GET` compiles each pattern for each of eight names | 1.6 s for a request of 400 KB | At most 64 patterns, each compiled once | At most 0.13 s |
+| A node's status takes the store's lock, which a redo holds almost without a break. The control thread reads it every 50 ms, and also accepts connections. | Slowest `/ready` 213 to 274 ms, at 400,000 vectors on two cores | The status leaves out the store during a redo | 14 ms |
+
+Caching each parameter's parsed value would have kept such queries valid, but the store copies tags
+and phrases too, and no real query comes near the limit.

@@ -129,6 +129,20 @@ noticed only by the 3 s timeout.
 Considered and not built: letting a member ask donors only while it has no backlog at relays. It would
 spread one copy over all donors, but a late joiner would then run at the rate of a slow relay.
 
+## An origin that refuses chunk connections
+
+A member takes an origin without a chunk connection for lost after 100 ms, and asks for another. If
+the only serving node is at its limit of 64, it answers with the same session, and the member asked
+again at its next tick, 10 ms later. Each request keeps a thread on the origin for the 10 s that the
+log stays pinned. I found this by reading; a test with refused chunk connections made four joins in
+164 ms.
+
+| Option | Verdict |
+|---|---|
+| Never take a busy origin for lost | The member would wait although another serving node is idle. |
+| End the thread of a replaced join at once | It leaves about 100 connections a second for each member. |
+| **After an answer with the same session, wait 1 s** | At most ten threads for each member. The loss of such an origin is noticed up to 1 s later. |
+
 ## Memory
 
 A donor grew by 178 to 302 MB with 32 replicas. Chunk buffers were the smaller part: with the heap

@@ -37,6 +37,6 @@ def test_delay_the_stream_of_a_replica_below_the_first_level(cluster: Cluster) -
     levels = [int(line.split("tree_level=")[1]) for line in fetch_lines]
     assert sorted(levels) == [0, 0, 1]
     index = levels.index(1)
-    stream_line = wait_for_log_line(replicas[index], "receiving the stream")
+    stream_line = wait_for_log_line(replicas[index], "opening a stream")
     assert parse_time(stream_line) - parse_time(fetch_lines[index]) >= TREE_LEVEL_DELAY
     wait_for_convergence([primary, *(replica.wait_until_serving() for replica in replicas)])

@@ -40,6 +40,7 @@ impl Stream {
         upstream: &str,
         primary: &PrimaryView,
     ) -> Result<Self, StreamEnd> {
+        tracing::debug!(upstream, "opening a stream");
         let transport = &context.config.transport;
         let connection = transport.connect(upstream, Service::Stream).await;
         let mut stream = Self {
@@ -60,7 +61,6 @@ impl Stream {
 
     /// Appends entries until the stream ends. Dropping the future loses none.
     pub async fn receive_entries(&mut self, context: &Context) -> StreamEnd {
-        tracing::debug!(upstream = self.upstream, "receiving the stream");
         {
             let mut report = context.follower.report.lock();
             report.upstream = Some(self.upstream.clone());
