@@ -4,6 +4,7 @@
 
 mod atomic_table;
 mod row_table;
+mod segment;
 mod shared_copy;
 
 pub use atomic_table::{AtomicCell, AtomicTable};

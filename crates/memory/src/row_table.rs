@@ -1,20 +1,17 @@
 //! Zero-initialized rows in anonymous mappings of doubling size.
 //!
 //! Invariant: a segment is mapped once and unmapped only when the table is dropped, so a row's
-//! address never changes. The kernel backs a page on its first write; unused capacity costs only
-//! address space.
+//! address never changes. Capacity far beyond the reserved rows costs only address space.
 #![allow(unsafe_code)]
 
-use memmap2::{Advice, MmapOptions, MmapRaw};
+use crate::segment::Segment;
 use parking_lot::Mutex;
-use std::alloc::{Layout, handle_alloc_error};
 use std::ops::Range;
 use std::ptr;
 use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering};
 
 /// Rows that share `index / CONTIGUOUS_ROW_COUNT` are adjacent in memory.
 pub const CONTIGUOUS_ROW_COUNT: usize = 1 << 16;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Segment 0 holds rows `0..C` and segment `k > 0` holds rows `C << (k - 1)..C << k`, where `C` is
@@ -22,10 +19,12 @@ const CACHE_LINE_BYTES: usize = 64;
 pub struct RowTable {
     row_bytes: usize,
     capacity: AtomicUsize,
+    /// At most `capacity`. Reserving this many rows needs neither a mapping nor a prefault.
+    ready_row_count: AtomicUsize,
     /// By the leading zeros of a row's index: the address that row 0 would have if the row's segment
     /// extended that far down.
     origins: [AtomicPtr<u8>; usize::BITS as usize + 1],
-    mappings: Mutex<Vec<MmapRaw>>,
+    segments: Mutex<Vec<Segment>>,
 }
 
 impl RowTable {
@@ -33,8 +32,9 @@ impl RowTable {
         Self {
             row_bytes,
             capacity: AtomicUsize::new(0),
+            ready_row_count: AtomicUsize::new(0),
             origins: std::array::from_fn(|_| AtomicPtr::default()),
-            mappings: Mutex::default(),
+            segments: Mutex::default(),
         }
     }
 
@@ -51,26 +51,26 @@ impl RowTable {
 
     /// Makes rows `0..row_count` addressable. Aborts if the address space is exhausted.
     pub fn reserve_rows(&self, row_count: usize) {
-        if row_count <= self.get_capacity() {
+        if row_count <= self.ready_row_count.load(Ordering::Acquire) {
             return;
         }
-        let mut mappings = self.mappings.lock();
+        let mut segments = self.segments.lock();
         while self.get_capacity() < row_count {
             let first_row = self.get_capacity();
             let segment_row_count = first_row.max(CONTIGUOUS_ROW_COUNT);
-            let mapping = map_segment(segment_row_count * self.row_bytes, first_row == 0);
-            let start = mapping.as_mut_ptr();
-            let origin = start
-                .wrapping_add(start.align_offset(HUGE_PAGE_BYTES))
-                .wrapping_sub(first_row * self.row_bytes);
             let last_row = first_row + segment_row_count - 1;
+            let segment =
+                Segment::map_bytes(first_row * self.row_bytes..(last_row + 1) * self.row_bytes);
+            let origin = segment.get_origin();
             for zero_count in last_row.leading_zeros()..=first_row.leading_zeros() {
                 self.origins[zero_count as usize].store(origin, Ordering::Relaxed);
             }
-            mappings.push(mapping);
-            self.capacity
-                .store(first_row + segment_row_count, Ordering::Release);
+            segments.push(segment);
+            self.capacity.store(last_row + 1, Ordering::Release);
         }
+        let segment = segments.last_mut().expect("row_count must be positive");
+        let ready_bytes = segment.prefault_pages(row_count * self.row_bytes);
+        (self.ready_row_count).store(ready_bytes / self.row_bytes, Ordering::Release);
     }
 
     /// Returns the address of a row, valid for `row_bytes` bytes until the table is dropped.
@@ -134,25 +134,6 @@ impl RowLocator<'_> {
 #[inline(never)]
 fn panic_out_of_range(index: usize, capacity: usize) -> ! {
     panic!("row index {index} is out of range: expected less than capacity {capacity}")
-}
-
-/// Maps `byte_count` bytes plus alignment slack. The first huge page of a table's first segment
-/// uses small pages, so that a small table stays small.
-fn map_segment(byte_count: usize, is_first: bool) -> MmapRaw {
-    let mapped_bytes = byte_count + 2 * HUGE_PAGE_BYTES;
-    let mapping: MmapRaw = MmapOptions::new()
-        .len(mapped_bytes)
-        .no_reserve_swap()
-        .map_anon()
-        .unwrap_or_else(|_| {
-            handle_alloc_error(Layout::array::<u8>(mapped_bytes).unwrap_or(Layout::new::<u8>()))
-        })
-        .into();
-    let offset =
-        mapping.as_ptr().align_offset(HUGE_PAGE_BYTES) + usize::from(is_first) * HUGE_PAGE_BYTES;
-    // A kernel without transparent huge pages refuses the advice; the table works without it.
-    let _ = mapping.advise_range(Advice::HugePage, offset, mapped_bytes - offset);
-    mapping
 }
 
 /// Starts loading the cache lines of `byte_count` bytes at `start`. Any address is allowed.
