@@ -76,5 +76,23 @@ the lock explains the sleep. Applying and receiving took 2.1% of the samples, an
 more than without writes. So about half of the loss is ours, and versions could win 7% after all.
 The earlier 1.3% was at a fifth of the write rate, and I had not scaled it.
 
-Not built: a lock for each stripe, since an answer must see one position; and letting an event loop start
-its next traversal while the lock is held, which needs a resumable search. The second is the one to try.
+That explanation was wrong too. The 5 µs came from a primary with filter fields. Timers around the lock on
+the 20M replica (5 to 11 cores, 100 to 390 records/s) gave, in milliseconds for each second:
+
+| Design | Acquire | Hold | Release | Idle cores |
+|---|---|---|---|---|
+| Readers sleep | 2 to 7 | 22 to 47 | 47 to 91 | 5.5 to 7% |
+| Readers yield for up to 1 ms first | 3 to 5 | 31 to 48 | 0.1 to 0.7 | 1.7% |
+| And the writes are prefetched; one sample | 0.6 | 12, against 30 on a second replica at the same time | 0.04 | |
+
+Most of the sleep was the release: the applier woke the readers one after another, at about 35 µs for
+each halted virtual core. So the lock that had been dropped at 3,000 writes/s was the right one.
+
+The hold was cache misses, because searches flush the applier's caches between records. The check of a
+record already looked up its documents; it now also touches the membership bitmaps, the slots that a write
+takes or moves, and the released labels. That gained nothing on records of 1,000 writes, probably because
+they do not fit the cache. The posting lists of filter fields are not prefetched.
+
+Not built: a lock for each stripe, since an answer must see one position; a resumable search, which would
+let an event loop start its next traversal while the lock is held, and can now gain about 1%; and applying
+links before the publication, which would spare searches the examination of unlinked documents, estimated at 2%.

@@ -57,6 +57,11 @@ The table separates them roughly: repair is in the second row, and the other two
   4.6 ms with it. At 15,000 writes/s without searches the machine was too noisy to tell.
 - **The memory check was linear in the data.** Each batch summed the sizes of all filter segments, about
   30 µs here and, extrapolated, 0.6 ms at 300M documents. It now measures near the limit or after 1 MiB of records.
+- **Page faults of growing tables.** The first write to a huge page took about 9 ms, on the applier, and
+  a table grows by a page several times a second. Another thread now backs the next 3% of a table, up to
+  16 MiB, with `MADV_POPULATE_WRITE`. Two replicas that followed the same 5,000 writes/s at 3M × 768 for
+  5 s had 15 and 1 records whose vectors took over 1.5 ms, and spent 28 to 97 against 27 to 36 ms a second
+  on that stage. Touching the pages instead would race with the writes, and a read maps only the zero page.
 
 ## What is left
 

@@ -40,6 +40,20 @@ pub enum Filter {
     },
 }
 
+impl Filter {
+    /// Counts each condition, negation and tag.
+    pub fn count_terms(&self) -> usize {
+        match self {
+            Self::And(operands) | Self::Or(operands) => {
+                operands.iter().map(Self::count_terms).sum()
+            }
+            Self::Not(operand) => 1 + operand.count_terms(),
+            Self::Tag { tags, .. } => 1 + tags.len(),
+            _ => 1,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct KnnClause {
     pub attribute: Bytes,

@@ -4,7 +4,7 @@ use super::session::create_stateless_reply;
 use super::{CloseReason, Connection};
 use bytes::Bytes;
 use vecgraft_model::{
-    CommandError, DataCommand, Filter, Position, ReadCommand, Reply, Transaction, TransactionResult,
+    CommandError, DataCommand, Position, ReadCommand, Reply, Transaction, TransactionResult,
 };
 use vecgraft_protocol::{Command, ReplyWriter, Request, RequestLimits, SessionCommand};
 
@@ -122,7 +122,8 @@ impl QueuedTransaction {
         let slot = match command {
             Command::Data(command) => {
                 if let DataCommand::Read(ReadCommand::Search(request)) = &command {
-                    self.argument_count += count_terms(&request.filter);
+                    // A parsed query term takes as much memory as an argument.
+                    self.argument_count += request.filter.count_terms();
                 }
                 self.commands.push(command);
                 Some(ReplySlot::Data {
@@ -139,16 +140,6 @@ impl QueuedTransaction {
         })?);
         self.min_position = self.min_position.max(min_position);
         Ok(())
-    }
-}
-
-/// A parsed query term takes as much memory as an argument, so it counts as one.
-fn count_terms(filter: &Filter) -> usize {
-    match filter {
-        Filter::And(operands) | Filter::Or(operands) => operands.iter().map(count_terms).sum(),
-        Filter::Not(operand) => 1 + count_terms(operand),
-        Filter::Tag { tags, .. } => 1 + tags.len(),
-        _ => 1,
     }
 }
 

@@ -13,7 +13,8 @@ const EXPENSIVE_BYTE_COUNT: u64 = 8 << 20;
 const BEAM_ENTRY_BYTES: u64 = 4 << 10;
 /// Approximate bytes read and written per returned hit.
 const HIT_BYTES: u64 = 8 << 10;
-/// Approximate bytes read per document of the index by any search but an unfiltered KNN.
+/// Approximate bytes read by any search but an unfiltered KNN: per document of the index, and per
+/// term and stripe.
 const DOCUMENT_BYTES: u64 = 512;
 
 impl Store {
@@ -39,7 +40,8 @@ impl Store {
             let document_count = stripes[0]
                 .get_filter_index(index_number)
                 .get_document_count();
-            (document_count + 1) * stripes.len() as u64 * DOCUMENT_BYTES
+            let term_count = request.filter.count_terms() as u64;
+            (document_count + term_count) * stripes.len() as u64 * DOCUMENT_BYTES
         };
         byte_count > EXPENSIVE_BYTE_COUNT
     }

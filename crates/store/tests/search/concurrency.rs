@@ -185,6 +185,20 @@ fn classify_only_reads_of_a_vector_on_disk_as_expensive() {
 }
 
 #[test]
+fn classify_a_filter_of_many_terms_as_expensive_on_an_empty_index() {
+    let options = create_vector_options(VectorAlgorithm::Flat, DIMENSION as u32);
+    let fixture = Fixture::new(options, StorageConfig::Memory);
+    let is_expensive = |tag_count: usize| {
+        let filter = Filter::Tag {
+            attribute: "t".into(),
+            tags: vec!["a".into(); tag_count],
+        };
+        (fixture.store).is_expensive(&ReadCommand::Search(create_request(filter).into()))
+    };
+    assert_eq!((is_expensive(2), is_expensive(20_000)), (false, true));
+}
+
+#[test]
 fn return_k_valid_hits_from_a_changing_graph() {
     let fixture = Fixture::new(
         create_vector_options(VectorAlgorithm::Graph, DIMENSION as u32),
