@@ -202,10 +202,11 @@ A reading of the whole crate by someone who had not written it found these.
 | A node that crashed on `SIGTERM`, or hung and was killed after 120 s, passed | Its exit status is checked |
 | A history in which no search, read or write succeeded had no violation | It fails |
 | Filter indexes were checked only through the hits and the recall of searches | The audit compares the match count of one filter on each field with the documents |
+| Only the first 2,000 answers with fewer than K hits were compared with exact search. On small data, small categories used them up on the first node. | Each is checked, by counting the live matches in a sorted list of the versions |
 | `search --filter mixed` reported the recall of its unfiltered half only | It reports the lower one |
 | `--kill-voter-after` killed nothing if the replicas served first, and reported a time anyway | The run fails |
 | From the second trial on, the raw copy used the link that `--slow-replica-mbit` had slowed | The link is reset |
-| A failed connection was dated at the end of its attempt, up to 1 s late. That may be the one search that failed outside any fault. | It spans the attempt, and keeps its whole message |
+| A failed connection was dated at the end of its attempt, up to 1 s late. That probably is the one search that failed outside any fault: 120 changes of a link's queue made 32 attempts to connect time out, against none of 3,711 without them. | It spans the attempt, and keeps its whole message |
 | An exception ended a thread of the failover tests without failing them | It is raised |
 
 ## The cost of a check

@@ -1,10 +1,11 @@
 //! Checks a history against the five promises.
 //!
 //! Invariant: a violation is reported only if no choice of outcomes for the unknown writes
-//! explains the history, apart from P5, which is estimated from a sample.
+//! explains the history, apart from recall, which is estimated from a sample.
 
 mod answers;
 mod documents;
+mod hit_counts;
 mod key_model;
 mod positions;
 pub mod recall;
@@ -189,6 +190,7 @@ pub fn check_history(history: &History, options: CheckOptions) -> Result<Report>
         scope.spawn(|_| positions::check_node_positions(&checker));
         scope.spawn(|_| report.digest_comparison_count = positions::check_digests(&checker));
         let versions = documents::check_documents(&checker, &known_positions);
+        hit_counts::check_hit_counts(&checker, &versions);
         report.recalls = recall::check_recall(&checker, &versions, options);
     });
     report.violations = checker.violations.into_inner();

@@ -13,8 +13,6 @@ const MIN_RECALL: f64 = 0.95;
 const MAX_RECALL_DIFFERENCE: f64 = 0.01;
 /// From this sample size on, the limits apply without a margin for sampling error.
 const FULL_SAMPLE_COUNT: usize = 500;
-/// Answers with fewer than K hits that are compared with exact search besides the sample.
-const MAX_SHORT_ANSWER_COUNT: usize = 2000;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct NodeRecall {
@@ -45,8 +43,6 @@ enum Group {
     Window { window_node: usize },
     /// Answers from before the last node began to answer, which later ones must not mask.
     Early,
-    /// An answer with fewer than K hits, outside the random sample.
-    Short,
 }
 
 struct Sample<'a> {
@@ -128,18 +124,8 @@ fn measure_samples(checker: &Checker, versions: &[Version], samples: &mut [Sampl
         .collect();
     let neighbor_lists = find_exact_neighbors(&checker.dataset, versions, &probes);
     for (samples, neighbors) in answers.iter_mut().zip(neighbor_lists) {
-        let Sample { event, search, .. } = samples[0];
-        let recall = compute_recall(&search.hits, &neighbors);
+        let recall = compute_recall(&samples[0].search.hits, &neighbors);
         samples.iter_mut().for_each(|sample| sample.recall = recall);
-        let (hit_count, match_count) = (search.hits.len(), neighbors.len());
-        if hit_count < match_count {
-            checker.report_violation(Promise::P5, || {
-                format!(
-                    "{} has {hit_count} hits, but {match_count} or more documents match",
-                    checker.describe_event(event)
-                )
-            });
-        }
     }
 }
 
@@ -155,7 +141,6 @@ fn select_samples(events: &[Event], primary: usize, sample_count: usize) -> Vec<
     }
     let last_start_position = first_positions.values().copied().max().unwrap_or(0);
     let mut groups: BTreeMap<(usize, bool, Group), BTreeMap<u32, Sample>> = BTreeMap::new();
-    let mut samples = Vec::new();
     // Equal for answers to one query that were due in the same second, so that all nodes tend to
     // contribute the same repetition of it.
     let get_priority = |event: &Event, query_index: u32| {
@@ -171,11 +156,6 @@ fn select_samples(events: &[Event], primary: usize, sample_count: usize) -> Vec<
             group,
             recall: 0.0,
         };
-        if search.hits.len() < search.neighbor_count as usize
-            && samples.len() < MAX_SHORT_ANSWER_COUNT
-        {
-            samples.push(create_sample(Group::Short));
-        }
         let windows = first_positions
             .iter()
             .filter(|&(&node, &first_position)| {
@@ -197,12 +177,8 @@ fn select_samples(events: &[Event], primary: usize, sample_count: usize) -> Vec<
             }
         }
     }
-    samples.extend(
-        groups
-            .into_values()
-            .flat_map(|group| group.into_values().take(sample_count)),
-    );
-    samples
+    let take_samples = |group: BTreeMap<u32, _>| group.into_values().take(sample_count);
+    groups.into_values().flat_map(take_samples).collect()
 }
 
 fn compute_mean_recall(samples: &[&Sample]) -> Option<f64> {

@@ -324,6 +324,20 @@ fn detect_an_answer_with_too_few_hits() {
 }
 
 #[test]
+fn detect_one_missing_hit_among_many_answers_that_are_rightly_short() {
+    let mut scenario = Scenario::new();
+    let mut search = scenario.create_search(0, Filter::Price(0, 20_000), 0);
+    assert!((1..10).contains(&search.hits.len()));
+    for _ in 0..3000 {
+        scenario.push_search(REPLICA, search.clone());
+    }
+    scenario.assert_violations(&[]);
+    search.hits.pop();
+    scenario.push_search(REPLICA, search);
+    scenario.assert_violations(&[Promise::P5]);
+}
+
+#[test]
 fn reject_a_history_in_which_no_search_succeeded() {
     let mut scenario = Scenario::new();
     scenario.write_key(7, Change::Delete);
