@@ -19,9 +19,7 @@ def parse_time(log_line: str) -> datetime:
 
 
 def test_delay_the_stream_of_a_replica_below_the_first_level(cluster: Cluster) -> None:
-    primary = cluster.create_node()
-    proxy = cluster.create_proxy(primary)
-    cluster.wait_for_primary([primary.start(advertise=proxy.address)])
+    primary, proxy = cluster.start_proxied_primary()
     pipeline = primary.connect().pipeline(transaction=False)
     for key in range(10_000):
         pipeline.hset(key, "field", bytes(4096))
