@@ -67,3 +67,21 @@ cannot show.
 
 Through the socket, one unpipelined client sees a p50 of 1.39, 1.50 and 1.55 ms on three voters with
 500,000 vectors, neighbor search included.
+
+## Pipelined appends that overtook each other
+
+In a debug build on a loaded machine, a new leader failed an assertion of openraft while a follower
+caught up on 20 MB: the follower had matched entry 315, and then reported a conflict at 315. That
+looks like a lost entry, but the log was intact. The follower handles the requests of a connection
+concurrently, and relied on each reaching Raft's channel in its first poll. Tokio postpones a send
+when the task has used up its cooperative budget, which reading large records does, so the next
+request could arrive first. Responses keep the order of the requests, so the conflict followed the match.
+
+A release build skips the assertion, keeps the match and restarts the stream. The simulation runs
+without a budget and could not find this.
+
+| Option | Verdict |
+|---|---|
+| `allow_log_reversion` | It would also hide a real loss. |
+| One request at a time | Each append would wait for the previous fsync. |
+| **Handle a request outside the budget** | One line. The socket reads still yield. |

@@ -1,7 +1,7 @@
 //! Answers the requests of other nodes.
 //!
-//! Invariant: a Raft request reaches Raft only if it names the current session, and does so
-//! before the first `await`, so that pipelined requests keep their order.
+//! Invariant: a Raft request reaches Raft only if it names the current session, and does so in
+//! the first poll, so that pipelined requests keep their order.
 
 use crate::admission::admit_voter;
 use crate::context::Context;
@@ -13,11 +13,14 @@ use crate::voter_commands::remove_voter;
 use openraft::raft::{AppendEntriesRequest, AppendError};
 use std::error::Error;
 use tokio::sync::oneshot;
+use tokio::task::coop::unconstrained;
 
 type HandlerResult = Result<Response, Box<dyn Error + Send + Sync>>;
 
 pub async fn handle_request(context: &Context, request: Request) -> Response {
-    let result = dispatch_request(context, request).await;
+    // Reading large records uses up the task's budget. Tokio would then postpone the send to Raft,
+    // and the next request could overtake this one.
+    let result = unconstrained(dispatch_request(context, request)).await;
     result.unwrap_or_else(|error| Response::Refused(error.to_string()))
 }
 
@@ -101,4 +104,81 @@ async fn handle_raft_request(
             Response::Refused("the voter will fetch a snapshot through its host".to_owned())
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entry::Vote;
+    use crate::{Consensus, ConsensusConfig, Host, HostState};
+    use futures_util::FutureExt;
+    use futures_util::future::BoxFuture;
+    use std::sync::Arc;
+    use std::time::Duration;
+    use tokio::task::coop::{consume_budget, has_budget_remaining};
+    use tokio::time::{sleep, timeout};
+    use vecgraft_log::{Log, LogOptions};
+    use vecgraft_transport::Transport;
+
+    struct IdleHost;
+
+    impl Host for IdleHost {
+        fn start_following(&self) {}
+
+        fn stop_following(&self) -> BoxFuture<'_, ()> {
+            async {}.boxed()
+        }
+
+        fn get_state(&self) -> HostState {
+            HostState::default()
+        }
+    }
+
+    async fn wait_until(description: &str, condition: impl Fn() -> bool) {
+        let poll_condition = async {
+            while !condition() {
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let result = timeout(Duration::from_secs(30), poll_condition).await;
+        result.expect(description);
+    }
+
+    #[tokio::test]
+    async fn pass_a_request_to_raft_in_the_first_poll_without_a_task_budget() {
+        let directory = tempfile::tempdir().unwrap();
+        let log = Log::open(directory.path(), LogOptions::default()).unwrap();
+        let config = ConsensusConfig {
+            address: "node".into(),
+            voters: vec!["node".into()],
+            directory: None,
+            requires_durable: false,
+        };
+        let transport = Arc::new(Transport::new(None, None));
+        let consensus = Consensus::start(config, log, transport, Arc::new(IdleHost));
+        let consensus = consensus.await.unwrap();
+        let context = &consensus.context;
+        wait_until("a leader", || context.get_leading_session().is_ok()).await;
+        let session = context.get_session().unwrap();
+        let term = session.get_leader_id().term + 1000;
+        let request = Request::Raft {
+            session_id: session.id,
+            request: RaftRequest::Append {
+                vote: Vote::new_committed(term, 1),
+                previous_log_id: None,
+                commit_log_id: None,
+                entries: Vec::new(),
+            },
+        };
+
+        while has_budget_remaining() {
+            consume_budget().await;
+        }
+        handle_request(context, request).now_or_never();
+
+        wait_until("the request's term", || {
+            session.get_leader_id().term >= term
+        })
+        .await;
+    }
 }
