@@ -78,7 +78,33 @@ which plans its own links, did not catch up with 15,000 writes/s in 120 s. Side 
 48 s before the direct writes and over 100 s with them. A node that plans links now prefetches each run after
 writing it, which costs the one read that the cached writes had cost. The same command then passed, with 75 s
 for that fault, and a cached primary did 0.90 and 0.84 of its old rate in two pairs at 200,000 × 128 on
-another machine. So part of the loss remains, and the design above is still the one to try.
+another machine. So part of the loss remained.
+
+## Writing through the cache when the page is there
+
+The flusher now asks `mincore` whether a run's pages are cached or past the end of the file (35db258). If so, it writes
+through the cache, which needs no read, and starts the writeback at once so that a checkpoint's `fdatasync` stays short.
+Other runs are written directly as before. The prefetch after each write is gone, and the planners no longer know of it.
+
+| Way to ask | Verdict |
+|---|---|
+| A read with `RWF_NOWAIT` | It starts to fetch the page that it misses, which is the read to avoid. |
+| **`mincore` on a mapping that is never accessed** | Chosen. A wrong answer costs one read or one eviction, never a byte. |
+
+Mixing the two kinds of write has one hazard. During a direct write a reader can cache the page's old bytes, and the
+kernel drops that page afterwards only if it is clean. So a flush finishes its cached writes before it starts a direct
+one. A test mixes both kinds on shared pages, with a concurrent reader, and compares the cache and the disk with a model.
+
+A cached disk-mode primary in a closed loop, 200,000 × 128, 8 busy cores, three alternations:
+
+| Flusher | Writes/s | Disk reads in 5 s | Disk writes, to the log's bytes |
+|---|---|---|---|
+| The tag `baseline`: cached writes and `fdatasync`, with an older planner | 16,400 in each | 7 MB | 3.0 |
+| Direct writes, then a prefetch | 24,800, 28,800, 24,400 | 201 to 258 MB | 1.8 |
+| **Cached where present** | 30,800, 33,000, 28,800 | None | 3.3 to 3.6 |
+
+That is 1.14 to 1.24 times the rate, which recovers the loss of 0.84 to 0.90. The price is a whole page on the disk for
+each cached vector, which doubles the disk writes at 128 dimensions.
 
 ## The transfer
 

@@ -120,7 +120,7 @@ then either, and I did not find what delayed the primary.
 
 At 20M vectors, with four nodes on 24 cores, the figure from loss to rejoin was 664 and 1,018 ms. The
 half second before each fault already had 241 and 389 ms, and no commit was slow. That run was not
-profiled.
+profiled. Its client forked to start the node, which later turned out to stop the client's threads for about 25 ms for each GB.
 
 ## An hour in one history
 

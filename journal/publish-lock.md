@@ -93,6 +93,10 @@ record already looked up its documents; it now also touches the membership bitma
 takes or moves, and the released labels. That gained nothing on records of 1,000 writes, probably because
 they do not fit the cache. The posting lists of filter fields are not prefetched.
 
+Together they raised the share of searches/s that a following replica keeps at 20M to 0.93 to 0.95. Three pairs of whole
+runs gave 0.70, 1.22 and 0.98, so the writes are now switched every half second instead (`experiments/toggle_writes.py`).
+The earlier 0.78 to 0.84 came from whole runs on another machine.
+
 Not built: a lock for each stripe, since an answer must see one position; a resumable search, which would
 let an event loop start its next traversal while the lock is held, and can now gain about 1%; and applying
 links before the publication, which would spare searches the examination of unlinked documents, estimated at 2%.

@@ -65,6 +65,8 @@ The table separates them roughly: repair is in the second row, and the other two
 
 ## What is left
 
-The commit, with two fsyncs and a round trip, is now the largest stage, and a write waits for up to
+At 20M on an idle machine with AVX-512, three voters then had a p99 of 3.5 to 7.4 ms, so the speculative plan was not
+built. That run differs from the table above in machine, size and fields, and its client no longer stalled itself for
+55 ms; the share of each was not separated. The commit, with two fsyncs and a round trip, is now the largest stage, and a write waits for up to
 two. `docs/performance.md` has the result. Publishing the documents takes 5 to 6 µs for each write,
 mostly in the filter indexes, and is the largest serial cost for each write after the row edits.
