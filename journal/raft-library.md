@@ -85,3 +85,6 @@ without a budget and could not find this.
 | `allow_log_reversion` | It would also hide a real loss. |
 | One request at a time | Each append would wait for the previous fsync. |
 | **Handle a request outside the budget** | One line. The socket reads still yield. |
+
+Two failover tests, repeated for two minutes on loaded cores with debug builds side by side: nine
+runs failed that assertion and three passed before the change, and all 30 passed after it.
