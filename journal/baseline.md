@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit 42c0387, the first on which the main job was run at full test size.
+`baseline` is commit 42c0387, the first on which the main job was run at full test size.
 Later versions are measured against it.
 
 `vecgraft bench time-to-serve --rows 20m --shards PRIMARY:REPLICA`: 20M × 128, a lone primary, 15,000

@@ -140,3 +140,30 @@ the device's queue is full throughout. Without a write load, one sync took 7.4 s
 slows the virtual disk itself. We suspect that the host's I/O thread competes with our busy cores, which the
 raw write does not face, but we did not measure that. Rewriting each buffer just before its write, as a sync
 does, made no consistent difference.
+
+## Where the rest goes, and larger chunks
+
+A trace of the device at 6M, one sample a second, showed 26 writes of 1.5 MiB in flight from the first second to the last, at 1.9 to
+2.6 GB/s. The raw write, with 15 writes of 4 MiB, ran at 2.5 to 4.2 GB/s. Four causes were tested without the product:
+
+| Guess | Test | Result |
+|---|---|---|
+| The log's fsyncs flush the host's cache, which the raw write never does | The raw write with an fsync every 200 ms, three alternations | 2.8 to 3.0 GB/s against 2.5 to 3.0: wrong |
+| Busy cores slow the host's I/O thread | Those runs had 11 busy cores; the next rows had none | No visible difference |
+| Buffers that another core has just written, or random order | 3 GB for each pattern, four rounds | 2.86 against 2.93 GB/s; 2.27 and 2.92 against 2.46 and 2.65: wrong |
+| The size of a write | The same rounds | 2.3 to 2.9 GB/s at 1.5 MiB, 2.8 to 2.9 at 4 and 6 MiB: about 12% |
+
+So we raised `MAX_CHUNK_BYTES` from 2 to 8 MiB, which gives writes of 6 MiB at 768 dimensions. Three runs of each build, alternating in the first row:
+
+| | 2 MiB | 8 MiB |
+|---|---|---|
+| Disk-mode time-to-serve | 10.4, 10.6, 9.8 s | 9.7, 9.2, 8.0 s |
+| Ratio to the raw write | 1.42, 1.64, 1.47 | 1.13, 1.33, 1.43 |
+| Memory-mode time-to-serve, without writes | 2.6, 2.5, 2.5 s | 8.1 (first use of that memory), 3.4, 3.2 s |
+| Donor's growth (limit 256 MB) | 139, 97, 75 MB | 405, 223, 206 MB |
+
+Disk mode gains 6 to 18% and still misses twice. Memory mode loses 30%, and the donor passes its limit. The chunks stay at 2 MiB.
+Joining four chunks on the receiver would give the gain without those costs. It was not built, because a chunk would then count as
+loaded, and be offered to relays, before it is in the file.
+
+A typical ratio of 1.5 is therefore about 1.04 for dead slots and the log, 1.12 for the size of a write and 1.14 for the redo, which leaves 1.13 unexplained.

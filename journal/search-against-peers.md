@@ -39,3 +39,11 @@ showed no gain over `baseline`. Both were drift. Running the servers at the same
 each one's CPU time by its `search_count` every 2 s, gave 185, 189, 159, 172 and 185 µs against 188, 186,
 159, 172 and 186 µs for the first pair, and 1.51 to 1.69 times for `baseline`. A heap in huge pages was 0 to
 5% cheaper.
+
+## A shard effect that was a process effect
+
+At 3M × 768, a 48-shard replica ran at 0.75 to 0.88 of a 4-shard primary in four steady alternations, which looked like a cost of
+shards. At 20M, minutes earlier, the 48-shard replica had been 12 to 14% faster. With a new replica process for each run, 48 shards gave
+127,000, 158,000 and 107,000 searches/s, and 4 shards 123,000, 125,000 and 104,000. A process keeps its speed for its lifetime, probably
+because of how the host backs its pages, so alternating two long-lived processes does not average that out. The same holds for
+the ratios to a peer: 1.7 and 2.2 at 768 dimensions are the same code.
