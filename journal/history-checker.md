@@ -93,9 +93,11 @@ drops packets silently and in one direction, and needs no firewall.
 | A disk-mode node answered only 20,000 pipelined `HMGET`/s of fields other than the vector | A slow audit | Each read went to another thread. Fixed. |
 | `FAILOVER FORCE` was refused for two minutes as if an election were running, after five voters had been reduced to two | `forced-failover`, seed 221 | A removed voter's log ended at a joint membership in which the running nodes were a quorum, although their later logs ruled out its election. Fixed. It needs a successor that once rejoined with an empty disk and so still knows the removed voters; my first diagnosis, a missing membership test, was wrong. |
 | `VOTER ADD` passed its 60 s timeout at 20M vectors, for the second of two replicas | The set-up of the first fault run at that size | Its first checkpoint had begun while it was a read replica, and stayed paced. Pacing is now decided before each sleep, and the command took 16 s. At 200,000 vectors the same procedure had passed. |
-| A disk-mode primary fell up to 3 s behind 15,000 writes/s, with no slow commit | Gaps between acknowledgements on separate machines, all while that voter led | Direct writes evict the pages that the planner reads. Six alternating pairs gave 0.59 to 0.68 of the rate with buffered writes. Open; see [disk-mode-vectors.md](disk-mode-vectors.md). |
+| A disk-mode primary fell up to 3 s behind 15,000 writes/s, with no slow commit | Gaps between acknowledgements on separate machines, all while that voter led | Direct writes evict the pages that the planner reads. Six alternating pairs gave 0.59 to 0.68 of the rate with buffered writes. Fixed; see [disk-mode-writes.md](disk-mode-writes.md). |
 | 16 replicas at 400 Mbit/s took 27 to 33 s, where they had taken 23 s | Separate machines, whose round trips vary by milliseconds | The pacer took that jitter for a queue. With a higher bound on its threshold: 24 to 27 s. |
 | A rebuilt replica's recall was 0.986 and the primary's 0.975 (P5 allows 0.01) | `churn` after ten turnovers | It calibrates alone, and chose a beam of 188 against 160. Open. |
+| At 20M with three filter fields, four nodes on one machine barely sustained 15,000 writes/s | The log of slow batches in a fault run | A batch of 4,096 took 80 to 230 ms to plan and 135 to 330 ms to commit and apply. Open; see [publish-lock.md](publish-lock.md#filter-fields). |
+| A disk-mode node returned only 14,000 vectors/s to pipelined `HMGET`s, on 4.7 cores, even from the page cache | The audit of that run | Each read goes to a pool thread and back, and the profile is mostly thread switches. Open. Handing a connection's consecutive reads over together should fix it. |
 
 None of the runs showed a lost write, a wrong hit or a decreasing position.
 

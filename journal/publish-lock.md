@@ -100,3 +100,13 @@ The earlier 0.78 to 0.84 came from whole runs on another machine.
 Not built: a lock for each stripe, since an answer must see one position; a resumable search, which would
 let an event loop start its next traversal while the lock is held, and can now gain about 1%; and applying
 links before the publication, which would spare searches the examination of unlinked documents, estimated at 2%.
+
+## Filter fields
+
+All figures above are for documents with only a vector. With one TAG and two NUMERIC fields, a follower's applier took 0.22 core at
+1M documents and 15,000 writes/s, or 14 µs a write, in a 5 s profile during a soak. Over half of its samples were in the numeric buckets and the posting
+lists, which are updated one document at a time under the lock. That puts the hold near 15% of each second (estimated from the samples; not timed).
+At 20M, on an overloaded machine, a full batch took 33 to 80 µs a write to commit and apply, and that limited the write rate.
+
+Two designs to try: updating the stripes of a large record in parallel, since they share nothing; and touching the buckets and
+posting lists during the record's check, as is done for its documents.
