@@ -263,3 +263,34 @@ impl Rows {
         self.add_to_digest(digest_change);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Only the pages that are written take memory.
+    #[test]
+    fn edit_and_copy_a_row_whose_word_index_exceeds_32_bits() {
+        const WIDTH: u32 = 32;
+        let (slots, node) = (299_999_000..300_000_000, 299_999_999);
+        let [source, copy] = [(); 2].map(|()| Rows::new(WIDTH as usize));
+        source.reserve_slots(slots.end);
+        copy.reserve_slots(slots.end);
+        let edits = [
+            Edit::new_state(node, LIVE),
+            Edit::new_link(node, 31, Some(slots.start)),
+        ];
+        source.apply_edits(edits.iter());
+        let mut bytes = Vec::new();
+        source.export_bytes(slots.clone(), &mut bytes);
+        copy.import_bytes(slots.clone(), &bytes);
+
+        assert_eq!(copy.get_digest(), source.get_digest());
+        let wrapped_node = node.wrapping_mul(WIDTH) / WIDTH;
+        for rows in [source, copy] {
+            assert!(rows.is_live(node));
+            assert_eq!(Vec::from_iter(rows.list_neighbors(node)), [slots.start]);
+            assert_eq!(rows.list_neighbors(wrapped_node).count(), 0);
+        }
+    }
+}
