@@ -98,6 +98,8 @@ drops packets silently and in one direction, and needs no firewall.
 | A rebuilt replica's recall was 0.986 and the primary's 0.975 (P5 allows 0.01) | `churn` after ten turnovers | It calibrates alone, and chose a beam of 188 against 160. Open. |
 | At 20M with three filter fields, four nodes on one machine barely sustained 15,000 writes/s | The log of slow batches in a fault run | A batch of 4,096 took 80 to 230 ms to plan and 135 to 330 ms to commit and apply. Open; see [publish-lock.md](publish-lock.md#filter-fields). |
 | A disk-mode node returned only 14,000 vectors/s to pipelined `HMGET`s, on 4.7 cores, even from the page cache | The audit of that run | Each read goes to a pool thread and back, and the profile is mostly thread switches. Open. Handing a connection's consecutive reads over together should fix it. |
+| A voter received a whole snapshot at 20M while its origin, the primary, was killed, and fetched it again after the election | That run's logs | It cost 7 s and no answer. The log does not say why the first one was dropped. Open. |
+| `VOTER ADD` took 58 s at 20M | That run's set-up | The node's first checkpoint took 63 s, on tmpfs. Unexplained. |
 
 None of the runs showed a lost write, a wrong hit or a decreasing position.
 
@@ -236,3 +238,20 @@ The median fsync stayed at 0.5 to 0.8 ms, and no commit took over 200 ms, so the
 planning and apply. Voter 1 was the slowest from the first minutes on. Stolen time also rose during the
 hour, so a small drift of the product's own is not excluded: voter 2 had 34 and 43 ms in minutes 18 and 19,
 and 60 and 66 ms in minutes 45 and 46, both with almost none stolen. A soak on dedicated cores would tell.
+
+## The third one-hour soak
+
+On 8055a8a, five nodes on one machine took 54.1M writes through 29 failovers and 27 replaced replicas, with no violation or
+rebuild. Another benchmark used the remaining cores for the first 35 minutes, and the host withheld 3 to 14% of the CPU time for the first 29.
+Write p99 of each minute, without failovers:
+
+| Minutes | With a replaced replica | Without |
+|---|---|---|
+| 0 to 28 | 115 to 464 ms | 77 to 173 ms |
+| 29 to 59 | 45 to 491 ms | 37 to 141 ms, median 49 |
+
+So latency did not drift upward, and the peaks go with the replaced replicas, not with stolen time. Of 26 slow commits, 24 followed the
+driver's deletion of a replica's directory, on a file system that the voters share and that is mounted with `discard`. That is the likely cause, but it was not isolated.
+
+Runs on earlier commits that these replace in the manual: 75 faults at 50,000 rows on an 8-core machine of their own, where a follower's loss delayed writes by at
+most 76 ms; and 7 faults at 20M without filter fields or disk mode, where write p50 was 187 ms.
