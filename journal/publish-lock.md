@@ -106,7 +106,7 @@ links before the publication, which would spare searches the examination of unli
 All figures above are for documents with only a vector. With one TAG and two NUMERIC fields, a follower's applier took 0.22 core at
 1M documents and 15,000 writes/s, or 14 µs a write, in a 5 s profile during a soak. Over half of its samples were in the numeric buckets and the posting
 lists, which are updated one document at a time under the lock. That puts the hold near 15% of each second (estimated from the samples; not timed).
-At 20M, on an overloaded machine, a full batch took 33 to 80 µs a write to commit and apply, and that limited the write rate.
+At 20M, on an overloaded machine, a full batch took 33 to 80 µs a write to commit and apply. That run was not profiled, so the filter indexes are only the likely cause.
 
 Two designs to try: updating the stripes of a large record in parallel, since they share nothing; and touching the buckets and
 posting lists during the record's check, as is done for its documents.
