@@ -206,9 +206,14 @@ impl Catalog {
         postcard::to_stdvec(self).expect("a catalog has no unserializable value")
     }
 
-    /// Decodes a catalog and checks the invariants on which indexing relies.
-    pub fn decode_catalog(bytes: &[u8]) -> Result<Self, String> {
-        let catalog: Self = postcard::from_bytes(bytes).map_err(|error| error.to_string())?;
+    /// Decodes the catalog of a record of `format_version`, and checks the invariants on which
+    /// indexing relies.
+    pub fn decode_catalog(bytes: &[u8], format_version: u8) -> Result<Self, String> {
+        let catalog = match format_version {
+            1 => postcard::from_bytes::<crate::version_1::Catalog>(bytes).map(Self::from),
+            _ => postcard::from_bytes(bytes),
+        };
+        let catalog = catalog.map_err(|error| error.to_string())?;
         catalog.check_invariants()?;
         Ok(catalog)
     }

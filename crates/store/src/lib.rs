@@ -29,6 +29,7 @@ mod table;
 mod tests;
 mod value_check;
 mod varint;
+mod version_1;
 
 pub use apply::{ApplyError, ApplyOutcome};
 pub use calibration::*;

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use vecgraft_model::{Cursor, Digests, LogIndex, NodeId, Position, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const CLEARS_KEYSPACE: u8 = 1;
 const BEGINS_GRAPH_EPOCH: u8 = 2;
 const HAS_CATALOG: u8 = 4;
@@ -147,9 +147,9 @@ impl<'a> Record<'a> {
             )
         };
         let [format_version, flags, sweep_percent] = take_array(input).ok_or_else(truncated)?;
-        if format_version != FORMAT_VERSION || flags >= 2 * HAS_CATALOG {
+        if !(1..=FORMAT_VERSION).contains(&format_version) || flags >= 2 * HAS_CATALOG {
             return Err(format!(
-                "format_version {format_version} with flags {flags:#x} is not supported: expected version {FORMAT_VERSION}"
+                "format_version {format_version} with flags {flags:#x} is not supported: expected version 1 to {FORMAT_VERSION}"
             ));
         }
         let mut take_word = || {
@@ -173,7 +173,8 @@ impl<'a> Record<'a> {
             ..Self::default()
         };
         if flags & HAS_CATALOG != 0 {
-            let catalog = Catalog::decode_catalog(take_string(input).ok_or_else(truncated)?)?;
+            let catalog_bytes = take_string(input).ok_or_else(truncated)?;
+            let catalog = Catalog::decode_catalog(catalog_bytes, format_version)?;
             record.catalog = Some(Arc::new(catalog));
         }
         let invalid_at =

@@ -16,7 +16,7 @@ use vecgraft_memory::CONTIGUOUS_ROW_COUNT;
 use vecgraft_model::{Cursor, Lineage, TableId};
 
 /// Covers the manifest and the chunks.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// 32 TiB in chunks of the largest size.
 const MAX_CHUNK_COUNT: u64 = 1 << 24;
 
@@ -224,13 +224,17 @@ impl Manifest {
         let (&actual, body) = bytes
             .split_first()
             .ok_or(malformed("it is empty".to_owned()))?;
-        if actual != FORMAT_VERSION {
-            return Err(SnapshotError::UnsupportedVersion {
-                expected: FORMAT_VERSION,
-                actual,
-            });
-        }
-        let data = postcard::from_bytes(body).map_err(|error| malformed(error.to_string()))?;
+        let data = match actual {
+            1 => decode_version_1(body),
+            FORMAT_VERSION => postcard::from_bytes(body),
+            _ => {
+                return Err(SnapshotError::UnsupportedVersion {
+                    expected: FORMAT_VERSION,
+                    actual,
+                });
+            }
+        };
+        let data = data.map_err(|error| malformed(error.to_string()))?;
         let manifest = Self(Arc::new(data));
         manifest.check_invariants().map_err(malformed)?;
         Ok(manifest)
@@ -340,6 +344,14 @@ impl Manifest {
         }
         Ok(())
     }
+}
+
+/// Version 1 differs only in the encoding of the catalog, which follows the cursor.
+fn decode_version_1(body: &[u8]) -> postcard::Result<ManifestData> {
+    let ((cursor, catalog), remainder): ((Cursor, crate::version_1::Catalog), _) =
+        postcard::take_from_bytes(body)?;
+    let prefix = postcard::to_stdvec(&(cursor, Catalog::from(catalog)))?;
+    postcard::from_bytes(&[&prefix, remainder].concat())
 }
 
 impl From<Manifest> for Vec<u8> {
