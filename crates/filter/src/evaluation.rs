@@ -2,11 +2,11 @@
 //!
 //! Invariant: `select_matches` returns exactly the members for which `matches_document` is true.
 
+use crate::document_match::contains_phrase;
 use crate::numeric_index::LEAST_KEY;
 use crate::predicate::Predicate;
 use crate::segment::{FieldIndex, SEGMENT_DOCUMENT_COUNT, Segment, get_column_node};
 use crate::term_index::{Postings, Term};
-use crate::tokenizer::split_words;
 use roaring::{MultiOps, RoaringBitmap};
 use smallvec::SmallVec;
 use std::borrow::Cow;
@@ -271,12 +271,6 @@ impl<'a, Source: DocumentSource> Evaluator<'a, Source> {
             .source
             .get_value(local_index, field_index)
             .unwrap_or_default();
-        let words: SmallVec<[_; 16]> = split_words(value).collect();
-        words.windows(phrase.len()).any(|window| {
-            window
-                .iter()
-                .zip(phrase)
-                .all(|(word, term)| **word == *term.bytes)
-        })
+        contains_phrase(value, phrase)
     }
 }

@@ -4,6 +4,7 @@
 //! shard-local indexes. It is derived state: a pure function of those documents. This crate knows
 //! nothing of keys, shards, locks or vector contents.
 
+mod document_match;
 mod evaluation;
 mod index;
 mod numeric_index;
@@ -14,6 +15,6 @@ mod tokenizer;
 
 pub use evaluation::DocumentSource;
 pub use index::{DocumentFields, FilterIndex, MatchSubset};
-pub use numeric_index::parse_numeric;
+pub use numeric_index::{parse_numeric, parse_numeric_key};
 pub use predicate::{CompiledFilter, RangeClause, find_field_index};
 pub use segment::SEGMENT_DOCUMENT_COUNT;

@@ -27,6 +27,11 @@ pub fn parse_numeric(value: &[u8]) -> Option<f64> {
     (!number.is_nan()).then_some(number)
 }
 
+/// Returns an integer that is ordered like the value of a NUMERIC field.
+pub fn parse_numeric_key(value: &[u8]) -> Option<u64> {
+    parse_numeric(value).map(encode_key)
+}
+
 /// Maps a number to an integer with the same order. Both zeros have the same key.
 fn encode_key(number: f64) -> u64 {
     let bits = (number + 0.0).to_bits();

@@ -182,7 +182,7 @@ pub(crate) fn get_column_node(nodes: &[u32], local_index: u32) -> Option<NodeId>
     (node != ABSENT_NODE).then_some(NodeId(node))
 }
 
-fn visit_terms(kind: &FieldKind, value: &[u8], mut visit: impl FnMut(&[u8])) {
+pub(crate) fn visit_terms(kind: &FieldKind, value: &[u8], mut visit: impl FnMut(&[u8])) {
     match *kind {
         FieldKind::Tag {
             separator,

@@ -222,6 +222,12 @@ fn check_filter(filter: &Filter, definition: &IndexDefinition, index: &FilterInd
             is_expected,
             "{filter:?}"
         );
+        let is_in_range = |_| shard.range_matches.contains(local_index);
+        assert_eq!(
+            compiled.matches_fields(definition, document, is_in_range),
+            is_expected,
+            "{filter:?}"
+        );
         if is_expected {
             expected_matches.insert(local_index);
         }

@@ -1,0 +1,66 @@
+//! Evaluates a filter on the fields of one document, without an index.
+//!
+//! Invariant: the result equals that of an index that holds the document.
+
+use crate::index::DocumentFields;
+use crate::numeric_index::parse_numeric_key;
+use crate::predicate::{CompiledFilter, Predicate};
+use crate::segment::visit_terms;
+use crate::term_index::Term;
+use crate::tokenizer::split_words;
+use smallvec::SmallVec;
+use vecgraft_model::{FieldKind, IndexDefinition};
+
+impl CompiledFilter {
+    /// `document` must be a member of the index that `definition` defines. `is_in_range` decides the
+    /// `VECTOR_RANGE` term with the given `range_index`.
+    pub fn matches_fields(
+        &self,
+        definition: &IndexDefinition,
+        document: &impl DocumentFields,
+        is_in_range: impl Fn(usize) -> bool,
+    ) -> bool {
+        matches_predicate(&self.root, definition, document, &is_in_range)
+    }
+}
+
+fn matches_predicate(
+    predicate: &Predicate,
+    definition: &IndexDefinition,
+    document: &impl DocumentFields,
+    is_in_range: &impl Fn(usize) -> bool,
+) -> bool {
+    let matches = |operand| matches_predicate(operand, definition, document, is_in_range);
+    let get_value =
+        |field_index: usize| document.get_value(&definition.fields[field_index].identifier);
+    match predicate {
+        Predicate::And(operands) => operands.iter().all(matches),
+        Predicate::Or(operands) => operands.iter().any(matches),
+        Predicate::Not(operand) => !matches(operand),
+        Predicate::Term { field_index, term } => get_value(*field_index).is_some_and(|value| {
+            let mut has_term = false;
+            visit_terms(&definition.fields[*field_index].kind, value, |stored| {
+                has_term |= *stored == *term.bytes;
+            });
+            has_term
+        }),
+        Predicate::Phrase { field_index, words } => {
+            get_value(*field_index).is_some_and(|value| contains_phrase(value, words))
+        }
+        Predicate::Numeric { field_index, keys } => (get_value(*field_index)
+            .and_then(parse_numeric_key))
+        .is_some_and(|key| keys.contains(&key)),
+        Predicate::Missing { field_index } => match definition.fields[*field_index].kind {
+            FieldKind::Vector(_) => document.get_node_id(*field_index).is_none(),
+            _ => get_value(*field_index).is_none(),
+        },
+        Predicate::VectorRange { range_index } => is_in_range(*range_index),
+    }
+}
+
+/// Returns whether the TEXT `value` has the words of `phrase` consecutively.
+pub(crate) fn contains_phrase(value: &[u8], phrase: &[Term]) -> bool {
+    let words: SmallVec<[_; 16]> = split_words(value).collect();
+    (words.windows(phrase.len()))
+        .any(|window| (window.iter().zip(phrase)).all(|(word, term)| **word == *term.bytes))
+}
