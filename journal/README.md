@@ -25,6 +25,7 @@ product as it is.
 ## Writes
 
 - [Small write batches: thread wake-ups cost more than the commit wait](write-batch-latency.md)
+- [Resource limits: whole transactions and bounded records](transaction-limits.md)
 - [Delete repair](graph-delete-repair.md)
 - [Reachability, equal vectors and inner products](graph-reachability.md)
 - [Backfill and drops: logical at one position, physical in the background](catalog-versions-and-sweep.md)

@@ -5,6 +5,9 @@ pub enum CommandError {
     /// Bad input or an unsupported feature. Nothing changed.
     #[error("ERR {0}")]
     Invalid(String),
+    /// A size or count is above its fixed limit. A transaction that writes is refused whole.
+    #[error("ERR {0}")]
+    LimitExceeded(String),
     /// Clients match this exact text.
     #[error("Unknown Index name")]
     UnknownIndex,

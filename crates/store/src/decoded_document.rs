@@ -69,16 +69,6 @@ impl<'a> DecodedDocument<'a> {
         self.fields.iter().find(|field| field.name == name)
     }
 
-    /// Returns an upper bound of the size of key, names and values.
-    pub fn estimate_byte_count(&self) -> usize {
-        self.key.len()
-            + self
-                .fields
-                .iter()
-                .map(Field::estimate_byte_count)
-                .sum::<usize>()
-    }
-
     /// Returns the index of each of `names` in `fields`, in linear time. Absent names are numbered
     /// from `fields.len()` on, in the order of their first occurrence.
     pub fn number_fields<'n>(

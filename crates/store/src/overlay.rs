@@ -29,8 +29,8 @@ pub struct Entry<'a> {
     pub current: Option<DecodedDocument<'a>>,
     /// True if the record must store `current`.
     pub is_written: bool,
-    /// The size at which the document counts toward the record's limit.
-    pub reserved_bytes: usize,
+    /// Estimate of the bytes that the entry adds to the record.
+    pub record_bytes: usize,
 }
 
 impl<'a> Overlay<'a> {
@@ -68,7 +68,7 @@ impl<'a> Overlay<'a> {
                 stored,
                 current: stored.map(DecodedDocument::decode_document),
                 is_written: false,
-                reserved_bytes: 0,
+                record_bytes: 0,
             });
             let (entries, index) = (&self.entries, self.entries.len() - 1);
             let get_hash = |index: &u32| spread_hash(entries[*index as usize].hash);

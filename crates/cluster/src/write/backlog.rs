@@ -1,7 +1,8 @@
 //! The queued writes, how far their neighbor search has come, and which of them form the next batch.
 //!
 //! Invariant: a write whose search has started is in the next batch or in the one after it, so its
-//! hints miss the inserts of at most two records.
+//! hints miss the inserts of at most two batches. A batch becomes several records if the planner
+//! defers a part of it.
 
 use super::queue::ReplySender;
 use std::collections::VecDeque;
@@ -29,6 +30,16 @@ impl Batch {
         for sender in self.reply_senders {
             // The client may have disconnected.
             let _ = sender.send(Err(error.clone()));
+        }
+    }
+
+    /// Removes and returns the transactions from `index` on.
+    pub fn split_off(&mut self, index: usize) -> Self {
+        Self {
+            transactions: self.transactions.split_off(index),
+            reply_senders: self.reply_senders.split_off(index),
+            is_full: self.is_full,
+            ..Self::default()
         }
     }
 

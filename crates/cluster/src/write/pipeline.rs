@@ -151,10 +151,11 @@ impl<'a> Leadership<'a> {
         ))
     }
 
-    /// Plans, commits and answers `batch`. Returns false if that failed.
+    /// Plans, commits and answers a prefix of `batch`, and defers the rest. Returns false if the
+    /// commit failed.
     fn commit_batch(&mut self, mut batch: Batch) -> bool {
         let _batch_guard = self.context.writes.batch_lock.blocking_lock();
-        let (start_time, write_count) = (Instant::now(), batch.transactions.len());
+        let start_time = Instant::now();
         self.planner.hints = std::mem::take(&mut batch.hints);
         let PlannedBatch {
             record,
@@ -166,9 +167,14 @@ impl<'a> Leadership<'a> {
             &batch.maintenance,
             get_unix_ms(),
         );
-        let plan_duration = start_time.elapsed();
+        let (plan_duration, write_count) = (start_time.elapsed(), results.len());
         if batch.is_full {
             self.context.writes.resume_lookahead();
+        }
+        if results.len() < batch.transactions.len() {
+            let mut deferred_batch = batch.split_off(results.len());
+            deferred_batch.hints = std::mem::take(&mut self.planner.hints);
+            self.context.writes.defer_batch(deferred_batch);
         }
         let mut repairs = TableRepairs::default();
         let is_committed = rayon::in_place_scope(|scope| {

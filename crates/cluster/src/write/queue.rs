@@ -47,6 +47,8 @@ impl Future for PendingWrite {
 #[derive(Default)]
 struct Pending {
     backlog: Backlog,
+    /// The rest of the last batch. It precedes the backlog.
+    deferred_batch: Option<Batch>,
     /// Whether the pipeline is in `take_batch`.
     is_taking_batch: bool,
     /// Set while a full batch is planned. The pipeline is then the slower stage, and its parallel
@@ -132,6 +134,9 @@ impl WriteQueue {
     /// Returns the oldest writes, or an empty batch if none arrives within `timeout`.
     pub(super) fn take_batch(&self, timeout: Duration) -> Batch {
         let mut pending = self.pending.lock();
+        if let Some(batch) = pending.deferred_batch.take() {
+            return batch;
+        }
         pending.is_taking_batch = true;
         if pending.backlog.is_empty() && !timeout.is_zero() {
             self.work_added.wait_for(&mut pending, timeout);
@@ -141,6 +146,11 @@ impl WriteQueue {
         (pending.is_taking_batch, pending.is_lookahead_paused) = (false, batch.is_full);
         self.publish_backlog(&mut pending);
         batch
+    }
+
+    /// Makes `batch` the next result of `take_batch`.
+    pub(super) fn defer_batch(&self, batch: Batch) {
+        self.pending.lock().deferred_batch = Some(batch);
     }
 
     /// Call it when a full batch has been planned.

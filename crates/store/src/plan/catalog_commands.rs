@@ -11,6 +11,8 @@ const MAX_INDEX_COUNT: usize = 1024;
 const MAX_ALIAS_COUNT: usize = 4096;
 /// A table takes 12 or more memory mappings, and Linux allows a process 65,530 by default.
 const MAX_TABLE_COUNT: usize = 2048;
+/// A record that changes the catalog carries all of it, and must leave room for documents.
+const MAX_CATALOG_BYTES: usize = 32 << 20;
 
 impl Batch<'_> {
     pub(super) fn edit_catalog(&mut self) -> &mut Catalog {
@@ -23,6 +25,7 @@ impl Batch<'_> {
         let catalog = &self.overlay.catalog;
         if !catalog.indexes.is_empty() || self.overlay.sum_counts().count_keys(catalog) > 0 {
             self.overlay.flush_documents();
+            self.record_bytes = 0;
             let catalog = self.edit_catalog();
             *catalog = Catalog {
                 version: catalog.version + 1,
@@ -48,7 +51,7 @@ impl Batch<'_> {
         {
             return Err(CommandError::DuplicateIndex);
         }
-        check_definition(&self.overlay.catalog, definition).map_err(CommandError::Invalid)?;
+        check_definition(&self.overlay.catalog, definition)?;
         let catalog = self.edit_catalog();
         catalog.version += 1;
         let create_table = |field: &FieldDefinition| {
@@ -130,13 +133,8 @@ impl Batch<'_> {
             Some(index) if catalog.aliases[index].1 == index_id => {}
             Some(index) => self.edit_catalog().aliases[index].1 = index_id,
             None => {
-                check_limit("alias length", alias.len(), MAX_NAME_BYTES)
-                    .and(check_limit(
-                        "alias count",
-                        catalog.aliases.len() + 1,
-                        MAX_ALIAS_COUNT,
-                    ))
-                    .map_err(CommandError::Invalid)?;
+                check_limit("alias length", alias.len(), MAX_NAME_BYTES)?;
+                check_limit("alias count", catalog.aliases.len() + 1, MAX_ALIAS_COUNT)?;
                 self.edit_catalog().aliases.push((alias.clone(), index_id));
             }
         }
@@ -156,21 +154,20 @@ impl Batch<'_> {
     }
 }
 
-fn check_limit(quantity: &str, value: usize, max_value: usize) -> Result<(), String> {
+fn check_limit(quantity: &str, value: usize, max_value: usize) -> Result<(), CommandError> {
     match value <= max_value {
         true => Ok(()),
-        false => Err(format!(
+        false => Err(CommandError::LimitExceeded(format!(
             "{quantity} is {value}: expected at most {max_value}"
-        )),
+        ))),
     }
 }
 
-fn check_definition(catalog: &Catalog, definition: &IndexDefinition) -> Result<(), String> {
+fn check_definition(catalog: &Catalog, definition: &IndexDefinition) -> Result<(), CommandError> {
     let fields = &definition.fields;
     check_limit("index count", catalog.indexes.len() + 1, MAX_INDEX_COUNT)?;
     check_limit("field count", fields.len(), MAX_FIELD_COUNT)?;
     check_limit("prefix count", definition.prefixes.len(), MAX_PREFIX_COUNT)?;
-    let is_vector = |field: &FieldDefinition| matches!(field.kind, FieldKind::Vector(_));
     let new_table_count = fields.iter().filter(|field| is_vector(field)).count();
     if new_table_count > 0 {
         let table_count = catalog.tables.len() + new_table_count;
@@ -189,6 +186,26 @@ fn check_definition(catalog: &Catalog, definition: &IndexDefinition) -> Result<(
     {
         check_limit("length of a name or prefix", name.len(), MAX_NAME_BYTES)?;
     }
+    let definition_bytes = count_encoded_bytes(catalog) + count_encoded_bytes(definition);
+    check_limit(
+        "byte count of all index definitions",
+        definition_bytes,
+        MAX_CATALOG_BYTES,
+    )?;
+    check_fields(catalog, definition).map_err(CommandError::Invalid)
+}
+
+fn is_vector(field: &FieldDefinition) -> bool {
+    matches!(field.kind, FieldKind::Vector(_))
+}
+
+fn count_encoded_bytes(value: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("a catalog has no unserializable value")
+}
+
+fn check_fields(catalog: &Catalog, definition: &IndexDefinition) -> Result<(), String> {
+    let fields = &definition.fields;
     let overlapping_definitions: Vec<_> = (catalog.indexes.iter().map(|index| &*index.definition))
         .filter(|other| have_common_keys(&other.prefixes, &definition.prefixes))
         .chain([definition])

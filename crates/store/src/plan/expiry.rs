@@ -1,6 +1,7 @@
 //! Key expiry. Only the primary reads the clock; other nodes receive ordinary deletes.
 
-use super::{Batch, list_written_keys};
+use super::Batch;
+use super::transaction::list_written_keys;
 use crate::store::State;
 use vecgraft_model::{CommandError, ExpiryConditions, ExpiryTime, Reply, Transaction};
 
@@ -73,38 +74,32 @@ impl<'a> Batch<'a> {
         if is_allowed && expiry_unix_ms <= now_unix_ms {
             self.delete_key(key);
         } else if is_allowed {
-            self.replace_expiry(key, Some(expiry_unix_ms as u64))?;
+            self.replace_expiry(key, Some(expiry_unix_ms as u64));
         }
         Ok(Reply::Integer(is_allowed.into()))
     }
 
-    pub(super) fn clear_expiry(&mut self, key: &'a [u8]) -> Result<Reply, CommandError> {
-        Ok(Reply::Integer(self.replace_expiry(key, None)?.into()))
+    pub(super) fn clear_expiry(&mut self, key: &'a [u8]) -> Reply {
+        Reply::Integer(self.replace_expiry(key, None).into())
     }
 
     /// Returns whether the key exists and had another expiry.
-    fn replace_expiry(
-        &mut self,
-        key: &'a [u8],
-        expiry_unix_ms: Option<u64>,
-    ) -> Result<bool, CommandError> {
+    fn replace_expiry(&mut self, key: &'a [u8], expiry_unix_ms: Option<u64>) -> bool {
         let entry_index = self.overlay.load_entry(key);
-        let document = self.overlay.entries[entry_index].current.as_ref();
+        let document = self.overlay.entries[entry_index].current.as_mut();
         let Some(document) = document.filter(|document| document.expiry_unix_ms != expiry_unix_ms)
         else {
-            return Ok(false);
+            return false;
         };
-        self.reserve_record_bytes(entry_index, document.estimate_byte_count())?;
-        if let Some(document) = &mut self.overlay.entries[entry_index].current {
-            document.expiry_unix_ms = expiry_unix_ms;
-        }
-        Ok(true)
+        document.expiry_unix_ms = expiry_unix_ms;
+        self.mark_written(entry_index);
+        true
     }
 
     /// Deletes a stored key, whether or not clients still see it.
     fn remove_key(&mut self, key: &'a [u8]) {
         let entry_index = self.overlay.load_entry(key);
-        let entry = &mut self.overlay.entries[entry_index];
-        (entry.current, entry.is_written, self.has_change) = (None, true, true);
+        self.overlay.entries[entry_index].current = None;
+        self.mark_written(entry_index);
     }
 }

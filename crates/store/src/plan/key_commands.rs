@@ -12,8 +12,6 @@ use vecgraft_model::{CommandError, Reply};
 
 /// A write ships its whole document, so this also bounds the cost of one write.
 const MAX_DOCUMENT_BYTES: usize = 64 << 20;
-/// Limit on the documents that one record stores.
-const MAX_WRITTEN_BYTES: usize = 256 << 20;
 
 impl<'a> Batch<'a> {
     /// Returns the number of fields that did not exist.
@@ -46,11 +44,10 @@ impl<'a> Batch<'a> {
         }
         let byte_count = estimate_new_byte_count(old_document, fields.clone(), &field_indexes);
         if byte_count > MAX_DOCUMENT_BYTES {
-            return Err(CommandError::Invalid(format!(
+            return Err(CommandError::LimitExceeded(format!(
                 "document would have {byte_count} bytes: expected at most {MAX_DOCUMENT_BYTES}"
             )));
         }
-        self.reserve_record_bytes(entry_index, byte_count)?;
         let document = self.overlay.entries[entry_index]
             .current
             .get_or_insert_with(|| DecodedDocument {
@@ -67,7 +64,9 @@ impl<'a> Batch<'a> {
             }
         }
         conform_document(document, &self.overlay.catalog, tables, Writer::Client);
-        Ok(document.fields.len() - old_field_count)
+        let added_count = document.fields.len() - old_field_count;
+        self.mark_written(entry_index);
+        Ok(added_count)
     }
 
     pub(super) fn set_absent_field(
@@ -83,14 +82,10 @@ impl<'a> Batch<'a> {
     }
 
     /// Returns the number of fields that existed. Deleting the last field deletes the key.
-    pub(super) fn delete_fields(
-        &mut self,
-        key: &'a [u8],
-        names: &[Bytes],
-    ) -> Result<usize, CommandError> {
+    pub(super) fn delete_fields(&mut self, key: &'a [u8], names: &[Bytes]) -> usize {
         let entry_index = self.overlay.load_entry(key);
         let Some(mut document) = self.overlay.entries[entry_index].current.clone() else {
-            return Ok(0);
+            return 0;
         };
         let old_field_count = document.fields.len();
         let mut is_kept = vec![true; old_field_count + names.len()];
@@ -103,7 +98,6 @@ impl<'a> Batch<'a> {
         if document.fields.is_empty() {
             self.delete_key(key);
         } else if deleted_count > 0 {
-            self.reserve_record_bytes(entry_index, document.estimate_byte_count())?;
             conform_document(
                 &mut document,
                 &self.overlay.catalog,
@@ -111,8 +105,9 @@ impl<'a> Batch<'a> {
                 Writer::Client,
             );
             self.overlay.entries[entry_index].current = Some(document);
+            self.mark_written(entry_index);
         }
-        Ok(deleted_count)
+        deleted_count
     }
 
     pub(super) fn increment_integer(
@@ -162,31 +157,11 @@ impl<'a> Batch<'a> {
     /// Returns whether the key existed.
     pub(super) fn delete_key(&mut self, key: &'a [u8]) -> bool {
         let entry_index = self.overlay.load_entry(key);
-        let entry = &mut self.overlay.entries[entry_index];
-        let existed = entry.current.take().is_some();
-        entry.is_written |= existed;
-        self.has_change |= existed;
-        existed
-    }
-
-    /// Marks an entry as changed, unless its document of `byte_count` bytes overfills the record.
-    pub(super) fn reserve_record_bytes(
-        &mut self,
-        entry_index: usize,
-        byte_count: usize,
-    ) -> Result<(), CommandError> {
-        let entry = &mut self.overlay.entries[entry_index];
-        let written_bytes = self.written_bytes + byte_count.saturating_sub(entry.reserved_bytes);
-        if written_bytes > MAX_WRITTEN_BYTES {
-            return Err(CommandError::OutOfMemory(format!(
-                "concurrent writes change {written_bytes} bytes of documents, above the limit of {MAX_WRITTEN_BYTES}; retry"
-            )));
+        let existed = self.overlay.entries[entry_index].current.take().is_some();
+        if existed {
+            self.mark_written(entry_index);
         }
-        self.written_bytes = written_bytes;
-        entry.reserved_bytes = byte_count.max(entry.reserved_bytes);
-        entry.is_written = true;
-        self.has_change = true;
-        Ok(())
+        existed
     }
 
     /// Returns zero for an absent field, and `None` if `parse` rejects the value.

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 const MAX_TRANSACTION_VECTOR_COUNT: usize = 16;
 
 /// Input of [`Planner::plan`](super::Planner::plan). Hints give the best links if at most the
-/// planner's last two records were applied after their search began.
+/// planner's last two batches were applied after their search began.
 #[derive(Default)]
 pub struct NeighborHints(SmallVec<[(HintKey, NeighborHint); 1]>);
 
@@ -89,23 +89,28 @@ impl NeighborFinder {
     }
 }
 
-/// The nodes that the last two batches inserted, which hints may have missed.
+/// The nodes that hints may have missed: the inserts of the last two batches, and those of the
+/// current one if it is divided over several records.
 #[derive(Default)]
-pub(super) struct RecentNodes([Vec<(TableId, Vec<NodeId>)>; 2]);
+pub(super) struct RecentNodes([HashMap<TableId, Vec<NodeId>>; 3]);
 
 impl RecentNodes {
     pub fn list_nodes(&self, table_id: TableId) -> Vec<NodeId> {
-        let lists = self.0.iter().flatten().filter(|(id, _)| *id == table_id);
-        lists.flat_map(|(_, nodes)| nodes).copied().collect()
+        let lists = self.0.iter().filter_map(|batch| batch.get(&table_id));
+        lists.flatten().copied().collect()
     }
 
     pub fn push_batch(&mut self, changes: &[TableChange]) {
-        let list_inserts = |change: &TableChange| {
+        for change in changes {
             let nodes = change.inserts.iter().map(|&(node_id, _)| node_id);
-            (change.table_id, nodes.collect())
-        };
-        self.0.swap(0, 1);
-        self.0[1] = changes.iter().map(list_inserts).collect();
+            self.0[2].entry(change.table_id).or_default().extend(nodes);
+        }
+    }
+
+    /// Call it when a plan has deferred no transaction.
+    pub fn finish_batch(&mut self) {
+        self.0.rotate_left(1);
+        self.0[2].clear();
     }
 }
 

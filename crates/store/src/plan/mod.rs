@@ -2,6 +2,9 @@
 //!
 //! A batch runs in this order: maintenance, expiry, transactions, one step of the sweep. All of
 //! them edit an [`Overlay`], from which `finalize` derives document, vector and graph changes.
+//!
+//! An overlay has no undo. If a transaction reaches a resource limit, the overlay is discarded and
+//! the transactions before it are planned again; it is refused once it fails as the first of a batch.
 
 mod catalog_commands;
 mod conform;
@@ -10,22 +13,23 @@ mod finalize;
 mod key_commands;
 mod lookahead;
 mod memory;
+mod record_size;
 mod repairs;
 mod sweep;
 mod training;
+mod transaction;
 
 pub use lookahead::{NeighborFinder, NeighborHints};
 pub use repairs::{RepairSteps, TableRepairs};
 
-use crate::keyspace::PREFETCH_GROUP_SIZE;
 use crate::overlay::Overlay;
-use crate::read::Reader;
 use crate::record::compute_record_hash;
 use crate::store::{GraphMode, State};
 use crate::{Calibration, Store};
 use bytes::Bytes;
 use finalize::GraphInputs;
 use memory::{MemoryEstimator, MemoryUse};
+use record_size::{MAX_RECORD_BYTES, check_record_bytes};
 use std::mem::take;
 use sweep::Sweep;
 use vecgraft_model::*;
@@ -46,7 +50,8 @@ pub enum Maintenance {
 pub struct PlannedBatch {
     /// `None` if nothing changes.
     pub record: Option<Bytes>,
-    /// One for each transaction. They hold only if the record is applied, not skipped.
+    /// One for each transaction of a prefix, which is empty only if there is no transaction. They
+    /// hold only if the record is applied, not skipped. The rest must start the next batch.
     pub results: Vec<TransactionResult>,
     pub repair_steps: RepairSteps,
 }
@@ -57,8 +62,9 @@ pub struct Planner {
     /// The sweep before and after the last batch, each with the record hash at which it is valid.
     sweeps: [(u64, Option<Sweep>); 2],
     recent_nodes: lookahead::RecentNodes,
-    /// Used and cleared by the next plan, like `repairs`.
+    /// Used by the next plan, which clears them unless it defers a transaction.
     pub hints: NeighborHints,
+    /// Used and cleared by the next plan.
     pub repairs: TableRepairs,
     trainer: training::Trainer,
     memory: MemoryEstimator,
@@ -87,7 +93,18 @@ impl Default for StepLimits {
     }
 }
 
-/// The state of one call of [`Planner::plan`].
+/// Why an attempt to plan a batch yielded no record.
+enum PlanError {
+    /// The transactions reached a resource limit, which the first `fitting_count` may not reach.
+    Limit {
+        fitting_count: usize,
+        error: CommandError,
+    },
+    /// The store is damaged or the planner is wrong.
+    Internal(String),
+}
+
+/// The state of one attempt to plan a batch.
 struct Batch<'a> {
     overlay: Overlay<'a>,
     now_unix_ms: u64,
@@ -96,8 +113,8 @@ struct Batch<'a> {
     /// Set by a step that changes something, and cleared when a position is taken for it.
     has_change: bool,
     begins_graph_epoch: bool,
-    /// Estimated size of the documents that the record will carry.
-    written_bytes: usize,
+    /// The sum of `Entry::record_bytes`.
+    record_bytes: usize,
     memory: MemoryUse,
     limits: StepLimits,
 }
@@ -115,7 +132,7 @@ impl Planner {
         planner
     }
 
-    /// Plans `maintenance`, `transactions` and a bounded step of background work.
+    /// Plans `maintenance`, a prefix of `transactions` and a bounded step of background work.
     pub fn plan(
         &mut self,
         store: &Store,
@@ -123,23 +140,62 @@ impl Planner {
         maintenance: &[Maintenance],
         now_unix_ms: u64,
     ) -> PlannedBatch {
-        let (hints, repairs) = (take(&mut self.hints), take(&mut self.repairs));
         let _gate = store.apply_gate.read();
         let state = store.state.read();
         self.trainer.update_jobs(&state.tables);
+        let position = state.cursor.position;
+        let (mut results, mut end) = (Vec::new(), transactions.len());
+        let mut planned = loop {
+            let candidates = &transactions[results.len()..end];
+            let reason = match self.try_plan(store, &state, candidates, maintenance, now_unix_ms) {
+                Ok(planned) => break planned,
+                Err(PlanError::Limit { error, .. }) if candidates.is_empty() => error.to_string(),
+                Err(PlanError::Limit {
+                    fitting_count: 0,
+                    error,
+                }) => {
+                    results.push(refuse_transaction(position, &candidates[0], &error));
+                    end = transactions.len();
+                    continue;
+                }
+                Err(PlanError::Limit { fitting_count, .. }) => {
+                    end = results.len() + fitting_count;
+                    continue;
+                }
+                Err(PlanError::Internal(reason)) => reason,
+            };
+            break refuse_batch(&state, candidates, reason);
+        };
+        planned.results.splice(..0, results);
+        self.repairs = TableRepairs::default();
+        if planned.results.len() == transactions.len() {
+            self.hints = NeighborHints::default();
+            self.recent_nodes.finish_batch();
+        }
+        planned
+    }
+
+    fn try_plan(
+        &mut self,
+        store: &Store,
+        state: &State,
+        transactions: &[Transaction],
+        maintenance: &[Maintenance],
+        now_unix_ms: u64,
+    ) -> Result<PlannedBatch, PlanError> {
         let parent_hash = state.cursor.record_hash;
         let old_sweep = (self.sweeps.iter().rev())
             .find(|(record_hash, _)| *record_hash == parent_hash)
             .and_then(|(_, sweep)| sweep.clone());
         let mut sweep = old_sweep.clone();
         let mut batch = Batch {
-            overlay: Overlay::new(&state, transactions.len()),
+            overlay: Overlay::new(state, transactions.len()),
             now_unix_ms,
             position: state.cursor.position,
             has_change: false,
             begins_graph_epoch: false,
-            written_bytes: 0,
-            memory: self.memory.estimate_memory(store, &state),
+            record_bytes: 0,
+            memory: self.memory.estimate_memory(store, state),
             limits: self.limits,
         };
         maintenance
@@ -148,47 +204,46 @@ impl Planner {
         if state.graph_mode == GraphMode::Local && !transactions.is_empty() {
             batch.begin_graph_epoch();
         }
-        let mut results = Vec::with_capacity(transactions.len());
+        let mut results = Vec::new();
         if batch.may_change_graphs() {
             batch.expire_keys(transactions);
-            for group in transactions.chunks(PREFETCH_GROUP_SIZE) {
-                batch.prefetch_keys(group);
-                results.extend(
-                    group
-                        .iter()
-                        .map(|transaction| batch.execute_transaction(transaction)),
-                );
-            }
+            results = batch.execute_transactions(transactions)?;
             conform::conform_entries(&mut batch.overlay);
-            batch.run_sweep_step(&mut sweep, !transactions.is_empty());
+            if batch.overlay.catalog.version > state.catalog.version {
+                batch.update_all_estimates();
+                check_batch_bytes(batch.record_bytes, results.len())?;
+            }
+            // The sweep may rewrite a document of the maximum size, which must fit too.
+            if batch.record_bytes < MAX_RECORD_BYTES / 4 {
+                batch.run_sweep_step(&mut sweep, !transactions.is_empty());
+            }
         } else if !transactions.is_empty() {
-            return refuse_batch(&state, transactions, "the graph must be rebuilt".to_owned());
+            return Err(PlanError::Internal("the graph must be rebuilt".to_owned()));
         }
-        let sweep_percent = sweep.as_ref().map_or(0, |sweep| sweep.get_percent(&state));
+        let sweep_percent = sweep.as_ref().map_or(0, |sweep| sweep.get_percent(state));
         let mut inputs = GraphInputs {
-            hints: &hints,
-            repairs: &repairs,
+            hints: &self.hints,
+            repairs: &self.repairs,
             trainer: &self.trainer,
             recent_nodes: &mut self.recent_nodes,
         };
         let record = batch.build_record(&store.options.vector_storage, sweep_percent, &mut inputs);
         // A failed disk read yields zeros, which must reach neither a record nor a reply.
         if let Some(damage) = state.get_damage() {
-            return refuse_batch(&state, transactions, damage.to_string());
+            return Err(PlanError::Internal(damage.to_string()));
         }
-        let (record, repair_steps) = match record {
-            Ok(outputs) => outputs,
-            Err(error) => return refuse_batch(&state, transactions, error.to_string()),
-        };
-        self.memory
-            .add_record(record.as_deref().unwrap_or_default());
+        let (record, repair_steps) =
+            record.map_err(|error| PlanError::Internal(error.to_string()))?;
+        let record_bytes = record.as_deref().unwrap_or_default();
+        check_batch_bytes(record_bytes.len(), results.len())?;
+        self.memory.add_record(record_bytes);
         let record_hash = record.as_deref().map_or(parent_hash, compute_record_hash);
         self.sweeps = [(parent_hash, old_sweep), (record_hash, sweep)];
-        PlannedBatch {
+        Ok(PlannedBatch {
             record: record.map(Bytes::from),
             results,
             repair_steps,
-        }
+        })
     }
 
     /// Returns whether an empty batch would make progress on repair, backfill, a drop or expiry.
@@ -208,6 +263,14 @@ impl Planner {
                 || needs_repair()
                 || sweep::has_pending_work(&state, || MemoryUse::measure_store(store, &state)))
     }
+}
+
+/// Any of the transactions can be the cause of an oversized record, so the next attempt takes half.
+fn check_batch_bytes(record_bytes: usize, transaction_count: usize) -> Result<(), PlanError> {
+    check_record_bytes(record_bytes).map_err(|error| PlanError::Limit {
+        fitting_count: transaction_count / 2,
+        error,
+    })
 }
 
 fn refuse_batch(state: &State, transactions: &[Transaction], reason: String) -> PlannedBatch {
@@ -232,7 +295,7 @@ fn refuse_transaction(
     }
 }
 
-impl<'a> Batch<'a> {
+impl Batch<'_> {
     /// Returns whether this batch's link edits will be valid on the nodes that apply them.
     fn may_change_graphs(&self) -> bool {
         self.overlay.state.graph_mode == GraphMode::Shared || self.begins_graph_epoch
@@ -279,130 +342,4 @@ impl<'a> Batch<'a> {
             self.take_position();
         }
     }
-
-    fn prefetch_keys(&self, transactions: &[Transaction]) {
-        let keyspace = &self.overlay.state.keyspace;
-        let locations: smallvec::SmallVec<[_; PREFETCH_GROUP_SIZE]> = (transactions.iter())
-            .filter_map(|transaction| list_written_keys(transaction).next())
-            .map(|key| keyspace.layout.locate_key(key))
-            .collect();
-        keyspace.prefetch_lookups(locations.iter().copied());
-    }
-
-    /// As in Redis, a command that fails does not stop the others, but the memory limit refuses
-    /// the whole transaction.
-    fn execute_transaction(&mut self, transaction: &'a Transaction) -> TransactionResult {
-        if self.memory.is_exhausted() && transaction.iter().any(adds_data) {
-            let MemoryUse {
-                used_bytes,
-                limit_bytes,
-            } = self.memory;
-            let error = CommandError::OutOfMemory(format!(
-                "the store uses {used_bytes} bytes and its memory limit is {limit_bytes} bytes"
-            ));
-            return refuse_transaction(self.position, transaction, &error);
-        }
-        let mut reader = Reader::new(Some(self.now_unix_ms));
-        let execute_command = |command: &'a DataCommand| match command {
-            DataCommand::Read(command) => reader.execute_read(&self.overlay, command),
-            DataCommand::Write(command) => self.execute_write(command).unwrap_or_else(Reply::Error),
-        };
-        let replies = transaction.iter().map(execute_command).collect();
-        self.take_position();
-        TransactionResult {
-            position: self.position,
-            replies,
-        }
-    }
-
-    /// A command that returns an error has changed nothing.
-    fn execute_write(&mut self, command: &'a WriteCommand) -> Result<Reply, CommandError> {
-        let reply_integer = |count: usize| Reply::Integer(count as i64);
-        match command {
-            WriteCommand::HashSet {
-                key,
-                fields,
-                replies_ok,
-            } => {
-                let fields = fields
-                    .iter()
-                    .map(|(name, value)| (&name[..], value[..].into()));
-                let added_count = self.set_fields(key, fields)?;
-                Ok(if *replies_ok {
-                    Reply::OK
-                } else {
-                    reply_integer(added_count)
-                })
-            }
-            WriteCommand::HashSetIfAbsent { key, field, value } => {
-                self.set_absent_field(key, field, value).map(reply_integer)
-            }
-            WriteCommand::HashDelete { key, fields } => {
-                self.delete_fields(key, fields).map(reply_integer)
-            }
-            WriteCommand::HashIncrement {
-                key,
-                field,
-                increment,
-            } => self.increment_integer(key, field, *increment),
-            WriteCommand::HashIncrementFloat {
-                key,
-                field,
-                increment,
-            } => self.increment_float(key, field, *increment),
-            WriteCommand::Delete { keys } => Ok(reply_integer(
-                keys.iter().filter(|key| self.delete_key(key)).count(),
-            )),
-            WriteCommand::Expire {
-                key,
-                time,
-                conditions,
-            } => self.set_expiry(key, *time, *conditions),
-            WriteCommand::Persist { key } => self.clear_expiry(key),
-            WriteCommand::FlushAll => Ok(self.flush_all()),
-            WriteCommand::CreateIndex(definition) => self.create_index(definition),
-            WriteCommand::DropIndex {
-                index_name,
-                deletes_documents,
-            } => self.drop_index(index_name, *deletes_documents),
-            WriteCommand::SetAlias {
-                alias,
-                index_name,
-                may_replace,
-            } => self.set_alias(alias, index_name, *may_replace),
-            WriteCommand::DeleteAlias { alias } => self.delete_alias(alias),
-        }
-    }
-}
-
-/// Unlike the disk limit, the memory limit admits changes of expiry times and aliases.
-fn adds_data(command: &DataCommand) -> bool {
-    use WriteCommand::*;
-    matches!(
-        command,
-        DataCommand::Write(
-            HashSet { .. }
-                | HashSetIfAbsent { .. }
-                | HashIncrement { .. }
-                | HashIncrementFloat { .. }
-                | CreateIndex(_)
-        )
-    )
-}
-
-fn list_written_keys(transaction: &Transaction) -> impl Iterator<Item = &Bytes> {
-    use WriteCommand::*;
-    transaction.iter().flat_map(|command| match command {
-        DataCommand::Write(
-            HashSet { key, .. }
-            | HashSetIfAbsent { key, .. }
-            | HashDelete { key, .. }
-            | HashIncrement { key, .. }
-            | HashIncrementFloat { key, .. }
-            | Expire { key, .. }
-            | Persist { key },
-        ) => std::slice::from_ref(key),
-        DataCommand::Write(Delete { keys }) => keys,
-        _ => &[],
-    })
 }

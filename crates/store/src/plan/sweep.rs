@@ -172,7 +172,7 @@ impl<'a> Batch<'a> {
         let entry = &mut self.overlay.entries[entry_index];
         entry.is_written = true;
         let Some(document) = &mut entry.current else {
-            return (key.len(), false);
+            return (self.update_estimate(entry_index), false);
         };
         let old_version = document.catalog_version;
         conform_document(document, catalog, tables, Writer::Sweep);
@@ -189,12 +189,8 @@ impl<'a> Batch<'a> {
                     .retain(|reference| !is_evacuated(reference.table_id));
             }
         }
-        let values = document
-            .fields
-            .iter()
-            .map(|field| field.name.len() + field.value.as_ref().map_or(0, |value| value.len()));
         let inserts_vector = (catalog.list_matching_indexes(key))
             .any(|index| index.id.0 > old_version && index.table_ids.iter().any(Option::is_some));
-        (key.len() + values.sum::<usize>(), inserts_vector)
+        (self.update_estimate(entry_index), inserts_vector)
     }
 }

@@ -72,9 +72,15 @@ impl Primary {
         transactions: &[Transaction],
         maintenance: &[Maintenance],
     ) -> Vec<TransactionResult> {
-        let batch = self.plan_batch(transactions, maintenance);
+        let mut batch = self.plan_batch(transactions, maintenance);
         if let Some(record) = batch.record {
             assert_eq!(self.commit_entry(record), ApplyOutcome::Applied);
+        }
+        let deferred_transactions = &transactions[batch.results.len()..];
+        if !deferred_transactions.is_empty() {
+            batch
+                .results
+                .extend(self.run_batch(deferred_transactions, &[]));
         }
         batch.results
     }

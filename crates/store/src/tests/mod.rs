@@ -3,6 +3,7 @@
 mod commands;
 pub(crate) mod fixture;
 mod index_lifecycle;
+mod limits;
 mod lookahead;
 mod random_history;
 mod records;
