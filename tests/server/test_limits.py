@@ -1,6 +1,7 @@
 """Over-limit input is refused, and the process stays under a memory cap."""
 
 import contextlib
+import select
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -26,6 +27,10 @@ def node(cluster: Cluster) -> Iterator[Node]:
 
 def count_clients(node: Node) -> int:
     return int(node.get_info("clients")["connected_clients"])
+
+
+def get_buffer_bytes(node: Node) -> int:
+    return int(node.get_info("clients")["client_buffer_bytes"])
 
 
 def test_refuse_oversized_request_without_waiting_for_it(node: Node) -> None:
@@ -83,8 +88,52 @@ def test_bound_partial_requests_of_all_clients_together(node: Node) -> None:
         clients = [stack.enter_context(RawClient(node.port)) for _ in range(20)]
         for client in clients:
             client.send_bytes(partial_request)
-        assert b"--max-client-memory" in clients[-1].read_until_closed()
-    wait_until(lambda: node.get_info("clients")["client_buffer_bytes"] == "0", "freed buffers")
+        # Two such requests fit the budget. The test's own connection is the third client.
+        wait_until(lambda: count_clients(node) == 3, "18 disconnections")
+        closed_sockets = select.select([client.socket for client in clients], [], [], 0)[0]
+        assert len(closed_sockets) == 18
+        assert all(b"--max-client-memory" in closed.recv(1000) for closed in closed_sockets)
+    wait_until(lambda: get_buffer_bytes(node) < MIB, "freed buffers")
+
+
+def test_answer_pipelined_transactions_with_large_replies_within_the_budget(node: Node) -> None:
+    value = bytes(2 * MIB)
+    node.execute("HSET", "large", "f", value)
+    with RawClient(node.port) as client:
+        client.send_bytes(b"MULTI\nHINCRBY large n 1\nHGET large f\nEXEC\n" * 600)
+        for number in range(1, 601):
+            assert [client.read_reply() for _ in range(4)][3] == [number, value]
+
+
+def test_hold_back_paused_clients_and_answer_them_when_they_read(cluster: Cluster) -> None:
+    node = cluster.start_primary(max_client_memory="64mb")
+    value = bytes(range(256)) * 1024
+    node.execute("HSET", "large", "f", value)
+    initial_bytes = node.read_memory_bytes("VmRSS")
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(RawClient(node.port)) for _ in range(30)]
+        for client in clients:
+            client.send_bytes(encode_request("HGET", "large", "f") * 200)
+        wait_until(lambda: get_buffer_bytes(node) >= 32 * MIB, "a low budget")
+        # This client sends more than the sockets hold before it reads.
+        pipeline = node.connect().pipeline(transaction=False)
+        for _ in range(20):
+            pipeline.hget("large", "f")
+        for _ in range(100):
+            pipeline.exists(bytes(100_000))
+        assert pipeline.execute() == [value] * 20 + [0] * 100
+        for client in clients:
+            assert all(client.read_reply() == value for _ in range(200))
+    assert node.read_memory_bytes("VmHWM") - initial_bytes < 128 * MIB
+
+
+def test_keep_idle_connections_within_the_budget(cluster: Cluster) -> None:
+    node = cluster.start_primary(max_client_memory="4mb")
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(RawClient(node.port)) for _ in range(300)]
+        for _ in range(2):
+            assert all(client.execute("ECHO", bytes(30_000)) == bytes(30_000) for client in clients)
+        assert MIB < get_buffer_bytes(node) < 4 * MIB
 
 
 def test_disconnect_client_that_reads_no_replies(node: Node) -> None:

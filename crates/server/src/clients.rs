@@ -1,4 +1,7 @@
-//! The registry of client connections, with their limits on count and buffer memory.
+//! The registry of client connections, and the one budget to which all their buffers are charged.
+//!
+//! Invariant: once the charges exceed the budget, the connections with the largest ones are evicted
+//! until the others fit. An evicted connection frees its buffers when its event loop next runs it.
 
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -7,9 +10,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
-
-/// Buffer memory that each connection may use without counting toward `--max-client-memory`.
-const UNCOUNTED_BUFFER_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct ClientLabels {
@@ -31,6 +31,8 @@ pub struct Client {
     pub waker: AtomicWaker,
     loop_index: AtomicUsize,
     is_closing: AtomicBool,
+    is_evicted: AtomicBool,
+    buffer_bytes: AtomicUsize,
 }
 
 impl Client {
@@ -47,6 +49,11 @@ impl Client {
 
     pub fn is_closing(&self) -> bool {
         self.is_closing.load(Relaxed)
+    }
+
+    /// Returns whether the connection must drop its buffers and close.
+    pub fn is_evicted(&self) -> bool {
+        self.is_evicted.load(Relaxed)
     }
 
     /// Formats a line of `CLIENT LIST`.
@@ -113,12 +120,13 @@ impl ClientRegistry {
             waker: AtomicWaker::new(),
             loop_index: AtomicUsize::new(loop_index),
             is_closing: AtomicBool::new(false),
+            is_evicted: AtomicBool::new(false),
+            buffer_bytes: AtomicUsize::new(0),
         });
         members.clients.insert(client.id, client.clone());
         Some(Registration {
             client,
             registry: self.clone(),
-            counted_bytes: 0,
         })
     }
 
@@ -158,30 +166,52 @@ impl ClientRegistry {
     pub fn get_buffer_bytes(&self) -> usize {
         self.buffer_bytes.load(Relaxed)
     }
+
+    /// Returns true while half of the budget is in use. Connections then hold as little as they can.
+    pub fn is_budget_low(&self) -> bool {
+        self.get_buffer_bytes() >= self.max_buffer_bytes / 2
+    }
+
+    fn evict_largest_clients(&self) {
+        let members = self.members.lock();
+        let mut charges: Vec<_> = (members.clients.values())
+            .filter(|client| !client.is_evicted())
+            .map(|client| (client.buffer_bytes.load(Relaxed), client))
+            .collect();
+        let mut total_bytes: usize = charges.iter().map(|(byte_count, _)| byte_count).sum();
+        if total_bytes <= self.max_buffer_bytes {
+            return;
+        }
+        charges.sort_by_key(|(byte_count, _)| *byte_count);
+        while total_bytes > self.max_buffer_bytes
+            && let Some((byte_count, client)) = charges.pop()
+        {
+            total_bytes -= byte_count;
+            client.is_evicted.store(true, Relaxed);
+            client.waker.wake();
+        }
+    }
 }
 
 /// Keeps a client in the registry until it is dropped.
 pub struct Registration {
     pub client: Arc<Client>,
     registry: Arc<ClientRegistry>,
-    counted_bytes: usize,
 }
 
 impl Registration {
-    /// Records the size of the connection's buffers. Returns false if they grew beyond the limit.
-    pub fn set_buffer_bytes(&mut self, buffer_bytes: usize) -> bool {
-        let new_bytes = buffer_bytes.saturating_sub(UNCOUNTED_BUFFER_BYTES);
-        let old_bytes = std::mem::replace(&mut self.counted_bytes, new_bytes);
+    /// Replaces the connection's charge, which can evict any connection, this one included.
+    pub fn set_buffer_bytes(&mut self, new_bytes: usize) {
+        let old_bytes = self.client.buffer_bytes.load(Relaxed);
         if new_bytes == old_bytes {
-            return true;
+            return;
         }
-        let change = new_bytes.wrapping_sub(old_bytes);
-        let total_bytes = self
-            .registry
-            .buffer_bytes
-            .fetch_add(change, Relaxed)
-            .wrapping_add(change);
-        new_bytes < old_bytes || total_bytes <= self.registry.max_buffer_bytes
+        self.client.buffer_bytes.store(new_bytes, Relaxed);
+        let (registry, change) = (&self.registry, new_bytes.wrapping_sub(old_bytes));
+        let total_bytes = (registry.buffer_bytes.fetch_add(change, Relaxed)).wrapping_add(change);
+        if new_bytes > old_bytes && total_bytes > registry.max_buffer_bytes {
+            registry.evict_largest_clients();
+        }
     }
 }
 
@@ -191,5 +221,24 @@ impl Drop for Registration {
         let mut members = self.registry.members.lock();
         members.clients.remove(&self.client.id);
         members.client_counts_by_loop[self.client.get_loop_index()] -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn evict_only_the_largest_client_when_a_small_one_exceeds_the_budget() {
+        let registry = ClientRegistry::new(1, 100);
+        let address = SocketAddr::from(([127, 0, 0, 1], 1));
+        let mut registrations = [(); 3].map(|()| registry.register_client(address).unwrap());
+        for (index, byte_count) in [(0, 35), (1, 60), (2, 10), (2, 20)] {
+            registrations[index].set_buffer_bytes(byte_count);
+        }
+        let evictions = registrations.each_ref().map(|r| r.client.is_evicted());
+        assert_eq!(evictions, [false, true, false]);
+        drop(registrations);
+        assert_eq!(registry.get_buffer_bytes(), 0);
     }
 }

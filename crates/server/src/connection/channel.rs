@@ -2,7 +2,8 @@
 //!
 //! Invariant: every wait goes through `poll_until`, so replies are sent and timeouts apply whatever
 //! the connection waits for. Requests are read while output is blocked, because many clients send
-//! a whole pipeline before they read.
+//! a whole pipeline before they read. The connection's charge to the client budget is updated after
+//! each request and before each wait.
 
 use super::reply_queue::ReplyQueue;
 use super::socket::{self, Socket};
@@ -25,7 +26,11 @@ const INPUT_BUFFER_BYTES: usize = 32 << 10;
 const MIN_READ_BYTES: usize = 16 << 10;
 /// Replies held for one client before its requests wait for it to read.
 const MAX_OUTPUT_BYTES: usize = 64 << 20;
+/// Pending writes, and also replies, that hold back a client's requests while the budget is low.
+const LOW_BUDGET_QUEUE_BYTES: usize = 256 << 10;
 const MAX_UNAUTHENTICATED_OUTPUT_BYTES: usize = 16 << 10;
+/// An evicted connection that holds more than this is closed without its error reply.
+const MAX_EVICTED_QUEUE_BYTES: usize = 128 << 10;
 const MAX_PENDING_WRITE_COUNT: usize = 8192;
 /// Replaces `--client-output-timeout-ms` once the connection was asked to close.
 const CLOSING_OUTPUT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -40,7 +45,10 @@ pub struct Channel {
     registration: Registration,
     /// Memory that the connection holds outside the channel's buffers.
     external_bytes: usize,
+    has_input_buffer: bool,
     has_grown_input: bool,
+    /// Set once `close` has begun. An eviction then leaves time to send the error.
+    is_draining: bool,
     /// Set until the client has authenticated.
     authentication_timer: Option<Pin<Box<Sleep>>>,
     /// Set while the socket accepts no output.
@@ -51,13 +59,15 @@ impl Channel {
     pub fn new(server: Arc<Server>, socket: Socket, registration: Registration) -> Self {
         let password = server.settings.password.as_ref();
         Self {
-            input: BytesMut::with_capacity(INPUT_BUFFER_BYTES),
+            input: BytesMut::new(),
             replies: ReplyQueue::default(),
             loop_index: registration.client.get_loop_index(),
             authentication_timer: password.map(|_| Box::pin(sleep(AUTHENTICATION_TIMEOUT))),
             output_timer: None,
             external_bytes: 0,
+            has_input_buffer: false,
             has_grown_input: false,
+            is_draining: false,
             server,
             socket,
             registration,
@@ -82,7 +92,7 @@ impl Channel {
         socket::register_with_current_loop(&mut self.socket)
     }
 
-    /// Sets the memory outside the channel that counts toward `--max-client-memory`.
+    /// Sets the memory of the request in progress and of the connection's state.
     pub fn set_external_bytes(&mut self, external_bytes: usize) {
         self.external_bytes = external_bytes;
     }
@@ -93,19 +103,13 @@ impl Channel {
             let rest =
                 std::mem::replace(&mut self.input, BytesMut::with_capacity(INPUT_BUFFER_BYTES));
             self.input.extend_from_slice(&rest);
+            self.has_grown_input = false;
         }
-        self.has_grown_input = self.input.len() >= MIN_READ_BYTES;
-        self.input.reserve(MIN_READ_BYTES);
         self.poll_until(|channel, context| {
             if channel.get_client().is_closing() {
                 return Poll::Ready(Err(CloseReason::CloseRequested));
             }
-            let socket = Pin::new(&mut channel.socket);
-            match ready!(tokio_util::io::poll_read_buf(
-                socket,
-                context,
-                &mut channel.input
-            ))? {
+            match ready!(channel.poll_receive(context))? {
                 0 => Poll::Ready(Err(CloseReason::EndOfInput)),
                 _ => Poll::Ready(Ok(())),
             }
@@ -155,17 +159,50 @@ impl Channel {
             .await
     }
 
+    /// Waits until one more transaction with both reads and writes may be submitted.
+    pub async fn wait_for_reply_window(&mut self) -> Result<(), CloseReason> {
+        self.wait_until(|channel| channel.replies.has_open_window())
+            .await
+    }
+
     /// Waits until the queues have room for the reply to one more request.
     pub async fn wait_for_reply_capacity(&mut self) -> Result<(), CloseReason> {
-        self.wait_until(|channel| {
-            let max_bytes = match channel.is_authenticated() {
-                true => MAX_OUTPUT_BYTES,
-                false => MAX_UNAUTHENTICATED_OUTPUT_BYTES,
-            };
-            channel.replies.get_buffered_bytes() < max_bytes
-                && channel.replies.get_pending_write_count() < MAX_PENDING_WRITE_COUNT
+        self.update_charge()?;
+        if self.has_reply_capacity() {
+            return Ok(());
+        }
+        self.poll_until(|channel, context| {
+            while !channel.has_reply_capacity() {
+                // A client whose replies wait on a low budget may still be sending its pipeline,
+                // and would never start to read if that blocked.
+                if !channel.is_within_bounds() || ready!(channel.poll_receive(context))? == 0 {
+                    return Poll::Pending;
+                }
+            }
+            Poll::Ready(Ok(()))
         })
         .await
+    }
+
+    fn is_within_bounds(&self) -> bool {
+        let max_bytes = match self.is_authenticated() {
+            true => MAX_OUTPUT_BYTES,
+            false => MAX_UNAUTHENTICATED_OUTPUT_BYTES,
+        };
+        let replies = &self.replies;
+        let is_empty =
+            replies.output.get_unsent_bytes().is_empty() && replies.get_pending_write_count() == 0;
+        (is_empty || replies.get_reply_bytes() < max_bytes)
+            && replies.get_pending_write_count() < MAX_PENDING_WRITE_COUNT
+            && (replies.get_pending_write_bytes() <= LOW_BUDGET_QUEUE_BYTES
+                || !self.server.clients.is_budget_low())
+    }
+
+    /// With a low budget, the connection accumulates whichever is smaller: requests or replies.
+    fn has_reply_capacity(&self) -> bool {
+        self.is_within_bounds()
+            && (self.replies.get_reply_bytes() <= self.input.len().max(LOW_BUDGET_QUEUE_BYTES)
+                || !self.server.clients.is_budget_low())
     }
 
     /// Fails if the client has disconnected or the connection was asked to close.
@@ -189,7 +226,8 @@ impl Channel {
     /// with unread input sends a reset, which can discard those replies at the client.
     pub async fn close(mut self, linger_time: Duration) -> Result<(), CloseReason> {
         (self.input, self.external_bytes) = (BytesMut::new(), 0);
-        self.update_buffer_bytes();
+        (self.has_input_buffer, self.is_draining) = (false, true);
+        self.update_charge()?;
         self.finish_writes().await?;
         self.poll_until(|channel, context| channel.poll_send(context).map_err(CloseReason::from))
             .await?;
@@ -240,11 +278,7 @@ impl Channel {
         self.replies
             .poll_writes(context, |latency| latencies.record_latency(latency));
         let is_blocked = self.poll_send(context)?.is_pending();
-        if !self.update_buffer_bytes() {
-            return Err(CloseReason::ClientMemoryLimit(
-                self.server.settings.max_client_memory_bytes,
-            ));
-        }
+        self.update_charge()?;
         if !is_blocked {
             self.output_timer = None;
             return Ok(());
@@ -268,20 +302,50 @@ impl Channel {
 
     /// Is ready once all sendable output has reached the kernel.
     fn poll_send(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        while !self.replies.get_unsent_output().is_empty() {
-            let output = self.replies.get_unsent_output();
+        while let output @ [_, ..] = self.replies.output.get_unsent_bytes() {
             match ready!(Pin::new(&mut self.socket).poll_write(context, output))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                byte_count => self.replies.mark_sent(byte_count),
+                byte_count => self.replies.output.mark_sent(byte_count),
             }
             self.output_timer = None;
         }
         Pin::new(&mut self.socket).poll_flush(context)
     }
 
-    fn update_buffer_bytes(&mut self) -> bool {
-        let buffer_bytes =
-            self.input.len() + self.replies.get_buffered_bytes() + self.external_bytes;
-        self.registration.set_buffer_bytes(buffer_bytes)
+    /// Appends to `input`, and returns 0 at its end. While the budget is low, a connection that
+    /// waits for input keeps no empty buffer.
+    fn poll_receive(&mut self, context: &mut Context) -> Poll<Result<usize, CloseReason>> {
+        self.has_grown_input |= self.input.len() >= MIN_READ_BYTES;
+        if !std::mem::replace(&mut self.has_input_buffer, true) {
+            self.input.reserve(INPUT_BUFFER_BYTES);
+        }
+        self.input.reserve(MIN_READ_BYTES);
+        let socket = Pin::new(&mut self.socket);
+        let result = tokio_util::io::poll_read_buf(socket, context, &mut self.input)?;
+        if result.is_pending() && self.server.clients.is_budget_low() {
+            self.replies.output.release_spare_capacity();
+            // Reclaiming fails while a queued command refers to the buffer, and so keeps it alive.
+            if self.input.is_empty() && self.input.try_reclaim(INPUT_BUFFER_BYTES) {
+                (self.input, self.has_input_buffer) = (BytesMut::new(), false);
+            }
+        }
+        self.update_charge()?;
+        result.map(Ok)
+    }
+
+    /// Charges the connection's memory to the client budget. Fails if the connection is evicted.
+    fn update_charge(&mut self) -> Result<(), CloseReason> {
+        // The capacity of a grown buffer is not resident beyond its length.
+        let input_bytes =
+            (self.input.len()).max(usize::from(self.has_input_buffer) * INPUT_BUFFER_BYTES);
+        let queue_bytes = self.replies.get_reply_bytes() + self.replies.get_pending_write_bytes();
+        (self.registration).set_buffer_bytes(input_bytes + queue_bytes + self.external_bytes);
+        let may_drain = self.is_draining && queue_bytes <= MAX_EVICTED_QUEUE_BYTES;
+        match self.get_client().is_evicted() && !may_drain {
+            true => Err(CloseReason::ClientMemoryLimit(
+                self.server.settings.max_client_memory_bytes,
+            )),
+            false => Ok(()),
+        }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A cheap read runs on the event loop. A search there allocates nothing and makes no system call.
 
+use super::reply_queue::WriteSize;
 use super::transaction::ReplyShape;
 use super::{CloseReason, Connection};
 use crate::metrics::CommandKind;
@@ -77,12 +78,18 @@ impl Connection {
         byte_count: usize,
         shape: ReplyShape,
     ) -> Result<(), CloseReason> {
+        let size = WriteSize {
+            request_bytes: byte_count,
+            has_reads: (transaction.iter()).any(|command| matches!(command, DataCommand::Read(_))),
+        };
+        if size.has_reads {
+            self.channel.wait_for_reply_window().await?;
+        }
         self.channel
             .wait_for(self.server.node.wait_for_write_capacity())
             .await?;
-        self.channel
-            .replies
-            .push_write(self.server.node.submit(transaction, byte_count), shape);
+        let write = self.server.node.submit(transaction, byte_count);
+        self.channel.replies.push_write(write, shape, size);
         Ok(())
     }
 

@@ -5,6 +5,7 @@
 
 mod channel;
 mod data;
+mod output_buffer;
 mod reply_queue;
 mod session;
 mod socket;
@@ -149,11 +150,6 @@ impl Connection {
         }
         let linger_time = match reason {
             CloseReason::EndOfInput | CloseReason::CloseRequested => DRAIN_LINGER_TIME,
-            CloseReason::ClientMemoryLimit(_)
-                if !channel.replies.get_unsent_output().is_empty() =>
-            {
-                return;
-            }
             CloseReason::Protocol(_)
             | CloseReason::HttpRequest
             | CloseReason::ClientMemoryLimit(_) => {
@@ -199,6 +195,7 @@ impl Connection {
         let mut slice_start = Instant::now();
         while self.parse_request()? {
             self.execute_request().await?;
+            self.charge_session_state(0);
             self.channel.wait_for_reply_capacity().await?;
             if !self.channel.input.is_empty() && slice_start.elapsed() > TIME_SLICE {
                 self.record_busy_time(slice_start);
@@ -207,13 +204,20 @@ impl Connection {
             }
         }
         self.record_busy_time(slice_start);
-        let transaction_bytes = self
-            .transaction
-            .as_ref()
-            .map_or(0, QueuedTransaction::get_byte_count);
-        self.channel
-            .set_external_bytes(transaction_bytes + self.request_parser.get_scratch_bytes());
+        self.charge_session_state(0);
         Ok(())
+    }
+
+    /// `request_bytes` is the memory of the request that is being executed.
+    fn charge_session_state(&mut self, request_bytes: usize) {
+        let transaction = self.transaction.as_ref();
+        let subscriptions = self.subscriptions.as_ref();
+        self.channel.set_external_bytes(
+            request_bytes
+                + transaction.map_or(0, QueuedTransaction::get_byte_count)
+                + subscriptions.map_or(0, Subscriptions::get_memory_bytes)
+                + self.request_parser.get_scratch_bytes(),
+        );
     }
 
     /// Caps the time at two slices, because a longer one was mostly spent waiting.
@@ -246,6 +250,7 @@ impl Connection {
             return Err(CloseReason::HttpRequest);
         }
         let byte_count = estimate_command_bytes(&self.arguments);
+        self.charge_session_state(byte_count);
         if let Some(transaction) = &mut self.transaction {
             transaction.count_request(&self.arguments);
         }

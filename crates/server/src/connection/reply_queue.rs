@@ -1,5 +1,6 @@
 //! A connection's replies, in request order, some of which wait for their writes to commit.
 
+use super::output_buffer::OutputBuffer;
 use super::transaction::ReplyShape;
 use futures_util::FutureExt;
 use std::collections::VecDeque;
@@ -10,13 +11,23 @@ use vecgraft_cluster::PendingWrite;
 use vecgraft_model::Position;
 use vecgraft_protocol::{ReplyWriter, RespVersion};
 
-/// Capacity that an empty output buffer keeps.
-const RETAINED_OUTPUT_BYTES: usize = 128 << 10;
-const RETAINED_PENDING_COUNT: usize = 256;
+const RETAINED_PENDING_COUNT: usize = 16;
+/// The expected size of the replies that one connection's pending writes may produce. Their real
+/// size is known only after the commit, when back-pressure would be too late.
+const REPLY_WINDOW_BYTES: usize = 4 << 20;
+
+/// What a submitted transaction holds and produces.
+#[derive(Clone, Copy)]
+pub struct WriteSize {
+    pub request_bytes: usize,
+    /// Only then can its reply be larger than its request.
+    pub has_reads: bool,
+}
 
 struct PendingReply {
     write: PendingWrite,
     shape: ReplyShape,
+    size: WriteSize,
     version: RespVersion,
     submit_time: Instant,
     /// Encoded replies to the requests between this write and the next.
@@ -26,11 +37,16 @@ struct PendingReply {
 #[derive(Default)]
 pub struct ReplyQueue {
     pub version: RespVersion,
-    output: Vec<u8>,
-    sent_bytes: usize,
+    pub output: OutputBuffer,
     pending: VecDeque<PendingReply>,
     /// Sum of `following_replies` over all pending replies but the last.
     deferred_bytes: usize,
+    /// Sum of `request_bytes` over all pending replies.
+    request_bytes: usize,
+    /// Number of pending replies that have reads.
+    reading_write_count: usize,
+    /// How many of those fit [`REPLY_WINDOW_BYTES`], going by the last ones. At least one may run.
+    reading_write_window: usize,
     last_write_position: Position,
 }
 
@@ -39,17 +55,20 @@ impl ReplyQueue {
     pub fn get_writer(&mut self) -> ReplyWriter<'_> {
         let buffer = match self.pending.back_mut() {
             Some(pending) => &mut pending.following_replies,
-            None => &mut self.output,
+            None => self.output.get_last_chunk(),
         };
         ReplyWriter::new(buffer, self.version)
     }
 
     /// Makes the result of `write` the reply to the current request.
-    pub fn push_write(&mut self, write: PendingWrite, shape: ReplyShape) {
+    pub fn push_write(&mut self, write: PendingWrite, shape: ReplyShape, size: WriteSize) {
+        self.request_bytes += size.request_bytes;
+        self.reading_write_count += usize::from(size.has_reads);
         self.deferred_bytes += self.get_last_deferred_bytes();
         self.pending.push_back(PendingReply {
             write,
             shape,
+            size,
             version: self.version,
             submit_time: Instant::now(),
             following_replies: Vec::new(),
@@ -67,11 +86,18 @@ impl ReplyQueue {
             if let Ok(result) = &result {
                 self.last_write_position = self.last_write_position.max(result.position);
             }
-            finished.shape.write_result(
-                &mut ReplyWriter::new(&mut self.output, finished.version),
-                result,
-            );
-            self.output.extend_from_slice(&finished.following_replies);
+            let chunk = self.output.get_last_chunk();
+            let old_length = chunk.len();
+            (finished.shape).write_result(&mut ReplyWriter::new(chunk, finished.version), result);
+            let reply_bytes = chunk.len() - old_length;
+            chunk.extend_from_slice(&finished.following_replies);
+            self.request_bytes -= finished.size.request_bytes;
+            if finished.size.has_reads {
+                self.reading_write_count -= 1;
+                // The window doubles with each round trip, and shrinks at once.
+                self.reading_write_window =
+                    (self.reading_write_window + 1).min(REPLY_WINDOW_BYTES / reply_bytes);
+            }
             if self.pending.is_empty() {
                 self.pending.shrink_to(RETAINED_PENDING_COUNT);
             } else {
@@ -88,24 +114,19 @@ impl ReplyQueue {
         self.last_write_position
     }
 
-    /// Returns the bytes that can be sent now.
-    pub fn get_unsent_output(&self) -> &[u8] {
-        &self.output[self.sent_bytes..]
+    /// Returns whether one more transaction with both reads and writes may be submitted.
+    pub fn has_open_window(&self) -> bool {
+        self.reading_write_count < self.reading_write_window.max(1)
     }
 
-    pub fn mark_sent(&mut self, byte_count: usize) {
-        self.sent_bytes += byte_count;
-        if self.sent_bytes >= self.get_unsent_output().len() {
-            self.output.drain(..self.sent_bytes);
-            self.output
-                .shrink_to(RETAINED_OUTPUT_BYTES.max(2 * self.output.len()));
-            self.sent_bytes = 0;
-        }
+    /// Returns the memory of all encoded replies.
+    pub fn get_reply_bytes(&self) -> usize {
+        self.output.get_memory_bytes() + self.deferred_bytes + self.get_last_deferred_bytes()
     }
 
-    /// Returns the size of all encoded replies that are still in memory.
-    pub fn get_buffered_bytes(&self) -> usize {
-        self.output.len() + self.deferred_bytes + self.get_last_deferred_bytes()
+    /// Returns the memory of the writes that wait for their results.
+    pub fn get_pending_write_bytes(&self) -> usize {
+        self.request_bytes + self.pending.len() * size_of::<PendingReply>()
     }
 
     fn get_last_deferred_bytes(&self) -> usize {

@@ -18,6 +18,11 @@ pub struct Subscriptions {
 }
 
 impl Subscriptions {
+    /// Returns an upper bound.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.entries.len() * (size_of::<(bool, Bytes)>() + MAX_NAME_BYTES)
+    }
+
     /// Skips the events that a slow connection has missed.
     pub async fn receive_event(&mut self) -> SentinelEvent {
         loop {
