@@ -51,3 +51,21 @@ def test_refuse_transaction_whose_vector_copies_exceed_record_limit(cluster):
     assert (replies[0], replies[2]) == ([1], [1, 1])
     wait_for_convergence([primary, replica])
     assert replica.execute("DBSIZE") == 3
+
+
+def test_commit_and_stream_large_record_over_slow_links(cluster):
+    """The record takes 7 s on each link, longer than any timeout of Raft or of the stream."""
+    voters = [cluster.create_node() for _ in range(2)]
+    proxies = [cluster.create_proxy(voter) for voter in voters]
+    for voter, proxy in zip(voters, proxies, strict=True):
+        voter.start(advertise=proxy.address, voters=",".join(proxy.address for proxy in proxies))
+    for voter in voters:
+        voter.wait_until_serving()
+    primary = cluster.wait_for_primary()
+    replica = cluster.start_replica(*proxies).wait_until_serving()
+    leadership_count = primary.get_info()["leadership_count"]
+    for proxy in proxies:
+        proxy.bytes_per_second = 150_000
+    assert primary.execute("HSET", "large", "body", bytes(MIB)) == 1
+    wait_for_convergence([*voters, replica])
+    assert primary.get_info()["leadership_count"] == leadership_count

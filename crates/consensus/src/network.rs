@@ -15,7 +15,8 @@ pub trait Network: Send + Sync + 'static {
 
 pub trait Channel: Send + Sync + 'static {
     /// Queues `request` at once. Requests are delivered and answered in order, and a failure
-    /// fails all that are queued. `timeout` starts when the previous request was answered.
+    /// fails all that are queued. `timeout` starts when the previous request was answered, and
+    /// again while the receiver reports that bytes are arriving.
     fn call(&self, request: Request, timeout: Duration) -> BoxFuture<'static, CallResult>;
 }
 

@@ -1,35 +1,30 @@
 //! Carries requests over peer connections, several at a time.
 //!
-//! ```text
-//! request = message (Request without its large records, [DetachedRecord]) | their raw bytes
-//! ```
-//!
-//! A large record goes from the log's buffer to the socket, and from the socket into the buffer
-//! that the receiver's log keeps.
+//! A request is answered by `Some(Response)`. While its bytes are still arriving, the receiver sends
+//! `None` now and then, which restarts the caller's timeout: a slow link is not a failure.
 
 use crate::context::Context;
 use crate::handler::handle_request;
 use crate::message::{RaftRequest, Request, Response};
 use crate::network::{CallResult, Channel, Network};
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use futures_util::future::{BoxFuture, try_join};
 use futures_util::{TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
-use vecgraft_log::LogEntry;
-use vecgraft_transport::{IncomingPeer, PeerReader, PeerWriter, Service, Transport};
+use vecgraft_transport::{
+    HasAttachments, IncomingPeer, PeerReader, PeerWriter, Service, Transport,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_QUEUED_CALL_COUNT: usize = 64;
-/// Below this size, a copy into the message costs less than another system call.
-const MIN_DETACHED_RECORD_BYTES: usize = 32 << 10;
+/// Well below the shortest timeout of a call.
+const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Connections run on the given runtime, whichever one opens them.
 pub struct TcpNetwork(pub Arc<Transport>, pub Handle);
@@ -40,13 +35,6 @@ struct Call {
     request: Request,
     timeout: Duration,
     reply: oneshot::Sender<CallResult>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct DetachedRecord {
-    entry_offset: usize,
-    byte_count: u32,
-    checksum: u32,
 }
 
 impl Network for TcpNetwork {
@@ -107,15 +95,20 @@ async fn exchange_calls(
         let mut next_call = Some(first_call);
         while let Some(call) = next_call {
             drop(sent_calls.send((call.timeout, call.reply)).await);
-            send_request(&mut writer, call.request).await?;
+            (writer.send_with_attachments(call.request).await).map_err(io::Error::other)?;
             next_call = calls.recv().await;
         }
         io::Result::Ok(())
     };
     let receiving = async {
         while let Some((duration, reply)) = unanswered_calls.recv().await {
-            let response = timeout(duration, reader.receive::<Response>()).await?;
-            drop(reply.send(Ok(response.map_err(io::Error::other)?)));
+            let response = loop {
+                let message = timeout(duration, reader.receive::<Option<Response>>()).await?;
+                if let Some(response) = message.map_err(io::Error::other)? {
+                    break response;
+                }
+            };
+            drop(reply.send(Ok(response)));
         }
         Ok(())
     };
@@ -129,74 +122,34 @@ pub async fn serve_peer(
 ) -> io::Result<()> {
     let connection = transport.accept(peer).await.map_err(io::Error::other)?;
     let (reader, mut writer) = connection.split();
+    let progress = reader.watch_progress();
     let requests = stream::try_unfold(reader, |mut reader| async {
-        io::Result::Ok(Some((receive_request(&mut reader).await?, reader)))
+        let request = reader.receive_with_attachments().await;
+        io::Result::Ok(Some((request.map_err(io::Error::other)?, reader)))
     });
-    let responses =
-        requests.map_ok(|request| async { Ok(handle_request(&context, request).await) });
+    let responses = requests
+        .map_ok(|request| async { io::Result::Ok(handle_request(&context, request).await) });
     let mut responses = pin!(responses.try_buffered(MAX_QUEUED_CALL_COUNT));
-    while let Some(response) = responses.try_next().await? {
+    loop {
+        let read_count = progress.get_read_count();
+        let response = match timeout(PROGRESS_REPORT_INTERVAL, responses.try_next()).await {
+            Ok(response) => Some(response?.ok_or(io::ErrorKind::UnexpectedEof)?),
+            Err(_) if progress.get_read_count() > read_count => None,
+            Err(_) => continue,
+        };
         writer.send(&response).await.map_err(io::Error::other)?;
     }
-    Ok(())
 }
 
-fn get_entries(request: &mut Request) -> &mut [LogEntry] {
-    match request {
-        Request::Raft {
-            request: RaftRequest::Append { entries, .. },
-            ..
-        } => entries,
-        _ => &mut [],
+impl HasAttachments for Request {
+    fn list_attachments(&mut self) -> impl Iterator<Item = &mut Bytes> + Send {
+        let entries = match self {
+            Self::Raft {
+                request: RaftRequest::Append { entries, .. },
+                ..
+            } => &mut entries[..],
+            _ => &mut [],
+        };
+        entries.iter_mut().map(|entry| &mut entry.record)
     }
-}
-
-async fn send_request(writer: &mut PeerWriter, mut request: Request) -> io::Result<()> {
-    let (mut descriptions, mut records) = (Vec::new(), Vec::new());
-    for (entry_offset, entry) in get_entries(&mut request).iter_mut().enumerate() {
-        if entry.record.len() >= MIN_DETACHED_RECORD_BYTES {
-            descriptions.push(DetachedRecord {
-                entry_offset,
-                byte_count: u32::try_from(entry.record.len()).map_err(io::Error::other)?,
-                checksum: crc_fast::crc32_iscsi(&entry.record),
-            });
-            records.push(std::mem::take(&mut entry.record));
-        }
-    }
-    writer
-        .send(&(request, descriptions))
-        .await
-        .map_err(io::Error::other)?;
-    for record in records {
-        writer.write_all(&record).await?;
-    }
-    writer.flush().await
-}
-
-async fn receive_request(reader: &mut PeerReader) -> io::Result<Request> {
-    let message = reader.receive::<(Request, Vec<DetachedRecord>)>().await;
-    let (mut request, descriptions) = message.map_err(io::Error::other)?;
-    for DetachedRecord {
-        entry_offset,
-        byte_count,
-        checksum,
-    } in descriptions
-    {
-        let mut buffer = Vec::with_capacity(byte_count as usize).limit(byte_count as usize);
-        while buffer.has_remaining_mut() {
-            if reader.read_buf(&mut buffer).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-        }
-        let record = Bytes::from(buffer.into_inner());
-        match get_entries(&mut request).get_mut(entry_offset) {
-            Some(entry) if crc_fast::crc32_iscsi(&record) == checksum => entry.record = record,
-            _ => {
-                return Err(io::Error::other(format!(
-                    "the record at entry_offset {entry_offset} does not match checksum {checksum}"
-                )));
-            }
-        }
-    }
-    Ok(request)
 }

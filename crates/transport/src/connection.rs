@@ -4,7 +4,7 @@
 //! frame = body_length: u32le | crc32c(body): u32le | body (postcard)
 //! ```
 
-use crate::{SocketControl, TransportError};
+use crate::{ReadProgress, SocketControl, TransportError};
 use bytes::{Buf, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -32,6 +32,7 @@ pub struct Framed<Stream> {
     stream: Stream,
     input: BytesMut,
     output: Vec<u8>,
+    pub(crate) progress: ReadProgress,
 }
 
 impl<Stream> Framed<Stream> {
@@ -40,7 +41,12 @@ impl<Stream> Framed<Stream> {
             stream,
             input: BytesMut::new(),
             output: Vec::new(),
+            progress: ReadProgress::default(),
         }
+    }
+
+    pub fn watch_progress(&self) -> ReadProgress {
+        self.progress.clone()
     }
 }
 
@@ -119,17 +125,8 @@ impl<Stream: AsyncRead + Unpin> Framed<Stream> {
         &mut self,
         idle_timeout: Duration,
     ) -> Result<Message, TransportError> {
-        loop {
-            let buffered_bytes = self.input.len();
-            match tokio::time::timeout(idle_timeout, self.receive()).await {
-                Ok(result) => return result,
-                Err(_) if self.input.len() > buffered_bytes => {}
-                Err(_) => {
-                    let timeout_ms = idle_timeout.as_millis();
-                    return Err(TransportError::Idle { timeout_ms });
-                }
-            }
-        }
+        let progress = self.watch_progress();
+        progress.run_unless_idle(idle_timeout, self.receive()).await
     }
 
     async fn fill_input(&mut self, byte_count: usize) -> Result<(), TransportError> {
@@ -139,6 +136,7 @@ impl<Stream: AsyncRead + Unpin> Framed<Stream> {
             if self.stream.read_buf(&mut self.input).await? == 0 {
                 return Err(TransportError::Closed);
             }
+            self.progress.record_read();
         }
         Ok(())
     }

@@ -2,14 +2,18 @@
 //!
 //! This crate knows nothing of what the messages mean.
 
+mod attachment;
 mod connection;
 mod error;
 mod handshake;
+mod progress;
 mod socket_control;
 mod tls;
 
+pub use attachment::HasAttachments;
 pub use connection::{Framed, PeerConnection, PeerReader, PeerWriter};
 pub use error::TransportError;
 pub use handshake::{IncomingPeer, PEER_MARKER, Service, Transport, split_address};
+pub use progress::ReadProgress;
 pub use socket_control::{SocketControl, TcpStatistics};
 pub use tls::TlsConfig;

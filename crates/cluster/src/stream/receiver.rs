@@ -59,7 +59,7 @@ impl Stream {
         Ok(stream)
     }
 
-    /// Appends entries until the stream ends. Dropping the future loses none.
+    /// Appends entries until the stream ends. After dropping the future, drop the stream too.
     pub async fn receive_entries(&mut self, context: &Context) -> StreamEnd {
         {
             let mut report = context.follower.report.lock();
@@ -83,16 +83,20 @@ impl Stream {
     }
 
     async fn receive_batch(&mut self, context: &Context) -> Result<(), StreamEnd> {
-        let reply = self.connection.receive_unless_idle(IDLE_TIMEOUT).await;
-        match reply.map_err(NodeError::from)? {
-            StreamReply::Purged => Err(StreamEnd::Purged),
-            StreamReply::NotReady => Err(StreamEnd::NotReady),
-            StreamReply::Entries(entries) => {
-                match append_committed(&context.log, entries).map_err(NodeError::from)? {
-                    true => Ok(()),
-                    false => Err(StreamEnd::Conflict),
-                }
+        let entries = loop {
+            let progress = self.connection.watch_progress();
+            let reply = self.connection.receive_with_attachments();
+            let reply = progress.run_unless_idle(IDLE_TIMEOUT, reply).await;
+            match reply.map_err(NodeError::from)? {
+                StreamReply::Purged => return Err(StreamEnd::Purged),
+                StreamReply::NotReady => return Err(StreamEnd::NotReady),
+                StreamReply::Reading => {}
+                StreamReply::Entries(entries) => break entries,
             }
+        };
+        match append_committed(&context.log, entries).map_err(NodeError::from)? {
+            true => Ok(()),
+            false => Err(StreamEnd::Conflict),
         }
     }
 }

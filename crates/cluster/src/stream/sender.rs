@@ -5,12 +5,18 @@
 use super::messages::{HEARTBEAT_INTERVAL, StreamReply, StreamRequest};
 use crate::NodeError;
 use crate::context::Context;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
-use vecgraft_transport::PeerConnection;
+use vecgraft_log::LogEntry;
+use vecgraft_model::LogIndex;
+use vecgraft_transport::{PeerConnection, TransportError};
 
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// After a disk read this long the sender falls silent, so that the receiver tries another node.
+/// It allows the largest record at 10 MB/s.
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) async fn send_stream(
     context: &Context,
@@ -24,10 +30,14 @@ pub(crate) async fn send_stream(
     if !is_on_history(context, request.term_nonce)
         || request.first_index > log.get_bounds().commit_index
     {
-        return Ok(connection.send(&StreamReply::NotReady).await?);
+        return Ok(connection
+            .send_with_attachments(StreamReply::NotReady)
+            .await?);
     }
     let Some(lease) = lease else {
-        return Ok(connection.send(&StreamReply::Purged).await?);
+        return Ok(connection
+            .send_with_attachments(StreamReply::Purged)
+            .await?);
     };
     let mut bounds = log.watch_bounds();
     let mut next_index = request.first_index;
@@ -39,18 +49,46 @@ pub(crate) async fn send_stream(
             false => Ok(Vec::new()),
             true => match log.read_cached(next_index, commit_index, MAX_BATCH_BYTES) {
                 Some(entries) => Ok(entries),
-                None => tokio::task::block_in_place(|| {
-                    log.read(next_index, commit_index, MAX_BATCH_BYTES)
-                }),
+                None => read_entries(context, &mut connection, next_index, commit_index).await,
             },
         };
         if lease.is_broken() {
-            return Ok(connection.send(&StreamReply::Purged).await?);
+            return Ok(connection
+                .send_with_attachments(StreamReply::Purged)
+                .await?);
         }
         let entries = entries?;
         next_index += entries.len() as u64;
-        connection.send(&StreamReply::Entries(entries)).await?;
+        connection
+            .send_with_attachments(StreamReply::Entries(entries))
+            .await?;
         lease.advance(next_index - 1);
+    }
+}
+
+/// Reads from disk, and meanwhile keeps the receiver from taking the delay for a failure.
+async fn read_entries(
+    context: &Context,
+    connection: &mut PeerConnection,
+    first_index: LogIndex,
+    last_index: LogIndex,
+) -> Result<Vec<LogEntry>, NodeError> {
+    let (log, start_time) = (context.log.clone(), Instant::now());
+    let mut read = spawn_blocking(move || log.read(first_index, last_index, MAX_BATCH_BYTES));
+    loop {
+        match timeout(HEARTBEAT_INTERVAL, &mut read).await {
+            Ok(entries) => {
+                return Ok(entries
+                    .map_err(std::io::Error::from)
+                    .map_err(TransportError::from)??);
+            }
+            Err(_) if start_time.elapsed() > READ_TIMEOUT => {}
+            Err(_) => {
+                connection
+                    .send_with_attachments(StreamReply::Reading)
+                    .await?
+            }
+        }
     }
 }
 
