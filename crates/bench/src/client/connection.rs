@@ -57,14 +57,22 @@ impl Connection {
 
     /// Sends one command. An error reply becomes `Err`.
     pub fn call_command(&mut self, arguments: &[&str]) -> Result<Reply> {
+        self.call_binary_command(&Vec::from_iter(
+            arguments.iter().map(|text| text.as_bytes()),
+        ))
+    }
+
+    /// Like `call_command`, for arguments that need not be text.
+    pub fn call_binary_command(&mut self, arguments: &[&[u8]]) -> Result<Reply> {
         let mut request = Vec::new();
-        encode_command(
-            &mut request,
-            &Vec::from_iter(arguments.iter().map(|text| text.as_bytes())),
-        );
+        encode_command(&mut request, arguments);
         self.send_bytes(&request)?;
         match self.receive_reply()? {
-            Reply::Error(message) => bail!("{} on {}: {message}", arguments[0], self.address),
+            Reply::Error(message) => bail!(
+                "{} on {}: {message}",
+                arguments[0].escape_ascii(),
+                self.address
+            ),
             reply => Ok(reply),
         }
     }

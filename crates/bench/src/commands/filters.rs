@@ -1,5 +1,6 @@
 //! `bench filters`: searches/s, latency and recall under filters of every kind and selectivity.
 
+use super::ranges::measure_ranges;
 use super::search_measurement::measure_searches_with_truth;
 use crate::check::{CheckOptions, check_history};
 use crate::client::ConnectionOptions;
@@ -13,7 +14,8 @@ use std::time::Duration;
 const DEFAULT_FILTERS: &str = "none,price:0.5,correlated:0.5,distant:0.5,price:0.1,correlated:0.1,\
     distant:0.1,price:0.01,correlated:0.01,distant:0.01,price:0.001,correlated:0.001,distant:0.001,\
     price:0.00001,correlated:0.00001,distant:0.00001,category,not-category,distant-categories:1,\
-    distant-categories:8";
+    distant-categories:8,distant-categories:400,outside:0.99,outside:0.9,conjunction:0.1,\
+    conjunction:0.01,isolated:0.5,isolated:0.1";
 
 #[derive(Debug, clap::Args)]
 pub struct FilterOptions {
@@ -31,6 +33,9 @@ pub struct FilterOptions {
     /// Queries on which the recall of each filter is measured
     #[arg(long = "recall-queries", default_value = "500", value_parser = crate::parse_count)]
     recall_query_count: u32,
+    /// Also measures `VECTOR_RANGE`, with radii that enclose these numbers of documents
+    #[arg(long = "range-matches", value_delimiter = ',', value_parser = crate::parse_positive_count)]
+    range_match_counts: Vec<usize>,
 }
 
 /// Prints one line for each filter and address.
@@ -69,6 +74,7 @@ pub fn run_filters(options: FilterOptions) -> Result<()> {
             print_summary(&summary);
         }
     }
+    measure_ranges(&recording, &options.range_match_counts, query_count)?;
     let check_options = CheckOptions {
         recall_sample_count: 0,
         enforces_recall: false,

@@ -6,6 +6,7 @@ mod faults;
 mod filters;
 mod generate;
 mod load;
+mod ranges;
 mod record;
 mod search;
 mod search_measurement;

@@ -5,6 +5,11 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
 
+/// The fraction of the documents that are the isolated matches of `FilterKind::Isolated`.
+const ISOLATED_SELECTIVITY: f64 = 0.00002;
+/// Their taxonomy values are up to this far from the query's, so their distances vary.
+const MAX_ISOLATED_OFFSET: u32 = NUMERIC_LIMIT / 100;
+
 /// Bounds are inclusive.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub enum Filter {
@@ -18,6 +23,11 @@ pub enum Filter {
     OtherCategory(u16),
     /// A list of consecutive categories.
     Categories(u16, u16),
+    OutsideTaxonomy(u32, u32),
+    /// A range of taxonomy values, at up to this price.
+    TaxonomyUpToPrice(u32, u32, u32),
+    /// The union of two ranges of taxonomy values.
+    EitherTaxonomy([(u32, u32); 2]),
 }
 
 impl Filter {
@@ -25,7 +35,13 @@ impl Filter {
     pub fn matches_taxonomy(self, taxonomy: u32) -> bool {
         match self {
             Self::All | Self::Price(..) => true,
-            Self::Taxonomy(lower, upper) => (lower..=upper).contains(&taxonomy),
+            Self::Taxonomy(lower, upper) | Self::TaxonomyUpToPrice(lower, upper, _) => {
+                (lower..=upper).contains(&taxonomy)
+            }
+            Self::OutsideTaxonomy(lower, upper) => !(lower..=upper).contains(&taxonomy),
+            Self::EitherTaxonomy(ranges) => {
+                (ranges.iter()).any(|&(lower, upper)| (lower..=upper).contains(&taxonomy))
+            }
             Self::Category(category) => find_category(taxonomy) == category,
             Self::OtherCategory(category) | Self::OtherCategoryUpToPrice(category, _) => {
                 find_category(taxonomy) != category
@@ -44,6 +60,7 @@ impl Filter {
             Self::Taxonomy(lower, upper) => [[lower, upper], ANY],
             Self::Category(category) => [enclose_categories(category, category), ANY],
             Self::Categories(first, last) => [enclose_categories(first, last), ANY],
+            Self::TaxonomyUpToPrice(lower, upper, price) => [[lower, upper], [0, price]],
             _ => [ANY, ANY],
         }
     }
@@ -51,7 +68,9 @@ impl Filter {
     pub fn matches_price(self, price: u32) -> bool {
         match self {
             Self::Price(lower, upper) => (lower..=upper).contains(&price),
-            Self::OtherCategoryUpToPrice(_, upper) => price <= upper,
+            Self::OtherCategoryUpToPrice(_, upper) | Self::TaxonomyUpToPrice(_, _, upper) => {
+                price <= upper
+            }
             _ => true,
         }
     }
@@ -72,6 +91,19 @@ impl fmt::Display for Filter {
                 let tags = Vec::from_iter((*first..=*last).map(|category| format!("c{category}")));
                 write!(formatter, "(@cat:{{{}}})", tags.join("|"))
             }
+            Self::OutsideTaxonomy(lower, upper) => {
+                write!(formatter, "(-@taxonomy:[{lower} {upper}])")
+            }
+            Self::TaxonomyUpToPrice(lower, upper, price) => {
+                write!(
+                    formatter,
+                    "(@taxonomy:[{lower} {upper}] @price:[-inf {price}])"
+                )
+            }
+            Self::EitherTaxonomy(ranges) => {
+                let [first, second] = ranges.map(|(lower, upper)| Self::Taxonomy(lower, upper));
+                write!(formatter, "({first}|{second})")
+            }
         }
     }
 }
@@ -87,6 +119,12 @@ pub enum FilterKind {
     Correlated(f64),
     /// Whole categories that do not include the query's.
     Distant(f64),
+    /// Everything but the query's category and its neighbors in the taxonomy.
+    Outside(f64),
+    /// Distant categories and a price limit, which are equally selective.
+    Conjunction(f64),
+    /// Distant categories, and a few documents of a category that is near the query's.
+    Isolated(f64),
     /// The query's category as a TAG.
     Category,
     /// Any category but the query's, as a negated TAG.
@@ -119,6 +157,21 @@ impl FilterKind {
             Self::Distant(selectivity) => {
                 let (lower, upper) = create_range(opposite_taxonomy, selectivity);
                 Filter::Taxonomy(lower, upper)
+            }
+            Self::Outside(selectivity) => {
+                let (lower, upper) = create_range(query_taxonomy, 1.0 - selectivity);
+                Filter::OutsideTaxonomy(lower, upper)
+            }
+            Self::Conjunction(selectivity) => {
+                let (lower, upper) = create_range(opposite_taxonomy, selectivity.sqrt());
+                Filter::TaxonomyUpToPrice(lower, upper, create_range(0, selectivity.sqrt()).1)
+            }
+            Self::Isolated(selectivity) => {
+                let center = query_taxonomy + query_price % MAX_ISOLATED_OFFSET;
+                Filter::EitherTaxonomy([
+                    create_range(opposite_taxonomy, selectivity),
+                    create_range(center, ISOLATED_SELECTIVITY),
+                ])
             }
             Self::Category => Filter::Category(category),
             Self::NotCategory => Filter::OtherCategory(category),
@@ -153,14 +206,17 @@ impl FromStr for FilterKind {
             "price" => selectivity.map(Self::Price),
             "correlated" => selectivity.map(Self::Correlated),
             "distant" => selectivity.map(Self::Distant),
+            "outside" => selectivity.map(Self::Outside),
+            "conjunction" => selectivity.map(Self::Conjunction),
+            "isolated" => selectivity.map(Self::Isolated),
             "distant-categories" => count.map(Self::DistantCategories),
             _ => None,
         };
         kind.ok_or_else(|| {
             format!(
                 "filter {text} is invalid: expected none, mixed, category, not-category, \
-                 distant-categories:N with 1 <= N <= 1000, or price:F, correlated:F or distant:F \
-                 with 0 < F <= 1"
+                 distant-categories:N with 1 <= N <= 1000, or price:F, correlated:F, distant:F, \
+                 outside:F, conjunction:F or isolated:F with 0 < F <= 1"
             )
         })
     }

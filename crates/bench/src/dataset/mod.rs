@@ -5,6 +5,7 @@ mod catalog;
 pub mod files;
 pub mod filter;
 mod matrix;
+mod taxonomy;
 pub mod truth;
 
 pub use catalog::{NUMERIC_LIMIT, find_category};
@@ -17,7 +18,8 @@ use matrix::{compute_dot_product, sum_terms};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use taxonomy::TaxonomyTree;
 
 /// Length of the noise that turns a file's row into a new vector, relative to the row's length.
 const FILE_NOISE_NORM: f32 = 0.2;
@@ -66,7 +68,8 @@ pub struct DatasetSpec {
     pub seed: u64,
     #[arg(long, value_enum, default_value_t)]
     pub metric: Metric,
-    /// Adds the fields `cat` (TAG), `price` and `taxonomy` (NUMERIC), which filters need
+    /// Adds the fields `cat` (TAG), `price` and `taxonomy` (NUMERIC), which filters need;
+    /// with --base-file, `cat` and `taxonomy` follow a clustering of its vectors
     #[arg(long = "fields")]
     pub has_fields: bool,
     /// Replaces every category's center once per this many vectors written after the load
@@ -104,6 +107,37 @@ enum VectorSource {
 pub struct Dataset {
     pub spec: DatasetSpec,
     source: VectorSource,
+    /// Present if the vectors come from files and have fields.
+    file_taxonomies: Option<FileTaxonomies>,
+}
+
+/// The `taxonomy` value of each row of the base file and of the query file.
+struct FileTaxonomies {
+    documents: Vec<u32>,
+    queries: Vec<u32>,
+}
+
+impl FileTaxonomies {
+    fn from_files(base_file: &MatrixFile, query_file: &MatrixFile, seed: u64) -> Result<Self> {
+        let tree = TaxonomyTree::from_file(base_file)?;
+        Ok(Self {
+            documents: tree
+                .classify_rows(base_file, |row| hash_row(seed, Stream::Documents, row))?,
+            queries: tree.classify_rows(query_file, |row| hash_row(seed, Stream::Queries, row))?,
+        })
+    }
+}
+
+fn open_query_file(path: &Path, dimension: usize) -> Result<MatrixFile> {
+    let file = MatrixFile::open(path)?;
+    ensure!(
+        file.column_count == dimension && file.row_count > 0,
+        "{} has {} rows of dimension {}: expected at least 1 row of dimension {dimension}",
+        path.display(),
+        file.row_count,
+        file.column_count
+    );
+    Ok(file)
 }
 
 impl Dataset {
@@ -124,7 +158,22 @@ impl Dataset {
             }
             None => VectorSource::Catalog(Catalog::new(spec.dimension as usize, spec.seed)),
         };
-        Ok(Self { spec, source })
+        let file_taxonomies = match (&source, &spec.query_file) {
+            (VectorSource::File(base_file), Some(path)) if spec.has_fields => {
+                let query_file = open_query_file(path, base_file.column_count)?;
+                Some(FileTaxonomies::from_files(
+                    base_file,
+                    &query_file,
+                    spec.seed,
+                )?)
+            }
+            _ => None,
+        };
+        Ok(Self {
+            spec,
+            source,
+            file_taxonomies,
+        })
     }
 
     pub fn get_dimension(&self) -> usize {
@@ -159,7 +208,10 @@ impl Dataset {
     }
 
     pub fn get_taxonomy(&self, row: u32) -> u32 {
-        draw_numeric(self.spec.seed, Stream::Documents, row)
+        match &self.file_taxonomies {
+            Some(FileTaxonomies { documents, .. }) => documents[row as usize % documents.len()],
+            None => draw_numeric(self.spec.seed, Stream::Documents, row),
+        }
     }
 
     /// Returns the price that a write of `row` sets.
@@ -172,14 +224,7 @@ impl Dataset {
         let dimension = self.get_dimension();
         let mut elements = Vec::new();
         if let Some(path) = &self.spec.query_file {
-            let file = MatrixFile::open(path)?;
-            ensure!(
-                file.column_count == dimension && file.row_count > 0,
-                "{} has {} rows of dimension {}: expected at least 1 row of dimension {dimension}",
-                path.display(),
-                file.row_count,
-                file.column_count
-            );
+            let file = open_query_file(path, dimension)?;
             file.append_rows(0, query_count.min(file.row_count) as usize, &mut elements)?;
         } else if let VectorSource::Catalog(catalog) = &self.source {
             let rows: Vec<u32> = (0..query_count).collect();
@@ -193,7 +238,10 @@ impl Dataset {
     }
 
     pub fn create_filter(&self, kind: FilterKind, query_index: u32) -> Filter {
-        let taxonomy = draw_numeric(self.spec.seed, Stream::Queries, query_index);
+        let taxonomy = match &self.file_taxonomies {
+            Some(FileTaxonomies { queries, .. }) => queries[query_index as usize % queries.len()],
+            None => draw_numeric(self.spec.seed, Stream::Queries, query_index),
+        };
         kind.create_filter(taxonomy, self.get_price(!query_index))
     }
 

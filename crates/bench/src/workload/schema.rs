@@ -67,6 +67,33 @@ pub fn fetch_spec(connection: &mut Connection) -> Result<Option<DatasetSpec>> {
 pub fn fetch_match_count(connection: &mut Connection, filter: Filter) -> Result<usize> {
     let query = filter.to_string();
     let reply = connection.call_command(&["FT.SEARCH", INDEX_NAME, &query, "LIMIT", "0", "0"])?;
+    parse_match_count(&reply)
+}
+
+/// Returns the number of documents within `radius` of `vector`.
+pub fn fetch_range_match_count(
+    connection: &mut Connection,
+    vector: &[f32],
+    radius: f32,
+) -> Result<usize> {
+    let query = format!("@v:[VECTOR_RANGE {radius} $q]");
+    let words = [
+        "FT.SEARCH",
+        INDEX_NAME,
+        &query,
+        "LIMIT",
+        "0",
+        "0",
+        "PARAMS",
+        "2",
+        "q",
+    ];
+    let mut arguments = Vec::from(words.map(str::as_bytes));
+    arguments.push(bytemuck::cast_slice(vector));
+    parse_match_count(&connection.call_binary_command(&arguments)?)
+}
+
+fn parse_match_count(reply: &Reply) -> Result<usize> {
     Ok(reply
         .get_elements()?
         .first()
