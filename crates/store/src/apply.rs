@@ -4,7 +4,9 @@
 //! 1. Check the record and its document digest. A malformed one changes nothing.
 //! 2. Write vectors and codes to slots that no visible document refers to, and check their digest.
 //! 3. Under the publish lock, change the catalog, documents, labels and cursor.
-//! 4. Change the graphs. Until then searches find the new documents in `RecentChanges`.
+//! 4. Change the graphs. Until then searches find the new documents in the undo log.
+//!
+//! Steps 2 and 3 first copy to the undo log what a running read may still need.
 
 use crate::catalog::Catalog;
 use crate::document::Document;
@@ -116,8 +118,11 @@ impl Store {
             ));
         }
         let graph_mode = state.get_graph_mode_for(&record);
+        let overwritten_slots = state.undo_log.list_overwritten_slots(&record.table_changes);
         drop(state);
 
+        overwritten_slots
+            .save_vectors(|index| get_checked_table(&tables, &record.table_changes[index]))?;
         self.started_index.store(log_index, Ordering::SeqCst);
         std::sync::atomic::fence(Ordering::SeqCst);
         let graph_deltas = list_graph_deltas(log_index, &record, &tables, graph_mode, hints);
@@ -171,12 +176,12 @@ impl Store {
         };
         let damage = state.get_damage();
         if graph_mode == state.graph_mode {
-            state.recent_changes.mark_all_indexed();
+            state.undo_log.mark_linked();
         } else {
             drop(state);
             let mut state = self.state.write();
             state.graph_mode = graph_mode;
-            state.recent_changes.mark_all_indexed();
+            state.undo_log.mark_linked();
         }
         damage.map_or(Ok(()), Err)?;
         graph_result.map_err(|source| ApplyError::GraphDiverged { log_index, source })
@@ -215,7 +220,7 @@ impl State {
         if record.clears_keyspace {
             let keyspace = Keyspace::new(self.keyspace.layout, &Catalog::default());
             drop_in_background(std::mem::replace(&mut self.keyspace, keyspace));
-            self.recent_changes.invalidate_sequences();
+            self.undo_log.end_list();
         }
         if record.catalog.is_none() && !record.clears_keyspace {
             return;
@@ -241,6 +246,7 @@ impl State {
             let table = get_checked_table(&self.tables, change);
             (change.releases.iter()).for_each(|node_id| table.set_label(*node_id, None));
         }
+        let mut undo_step = self.undo_log.begin_step(record.changes.len());
         for (change, location) in record.changes.iter().zip(locations) {
             let KeyLocation {
                 stripe_index,
@@ -248,6 +254,8 @@ impl State {
             } = *location;
             let stripe = &mut self.keyspace.stripes[stripe_index as usize];
             let (key, document) = (change.get_key(), change.get_document());
+            undo_step
+                .begin_change(|| Some(stripe.get_documents().find_document(stripe_hash, key)?.1));
             let Some(slot_index) = stripe.write_document(&self.catalog, stripe_hash, key, document)
             else {
                 continue;
@@ -259,8 +267,9 @@ impl State {
             if let Some(document) = document {
                 set_labels(&self.tables, document, document_id);
             }
-            self.recent_changes.push_change(document_id);
+            undo_step.finish_change(document_id);
         }
+        self.undo_log.finish_step(undo_step, &record.table_changes);
     }
 }
 

@@ -1,86 +1,102 @@
-//! Read commands, on the applied state or inside a batch that is being planned.
+//! Read commands other than searches: at a pinned position, or inside a batch that is being planned.
 
+use crate::catalog::Catalog;
 use crate::decoded_document::{DecodedDocument, Field};
 use crate::index_info::describe_index;
 use crate::keyspace::KeyHash;
 use crate::overlay::Overlay;
-use crate::{SearchContext, Store};
+use crate::pin::ReadError;
 use bytes::Bytes;
+use smallvec::SmallVec;
 use std::time::UNIX_EPOCH;
 use vecgraft_model::*;
 
-/// Limit on the field bytes that the replies to one transaction copy.
+/// Limit on the key and field bytes in the replies to one transaction.
 const MAX_REPLY_BYTES: usize = 256 << 20;
-/// A command that looks up more keys than this takes over 100 µs.
-const MAX_CHEAP_KEY_COUNT: usize = 1000;
+/// Limit on the keys that `KEYS` and `SCAN` list in a transaction that also writes. Other writes
+/// wait for it, about 2 ms at this limit.
+const MAX_PLANNED_KEY_COUNT: u64 = 1 << 16;
 
-impl Store {
-    /// Executes `commands` at one position.
-    pub fn read(&self, commands: &[ReadCommand]) -> TransactionResult {
-        let mut reader = Reader::new(None);
-        let is_search = |command: &ReadCommand| matches!(command, ReadCommand::Search(_));
-        if commands.len() <= MAX_CHEAP_KEY_COUNT
-            && !commands
-                .iter()
-                .any(|command| is_search(command) || self.is_expensive(command))
+/// The keys at one position.
+pub(crate) trait ReadSource {
+    fn get_catalog(&self) -> &Catalog;
+
+    /// Calls `visit` with the hash under `key`, in which only the fields that `needs_value` names
+    /// are certain to have their values.
+    fn visit_hash<Output>(
+        &mut self,
+        key: &[u8],
+        needs_value: impl Fn(&[u8]) -> bool,
+        visit: impl FnOnce(Option<&DecodedDocument>) -> Output,
+    ) -> Result<Output, ReadError>;
+
+    /// Returns `None` if `key` does not exist, and otherwise its `expiry_unix_ms`.
+    fn find_expiry(&mut self, key: &[u8]) -> Result<Option<Option<u64>>, ReadError>;
+
+    /// Visits about `count` keys in hash order from `cursor`, and returns the next cursor.
+    fn scan_keys(
+        &mut self,
+        cursor: KeyHash,
+        count: usize,
+        visit: impl FnMut(&[u8]),
+    ) -> Result<KeyHash, ReadError>;
+
+    fn visit_keys(&mut self, visit: impl FnMut(&[u8])) -> Result<(), ReadError>;
+
+    fn count_keys(&mut self) -> u64;
+
+    fn describe_index(&mut self, index_name: &[u8]) -> Result<IndexInfo, CommandError>;
+}
+
+impl ReadSource for &Overlay<'_> {
+    fn get_catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    fn visit_hash<Output>(
+        &mut self,
+        key: &[u8],
+        needs_value: impl Fn(&[u8]) -> bool,
+        visit: impl FnOnce(Option<&DecodedDocument>) -> Output,
+    ) -> Result<Output, ReadError> {
+        let mut hash = self.find_document(key);
+        let lacks_value = |field: &Field| field.value.is_none() && needs_value(field.name);
+        if let Some(hash) = hash
+            .as_mut()
+            .filter(|hash| hash.fields.iter().any(lacks_value))
         {
-            let state = self.state.read();
-            let overlay = Overlay::new(&state, 0);
-            return TransactionResult {
-                position: state.cursor.position,
-                replies: commands
-                    .iter()
-                    .map(|command| reader.execute_read(&overlay, command))
-                    .collect(),
-            };
+            for field in (hash.to_mut().fields.iter_mut()).filter(|field| lacks_value(field)) {
+                field.load_value(&self.state.tables);
+            }
+            self.state.get_damage().map_or(Ok(()), Err)?;
         }
-        // The gate fixes the position. It makes `apply` wait where it blocks no other reader.
-        let gate = (!matches!(commands, [ReadCommand::Search(_)])).then(|| self.apply_gate.read());
-        let mut position = self.get_cursor().position;
-        let execute_command = |command: &ReadCommand| match command {
-            ReadCommand::Search(request) => {
-                let mut response = Box::<SearchResponse>::default();
-                let search = if gate.is_some() {
-                    Self::search_under_gate
-                } else {
-                    Self::search
-                };
-                let result = search(self, request, &mut SearchContext::default(), &mut response);
-                position = position.max(response.position);
-                result.map_or_else(Reply::Error, |()| Reply::Search(response))
-            }
-            ReadCommand::Digest => {
-                let Digests {
-                    documents,
-                    vectors,
-                    links,
-                } = self.state.read().sum_digests();
-                Reply::Bulk(format!("{documents:016x}{vectors:016x}{links:016x}").into())
-            }
-            _ => reader.execute_read(&Overlay::new(&self.state.read(), 0), command),
-        };
-        let replies = commands.iter().map(execute_command).collect();
-        TransactionResult { position, replies }
+        Ok(visit(hash.as_deref()))
     }
 
-    /// Returns whether `command` may block or take long, so that it should not run on an event loop.
-    pub fn is_expensive(&self, command: &ReadCommand) -> bool {
-        match command {
-            ReadCommand::Keys { .. } | ReadCommand::Digest => true,
-            ReadCommand::Scan { count, .. } => *count > MAX_CHEAP_KEY_COUNT,
-            ReadCommand::Exists { keys } => keys.len() > MAX_CHEAP_KEY_COUNT,
-            ReadCommand::Search(request) => self.is_expensive_search(request),
-            ReadCommand::HashGet { field, .. } => self.may_read_disk(std::slice::from_ref(field)),
-            ReadCommand::HashGetMany { fields, .. } => self.may_read_disk(fields),
-            ReadCommand::HashGetAll { .. }
-            | ReadCommand::HashValues { .. }
-            | ReadCommand::HashValueLength { .. } => self.options.vector_storage.is_disk(),
-            _ => false,
-        }
+    fn find_expiry(&mut self, key: &[u8]) -> Result<Option<Option<u64>>, ReadError> {
+        Ok((self.find_document(key)).map(|document| document.expiry_unix_ms))
     }
 
-    fn may_read_disk(&self, fields: &[Bytes]) -> bool {
-        self.options.vector_storage.is_disk() && self.state.read().catalog.may_hold_vectors(fields)
+    fn scan_keys(
+        &mut self,
+        cursor: KeyHash,
+        count: usize,
+        visit: impl FnMut(&[u8]),
+    ) -> Result<KeyHash, ReadError> {
+        Ok(Overlay::scan_keys(self, cursor, count, visit))
+    }
+
+    fn visit_keys(&mut self, visit: impl FnMut(&[u8])) -> Result<(), ReadError> {
+        Overlay::visit_keys(self, visit);
+        Ok(())
+    }
+
+    fn count_keys(&mut self) -> u64 {
+        self.sum_counts().count_keys(&self.catalog)
+    }
+
+    fn describe_index(&mut self, index_name: &[u8]) -> Result<IndexInfo, CommandError> {
+        describe_index(self, index_name)
     }
 }
 
@@ -89,7 +105,7 @@ pub(crate) struct Reader {
     /// `None` to use the system clock.
     now_unix_ms: Option<u64>,
     reply_bytes: usize,
-    vector_buffer: Vec<u8>,
+    planned_key_count: u64,
 }
 
 impl Reader {
@@ -97,117 +113,145 @@ impl Reader {
         Self {
             now_unix_ms,
             reply_bytes: 0,
-            vector_buffer: Vec::new(),
+            planned_key_count: 0,
         }
     }
 
-    pub fn execute_read(&mut self, overlay: &Overlay, command: &ReadCommand) -> Reply {
-        self.try_read(overlay, command).unwrap_or_else(Reply::Error)
+    /// Executes a read of a transaction that also writes.
+    pub fn execute_read(&mut self, mut overlay: &Overlay, command: &ReadCommand) -> Reply {
+        let key_count = match command {
+            ReadCommand::Keys { .. } => overlay.count_keys(),
+            ReadCommand::Scan { count, .. } => overlay.count_keys().min(*count as u64),
+            _ => 0,
+        };
+        if self.planned_key_count + key_count > MAX_PLANNED_KEY_COUNT {
+            return Reply::Error(CommandError::Invalid(format!(
+                "KEYS and SCAN would list {} keys in a transaction that also writes: expected at most {MAX_PLANNED_KEY_COUNT}; send them separately",
+                self.planned_key_count + key_count
+            )));
+        }
+        self.planned_key_count += key_count;
+        match self.try_read(&mut overlay, command) {
+            Ok(reply) => reply,
+            Err(ReadError::Failure(error)) => Reply::Error(error),
+            Err(ReadError::PinLost) => unreachable!("an overlay pins no position"),
+        }
     }
 
-    fn try_read(
+    pub fn try_read(
         &mut self,
-        overlay: &Overlay,
+        source: &mut impl ReadSource,
         command: &ReadCommand,
-    ) -> Result<Reply, CommandError> {
-        let find_hash = |key| {
-            (overlay.find_document(key))
-                .unwrap_or_else(|| std::borrow::Cow::Owned(DecodedDocument::new(&[])))
-        };
-        let exists = |key: &Bytes| overlay.find_document(key).is_some();
+    ) -> Result<Reply, ReadError> {
         Ok(match command {
-            ReadCommand::HashGet { key, field } => {
-                self.copy_value(overlay, find_hash(key).find_field(field))?
-            }
+            ReadCommand::HashGet { key, field } => read_hash(
+                source,
+                key,
+                |name| name == field,
+                |hash| self.copy_value(hash.find_field(field)),
+            )?,
             ReadCommand::HashGetMany { key, fields } => {
-                let hash = find_hash(key);
-                let indexes = hash.number_fields(fields.iter().map(|name| &name[..]));
-                let values = indexes
-                    .iter()
-                    .map(|index| self.copy_value(overlay, hash.fields.get(*index)));
-                Reply::Array(values.collect::<Result<_, _>>()?)
+                let mut names: SmallVec<[&[u8]; 8]> = fields.iter().map(|name| &name[..]).collect();
+                names.sort_unstable();
+                let needs_value = |name: &[u8]| names.binary_search(&name).is_ok();
+                read_hash(source, key, needs_value, |hash| {
+                    self.copy_values(hash, fields)
+                })?
             }
-            ReadCommand::HashGetAll { key } => {
-                let copy_pair = |field: &Field| {
-                    Ok((
-                        self.copy_bytes(field.name)?,
-                        self.copy_value(overlay, Some(field))?,
-                    ))
-                };
-                Reply::Map(
-                    find_hash(key)
-                        .fields
-                        .iter()
-                        .map(copy_pair)
-                        .collect::<Result<_, _>>()?,
-                )
-            }
-            ReadCommand::HashKeys { key } => {
-                let copy_name = |field: &Field| self.copy_bytes(field.name);
-                Reply::Array(
-                    find_hash(key)
-                        .fields
-                        .iter()
-                        .map(copy_name)
-                        .collect::<Result<_, _>>()?,
-                )
-            }
-            ReadCommand::HashValues { key } => {
-                let copy_value = |field: &Field| self.copy_value(overlay, Some(field));
-                Reply::Array(
-                    find_hash(key)
-                        .fields
-                        .iter()
-                        .map(copy_value)
-                        .collect::<Result<_, _>>()?,
-                )
-            }
-            ReadCommand::HashLength { key } => Reply::Integer(find_hash(key).fields.len() as i64),
-            ReadCommand::HashExists { key, field } => {
-                Reply::Integer(find_hash(key).find_field(field).is_some().into())
-            }
-            ReadCommand::HashValueLength { key, field } => {
-                Reply::Integer(find_hash(key).find_field(field).map_or(0, |field| {
-                    field
-                        .read_value(&overlay.state.tables, &mut self.vector_buffer)
-                        .len() as i64
-                }))
-            }
+            ReadCommand::HashGetAll { key } => read_hash(
+                source,
+                key,
+                |_| true,
+                |hash| {
+                    let copy_pair = |field: &Field| {
+                        Ok((self.copy_bytes(field.name)?, self.copy_value(Some(field))?))
+                    };
+                    (hash.fields.iter().map(copy_pair).collect::<Result<_, _>>()).map(Reply::Map)
+                },
+            )?,
+            ReadCommand::HashKeys { key } => read_hash(
+                source,
+                key,
+                |_| false,
+                |hash| collect_array(hash.fields.iter().map(|field| self.copy_bytes(field.name))),
+            )?,
+            ReadCommand::HashValues { key } => read_hash(
+                source,
+                key,
+                |_| true,
+                |hash| collect_array(hash.fields.iter().map(|field| self.copy_value(Some(field)))),
+            )?,
+            ReadCommand::HashLength { key } => read_hash(
+                source,
+                key,
+                |_| false,
+                |hash| Ok(Reply::Integer(hash.fields.len() as i64)),
+            )?,
+            ReadCommand::HashExists { key, field } => read_hash(
+                source,
+                key,
+                |_| false,
+                |hash| Ok(Reply::Integer(hash.find_field(field).is_some().into())),
+            )?,
+            ReadCommand::HashValueLength { key, field } => read_hash(
+                source,
+                key,
+                |name| name == field,
+                |hash| {
+                    let value = hash
+                        .find_field(field)
+                        .and_then(|field| field.value.as_deref());
+                    Ok(Reply::Integer(value.map_or(0, <[u8]>::len) as i64))
+                },
+            )?,
             ReadCommand::Exists { keys } => {
-                Reply::Integer(keys.iter().filter(|key| exists(key)).count() as i64)
+                let expiries = keys.iter().map(|key| source.find_expiry(key));
+                let counts =
+                    expiries.map(|expiry| expiry.map(|expiry| i64::from(expiry.is_some())));
+                Reply::Integer(counts.sum::<Result<_, _>>()?)
             }
-            ReadCommand::Type { key } => Reply::Status(if exists(key) { "hash" } else { "none" }),
+            ReadCommand::Type { key } => {
+                Reply::Status(source.find_expiry(key)?.map_or("none", |_| "hash"))
+            }
             ReadCommand::TimeToLive {
                 key,
                 in_milliseconds,
-            } => Reply::Integer(self.compute_time_to_live(overlay, key, *in_milliseconds)),
+            } => Reply::Integer(match source.find_expiry(key)? {
+                None => -2,
+                Some(None) => -1,
+                Some(Some(expiry_unix_ms)) => {
+                    self.compute_time_to_live(expiry_unix_ms, *in_milliseconds)
+                }
+            }),
             ReadCommand::Scan {
                 cursor,
                 pattern,
                 count,
             } => {
+                self.count_reply_bytes(0)?;
                 let mut keys = KeyCollector::new(pattern.as_deref().unwrap_or(b"*"))?;
                 let end =
-                    overlay.scan_keys(KeyHash(*cursor), (*count).max(1), |key| keys.add_key(key));
+                    source.scan_keys(KeyHash(*cursor), (*count).max(1), |key| keys.add_key(key))?;
                 let next_cursor = if end < KeyHash::END { end.0 } else { 0 };
+                self.reply_bytes += keys.bytes.len();
                 Reply::Array(vec![
                     Reply::Bulk(next_cursor.to_string().into()),
                     keys.into_reply(),
                 ])
             }
             ReadCommand::Keys { pattern } => {
+                self.count_reply_bytes(0)?;
                 let mut keys = KeyCollector::new(pattern)?;
-                overlay.visit_keys(|key| keys.add_key(key));
+                source.visit_keys(|key| keys.add_key(key))?;
+                self.reply_bytes += keys.bytes.len();
                 keys.into_reply()
             }
-            ReadCommand::DatabaseSize => {
-                Reply::Integer(overlay.sum_counts().count_keys(&overlay.catalog) as i64)
-            }
+            ReadCommand::DatabaseSize => Reply::Integer(source.count_keys() as i64),
             ReadCommand::IndexInfo { index_name } => {
-                Reply::IndexInfo(Box::new(describe_index(overlay, index_name)?))
+                Reply::IndexInfo(Box::new(source.describe_index(index_name)?))
             }
             ReadCommand::ListIndexes => {
-                let indexes = overlay.catalog.indexes.iter();
+                let indexes = source.get_catalog().indexes.iter();
                 Reply::Array(
                     indexes
                         .map(|index| Reply::Bulk(index.definition.name.clone()))
@@ -215,50 +259,45 @@ impl Reader {
                 )
             }
             ReadCommand::Search(_) | ReadCommand::Digest => {
-                return Err(CommandError::Invalid(
+                return Err(ReadError::Failure(CommandError::Invalid(
                     "FT.SEARCH and DEBUG DIGEST are not supported in a transaction that also writes".to_owned(),
-                ));
+                )));
             }
         })
     }
 
-    fn copy_value(
-        &mut self,
-        overlay: &Overlay,
-        field: Option<&Field>,
-    ) -> Result<Reply, CommandError> {
-        let Some(field) = field else {
-            return Ok(Reply::Nil);
-        };
-        let mut buffer = std::mem::take(&mut self.vector_buffer);
-        let reply = self.copy_bytes(field.read_value(&overlay.state.tables, &mut buffer));
-        self.vector_buffer = buffer;
-        match field.value.is_none().then(|| overlay.state.get_damage()) {
-            Some(Some(damage)) => Err(CommandError::Loading(damage.to_string())),
-            _ => reply,
-        }
-    }
-
-    fn copy_bytes(&mut self, bytes: &[u8]) -> Result<Reply, CommandError> {
-        self.reply_bytes += bytes.len();
+    /// Fails if the replies, with `byte_count` more, exceed their limit.
+    pub fn count_reply_bytes(&mut self, byte_count: usize) -> Result<(), CommandError> {
+        self.reply_bytes += byte_count;
         if self.reply_bytes > MAX_REPLY_BYTES {
             return Err(CommandError::Invalid(format!(
                 "reply exceeds the limit of {MAX_REPLY_BYTES} bytes"
             )));
         }
+        Ok(())
+    }
+
+    fn copy_bytes(&mut self, bytes: &[u8]) -> Result<Reply, CommandError> {
+        self.count_reply_bytes(bytes.len())?;
         Ok(Reply::Bulk(Bytes::copy_from_slice(bytes)))
     }
 
+    fn copy_value(&mut self, field: Option<&Field>) -> Result<Reply, CommandError> {
+        (field.and_then(|field| field.value.as_deref()))
+            .map_or(Ok(Reply::Nil), |value| self.copy_bytes(value))
+    }
+
+    fn copy_values(
+        &mut self,
+        hash: &DecodedDocument,
+        names: &[Bytes],
+    ) -> Result<Reply, CommandError> {
+        let indexes = hash.number_fields(names.iter().map(|name| &name[..]));
+        collect_array((indexes.iter()).map(|&index| self.copy_value(hash.fields.get(index))))
+    }
+
     /// A key whose time has passed exists, with 0 left, until the primary's delete arrives.
-    fn compute_time_to_live(&self, overlay: &Overlay, key: &[u8], in_milliseconds: bool) -> i64 {
-        let expiry_unix_ms = match overlay
-            .find_document(key)
-            .map(|document| document.expiry_unix_ms)
-        {
-            None => return -2,
-            Some(None) => return -1,
-            Some(Some(expiry_unix_ms)) => expiry_unix_ms,
-        };
+    fn compute_time_to_live(&self, expiry_unix_ms: u64, in_milliseconds: bool) -> i64 {
         let now_unix_ms = self.now_unix_ms.unwrap_or_else(get_unix_ms);
         let remaining_ms = expiry_unix_ms.saturating_sub(now_unix_ms);
         (if in_milliseconds {
@@ -267,6 +306,24 @@ impl Reader {
             remaining_ms.saturating_add(500) / 1000
         }) as i64
     }
+}
+
+/// An absent key reads as an empty hash.
+fn read_hash(
+    source: &mut impl ReadSource,
+    key: &[u8],
+    needs_value: impl Fn(&[u8]) -> bool,
+    create_reply: impl FnOnce(&DecodedDocument) -> Result<Reply, CommandError>,
+) -> Result<Reply, ReadError> {
+    let visit =
+        |hash: Option<&DecodedDocument>| create_reply(hash.unwrap_or(&DecodedDocument::new(&[])));
+    Ok(source.visit_hash(key, needs_value, visit)??)
+}
+
+fn collect_array(
+    replies: impl Iterator<Item = Result<Reply, CommandError>>,
+) -> Result<Reply, CommandError> {
+    replies.collect::<Result<_, _>>().map(Reply::Array)
 }
 
 /// Collects matching keys in one buffer, so that a key costs no allocation.

@@ -36,6 +36,7 @@ impl Store {
         let Some(&(last_index, _)) = entries.last() else {
             return Ok(());
         };
+        state.undo_log.end_list();
         self.started_index.store(last_index, Ordering::SeqCst);
         let decoded_entries = (entries.par_iter())
             .filter(|(_, bytes)| !bytes.is_empty())
@@ -78,8 +79,6 @@ impl Store {
             run.push(entry);
         }
         state.redo_run(&run)?;
-        state.recent_changes.invalidate_sequences();
-        state.recent_changes.mark_all_indexed();
         let Some(resume_index) = resume_index else {
             state.cursor.log_index = last_index;
             return Ok(());

@@ -4,14 +4,14 @@
 //!   documents, labels and the cursor. Hold it briefly: a waiting `apply` blocks new readers.
 //! - The *apply gate* is held exclusively for the whole of an `apply`. Holding it shared freezes the
 //!   entire store, graphs included, and delays writes but no search. Take it first, and never
-//!   inside a rayon task.
+//!   inside a rayon task. A client's read pins a position instead (`pin`).
 
 use crate::calibration::QuerySampler;
 use crate::catalog::Catalog;
 use crate::keyspace::{Keyspace, MAX_SHARD_COUNT, ShardLayout};
 use crate::publish_lock::PublishLock;
-use crate::recent_changes::RecentChanges;
 use crate::table::{Table, find_table};
+use crate::undo_log::UndoLog;
 use parking_lot::RwLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -51,7 +51,7 @@ pub(crate) struct State {
     pub keyspace: Keyspace,
     /// One for each of `catalog.tables`, in that order.
     pub tables: Vec<Arc<Table>>,
-    pub recent_changes: RecentChanges,
+    pub undo_log: UndoLog,
     pub graph_mode: GraphMode,
     /// True from the start of a snapshot load until verification or a rebuild succeeds.
     pub may_be_torn: bool,
@@ -119,7 +119,7 @@ impl Store {
             keyspace: Keyspace::new(layout, &catalog),
             catalog,
             tables: Vec::new(),
-            recent_changes: RecentChanges::default(),
+            undo_log: UndoLog::new(options.memory_limit_bytes),
             graph_mode: GraphMode::Shared,
             may_be_torn: false,
             sweep_percent: 0,

@@ -1,11 +1,12 @@
 //! Search execution.
 //!
-//! A search has three steps, and holds the publish lock only briefly in each:
-//! 1. `plan` validates the request and notes the sequence number of `RecentChanges`.
+//! A search answers at the position that it pins when it begins, and never makes `apply` wait for
+//! more than one bounded hold of the publish lock:
+//! 1. `plan` validates the request against the pinned catalog.
 //! 2. `range`, `nearest` and `selection` propose hits while writes go on. A proposal is right about
-//!    every document that has not changed since step 1, and may be wrong about the others.
-//! 3. `resolve` decides anew on every document that has changed, and writes the response, at one
-//!    position. If too few proposed hits are left, the search starts again.
+//!    every document that has not changed since the position, and may be wrong about the others.
+//! 3. `resolve` decides on those others from the undo log, and writes the response. If too few
+//!    proposed hits are left, the search proposes more.
 
 mod cost;
 mod exact;
@@ -22,17 +23,21 @@ mod view;
 pub(crate) use exact::list_labeled_nodes;
 
 use crate::Store;
+use crate::catalog::{Catalog, IndexEntry};
 use crate::keyspace::DocumentId;
-use parking_lot::RwLockReadGuard;
+use crate::pin::{Pin, ReadError, UndoReader};
 use plan::SearchPlan;
 use range::RangeMatches;
+use std::ops::Range;
 use vecgraft_distance::ExactQuery;
 use vecgraft_graph::{Neighbor, SearchScratch};
 use vecgraft_model::{CommandError, NodeId, SearchRequest, SearchResponse};
-use vecgraft_vectors::{AlignedBuffer, VectorError};
+use vecgraft_vectors::AlignedBuffer;
 
 /// Scratch vectors above this length are freed after a search.
 const MAX_RETAINED_LENGTH: usize = 1 << 19;
+/// Each restart multiplies the spare hits by this, so all attempts cost a third more than the last.
+const SPARE_GROWTH_FACTOR: usize = 4;
 
 /// Per-thread scratch memory.
 #[derive(Default)]
@@ -44,9 +49,11 @@ pub struct SearchContext {
     neighbors: Vec<Neighbor>,
     hits: Vec<Hit>,
     changed_ids: Vec<DocumentId>,
-    /// See `Search::list_changes`.
-    changed_nodes: Vec<Option<NodeId>>,
+    /// For each clause in turn, the distance of each of `changed_ids`.
     changed_distances: Vec<Option<f32>>,
+    /// Hits at one distance, each with the range of its key in `tied_keys`.
+    tied_hits: Vec<(Range<usize>, Hit)>,
+    tied_keys: Vec<u8>,
     score_name: Vec<u8>,
 }
 
@@ -60,83 +67,27 @@ struct Hit {
 
 /// Why an attempt ended without an answer.
 enum Interruption {
-    /// Concurrent writes invalidated the attempt.
+    /// Concurrent writes left too few of the proposed hits.
     Restart,
-    Failure(CommandError),
+    Read(ReadError),
 }
 
-impl From<CommandError> for Interruption {
-    fn from(error: CommandError) -> Self {
-        Self::Failure(error)
+impl<Error: Into<ReadError>> From<Error> for Interruption {
+    fn from(error: Error) -> Self {
+        Self::Read(error.into())
     }
 }
 
-impl From<VectorError> for Interruption {
-    fn from(error: VectorError) -> Self {
-        Self::Failure(CommandError::Loading(format!(
-            "vector storage is damaged: {error}"
-        )))
-    }
-}
-
-/// How one attempt guards against concurrent writes. Later attempts cost more.
 #[derive(Clone, Copy)]
 struct Attempt {
-    /// Hits proposed beyond those needed, as a multiple of their number.
+    /// Hits proposed beyond those needed, as a multiple of their number. It grows with each
+    /// restart, so a late attempt proposes all matches and cannot restart.
     spare_factor: usize,
-    blocks_writes: bool,
-    is_exact: bool,
 }
-
-const ATTEMPTS: [Attempt; 5] = [
-    Attempt {
-        spare_factor: 0,
-        blocks_writes: false,
-        is_exact: false,
-    },
-    Attempt {
-        spare_factor: 1,
-        blocks_writes: false,
-        is_exact: false,
-    },
-    Attempt {
-        spare_factor: 4,
-        blocks_writes: false,
-        is_exact: false,
-    },
-    Attempt {
-        spare_factor: 0,
-        blocks_writes: true,
-        is_exact: false,
-    },
-    Attempt {
-        spare_factor: 0,
-        blocks_writes: true,
-        is_exact: true,
-    },
-];
 
 impl Attempt {
     fn add_spare_hits(self, hit_count: usize) -> usize {
         hit_count.saturating_add(hit_count.max(16).saturating_mul(self.spare_factor))
-    }
-}
-
-/// The apply gate, as one search holds it. While it is held, the store does not change.
-enum WriteBlock<'a> {
-    Released,
-    Acquired { _guard: RwLockReadGuard<'a, ()> },
-    HeldByCaller,
-}
-
-impl<'a> WriteBlock<'a> {
-    /// Must not be called under the publish lock.
-    fn block_writes(&mut self, store: &'a Store) {
-        if matches!(self, Self::Released) {
-            *self = Self::Acquired {
-                _guard: store.apply_gate.read(),
-            };
-        }
     }
 }
 
@@ -145,88 +96,82 @@ struct Search<'a> {
     store: &'a Store,
     request: &'a SearchRequest,
     plan: &'a SearchPlan,
+    /// The catalog at the pinned position, and the request's index in it.
+    catalog: &'a Catalog,
+    index: &'a IndexEntry,
+    undo: &'a mut UndoReader,
     attempt: Attempt,
     context: &'a mut SearchContext,
     /// One for each `VECTOR_RANGE` term.
     ranges: Vec<RangeMatches>,
-    /// Changes before this sequence number are accounted for.
-    sequence: u64,
 }
 
 impl Store {
-    /// Replaces the content of `response` by the answer to `request`. The caller must not hold the
-    /// apply gate.
+    /// Replaces the content of `response` by the answer to `request`.
     pub fn search(
         &self,
         request: &SearchRequest,
         context: &mut SearchContext,
         response: &mut SearchResponse,
     ) -> Result<(), CommandError> {
-        self.run_attempts(request, context, response, WriteBlock::Released)
+        self.retry_lost_pins(|| {
+            let mut pin = self.state.read().pin_position();
+            self.search_at_pin(&mut pin, request, context, response)
+        })
     }
 
-    /// Like `search`, for a caller that holds the apply gate.
-    pub(crate) fn search_under_gate(
+    pub(crate) fn search_at_pin(
         &self,
+        pin: &mut Pin,
         request: &SearchRequest,
         context: &mut SearchContext,
         response: &mut SearchResponse,
-    ) -> Result<(), CommandError> {
-        self.run_attempts(request, context, response, WriteBlock::HeldByCaller)
-    }
-
-    fn run_attempts<'a>(
-        &'a self,
-        request: &SearchRequest,
-        context: &mut SearchContext,
-        response: &mut SearchResponse,
-        mut write_block: WriteBlock<'a>,
-    ) -> Result<(), CommandError> {
-        for attempt in ATTEMPTS {
-            if attempt.blocks_writes {
-                write_block.block_writes(self);
-            }
-            let result = self.run_attempt(request, context, response, attempt, &mut write_block);
+    ) -> Result<(), ReadError> {
+        let (catalog, undo) = (&*pin.catalog, &mut pin.undo);
+        let index = &catalog.indexes[catalog.find_index_number(&request.index_name)?];
+        let plan = SearchPlan::create_plan(self, undo, catalog, index, request)?;
+        response.position = pin.position;
+        let mut attempt = Attempt { spare_factor: 0 };
+        loop {
+            let mut search = Search {
+                store: self,
+                request,
+                plan: &plan,
+                catalog,
+                index,
+                undo,
+                attempt,
+                context,
+                ranges: Vec::new(),
+            };
+            let result = search.run_attempt(response);
             context.release_large_buffers();
             match result {
                 Ok(()) => return Ok(()),
-                Err(Interruption::Failure(error)) => return Err(error),
+                Err(Interruption::Read(error)) => return Err(error),
                 Err(Interruption::Restart) => {}
             }
+            drop(undo.lock_state(self)?);
+            attempt.spare_factor = attempt
+                .spare_factor
+                .saturating_mul(SPARE_GROWTH_FACTOR)
+                .max(1);
         }
-        unreachable!("an exact search of a store that does not change must not restart")
     }
+}
 
-    fn run_attempt<'a>(
-        &'a self,
-        request: &SearchRequest,
-        context: &mut SearchContext,
-        response: &mut SearchResponse,
-        attempt: Attempt,
-        write_block: &mut WriteBlock<'a>,
-    ) -> Result<(), Interruption> {
-        let state = self.state.read();
-        let plan = SearchPlan::create_plan(&state, request)?;
-        let sequence = match write_block {
-            WriteBlock::Released => state.recent_changes.get_indexed_sequence(),
-            _ => state.recent_changes.get_sequence(),
+impl Search<'_> {
+    fn run_attempt(&mut self, response: &mut SearchResponse) -> Result<(), Interruption> {
+        self.context.changed_ids.clear();
+        if !self.plan.clauses.is_empty() {
+            (self.context.changed_ids).extend_from_slice(self.undo.list_unlinked_ids());
+        }
+        self.compute_ranges()?;
+        let proposal = match &self.request.knn {
+            Some(knn) => self.propose_nearest(knn)?,
+            None => self.propose_selection()?,
         };
-        drop(state);
-        let mut search = Search {
-            store: self,
-            request,
-            plan: &plan,
-            attempt,
-            context,
-            ranges: Vec::new(),
-            sequence,
-        };
-        search.compute_ranges()?;
-        let proposal = match &request.knn {
-            Some(knn) => search.propose_nearest(knn)?,
-            None => search.propose_selection()?,
-        };
-        search.resolve_proposal(proposal, &mut || write_block.block_writes(self), response)
+        self.resolve_proposal(proposal, response)
     }
 }
 
@@ -236,9 +181,13 @@ impl SearchContext {
             self.node_ids.capacity(),
             self.neighbors.capacity(),
             self.hits.capacity(),
+            self.changed_ids.capacity(),
+            self.tied_keys.capacity(),
         ];
         if lengths.iter().any(|&length| length > MAX_RETAINED_LENGTH) {
             (self.node_ids, self.neighbors, self.hits) = Default::default();
+            (self.changed_ids, self.changed_distances) = Default::default();
+            (self.tied_hits, self.tied_keys) = Default::default();
         }
     }
 }

@@ -44,14 +44,13 @@ impl Search<'_> {
         let graph = graph.as_deref().ok_or(Interruption::Restart)?;
         let result_count = self.attempt.add_spare_hits(knn.neighbor_count);
         let live_count = graph.get_counts().live_count;
-        let traversal = (clause.effort_model.plan_traversal(
+        let traversal = clause.effort_model.plan_traversal(
             table,
             live_count,
             &clause.vector,
             result_count,
             Some(knn),
-        ))
-        .filter(|_| !self.attempt.is_exact);
+        );
         if knn.ef_runtime.is_none() {
             self.store.query_sampler.offer_query(table, &clause.vector);
         }

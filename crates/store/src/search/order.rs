@@ -1,10 +1,15 @@
 //! The order of hits: by a column, with documents that lack it last, and then by key.
 
-use super::Hit;
 use super::range::RangeMatches;
 use super::view::IndexView;
+use super::{Hit, Search};
+use crate::catalog::IndexEntry;
+use crate::document::{Document, FieldValue};
+use crate::pin::ReadError;
 use std::borrow::Cow;
 use std::cmp::Ordering;
+use std::ops::Range;
+use vecgraft_filter::parse_numeric_key;
 
 #[derive(Clone, Copy)]
 pub(super) enum SortColumn {
@@ -38,6 +43,12 @@ pub(super) enum SortValue<'a> {
 impl SortValue<'_> {
     pub fn from_integer(integer: u64, is_descending: bool) -> Self {
         Self::Integer(if is_descending { !integer } else { integer })
+    }
+
+    fn from_optional_integer(integer: Option<u64>, is_descending: bool) -> Self {
+        integer.map_or(Self::Missing, |integer| {
+            Self::from_integer(integer, is_descending)
+        })
     }
 }
 
@@ -107,17 +118,23 @@ fn encode_distance(distance: f32) -> u64 {
     })
 }
 
-impl<'a> IndexView<'a> {
-    /// The hit's document must exist. A numeric column or a distance is read without the document.
-    pub fn get_sort_value(&self, hit: Hit, ranges: &[RangeMatches]) -> SortValue<'a> {
-        let Some(SortPlan {
-            column,
-            is_descending,
-        }) = self.plan.sort_plan
-        else {
-            return SortValue::Missing;
+impl SortPlan {
+    /// Returns the value of `hit`, whose document is `get_document()`. A distance needs no document.
+    fn compute_value<'a>(
+        self,
+        index: &IndexEntry,
+        hit: Hit,
+        ranges: &[RangeMatches],
+        get_document: impl FnOnce() -> Document<'a>,
+    ) -> SortValue<'a> {
+        let is_descending = self.is_descending;
+        let find_value = |field_index: usize| match get_document()
+            .find_field(&index.definition.fields[field_index].identifier)?
+        {
+            FieldValue::Inline(value) => Some(value),
+            FieldValue::Vector(_) => None,
         };
-        let integer = match column {
+        let integer = match self.column {
             SortColumn::KnnDistance => Some(encode_distance(hit.distance)),
             SortColumn::RangeDistance { range_index } => ranges[range_index]
                 .distances
@@ -125,26 +142,51 @@ impl<'a> IndexView<'a> {
                 .copied()
                 .map(encode_distance),
             SortColumn::Number { field_index } => {
-                let address = self.get_address(hit.document_id);
-                self.open_stripe(address.stripe_index, &[])
-                    .filter_index
-                    .get_numeric_key(address.slot_index, field_index)
+                find_value(field_index).and_then(parse_numeric_key)
             }
             SortColumn::Text { field_index } => {
-                return self.get_value(hit.document_id, field_index).map_or(
-                    SortValue::Missing,
-                    |value| {
-                        SortValue::Text(SortText {
-                            bytes: value.into(),
-                            is_descending,
-                        })
-                    },
-                );
+                return find_value(field_index).map_or(SortValue::Missing, |value| {
+                    SortValue::Text(SortText {
+                        bytes: value.into(),
+                        is_descending,
+                    })
+                });
             }
         };
-        integer.map_or(SortValue::Missing, |integer| {
-            SortValue::from_integer(integer, is_descending)
-        })
+        SortValue::from_optional_integer(integer, is_descending)
+    }
+}
+
+/// Returns the rank of `hit` by `sort_plan`, or by key alone.
+pub(super) fn compute_sort_key<'a>(
+    sort_plan: Option<SortPlan>,
+    index: &IndexEntry,
+    hit: Hit,
+    ranges: &[RangeMatches],
+    document: Document<'a>,
+) -> SortKey<'a> {
+    SortKey {
+        value: sort_plan.map_or(SortValue::Missing, |sort_plan| {
+            sort_plan.compute_value(index, hit, ranges, || document)
+        }),
+        key: document.get_key().into(),
+    }
+}
+
+impl<'a> IndexView<'a> {
+    /// The hit's document must exist. A numeric column or a distance is read without the document.
+    pub fn get_sort_value(&self, hit: Hit, ranges: &[RangeMatches]) -> SortValue<'a> {
+        let Some(sort_plan) = self.plan.sort_plan else {
+            return SortValue::Missing;
+        };
+        let SortColumn::Number { field_index } = sort_plan.column else {
+            let get_document = || self.get_document(hit.document_id);
+            return sort_plan.compute_value(self.index, hit, ranges, get_document);
+        };
+        let address = self.get_address(hit.document_id);
+        let filter_index = self.open_stripe(address.stripe_index, &[]).filter_index;
+        let integer = filter_index.get_numeric_key(address.slot_index, field_index);
+        SortValue::from_optional_integer(integer, sort_plan.is_descending)
     }
 
     pub fn get_sort_key(&self, hit: Hit, ranges: &[RangeMatches]) -> SortKey<'a> {
@@ -153,17 +195,61 @@ impl<'a> IndexView<'a> {
             key: self.get_document(hit.document_id).get_key().into(),
         }
     }
+}
 
-    pub fn sort_by_plan(&self, hits: &mut [Hit], ranges: &[RangeMatches]) {
-        hits.sort_by_cached_key(|&hit| self.get_sort_key(hit, ranges));
+impl Search<'_> {
+    /// Sorts the first `hit_count` of `context.hits` by their documents at the pinned position.
+    pub(super) fn sort_by_plan(&mut self, hit_count: usize) -> Result<(), ReadError> {
+        let (hits, sort_plan) = (&mut self.context.hits[..hit_count], self.plan.sort_plan);
+        let mut ranked_hits = Vec::with_capacity(hits.len());
+        let get_id = |hit: &Hit| hit.document_id;
+        (self.undo).visit_documents(self.store, hits, get_id, |index, document, _| {
+            let document = document.expect("a hit's document must exist");
+            let key = compute_sort_key(sort_plan, self.index, hits[index], &self.ranges, document);
+            ranked_hits.push((key.into_owned(), hits[index]));
+            Ok(())
+        })?;
+        ranked_hits.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+        (hits.iter_mut().zip(ranked_hits)).for_each(|(hit, (_, ranked_hit))| *hit = ranked_hit);
+        Ok(())
     }
 
-    /// Allocates nothing, and reads keys only to break ties.
-    pub fn sort_by_distance(&self, hits: &mut [Hit]) {
-        let get_key = |hit: &Hit| self.get_document(hit.document_id).get_key();
-        hits.sort_unstable_by(|left, right| {
-            (encode_distance(left.distance).cmp(&encode_distance(right.distance)))
-                .then_with(|| get_key(left).cmp(get_key(right)))
-        });
+    /// Puts the first `hit_count` of `context.hits` in order. It reads keys only to break ties.
+    pub(super) fn sort_by_distance(&mut self, hit_count: usize) -> Result<(), ReadError> {
+        let get_rank = |hit: &Hit| encode_distance(hit.distance);
+        self.context.hits.sort_unstable_by_key(get_rank);
+        let mut start = 0;
+        while start < hit_count {
+            let hits = &self.context.hits[start..];
+            let is_tied = |hit: &&Hit| get_rank(hit) == get_rank(&hits[0]);
+            let tie_count = hits.iter().take_while(is_tied).count();
+            if tie_count > 1 {
+                self.sort_by_key(start..start + tie_count)?;
+            }
+            start += tie_count;
+        }
+        Ok(())
+    }
+
+    /// Allocates nothing once the context's buffers have grown.
+    fn sort_by_key(&mut self, range: Range<usize>) -> Result<(), ReadError> {
+        let context = &mut *self.context;
+        let (hits, keys, keyed_hits) = (
+            &mut context.hits[range],
+            &mut context.tied_keys,
+            &mut context.tied_hits,
+        );
+        keys.clear();
+        keyed_hits.clear();
+        let get_id = |hit: &Hit| hit.document_id;
+        (self.undo).visit_documents(self.store, hits, get_id, |index, document, _| {
+            let start = keys.len();
+            keys.extend_from_slice(document.expect("a hit's document must exist").get_key());
+            keyed_hits.push((start..keys.len(), hits[index]));
+            Ok(())
+        })?;
+        keyed_hits.sort_unstable_by_key(|(key_bytes, _)| &keys[key_bytes.clone()]);
+        (hits.iter_mut().zip(keyed_hits)).for_each(|(hit, (_, keyed_hit))| *hit = *keyed_hit);
+        Ok(())
     }
 }

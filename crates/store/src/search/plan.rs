@@ -4,8 +4,9 @@ use super::Interruption;
 use super::order::{SortColumn, SortPlan};
 use super::view::IndexView;
 use crate::calibration::EffortModel;
-use crate::catalog::{IndexEntry, IndexId};
-use crate::store::{GraphMode, State};
+use crate::catalog::{Catalog, IndexEntry, IndexId};
+use crate::pin::{ReadError, UndoReader};
+use crate::store::{GraphMode, State, Store};
 use crate::table::Table;
 use crate::value_check::check_vector;
 use bytes::Bytes;
@@ -35,15 +36,28 @@ pub(super) struct SearchPlan {
 }
 
 impl SearchPlan {
-    pub fn create_plan(state: &State, request: &SearchRequest) -> Result<Self, CommandError> {
-        let index = &state.catalog.indexes[state.catalog.find_index_number(&request.index_name)?];
-        check_readiness(state, index)?;
+    /// `index` is in `catalog`, which is that of `undo`'s position.
+    pub fn create_plan(
+        store: &Store,
+        undo: &mut UndoReader,
+        catalog: &Catalog,
+        index: &IndexEntry,
+        request: &SearchRequest,
+    ) -> Result<Self, ReadError> {
         let definition = &*index.definition;
         let filter = CompiledFilter::compile_filter(&request.filter, definition)?;
+        let state = undo.lock_state(store)?;
+        if !catalog.is_index_ready(index) {
+            let (name, percent) = (definition.name.escape_ascii(), state.sweep_percent);
+            return Err(ReadError::Failure(CommandError::Loading(format!(
+                "index '{name}' is being built over existing keys: {percent}% done"
+            ))));
+        }
+        locate_index(&state, index.id)?;
         let mut clauses = SmallVec::new();
         for range in filter.get_ranges() {
             clauses.push(bind_clause(
-                state,
+                &state,
                 index,
                 range.field_index,
                 &range.vector,
@@ -53,20 +67,21 @@ impl SearchPlan {
         if let Some(knn) = &request.knn {
             let field_index = find_field_index(definition, &knn.attribute)?;
             clauses.push(bind_clause(
-                state,
+                &state,
                 index,
                 field_index,
                 &knn.vector,
                 &knn.score_field,
             )?);
         }
+        drop(state);
         if let Projection::Fields(fields) = &request.projection
             && fields.len() > MAX_RETURN_FIELD_COUNT
         {
-            return Err(CommandError::Invalid(format!(
+            return Err(ReadError::Failure(CommandError::Invalid(format!(
                 "RETURN lists {} fields: expected at most {MAX_RETURN_FIELD_COUNT}",
                 fields.len()
-            )));
+            ))));
         }
         let mut plan = Self {
             index_id: index.id,
@@ -81,14 +96,11 @@ impl SearchPlan {
 
     /// Finds the plan's index in a later state.
     pub fn open_view<'a>(&'a self, state: &'a State) -> Result<IndexView<'a>, Interruption> {
-        let indexes = &state.catalog.indexes;
-        let index_number = indexes.iter().position(|index| index.id == self.index_id);
-        let index_number = index_number.ok_or(Interruption::Restart)?;
-        check_readiness(state, &indexes[index_number])?;
+        let index_number = locate_index(state, self.index_id)?;
         Ok(IndexView {
             state,
             plan: self,
-            index: &indexes[index_number],
+            index: &state.catalog.indexes[index_number],
             index_number,
         })
     }
@@ -182,20 +194,18 @@ impl SearchPlan {
     }
 }
 
-fn check_readiness(state: &State, index: &IndexEntry) -> Result<(), CommandError> {
-    let name = index.definition.name.escape_ascii();
-    if !state.catalog.is_index_ready(index) {
-        let percent = state.sweep_percent;
-        return Err(CommandError::Loading(format!(
-            "index '{name}' is being built over existing keys: {percent}% done"
-        )));
-    }
+/// Returns the number of the index in the current catalog, which may be newer than the pinned one.
+fn locate_index(state: &State, index_id: IndexId) -> Result<usize, ReadError> {
+    let indexes = &state.catalog.indexes;
+    let index_number = indexes.binary_search_by_key(&index_id, |index| index.id);
+    let index_number = index_number.map_err(|_| ReadError::PinLost)?;
     if state.graph_mode == GraphMode::Stale {
-        return Err(CommandError::Loading(format!(
+        let name = indexes[index_number].definition.name.escape_ascii();
+        return Err(ReadError::Failure(CommandError::Loading(format!(
             "the graph of index '{name}' is being rebuilt"
-        )));
+        ))));
     }
-    Ok(())
+    Ok(index_number)
 }
 
 fn bind_clause(

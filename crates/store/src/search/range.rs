@@ -84,7 +84,7 @@ impl Search<'_> {
     ) -> Result<(), Interruption> {
         let (table, context) = (&*clause.table, &mut *self.context);
         let graph = table.graph.load();
-        let is_exact = range.is_negated || self.attempt.is_exact || self.request.is_exact();
+        let is_exact = range.is_negated || self.request.is_exact();
         let Some(graph) = graph.as_deref().filter(|_| !is_exact) else {
             return context.measure_all_nodes(clause, visit);
         };

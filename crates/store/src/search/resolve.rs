@@ -1,22 +1,17 @@
-//! Turns a proposal into the answer at one position.
+//! Turns a proposal into the answer at the pinned position.
 //!
-//! A proposed hit whose document is not among the changes since the search began had the same
-//! fields and the same node throughout, and a node's vector is overwritten only after its document
-//! has changed. So that hit is exact. Every other document is discarded and examined anew.
+//! A document that has not changed since that position had the same fields and the same node
+//! throughout, and a node's vector is overwritten only after its document has changed. So what the
+//! proposal says about it is exact. Every other document is examined anew, as it was then.
 
-use super::selection::{Shortlist, count_matches};
-use super::view::IndexView;
+use super::order::compute_sort_key;
+use super::selection::{Shortlist, count_matches, list_matches};
 use super::{Hit, Interruption, Search};
+use crate::keyspace::{DocumentId, IndexedDocument, ShardLayout};
+use crate::pin::ReadError;
 use roaring::RoaringBitmap;
 use std::ops::Range;
 use vecgraft_model::SearchResponse;
-
-/// Changes examined per acquisition of the publish lock.
-const SLICE_CHANGE_COUNT: usize = 8192;
-/// After this many acquisitions the search is not catching up with the writes, and blocks them.
-const MAX_UNBLOCKED_ROUND_COUNT: usize = 64;
-/// More hits take so long to sort and copy that a waiting `apply` would stall other readers.
-const MAX_UNBLOCKED_HIT_COUNT: usize = 8192;
 
 pub(super) enum Proposal {
     Nearest {
@@ -32,210 +27,154 @@ pub(super) enum Proposal {
 }
 
 impl Search<'_> {
+    /// `context.changed_ids` holds the documents that the graphs lacked when the attempt began.
     pub(super) fn resolve_proposal(
         &mut self,
         mut proposal: Proposal,
-        block_writes: &mut dyn FnMut(),
         response: &mut SearchResponse,
     ) -> Result<(), Interruption> {
-        let (store, plan) = (self.store, self.plan);
-        let is_resident = plan
-            .clauses
-            .iter()
-            .all(|clause| clause.table.vectors.is_resident());
-        let hit_count = match &proposal {
-            Proposal::Selection {
-                matches,
-                shortlist: Shortlist::Unordered,
-            } => self.request.limit.min(count_matches(matches) as usize),
-            _ => self.context.hits.len(),
-        };
-        let mut round_count = 0;
-        loop {
-            if hit_count > MAX_UNBLOCKED_HIT_COUNT || round_count == MAX_UNBLOCKED_ROUND_COUNT {
-                block_writes();
-            }
-            round_count += 1;
-            let mut state = store.state.read();
-            if state.recent_changes.get_sequence() != self.sequence {
-                self.list_changes(plan.open_view(&state)?)?;
-                if is_resident {
-                    self.measure_changes()?;
-                } else {
-                    parking_lot::RwLockReadGuard::unlocked(&mut state, || self.measure_changes())?;
-                }
-                self.apply_changes(plan.open_view(&state)?, &mut proposal);
-                if state.recent_changes.get_sequence() != self.sequence {
-                    continue;
-                }
-            }
-            let view = plan.open_view(&state)?;
-            // A graph search substitutes zeros for a vector that it cannot read.
-            if let Some(damage) = plan
-                .clauses
-                .iter()
-                .find_map(|clause| clause.table.vectors.get_damage())
-            {
-                return Err(damage.into());
-            }
-            let page = self.order_hits(view, &proposal, response)?;
-            let deferred_reads = self.write_hits(view, page.clone(), response)?;
-            drop(state);
-            if deferred_reads.is_empty() {
-                return Ok(());
-            }
-            self.read_deferred_vectors(&deferred_reads, response)?;
-            if !self.have_hits_changed(page)? {
-                return Ok(());
-            }
+        let layout = self.undo.lock_state(self.store)?.keyspace.layout;
+        let changed_ids = &mut self.context.changed_ids;
+        changed_ids.extend(self.undo.list_changes().map(|(document_id, _)| document_id));
+        if !changed_ids.is_empty() {
+            changed_ids.sort_unstable();
+            changed_ids.dedup();
+            self.measure_changes()?;
+            self.decide_changes(layout, &mut proposal)?;
         }
+        // A graph search substitutes zeros for a vector that it cannot read.
+        let mut tables = self.plan.clauses.iter().map(|clause| &clause.table);
+        if let Some(damage) = tables.find_map(|table| table.vectors.get_damage()) {
+            return Err(damage.into());
+        }
+        let page = self.order_hits(layout, &proposal, response)?;
+        Ok(self.write_hits(page, response)?)
     }
 
-    /// Takes the next slice of changes into `context.changed_ids`, sorted. `context.changed_nodes`
-    /// gets, for each clause in turn, the current node of each of those documents.
-    fn list_changes(&mut self, view: IndexView) -> Result<(), Interruption> {
-        let changes = view
-            .state
-            .recent_changes
-            .list_changes_since(self.sequence)
-            .ok_or(Interruption::Restart)?;
+    /// Fills `context.changed_distances`.
+    fn measure_changes(&mut self) -> Result<(), ReadError> {
         let context = &mut *self.context;
-        context.changed_ids.clear();
-        context.changed_ids.extend(changes.take(SLICE_CHANGE_COUNT));
-        self.sequence += context.changed_ids.len() as u64;
-        context.changed_ids.sort_unstable();
-        context.changed_ids.dedup();
-        context.changed_nodes.clear();
-        let keyspace = &view.state.keyspace;
-        for clause in &self.plan.clauses {
-            for document_ids in context
-                .changed_ids
-                .chunks(crate::keyspace::PREFETCH_GROUP_SIZE)
-            {
-                keyspace.prefetch_documents(document_ids.iter().copied());
-                let documents = document_ids
-                    .iter()
-                    .map(|&document_id| keyspace.get_document(document_id));
-                context
-                    .changed_nodes
-                    .extend(documents.map(|document| document?.find_node_id(clause.table.id)));
-            }
-        }
-        Ok(())
-    }
-
-    /// Fills `context.changed_distances`, parallel to `context.changed_nodes`.
-    fn measure_changes(&mut self) -> Result<(), Interruption> {
-        let context = &mut *self.context;
-        let mut distances = std::mem::take(&mut context.changed_distances);
-        distances.clear();
-        distances.extend(context.changed_nodes.iter().map(|node| node.map(|_| 0.0)));
         let change_count = context.changed_ids.len();
+        context.changed_distances.clear();
+        (context.changed_distances).resize(self.plan.clauses.len() * change_count, None);
+        let mut change_indexes = Vec::with_capacity(change_count);
         for (clause_index, clause) in self.plan.clauses.iter().enumerate() {
-            let entries = clause_index * change_count..(clause_index + 1) * change_count;
-            context.node_ids.clear();
-            context
-                .node_ids
-                .extend(context.changed_nodes[entries.clone()].iter().flatten());
             context.set_exact_query(clause);
-            let mut outputs = distances[entries].iter_mut().flatten();
-            context.measure_nodes(&clause.table, |neighbor| {
-                *outputs
-                    .next()
-                    .expect("each node must have a distance entry") = neighbor.distance;
+            context.node_ids.clear();
+            change_indexes.clear();
+            let (ids, table) = (&context.changed_ids, &*clause.table);
+            (self.undo).visit_documents(
+                self.store,
+                ids,
+                DocumentId::clone,
+                |index, document, _| {
+                    if let Some(node_id) =
+                        document.and_then(|document| document.find_node_id(table.id))
+                    {
+                        context.node_ids.push(node_id);
+                        change_indexes.push(index);
+                    }
+                    Ok(())
+                },
+            )?;
+            let distances = &mut context.changed_distances[clause_index * change_count..];
+            let buffer = &mut context.vector_buffer;
+            (self.undo).visit_vectors(table, &context.node_ids, buffer, |index, vector| {
+                distances[change_indexes[index]] =
+                    Some(context.exact_query.compute_distance(vector));
             })?;
         }
-        context.changed_distances = distances;
         Ok(())
     }
 
-    /// Decides on the listed documents. One that has changed again since it was listed may be
-    /// decided wrongly, but is then in a later slice too.
-    fn apply_changes(&mut self, view: IndexView, proposal: &mut Proposal) {
-        let context = &mut *self.context;
+    /// Replaces what `proposal`, `ranges` and `context.hits` say about `context.changed_ids`.
+    fn decide_changes(
+        &mut self,
+        layout: ShardLayout,
+        proposal: &mut Proposal,
+    ) -> Result<(), ReadError> {
+        let (context, plan, index) = (&mut *self.context, self.plan, self.index);
         let changed_ids = &context.changed_ids;
-        context
-            .hits
-            .retain(|hit| changed_ids.binary_search(&hit.document_id).is_err());
-        let range_clauses = self.plan.filter.get_ranges();
+        (context.hits).retain(|hit| changed_ids.binary_search(&hit.document_id).is_err());
+        let range_clauses = plan.filter.get_ranges();
+        let mut candidates = Vec::new();
         for (change_index, &document_id) in changed_ids.iter().enumerate() {
             let get_distance = |clause_index| {
                 context.changed_distances[clause_index * changed_ids.len() + change_index]
             };
-            for (range_index, (range, clause)) in
-                self.ranges.iter_mut().zip(range_clauses).enumerate()
-            {
-                let distance =
-                    get_distance(range_index).filter(|&distance| distance <= clause.radius);
-                range.set_match(view.state.keyspace.layout, document_id, distance);
+            for (range_index, range) in self.ranges.iter_mut().enumerate() {
+                let radius = range_clauses[range_index].radius;
+                let distance = get_distance(range_index).filter(|&distance| distance <= radius);
+                range.set_match(layout, document_id, distance);
             }
-            let is_match = || {
-                view.contains_document(document_id)
-                    && view.matches_filter(document_id, &self.ranges)
-            };
-            match proposal {
-                Proposal::Nearest { max_distance, .. } => {
-                    if let Some(distance) = get_distance(range_clauses.len())
-                        && max_distance.is_none_or(|max_distance| distance <= max_distance)
-                        && is_match()
-                    {
-                        context.hits.push(Hit {
-                            document_id,
-                            distance,
-                        });
-                    }
+            let distance = match proposal {
+                Proposal::Nearest { max_distance, .. } => get_distance(range_clauses.len())
+                    .filter(|&distance| max_distance.is_none_or(|limit| distance <= limit)),
+                Proposal::Selection { matches, .. } => {
+                    let address = layout.get_slot_address(document_id);
+                    matches[address.stripe_index as usize].remove(address.slot_index);
+                    Some(0.0)
                 }
+            };
+            candidates.extend(distance.map(|distance| Hit {
+                document_id,
+                distance,
+            }));
+        }
+        let (ranges, get_id) = (&self.ranges, |hit: &Hit| hit.document_id);
+        (self.undo).visit_documents(self.store, &candidates, get_id, |hit_index, document, _| {
+            let hit = candidates[hit_index];
+            let is_in_range =
+                |range_index: usize| ranges[range_index].distances.contains_key(&hit.document_id);
+            let Some(document) = document.filter(|&document| {
+                let fields = IndexedDocument { document, index };
+                (self.catalog.compute_membership(document)).contains_index(index.id)
+                    && (plan.filter).matches_fields(&index.definition, &fields, is_in_range)
+            }) else {
+                return Ok(());
+            };
+            let is_listed = match proposal {
+                Proposal::Nearest { .. } => true,
                 Proposal::Selection { matches, shortlist } => {
-                    let address = view.get_address(document_id);
-                    let slots = &mut matches[address.stripe_index as usize];
-                    if !is_match() {
-                        slots.remove(address.slot_index);
-                        continue;
-                    }
-                    slots.insert(address.slot_index);
-                    let hit = Hit {
-                        document_id,
-                        distance: 0.0,
-                    };
-                    let is_listed = match shortlist {
+                    let address = layout.get_slot_address(hit.document_id);
+                    matches[address.stripe_index as usize].insert(address.slot_index);
+                    match shortlist {
                         Shortlist::Unordered => false,
                         Shortlist::Complete => true,
                         Shortlist::Through(last_key) => {
-                            view.get_sort_key(hit, &self.ranges) <= *last_key
+                            compute_sort_key(plan.sort_plan, index, hit, ranges, document)
+                                <= *last_key
                         }
-                    };
-                    context.hits.extend(is_listed.then_some(hit));
+                    }
                 }
-            }
-        }
+            };
+            context.hits.extend(is_listed.then_some(hit));
+            Ok(())
+        })
     }
 
-    /// Sorts `context.hits`, sets the total and the position, and returns the hits of the page.
+    /// Sorts `context.hits`, sets the total, and returns the hits of the page.
     fn order_hits(
         &mut self,
-        view: IndexView,
+        layout: ShardLayout,
         proposal: &Proposal,
         response: &mut SearchResponse,
     ) -> Result<Range<usize>, Interruption> {
-        let hits = &mut self.context.hits;
+        let hit_count = self.context.hits.len();
         let (offset, limit) = (self.request.offset, self.request.limit);
         let page_end = offset.saturating_add(limit);
-        response.position = view.state.cursor.position;
         let ordered_count = match proposal {
             Proposal::Nearest {
                 neighbor_count,
                 max_distance,
             } => {
-                if max_distance.is_some() && hits.len() < *neighbor_count {
+                if max_distance.is_some() && hit_count < *neighbor_count {
                     return Err(Interruption::Restart);
                 }
-                view.state
-                    .keyspace
-                    .prefetch_documents(hits.iter().map(|hit| hit.document_id));
-                view.sort_by_distance(hits);
-                let total_count = hits.len().min(*neighbor_count);
+                let total_count = hit_count.min(*neighbor_count);
+                self.sort_by_distance(total_count)?;
                 if self.plan.sort_plan.is_some() {
-                    view.sort_by_plan(&mut hits[..total_count], &self.ranges);
+                    self.sort_by_plan(total_count)?;
                 }
                 response.total_count = total_count as u64;
                 total_count
@@ -243,34 +182,20 @@ impl Search<'_> {
             Proposal::Selection { matches, shortlist } => {
                 response.total_count = count_matches(matches);
                 if matches!(shortlist, Shortlist::Unordered) {
+                    let hits = &mut self.context.hits;
                     hits.clear();
                     if limit > 0 {
-                        hits.extend(view.list_matches(matches, offset).take(limit));
+                        hits.extend(list_matches(layout, matches, offset).take(limit));
                     }
                     return Ok(0..hits.len());
                 }
-                if hits.len() < page_end.min(response.total_count as usize) {
+                if hit_count < page_end.min(response.total_count as usize) {
                     return Err(Interruption::Restart);
                 }
-                view.sort_by_plan(hits, &self.ranges);
-                hits.len()
+                self.sort_by_plan(hit_count)?;
+                hit_count
             }
         };
         Ok(offset.min(ordered_count)..page_end.min(ordered_count))
-    }
-
-    /// Returns whether a hit of `page` was written after the position of the response.
-    fn have_hits_changed(&self, page: Range<usize>) -> Result<bool, Interruption> {
-        let mut document_ids: Vec<_> = self.context.hits[page]
-            .iter()
-            .map(|hit| hit.document_id)
-            .collect();
-        document_ids.sort_unstable();
-        let state = self.store.state.read();
-        let mut changes = state
-            .recent_changes
-            .list_changes_since(self.sequence)
-            .ok_or(Interruption::Restart)?;
-        Ok(changes.any(|document_id| document_ids.binary_search(&document_id).is_ok()))
     }
 }

@@ -2,9 +2,9 @@
 
 use super::order::{SortColumn, SortKey, SortPlan, SortValue};
 use super::resolve::Proposal;
-use super::view::{IndexView, MatchScan, StripeView};
+use super::view::{MatchScan, StripeView};
 use super::{Hit, Interruption, Search};
-use crate::keyspace::DocumentId;
+use crate::keyspace::{DocumentId, ShardLayout, SlotAddress};
 use parking_lot::RwLockReadGuard;
 use roaring::RoaringBitmap;
 use std::collections::BinaryHeap;
@@ -168,18 +168,19 @@ fn iterate_addresses(matches: &[RoaringBitmap]) -> impl Iterator<Item = (u32, u3
     })
 }
 
-impl IndexView<'_> {
-    /// Lists the matches from `offset` on, by storage address.
-    pub fn list_matches(
-        &self,
-        matches: &[RoaringBitmap],
-        offset: usize,
-    ) -> impl Iterator<Item = Hit> {
-        iterate_addresses(matches)
-            .skip(offset)
-            .map(|(stripe_index, slot_index)| Hit {
-                document_id: self.get_document_id(stripe_index, slot_index),
-                distance: 0.0,
-            })
-    }
+/// Lists the matches from `offset` on, by storage address.
+pub(super) fn list_matches(
+    layout: ShardLayout,
+    matches: &[RoaringBitmap],
+    offset: usize,
+) -> impl Iterator<Item = Hit> {
+    iterate_addresses(matches)
+        .skip(offset)
+        .map(move |(stripe_index, slot_index)| Hit {
+            document_id: layout.get_document_id(SlotAddress {
+                stripe_index,
+                slot_index,
+            }),
+            distance: 0.0,
+        })
 }

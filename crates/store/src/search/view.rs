@@ -70,18 +70,6 @@ impl<'a> IndexView<'a> {
             .expect("a hit's document must exist")
     }
 
-    /// Returns the value of an existing document's TAG, NUMERIC or TEXT field.
-    pub fn get_value(&self, document_id: DocumentId, field_index: usize) -> Option<&'a [u8]> {
-        find_inline_value(self.get_document(document_id), self.index, field_index)
-    }
-
-    pub fn contains_document(&self, document_id: DocumentId) -> bool {
-        let address = self.get_address(document_id);
-        self.open_stripe(address.stripe_index, &[])
-            .filter_index
-            .contains_document(address.slot_index)
-    }
-
     /// `document_id` must be a member of the index.
     #[inline]
     pub fn matches_filter(&self, document_id: DocumentId, ranges: &[RangeMatches]) -> bool {

@@ -10,9 +10,9 @@ use super::sections::{
 use super::{ChunkId, Manifest, SnapshotError, VectorTableHandle};
 use crate::CreateError;
 use crate::keyspace::ShardLayout;
-use crate::recent_changes::RecentChanges;
 use crate::store::{GraphMode, State, Store, StoreOptions, drop_in_background};
 use crate::table::{Table, find_table};
+use crate::undo_log::UndoLog;
 use std::sync::{Arc, OnceLock};
 use vecgraft_graph::Graph;
 use vecgraft_model::{LogIndex, TableId};
@@ -271,7 +271,7 @@ impl Loader {
             catalog: self.manifest.0.catalog.clone(),
             keyspace,
             tables: self.tables,
-            recent_changes: RecentChanges::default(),
+            undo_log: UndoLog::new(self.store_options.memory_limit_bytes),
             graph_mode,
             may_be_torn: true,
             sweep_percent: self.manifest.0.sweep_percent,
