@@ -17,7 +17,7 @@ pub struct Config {
     /// The measure that chooses links. An inner product is no distance: under it, vectors of small
     /// norm would get no incoming links.
     pub link_measure: Measure,
-    /// Link words per slot, including the ring link. It is 0 in a flat graph.
+    /// Link words per slot, including the ring link and the pinned link. It is 0 in a flat graph.
     pub row_width: usize,
     pub insert_beam_width: usize,
 }
@@ -47,8 +47,8 @@ impl Config {
         self.row_width == 0
     }
 
-    /// Returns the most links that a node has besides its ring link.
+    /// Returns the most links that a node has besides its ring link and its pinned link.
     pub fn get_max_degree(&self) -> usize {
-        self.row_width.saturating_sub(1)
+        self.row_width.saturating_sub(2)
     }
 }

@@ -3,14 +3,17 @@
 use crate::codes::CodeTable;
 use crate::config::Config;
 use crate::header::{Header, hash_value};
+use crate::plan::AuditQueue;
 use crate::rows::{FREE, LIVE, Rows};
 use crate::{SlotCounts, SlotState, VectorSource};
 use arc_swap::ArcSwap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use vecgraft_model::{NodeId, VectorOptions};
 
 /// One slot in this many may stay free, which bounds the mean scan for a free slot.
 const MAX_MEAN_FREE_GAP: u32 = 256;
+/// The entry points that are a uniform sample.
+pub(crate) const SAMPLED_POINT_COUNT: usize = 256;
 
 /// All methods take `&self`. Searches, hints, `prepare_repairs` and `export_rows` may run at any
 /// time; the caller serializes `plan`, `apply`, `redo`, `verify` and `export_header` with each other
@@ -19,13 +22,15 @@ pub struct Graph {
     pub(crate) config: Config,
     pub(crate) rows: Rows,
     pub(crate) view: ArcSwap<View>,
+    /// Used only on a node that plans.
+    pub(crate) audit_queue: Mutex<AuditQueue>,
 }
 
 /// Everything but the rows. Each delta publishes a new view, after its row edits.
 #[derive(Clone, Default)]
 pub(crate) struct View {
     pub header: Header,
-    /// A uniform sample of the live nodes.
+    /// The sampled points, followed by the long ones.
     pub entry_points: Arc<[u32]>,
     /// Absent while the graph is small, or if no quantizer is accurate enough.
     pub codes: Option<Arc<CodeTable>>,
@@ -34,6 +39,16 @@ pub(crate) struct View {
 }
 
 impl View {
+    /// Returns a uniform sample of the live nodes.
+    pub fn get_sampled_points(&self) -> &[u32] {
+        &self.entry_points[..self.entry_points.len().min(SAMPLED_POINT_COUNT)]
+    }
+
+    /// Returns the nodes of the largest norms, if the metric is an inner product.
+    pub fn get_long_points(&self) -> &[u32] {
+        &self.entry_points[self.get_sampled_points().len()..]
+    }
+
     pub fn list_code_tables(&self) -> impl Iterator<Item = &Arc<CodeTable>> {
         self.codes.iter().chain(&self.next_codes)
     }
@@ -54,6 +69,7 @@ impl Graph {
             config,
             rows: Rows::new(config.row_width),
             view: ArcSwap::default(),
+            audit_queue: Mutex::default(),
         }
     }
 

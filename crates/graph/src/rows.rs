@@ -1,6 +1,7 @@
 //! The link table, the slot states and their digest.
 //!
 //! A link word is 0 when empty and otherwise its target plus 1. Word 0 of a row is its ring link.
+//! The last word is its pinned link, which the audit sets and pruning does not remove.
 //!
 //! Invariant: the digest is the sum of the hashes of all stored words and states, whatever wrote
 //! them, because every write subtracts the hash of the value that it replaced.
@@ -131,6 +132,10 @@ impl Rows {
 
     pub fn get_ring_link(&self, node: u32) -> Option<u32> {
         load_link(&self.get_words(node)[usize::from(RING_COLUMN)])
+    }
+
+    pub fn get_pinned_link(&self, node: u32) -> Option<u32> {
+        load_link(self.get_words(node).last()?)
     }
 
     #[inline(always)]

@@ -27,7 +27,7 @@ pub struct SearchExtent {
 
 #[derive(Default)]
 pub struct CandidateFinder {
-    search: SearchScratch,
+    pub search: SearchScratch,
     scan: NewPointScan,
     expanded_nodes: Vec<u32>,
 }
@@ -53,10 +53,9 @@ impl CandidateFinder {
             Some(_) => config.insert_beam_width,
             None => config.insert_beam_width / 2,
         });
-        let entry_points = if batch.is_reset {
-            &[]
-        } else {
-            &*view.entry_points
+        let (entry_points, long_points) = match batch.is_reset {
+            true => Default::default(),
+            false => (view.get_sampled_points(), view.get_long_points()),
         };
         self.scan
             .select_points(batch.list_earlier_points(node, false));
@@ -90,6 +89,7 @@ impl CandidateFinder {
             };
             traversal.seed_from_entry_points(&mut probe, entry_points);
             traversal.traverse_links(&mut probe, rows, limits, None);
+            traversal.resume_from_entry_points(&mut probe, rows, long_points, None);
             self.expanded_nodes.extend(&traversal.expanded_nodes);
             let noise_floor =
                 CodeQuery::compute_noise_floor(batch.get_code(codes, node), config.link_measure);
@@ -103,6 +103,9 @@ impl CandidateFinder {
         }
         if extent.is_exact {
             traversal.traverse_links(&mut exact_probe, rows, limits, None);
+            if view.codes.is_none() {
+                traversal.resume_from_entry_points(&mut exact_probe, rows, long_points, None);
+            }
             self.expanded_nodes.extend(&traversal.expanded_nodes);
             let nearest = traversal.beam.get_candidates().first();
             extent.has_tie = nearest.is_some_and(|nearest| is_tie(nearest.get_distance()));

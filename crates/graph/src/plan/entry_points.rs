@@ -1,26 +1,33 @@
-//! Keeps the entry points a uniform sample of the live nodes, so that they follow drift.
+//! Chooses the entry points: a uniform sample of the live nodes, which follows drift, and under an
+//! inner product also the longest vectors, shortest first.
+//!
+//! A long vector is a result for queries far from its own direction, so no choice of links between
+//! near nodes leads all of those queries to it.
 
+use super::audit::Finding;
 use super::batch::Batch;
+use crate::graph::{SAMPLED_POINT_COUNT, View};
 use crate::rows::mix_bits;
+use crate::{Graph, VectorSource};
+use vecgraft_distance::decode_vector;
+use vecgraft_model::{Metric, NodeId, VectorFormat};
 
-const MAX_ENTRY_POINT_COUNT: usize = 256;
+const LONG_POINT_COUNT: usize = 256;
+/// Random slots that are tried for each entry point that deletes have removed from the sample.
+const ATTEMPTS_PER_MISSING_POINT: usize = 16;
 
 /// Returns the new entry points, or `None` if they do not change.
-pub fn plan_entry_points(batch: &Batch<'_>) -> Option<Vec<u32>> {
-    let old_points = &*batch.view.entry_points;
+pub fn plan_entry_points(batch: &Batch<'_>, findings: &[Finding]) -> Option<Vec<u32>> {
     let mut points = Vec::new();
+    let kept_count = batch.view.header.counts.live_count as usize - batch.deleted_nodes.len();
     if !batch.is_reset {
-        points.extend(
-            old_points
-                .iter()
-                .filter_map(|&node| find_replacement(batch, node)),
-        );
+        let old_points = batch.view.get_sampled_points().iter();
+        points.extend(old_points.filter_map(|&node| find_replacement(batch, node)));
+        refill_sample(batch, kept_count.min(SAMPLED_POINT_COUNT), &mut points);
     }
-    let header = &batch.view.header;
-    let kept_count = u64::from(header.counts.live_count) - batch.deleted_nodes.len() as u64;
     let salt = batch.graph.rows.get_digest();
-    for (live_count, (node, _)) in (kept_count + 1..).zip(&batch.inserts) {
-        if points.len() < MAX_ENTRY_POINT_COUNT {
+    for (live_count, (node, _)) in (kept_count as u64 + 1..).zip(&batch.inserts) {
+        if points.len() < SAMPLED_POINT_COUNT {
             points.push(node.0);
         } else if let Some(point) =
             points.get_mut((mix_bits(salt ^ u64::from(node.0)) % live_count) as usize)
@@ -28,7 +35,10 @@ pub fn plan_entry_points(batch: &Batch<'_>) -> Option<Vec<u32>> {
             *point = node.0;
         }
     }
-    (points != old_points).then_some(points)
+    if batch.graph.config.metric == Metric::InnerProduct {
+        points.extend(choose_long_points(batch, findings, &points));
+    }
+    (*points != *batch.view.entry_points).then_some(points)
 }
 
 /// Returns `node` if it stays live, or else the next such node on the ring. The walk ends without a
@@ -36,9 +46,96 @@ pub fn plan_entry_points(batch: &Batch<'_>) -> Option<Vec<u32>> {
 fn find_replacement(batch: &Batch<'_>, mut node: u32) -> Option<u32> {
     while !batch.stays_live(node) {
         node = batch.graph.rows.get_ring_link(node)?;
-        if batch.view.entry_points.contains(&node) {
+        if batch.view.get_sampled_points().contains(&node) {
             return None;
         }
     }
     Some(node)
+}
+
+/// Adds random live nodes to `points`, up to `max_count` in all.
+fn refill_sample(batch: &Batch<'_>, max_count: usize, points: &mut Vec<u32>) {
+    let (slot_count, salt) = (
+        batch.view.header.counts.slot_count,
+        batch.graph.rows.get_digest(),
+    );
+    for attempt in 0..max_count.saturating_sub(points.len()) * ATTEMPTS_PER_MISSING_POINT {
+        let node = (mix_bits(salt ^ attempt as u64) % u64::from(slot_count)) as u32;
+        if points.len() < max_count && batch.is_linkable(node) && !points.contains(&node) {
+            points.push(node);
+        }
+    }
+}
+
+/// Returns the longest of the known vectors that are not among `sampled_points`.
+fn choose_long_points(batch: &Batch<'_>, findings: &[Finding], sampled_points: &[u32]) -> Vec<u32> {
+    let (view, format) = (batch.view, batch.graph.config.format);
+    let test = LongVectorTest::new(batch.graph, view, batch.vectors);
+    let mut candidates: Vec<(f32, u32)> = (batch.inserts.iter())
+        .filter(|(_, vector)| test.is_long(vector))
+        .map(|(node, vector)| (compute_squared_norm(format, vector), node.0))
+        .collect();
+    let mut stored_nodes: Vec<u32> = (findings.iter())
+        .filter_map(|finding| match finding {
+            Finding::LongVector(node) => Some(*node),
+            Finding::MissingLink { .. } => None,
+        })
+        .collect();
+    // Links are chosen so that the neighbors of a long vector are long too.
+    for node in (view.get_long_points().iter()).filter(|&node| batch.deleted_nodes.contains(node)) {
+        stored_nodes.extend(batch.graph.rows.list_neighbors(*node));
+    }
+    let is_sample_unchanged = sampled_points == view.get_sampled_points();
+    let are_points_kept = || (view.get_long_points().iter()).all(|&node| batch.is_linkable(node));
+    if candidates.len() + stored_nodes.len() == 0 && is_sample_unchanged && are_points_kept() {
+        return view.get_long_points().to_vec();
+    }
+    stored_nodes.extend(view.entry_points.iter());
+    stored_nodes.sort_unstable();
+    stored_nodes.dedup();
+    stored_nodes.retain(|node| batch.is_linkable(*node) && !sampled_points.contains(node));
+    let stored_nodes: Vec<NodeId> = stored_nodes.into_iter().map(NodeId).collect();
+    candidates.retain(|(_, node)| !sampled_points.contains(node));
+    (batch.vectors).visit_vectors(&stored_nodes, &mut Vec::new(), &mut |index, vector| {
+        candidates.push((compute_squared_norm(format, vector), stored_nodes[index].0));
+    });
+    candidates.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let first_index = candidates.len().saturating_sub(LONG_POINT_COUNT);
+    (candidates[first_index..].iter())
+        .map(|point| point.1)
+        .collect()
+}
+
+/// Tells whether a vector is long enough to become an entry point.
+pub struct LongVectorTest {
+    format: VectorFormat,
+    /// `None` if the metric ignores the norm or does not favor a large one.
+    min_squared_norm: Option<f32>,
+}
+
+impl LongVectorTest {
+    pub fn new(graph: &Graph, view: &View, vectors: &dyn VectorSource) -> Self {
+        let (format, points) = (graph.config.format, view.get_long_points());
+        let find_min_norm = || match points.len() < LONG_POINT_COUNT {
+            true => 0.0,
+            false => compute_squared_norm(
+                format,
+                vectors.read_vector(NodeId(points[0]), &mut Vec::new()),
+            ),
+        };
+        Self {
+            format,
+            min_squared_norm: (graph.config.metric == Metric::InnerProduct).then(find_min_norm),
+        }
+    }
+
+    pub fn is_long(&self, vector: &[u8]) -> bool {
+        (self.min_squared_norm).is_some_and(|norm| compute_squared_norm(self.format, vector) > norm)
+    }
+}
+
+fn compute_squared_norm(format: VectorFormat, vector: &[u8]) -> f32 {
+    let mut values = Vec::new();
+    decode_vector(format, vector, &mut values);
+    values.iter().map(|value| value * value).sum()
 }

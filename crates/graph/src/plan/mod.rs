@@ -1,5 +1,7 @@
 //! Turns a batch of inserts and deletes into a delta, without changing the graph.
 
+mod audit;
+mod audit_queue;
 mod batch;
 mod candidates;
 mod entry_points;
@@ -16,6 +18,7 @@ mod row_updates;
 mod sweep;
 mod ties;
 
+pub(crate) use audit_queue::AuditQueue;
 pub use hint::NeighborHint;
 pub use repair::{PreparedRepairs, RepairStep};
 pub use retraining::Training;
@@ -103,7 +106,7 @@ impl Graph {
         graph
     }
 
-    /// Returns whether `plan` would return a delta for an empty request.
+    /// Returns whether `plan` has work for an empty request. An audit may yield no delta.
     pub fn has_pending_work(&self) -> bool {
         self.has_pending_work_with(Training::Inline)
     }
@@ -111,26 +114,31 @@ impl Graph {
     /// Like `has_pending_work`, for an empty request with `training`.
     pub fn has_pending_work_with(&self, training: Training<'_>) -> bool {
         let view = self.view.load();
+        self.has_pending_delta(&view, training) || self.has_pending_audit(&view.header)
+    }
+
+    fn has_pending_delta(&self, view: &View, training: Training<'_>) -> bool {
         view.header.sweep != Sweep::Idle
             || view.next_codes.is_some()
             || (self.is_training_due() && !matches!(training, Training::Deferred))
     }
 
     /// Plans `request` and a bounded step of background work on the current rayon pool. Changes
-    /// nothing. Returns `None` if there is nothing to do.
+    /// nothing but the audit's queue. Returns `None` if the graph needs no change.
     pub fn plan(
         &self,
         request: PlanRequest<'_>,
         vectors: &dyn VectorSource,
     ) -> Result<Option<PlannedDelta>, GraphError> {
         let view = self.view.load_full();
-        if request.inserts.is_empty()
-            && request.deletes.is_empty()
-            && !self.has_pending_work_with(request.training)
+        let batch = Batch::new(self, &view, request, vectors)?;
+        let findings = self.collect_findings(&batch);
+        if batch.is_idle()
+            && findings.is_empty()
+            && !self.has_pending_delta(&view, request.training)
         {
             return Ok(None);
         }
-        let batch = Batch::new(self, &view, request, vectors)?;
         let mut header = view.header;
         let (mut changes, mut entry_points) = (RowChanges::default(), None);
         let mut next_swept_slots = None;
@@ -138,7 +146,8 @@ impl Graph {
             request.deletes.iter().map(|node| node.0).collect()
         } else {
             let repairs = (request.repairs)
-                .filter(|repairs| repairs.step.digest == self.get_digest() && !batch.is_reset);
+                .filter(|repairs| repairs.step.digest == self.get_digest() && !batch.is_reset)
+                .filter(|repairs| !repairs.step.slots.is_empty());
             let step =
                 sweep::plan_sweep_step(&batch, repairs.map(|repairs| repairs.step.slots.end));
             let link_inserts = || {
@@ -160,10 +169,14 @@ impl Graph {
                 false => rayon::join(link_inserts, repair_rows),
             };
             changes.choices.extend(relinked_choices);
-            entry_points = entry_points::plan_entry_points(&batch);
+            changes.pinned_links = audit::choose_pinned_links(&batch, &findings);
+            entry_points = entry_points::plan_entry_points(&batch, &findings);
             (header.sweep, next_swept_slots) = (step.next_sweep, step.next_slots);
             step.released_nodes
         };
+        if self.queue_audits(&batch, &released_nodes) {
+            next_swept_slots.get_or_insert_default();
+        }
         self.plan_state_edits(&batch, &released_nodes, &mut header, &mut changes.edits);
         if let Some((node, _)) = request
             .inserts

@@ -21,7 +21,7 @@ use vecgraft_model::NodeId;
 const MIN_TASK_ROW_COUNT: usize = 128;
 const MIN_PREPARED_TASK_ROW_COUNT: usize = 2048;
 /// A row with more empty words than this is sparse.
-const MAX_GAP_COUNT: usize = 5;
+const MAX_GAP_COUNT: usize = 4;
 
 /// Link words to empty.
 #[derive(Clone, Copy)]
@@ -32,7 +32,8 @@ pub struct LinkRemoval {
 
 type Repair = Either<LinkRemoval, LinkChoice>;
 
-/// The rows that the sweep repairs in the plan that follows a delta.
+/// The rows that the sweep repairs in the plan that follows a delta. They may be none, if only
+/// audits are due.
 #[derive(Clone)]
 pub struct RepairStep {
     /// Of the graph after that delta.
@@ -47,9 +48,10 @@ pub struct PreparedRepairs {
 }
 
 impl Graph {
-    /// Does the work of `step`, which a plan of this graph returned. It may run while that plan's
-    /// delta is applied, but not later ones.
+    /// Does the work of `step`, which a plan of this graph returned, and the audits that are due. It
+    /// may run while that plan's delta is applied, but not later ones.
     pub fn prepare_repairs(&self, step: RepairStep, vectors: &dyn VectorSource) -> PreparedRepairs {
+        self.run_due_audits(vectors);
         let view = self.view.load_full();
         let batch = Batch::new(self, &view, PlanRequest::default(), vectors)
             .expect("an empty request must be valid");

@@ -58,6 +58,10 @@ impl RowCopy {
         column.unwrap_or(0)
     }
 
+    fn get_pinned_mask(&self) -> u64 {
+        1 << (self.width - 1)
+    }
+
     pub fn list_targets(&self, column_mask: u64) -> impl Iterator<Item = u32> {
         list_columns(column_mask).filter_map(|column| self.words[column].checked_sub(1))
     }
@@ -88,6 +92,8 @@ pub struct RowDraft<'a> {
     kept_mask: u64,
     /// Distinct, and not among the kept links.
     added: &'a mut Vec<Endpoint>,
+    /// Replaces the pinned link. It is neither kept nor added.
+    pinned_target: Option<u32>,
 }
 
 impl<'a> RowDraft<'a> {
@@ -102,6 +108,7 @@ impl<'a> RowDraft<'a> {
             used_mask,
             kept_mask: used_mask,
             added: buffer,
+            pinned_target: None,
         }
     }
 
@@ -109,9 +116,30 @@ impl<'a> RowDraft<'a> {
         self.kept_mask &= !column_mask;
     }
 
-    /// `targets` are distinct.
+    /// Removes the pinned link unless both of its ends stay live.
+    pub fn check_pinned_link(&mut self, batch: &Batch<'_>) {
+        let pinned_mask = self.row.get_pinned_mask();
+        let is_outdated = |target| self.node.insert_index.is_some() || !batch.is_linkable(target);
+        if self.row.list_targets(pinned_mask).any(is_outdated) {
+            self.remove_links(pinned_mask);
+        }
+    }
+
+    /// Makes `target` the pinned link, after all other links were added. The link that was pinned
+    /// becomes an ordinary one.
+    pub fn pin_link(&mut self, batch: &Batch<'_>, target: u32) {
+        self.check_pinned_link(batch);
+        let pinned_mask = self.row.get_pinned_mask();
+        let old_targets = self.row.list_targets(self.kept_mask & pinned_mask);
+        self.added.extend(old_targets.map(Endpoint::from_stored));
+        self.added.retain(|added| added.node != target);
+        self.remove_links(pinned_mask | self.row.find_target(target));
+        self.pinned_target = Some(target);
+    }
+
+    /// Replaces all links but the pinned one. `targets` are distinct.
     pub fn replace_links(&mut self, targets: &[Endpoint]) {
-        self.kept_mask = 0;
+        self.kept_mask &= self.row.get_pinned_mask();
         self.added.clear();
         targets.iter().for_each(|&target| self.push_link(target));
     }
@@ -123,7 +151,10 @@ impl<'a> RowDraft<'a> {
     }
 
     fn push_link(&mut self, target: Endpoint) {
-        let column_mask = self.row.find_target(target.node);
+        let mut column_mask = self.row.find_target(target.node);
+        if self.pinned_target.is_some() {
+            column_mask &= !self.row.get_pinned_mask();
+        }
         if column_mask != 0 && target.insert_index.is_none() {
             self.kept_mask |= column_mask;
         } else {
@@ -133,8 +164,13 @@ impl<'a> RowDraft<'a> {
         }
     }
 
+    fn get_unpinned_mask(&self) -> u64 {
+        self.kept_mask & !self.row.get_pinned_mask()
+    }
+
     pub fn is_overfull(&self) -> bool {
-        self.kept_mask.count_ones() as usize + self.added.len() >= self.row.width
+        // The ring link and the pinned link take one word each.
+        self.get_unpinned_mask().count_ones() as usize + self.added.len() + 2 > self.row.width
     }
 
     /// Drops the links to dead nodes, and prunes the rest if they still do not fit.
@@ -147,7 +183,8 @@ impl<'a> RowDraft<'a> {
         self.remove_links(self.row.find_links(|target| !batch.was_live(target)));
         if self.is_overfull() {
             links.clear();
-            links.extend((self.row.list_targets(self.kept_mask)).map(Endpoint::from_stored));
+            let kept_targets = self.row.list_targets(self.get_unpinned_mask());
+            links.extend(kept_targets.map(Endpoint::from_stored));
             links.append(self.added);
             pruner.shrink_row(batch, self.node, links);
             self.replace_links(links);
@@ -176,11 +213,16 @@ impl<'a> RowDraft<'a> {
     pub fn list_edits(&self, edits: &mut Vec<Edit>) {
         let create_edit = |column, target| Edit::new_link(self.node.node, column as u8, target);
         let mut targets = self.added.iter().map(|target| target.node);
-        for column in list_columns(self.used_mask & !self.kept_mask) {
+        let (pinned_column, pinned_mask) = (self.row.width - 1, self.row.get_pinned_mask());
+        let removed_mask = self.used_mask & !self.kept_mask;
+        for column in list_columns(removed_mask & !pinned_mask) {
             edits.push(create_edit(column, targets.next()));
         }
+        if self.pinned_target.is_some() || removed_mask & pinned_mask != 0 {
+            edits.push(create_edit(pinned_column, self.pinned_target));
+        }
         for (target, column) in targets.zip(list_columns(!self.used_mask & !(1 << RING_COLUMN))) {
-            assert!(column < self.row.width, "an overfull row must be shrunk");
+            assert!(column < pinned_column, "an overfull row must be shrunk");
             edits.push(create_edit(column, Some(target)));
         }
     }

@@ -3,6 +3,7 @@
 //! Each affected row is updated once, by one task: with its own choice or removal, with the links
 //! back to the nodes that chose it, and with its ring link and state.
 
+use super::audit::PinnedLink;
 use super::batch::{Batch, Endpoint};
 use super::links::{LinkChoice, WORKSPACE, Workspace};
 use super::repair::LinkRemoval;
@@ -25,6 +26,7 @@ enum Reason {
     OwnChoice,
     Removal,
     Backlink,
+    PinnedLink,
     Edit,
 }
 
@@ -33,12 +35,12 @@ enum Reason {
 struct RowUpdate(u64);
 
 impl RowUpdate {
-    const INDEX_BITS: u32 = 30;
+    const INDEX_BITS: u32 = 29;
 
     fn new(node: u32, reason: Reason, index: usize) -> Self {
         assert!(
             index < 1 << Self::INDEX_BITS,
-            "index {index} must be below 2^30"
+            "index {index} must be below 2^29"
         );
         Self(u64::from(node) << 32 | (reason as u64) << Self::INDEX_BITS | index as u64)
     }
@@ -49,7 +51,8 @@ impl RowUpdate {
 
     fn get_reason(self) -> Reason {
         use Reason::*;
-        [OwnChoice, Removal, Backlink, Edit][(self.0 as u32 >> Self::INDEX_BITS) as usize]
+        [OwnChoice, Removal, Backlink, PinnedLink, Edit]
+            [(self.0 as u32 >> Self::INDEX_BITS) as usize]
     }
 
     fn get_index(self) -> usize {
@@ -63,6 +66,8 @@ pub struct RowChanges {
     pub choices: Vec<LinkChoice>,
     /// Of distinct nodes that have no choice.
     pub removals: Vec<LinkRemoval>,
+    /// Of distinct sources.
+    pub pinned_links: Vec<PinnedLink>,
     /// Ring links, followed by states.
     pub edits: Vec<Edit>,
 }
@@ -122,6 +127,9 @@ impl RowChanges {
         for (index, removal) in self.removals.iter().enumerate() {
             updates.push(RowUpdate::new(removal.node, Reason::Removal, index));
         }
+        for (index, link) in self.pinned_links.iter().enumerate() {
+            updates.push(RowUpdate::new(link.source, Reason::PinnedLink, index));
+        }
         for (index, edit) in self.edits.iter().enumerate() {
             updates.push(RowUpdate::new(edit.node, Reason::Edit, index));
         }
@@ -171,13 +179,18 @@ impl RowChanges {
         for update in updates {
             let index = update.get_index();
             match update.get_reason() {
-                Reason::OwnChoice => draft.replace_links(&self.choices[index].neighbors),
+                Reason::OwnChoice => {
+                    draft.check_pinned_link(batch);
+                    draft.replace_links(&self.choices[index].neighbors);
+                }
                 Reason::Removal => draft.remove_links(self.removals[index].column_mask),
                 Reason::Backlink => draft.add_link(self.choices[index].node),
+                Reason::PinnedLink => draft.pin_link(batch, self.pinned_links[index].target),
                 Reason::Edit => {}
             }
         }
         if let [update] = updates
+            && update.get_reason() != Reason::PinnedLink
             && draft.is_overfull()
             && let Some(shrunk_row) = (self.choices[update.get_index()]
                 .shrunk_rows

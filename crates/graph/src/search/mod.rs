@@ -156,12 +156,13 @@ impl Graph {
                 codes,
                 query: code_query,
             };
-            traversal.seed_from_entry_points(&mut probe, &view.entry_points);
+            traversal.seed_from_entry_points(&mut probe, view.get_sampled_points());
             if let Some(seed) = traversal.beam.get_candidates().first() {
                 limits.least_distance =
                     code_query.compute_least_distance(codes.get_code(seed.get_node()));
             }
             traversal.traverse_links(&mut probe, rows, limits, excluded);
+            traversal.resume_from_entry_points(&mut probe, rows, view.get_long_points(), excluded);
             let (candidates, margin) =
                 (traversal.beam.get_candidates(), query.get_ranking_margin());
             is_resolved = ranking.rank_candidates(
@@ -172,10 +173,14 @@ impl Graph {
                 &mut exact_probe,
             ) || traversal.beam.is_complete();
         } else {
-            traversal.seed_from_entry_points(&mut exact_probe, &view.entry_points);
+            traversal.seed_from_entry_points(&mut exact_probe, view.get_sampled_points());
         }
         if !is_resolved {
             traversal.traverse_links(&mut exact_probe, rows, limits, excluded);
+            if view.codes.is_none() {
+                let long_points = view.get_long_points();
+                traversal.resume_from_entry_points(&mut exact_probe, rows, long_points, excluded);
+            }
             ranking.take_candidates(
                 traversal.beam.get_candidates(),
                 query.result_count,

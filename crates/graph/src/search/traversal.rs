@@ -120,6 +120,33 @@ impl Traversal {
         (self.seeds, self.visited_cells) = (seeds, cells);
     }
 
+    /// Continues the last run from those of `entry_points` that its beam admits. As seeds, they
+    /// could displace the nodes that lead to the other results.
+    pub fn resume_from_entry_points(
+        &mut self,
+        probe: &mut impl Probe,
+        rows: &Rows,
+        entry_points: &[u32],
+        excluded: Option<u32>,
+    ) {
+        if entry_points.is_empty() {
+            return;
+        }
+        let mut cells = std::mem::take(&mut self.visited_cells);
+        let excluded = excluded.unwrap_or(u32::MAX);
+        run_vectorized(
+            #[inline(always)]
+            || {
+                let mut visited = VisitedCache(&mut cells);
+                self.admit_nodes(probe, entry_points, |node| {
+                    visited.insert_word(node + 1) & (node != excluded)
+                });
+                self.expand_nodes(probe, rows, visited, excluded);
+            },
+        );
+        self.visited_cells = cells;
+    }
+
     #[inline(always)]
     fn expand_nodes(
         &mut self,
@@ -134,7 +161,7 @@ impl Traversal {
             &mut [0; MAX_SELECTION_LENGTH],
             &mut [0; MAX_SELECTION_LENGTH],
         );
-        let (mut arrived_count, mut followed_count) = (0, 0);
+        let (mut arrived_count, mut followed_count) = (0, self.expanded_nodes.len());
         loop {
             let mut requested_count = 0;
             for &node in &self.expanded_nodes[followed_count..] {

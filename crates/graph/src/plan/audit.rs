@@ -1,0 +1,223 @@
+//! Searches for stored vectors, and reports those that a search does not find.
+//!
+//! Pruning judges one row at a time, so it can remove every link by which a search would reach a
+//! node or a whole cluster. The audit repeats what a client would do, with a narrower beam. A plan
+//! then links the missed node from where the search ended, in a word that pruning leaves alone.
+//!
+//! Invariant: like a hint, a finding only proposes a link, and `plan` checks both of its ends.
+
+use super::batch::Batch;
+use super::entry_points::LongVectorTest;
+use super::links::{WORKSPACE, Workspace};
+use crate::graph::View;
+use crate::rows::mix_bits;
+use crate::search::beam::BeamLimits;
+use crate::search::probe::{CodeProbe, ExactProbe, Probe};
+use crate::search::traversal::Traversal;
+use crate::source::collect_vectors;
+use crate::{Graph, SearchScratch, VectorSource};
+use hashbrown::HashSet;
+use rayon::prelude::*;
+use vecgraft_model::NodeId;
+
+/// Half of the narrowest beam of a search, so that similar queries find the node too.
+const AUDIT_BEAM_WIDTH: usize = 16;
+/// Nodes whose vectors one task reads together.
+const TASK_NODE_COUNT: usize = 32;
+
+pub enum Finding {
+    /// A search for `target` expanded `sources`, nearest first, and none of them links to it.
+    MissingLink { target: u32, sources: Vec<u32> },
+    /// The node is longer than an entry point that was chosen for its length.
+    LongVector(u32),
+}
+
+/// A link for the pinned word of `source`.
+pub struct PinnedLink {
+    pub source: u32,
+    pub target: u32,
+}
+
+/// A probe that notes whether it has measured `target`, and from then on ends the traversal.
+struct TargetProbe<'a, Inner> {
+    inner: &'a mut Inner,
+    target: u32,
+    has_reached_target: bool,
+}
+
+impl<Inner: Probe> Probe for TargetProbe<'_, Inner> {
+    #[inline(always)]
+    fn get_node_limit(&self) -> u32 {
+        self.inner.get_node_limit()
+    }
+
+    #[inline(always)]
+    fn is_cheap(&self) -> bool {
+        self.inner.is_cheap()
+    }
+
+    #[inline(always)]
+    fn prefetch_node(&self, node: u32) {
+        self.prefetch_nodes(&[node]);
+    }
+
+    #[inline(always)]
+    fn prefetch_nodes(&self, nodes: &[u32]) {
+        if !self.has_reached_target {
+            self.inner.prefetch_nodes(nodes);
+        }
+    }
+
+    #[inline(always)]
+    fn measure_nodes(&mut self, nodes: &[u32], distances: &mut Vec<f32>) {
+        if self.has_reached_target {
+            distances.clear();
+            distances.resize(nodes.len(), f32::INFINITY);
+        } else {
+            self.inner.measure_nodes(nodes, distances);
+            self.has_reached_target = nodes.contains(&self.target);
+        }
+    }
+}
+
+impl Graph {
+    /// Searches for each of `nodes` on the current rayon pool. Like a search, it may run at any time.
+    pub(super) fn audit_nodes(&self, nodes: &[NodeId], vectors: &dyn VectorSource) -> Vec<Finding> {
+        if nodes.is_empty() {
+            return Vec::new();
+        }
+        let view = self.view.load_full();
+        let long_vector_test = LongVectorTest::new(self, &view, vectors);
+        let audit_task = |nodes: &[NodeId], workspace: &mut Workspace| {
+            let bytes = collect_vectors(vectors, nodes);
+            let mut findings = Vec::new();
+            for (node, vector) in (nodes.iter()).zip(bytes.chunks(bytes.len() / nodes.len())) {
+                let scratch = &mut workspace.finder.search;
+                findings.extend(self.audit_node(&view, node.0, vector, vectors, scratch));
+                if long_vector_test.is_long(vector) && !view.entry_points.contains(&node.0) {
+                    findings.push(Finding::LongVector(node.0));
+                }
+            }
+            findings
+        };
+        (nodes.par_chunks(TASK_NODE_COUNT))
+            .flat_map_iter(|nodes| {
+                WORKSPACE.with_borrow_mut(|workspace| audit_task(nodes, workspace))
+            })
+            .collect()
+    }
+
+    fn audit_node(
+        &self,
+        view: &View,
+        target: u32,
+        vector: &[u8],
+        vectors: &dyn VectorSource,
+        scratch: &mut SearchScratch,
+    ) -> Option<Finding> {
+        let rows = &self.rows;
+        self.prepare_query(view, vector, self.config.metric, scratch);
+        let SearchScratch {
+            code_query: query,
+            exact: scratch,
+            traversal,
+            ..
+        } = scratch;
+        let own_distance = scratch.query.compute_distance(vector);
+        let mut exact_probe = ExactProbe {
+            rows,
+            vectors,
+            scratch,
+        };
+        let mut distances = Vec::new();
+        // An equal vector is as good a result, and under an inner product a longer one is better.
+        let mut is_answered = |traversal: &Traversal, probe: &mut ExactProbe<'_>| {
+            let nearest = traversal.beam.get_candidates().first();
+            let nearest = nearest.map(|candidate| candidate.get_node());
+            probe.measure_nodes(nearest.as_slice(), &mut distances);
+            (nearest.into_iter().zip(&distances))
+                .any(|(node, &distance)| rows.is_live(node) && distance <= own_distance)
+        };
+        let mut is_resolved = false;
+        if let Some(codes) = &view.codes {
+            let mut probe = CodeProbe { rows, codes, query };
+            if self.search_target(traversal, &mut probe, Some(view), target)
+                || is_answered(traversal, &mut exact_probe)
+            {
+                return None;
+            }
+            let mut estimates = Vec::new();
+            probe.measure_nodes(&[target], &mut estimates);
+            let nearest = traversal.beam.get_candidates().first()?;
+            is_resolved = estimates[0] < nearest.get_distance();
+        }
+        // As in a search, exact distances continue where the codes do not separate the nodes.
+        let entry_view = view.codes.is_none().then_some(view);
+        if !is_resolved
+            && (self.search_target(traversal, &mut exact_probe, entry_view, target)
+                || is_answered(traversal, &mut exact_probe))
+        {
+            return None;
+        }
+        let beam_nodes = (traversal.beam.get_candidates().iter()).map(|node| node.get_node());
+        let path_nodes = traversal.expanded_nodes.iter().rev().copied();
+        let sources = beam_nodes.chain(path_nodes).collect();
+        Some(Finding::MissingLink { target, sources })
+    }
+
+    /// Returns whether a traversal reaches `target`. It starts from the entry points of
+    /// `entry_view`, or without one from the beam.
+    fn search_target(
+        &self,
+        traversal: &mut Traversal,
+        probe: &mut impl Probe,
+        entry_view: Option<&View>,
+        target: u32,
+    ) -> bool {
+        let probe = &mut TargetProbe {
+            inner: probe,
+            target,
+            has_reached_target: false,
+        };
+        if let Some(view) = entry_view {
+            traversal.seed_from_entry_points(probe, view.get_sampled_points());
+        }
+        if !probe.has_reached_target {
+            let limits = BeamLimits::from_width(AUDIT_BEAM_WIDTH);
+            let long_points = entry_view.map_or(&[][..], View::get_long_points);
+            traversal.traverse_links(probe, &self.rows, limits, None);
+            traversal.resume_from_entry_points(probe, &self.rows, long_points, None);
+        }
+        probe.has_reached_target
+    }
+}
+
+/// Chooses a source for each missing link of `findings`: the nearest whose pinned word is empty, or
+/// else any. The sources are distinct.
+pub fn choose_pinned_links(batch: &Batch<'_>, findings: &[Finding]) -> Vec<PinnedLink> {
+    let rows = &batch.graph.rows;
+    let mut used_sources = HashSet::new();
+    let choose_link = |finding: &Finding| {
+        let &Finding::MissingLink {
+            target,
+            ref sources,
+        } = finding
+        else {
+            return None;
+        };
+        let is_usable = |&source: &u32| {
+            source != target && batch.is_linkable(source) && !used_sources.contains(&source)
+        };
+        let sources: Vec<u32> = sources.iter().copied().filter(is_usable).collect();
+        if sources.is_empty() || !batch.is_linkable(target) {
+            return None;
+        }
+        let random_index = mix_bits(rows.get_digest() ^ u64::from(target)) as usize % sources.len();
+        let source = (sources.iter().copied())
+            .find(|&source| rows.get_pinned_link(source).is_none())
+            .unwrap_or(sources[random_index]);
+        used_sources.insert(source);
+        Some(PinnedLink { source, target })
+    };
+    findings.iter().filter_map(choose_link).collect()
+}

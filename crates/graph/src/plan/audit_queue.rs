@@ -1,0 +1,143 @@
+//! Decides which nodes the audit searches for, and when.
+//!
+//! Each insert is audited once it is applied. A pass over all slots finds what later writes have
+//! broken: each write advances it a little at once, and further when the graph is idle.
+//!
+//! The queue is not replicated, so an audit that finds nothing causes no delta. A node that begins
+//! to plan does not know what its predecessor left undone, and starts with a backlog.
+
+use super::audit::Finding;
+use super::batch::Batch;
+use crate::header::{Header, Sweep};
+use crate::{Graph, VectorSource};
+use std::collections::VecDeque;
+use std::sync::{MutexGuard, PoisonError};
+use vecgraft_model::NodeId;
+
+/// A smaller graph is scanned and not traversed.
+const MIN_LIVE_COUNT: u32 = 1024;
+/// Slots that an insert or delete adds to the backlog of the pass, which is at most one whole pass.
+const SLOTS_PER_WRITE: u32 = 8;
+/// The pass audits one slot for this many inserts and deletes without waiting for an idle graph.
+const WRITES_PER_BUSY_SLOT: usize = 2;
+/// About 15 s of one core.
+const INITIAL_BACKLOG_SLOT_COUNT: u32 = 1 << 20;
+/// Fewer searches take less time than waking another thread for them.
+const MIN_BUSY_NODE_COUNT: usize = 32;
+/// A write that arrives during an idle step waits for this many searches, about 1 ms.
+const IDLE_NODES_PER_THREAD: usize = 64;
+/// A prime above any slot count, so that the pass visits every slot. Its order is scattered, so
+/// that one member of a cluster in adjacent slots is visited early.
+const SLOT_STRIDE: u64 = 4_294_967_311;
+
+pub struct AuditQueue {
+    /// The inserts of the last plan, which may not be applied yet.
+    planned_nodes: Vec<u32>,
+    /// Audited before the pass continues.
+    priority_nodes: VecDeque<u32>,
+    /// The last slot of the pass. `None` until the pass starts.
+    cursor: Option<u64>,
+    backlog_slot_count: u32,
+    /// The audits that the writes have paid for.
+    due_count: usize,
+    findings: Vec<Finding>,
+}
+
+impl Default for AuditQueue {
+    fn default() -> Self {
+        Self {
+            planned_nodes: Vec::new(),
+            priority_nodes: VecDeque::new(),
+            cursor: None,
+            backlog_slot_count: INITIAL_BACKLOG_SLOT_COUNT,
+            due_count: 0,
+            findings: Vec::new(),
+        }
+    }
+}
+
+impl Graph {
+    fn lock_audit_queue(&self) -> MutexGuard<'_, AuditQueue> {
+        (self.audit_queue.lock()).unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn is_audited(&self, header: &Header) -> bool {
+        header.counts.live_count >= MIN_LIVE_COUNT && !self.config.is_flat()
+    }
+
+    pub(super) fn has_pending_audit(&self, header: &Header) -> bool {
+        let queue = self.lock_audit_queue();
+        let node_count = queue.planned_nodes.len() + queue.priority_nodes.len();
+        self.is_audited(header)
+            && (node_count + queue.findings.len() > 0 || queue.backlog_slot_count > 0)
+    }
+
+    /// Runs the audits that the writes have paid for, and keeps the findings for the next plan.
+    pub(super) fn run_due_audits(&self, vectors: &dyn VectorSource) {
+        let mut queue = self.lock_audit_queue();
+        if queue.due_count >= MIN_BUSY_NODE_COUNT {
+            let due_count = std::mem::take(&mut queue.due_count);
+            drop(queue);
+            self.run_audits(due_count, vectors);
+        }
+    }
+
+    /// Returns the findings for a plan, after the audits that were not run ahead of it.
+    pub(super) fn collect_findings(&self, batch: &Batch<'_>) -> Vec<Finding> {
+        let header = &batch.view.header;
+        let mut queue = self.lock_audit_queue();
+        let planned_nodes = std::mem::take(&mut queue.planned_nodes);
+        if !self.is_audited(header) {
+            *queue = AuditQueue::default();
+            return Vec::new();
+        }
+        queue.priority_nodes.extend(planned_nodes);
+        drop(queue);
+        // A sweep or new codes would change the results.
+        if batch.is_idle() && header.sweep == Sweep::Idle && batch.view.next_codes.is_none() {
+            let node_count = IDLE_NODES_PER_THREAD * rayon::current_num_threads();
+            self.run_audits(node_count, batch.vectors);
+        } else {
+            self.run_due_audits(batch.vectors);
+        }
+        std::mem::take(&mut self.lock_audit_queue().findings)
+    }
+
+    /// Queues the audits for `batch`, which frees `released_nodes`. Returns whether
+    /// `run_due_audits` has work.
+    pub(super) fn queue_audits(&self, batch: &Batch<'_>, released_nodes: &[u32]) -> bool {
+        if !self.is_audited(&batch.view.header) {
+            return false;
+        }
+        let mut queue = self.lock_audit_queue();
+        let inserted_nodes = batch.inserts.iter().map(|(node, _)| node.0);
+        let unpinned_nodes =
+            (released_nodes.iter()).filter_map(|&node| self.rows.get_pinned_link(node));
+        queue.planned_nodes = inserted_nodes.chain(unpinned_nodes).collect();
+        let write_count = batch.inserts.len() + batch.deleted_nodes.len();
+        queue.due_count += queue.planned_nodes.len() + write_count.div_ceil(WRITES_PER_BUSY_SLOT);
+        let added_count = (write_count as u32).saturating_mul(SLOTS_PER_WRITE);
+        queue.backlog_slot_count = queue.backlog_slot_count.saturating_add(added_count);
+        queue.due_count >= MIN_BUSY_NODE_COUNT
+    }
+
+    fn run_audits(&self, max_count: usize, vectors: &dyn VectorSource) {
+        let slot_count = self.get_counts().slot_count;
+        let mut queue = self.lock_audit_queue();
+        let priority_count = queue.priority_nodes.len().min(max_count);
+        let mut nodes: Vec<u32> = queue.priority_nodes.drain(..priority_count).collect();
+        let backlog_count = queue.backlog_slot_count.min(slot_count);
+        let pass_count = (backlog_count as usize).min(max_count - priority_count);
+        queue.backlog_slot_count = backlog_count - pass_count as u32;
+        let cursor = queue.cursor.get_or_insert(self.rows.get_digest() >> 32);
+        nodes.extend((0..pass_count).map(|_| {
+            *cursor = (*cursor + SLOT_STRIDE) % u64::from(slot_count);
+            *cursor as u32
+        }));
+        drop(queue);
+        let is_auditable = |&node: &u32| node < slot_count && self.rows.is_live(node);
+        let nodes: Vec<NodeId> = nodes.into_iter().filter(is_auditable).map(NodeId).collect();
+        let findings = self.audit_nodes(&nodes, vectors);
+        self.lock_audit_queue().findings.extend(findings);
+    }
+}
