@@ -1,5 +1,6 @@
 """Voters that return with their own, an old or an empty disk."""
 
+import random
 import time
 
 import pytest
@@ -107,6 +108,31 @@ def test_send_a_snapshot_to_a_voter_that_fell_behind_the_log(cluster: Cluster) -
     assert lagging.get_info()["last_sync_mode"] == "graph"
     primary.kill()
     assert cluster.wait_for_primary([lagging, current]).execute("DBSIZE") == 301
+
+
+def test_keep_the_transfer_of_a_voter_while_the_primary_restarts(cluster: Cluster) -> None:
+    proxies = cluster.start_proxied_voters()
+    primary, emptied, _ = voters = list(proxies)
+    for number in range(200):
+        primary.execute(
+            "HSET", f"large:{number}", "value", random.Random(number).randbytes(200_000)
+        )
+    wait_for_convergence(voters)
+    for voter in voters:
+        voter.execute("SAVE")
+    replace_disk(emptied, None)
+    for proxy in proxies.values():
+        proxy.bytes_per_second = 1e6
+    emptied.start()
+    wait_until(lambda: int(emptied.get_info().get("sync_received_bytes", 0)), "the first chunk")
+    primary.restart()
+    cluster.wait_for_primary(voters)
+    assert emptied.get_info()["state"] == "syncing"
+    for proxy in proxies.values():
+        proxy.bytes_per_second = None
+    wait_for_voters(voters)
+    wait_for_convergence(voters)
+    assert emptied.read_log().count("fetching a snapshot") == 1
 
 
 @pytest.mark.parametrize("emptied_index", [0, 1])

@@ -55,6 +55,18 @@ class Cluster:
         primary = self.wait_for_primary(voters)
         return [primary, *(voter for voter in voters if voter is not primary)]
 
+    def start_proxied_voters(self) -> dict[Node, Proxy]:
+        """Starts three voters that reach one another through proxies. The primary is first."""
+        voters = [self.create_node(shards=shard_count) for shard_count in (4, 2, 7)]
+        proxies = {voter: self.create_proxy(voter) for voter in voters}
+        addresses = ",".join(proxy.address for proxy in proxies.values())
+        for voter, proxy in proxies.items():
+            voter.start(advertise=proxy.address, voters=addresses)
+        for voter in voters:
+            voter.wait_until_serving()
+        primary = self.wait_for_primary(voters)
+        return {primary: proxies[primary]} | proxies
+
     def wait_for_primary(self, nodes: Sequence[Node] | None = None, timeout_s: float = 60) -> Node:
         """Returns the primary among `nodes` (default: all). Leave out paused nodes."""
 

@@ -1,9 +1,11 @@
-"""A loopback TCP proxy that can throttle, stall and drop its connections."""
+"""A loopback TCP proxy that can throttle, delay, stall and drop its connections."""
 
 import contextlib
+import queue
 import socket
 import threading
 import time
+from collections.abc import Iterator
 
 CHUNK_BYTES = 16 << 10
 
@@ -14,7 +16,9 @@ class Proxy:
     def __init__(self, target_port: int, bytes_per_second: float | None = None) -> None:
         self.bytes_per_second = bytes_per_second
         self.forwarded_byte_count = 0
-        self._target_port = target_port
+        # Both apply to later connections.
+        self.target_port = target_port
+        self.round_trip_s = 0.0
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.port: int = self._listener.getsockname()[1]
         self.address = f"127.0.0.1:{self.port}"
@@ -50,7 +54,8 @@ class Proxy:
                 threading.Thread(target=self._serve_client, args=(client,), daemon=True).start()
 
     def _serve_client(self, client: socket.socket) -> None:
-        target = ("127.0.0.1", self._target_port)
+        target = ("127.0.0.1", self.target_port)
+        time.sleep(self.round_trip_s)
         with contextlib.suppress(OSError), client, socket.create_connection(target) as server:
             with self._lock:
                 self._sockets |= {client, server}
@@ -62,7 +67,7 @@ class Proxy:
     def _forward_bytes(self, source: socket.socket, destination: socket.socket) -> None:
         with contextlib.suppress(OSError):
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while chunk := source.recv(CHUNK_BYTES):
+            for chunk in receive_chunks(source, self.round_trip_s / 2):
                 time.sleep(self._reserve_bandwidth(len(chunk)))
                 self._is_forwarding.wait()
                 destination.sendall(chunk)
@@ -78,6 +83,26 @@ class Proxy:
             now = time.monotonic()
             self._next_send_time = max(now, self._next_send_time) + byte_count / rate
             return self._next_send_time - now
+
+
+def receive_chunks(source: socket.socket, delay_s: float) -> Iterator[bytes]:
+    """Yields each chunk `delay_s` after it arrived."""
+    chunks = iter(lambda: source.recv(CHUNK_BYTES), b"")
+    if delay_s == 0:
+        yield from chunks
+        return
+    timed_chunks: queue.SimpleQueue[tuple[float, bytes] | None] = queue.SimpleQueue()
+
+    def fill_queue() -> None:
+        with contextlib.suppress(OSError):
+            for chunk in chunks:
+                timed_chunks.put((time.monotonic() + delay_s, chunk))
+        timed_chunks.put(None)
+
+    threading.Thread(target=fill_queue, daemon=True).start()
+    for due_time, chunk in iter(timed_chunks.get, None):
+        time.sleep(max(0, due_time - time.monotonic()))
+        yield chunk
 
 
 def shut_down_socket(connection: socket.socket) -> None:

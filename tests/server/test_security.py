@@ -2,29 +2,16 @@
 
 import base64
 import ssl
-import subprocess
 from pathlib import Path
 
 import pytest
 import redis
 
-from harness import Cluster, allocate_port, require_program, wait_until
+from harness import Cluster, allocate_port, wait_until
+from harness.certificate import create_certificate
 from harness.http_client import fetch_path
 from harness.products import build_search, load_products
 from harness.raw_client import RawClient
-
-
-def create_certificate(directory: Path) -> dict[str, Path]:
-    """Returns the server flags for a new self-signed certificate."""
-    directory.mkdir()
-    command = (
-        "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout node.key "
-        "-out node.crt -subj /CN=vecgraft -addext subjectAltName=IP:127.0.0.1 "
-        "-addext basicConstraints=critical,CA:FALSE"
-    )
-    openssl = require_program("openssl")
-    subprocess.run([openssl, *command.split()], cwd=directory, check=True, capture_output=True)
-    return {"tls_cert_file": directory / "node.crt", "tls_key_file": directory / "node.key"}
 
 
 def test_require_password_for_every_command(cluster: Cluster, password_file: Path) -> None:

@@ -148,7 +148,8 @@ impl Context {
         })
     }
 
-    /// Sends `request` over a connection that is kept for later calls.
+    /// Sends `request` over a connection that is kept for later calls. If `timeout` ends during
+    /// the handshake, the handshake goes on, so that a repeated call succeeds.
     pub async fn call_peer(
         &self,
         address: &str,
@@ -173,18 +174,14 @@ impl Context {
         request: Request,
         timeout: Duration,
     ) -> Result<PeerState, String> {
-        match self.call_peer(address, request, timeout).await {
-            Ok(Response::State(state)) if state.address == address => Ok(*state),
-            Ok(Response::State(state)) => {
-                Err(format!("it advertises the address {}", state.address))
-            }
-            result => Err(describe_failure(result)),
-        }
+        extract_peer_state(address, self.call_peer(address, request, timeout).await)
     }
 
-    /// Makes later calls connect again, so that a broken connection cannot fail them.
-    pub fn close_channels(&self) {
-        self.channels.lock().clear();
+    /// Probes over a new connection, for a caller that asks only once: a broken connection cannot
+    /// fail the call, and the handshake does not count toward `PROBE_TIMEOUT`.
+    pub async fn probe_peer_once(&self, address: &str) -> Result<PeerState, String> {
+        let channel = self.network.open_channel(address);
+        extract_peer_state(address, channel.call(Request::Probe, PROBE_TIMEOUT).await)
     }
 
     pub fn publish_status(&self) {
@@ -233,5 +230,13 @@ impl Context {
             }
             is_modified
         });
+    }
+}
+
+fn extract_peer_state(address: &str, result: CallResult) -> Result<PeerState, String> {
+    match result {
+        Ok(Response::State(state)) if state.address == address => Ok(*state),
+        Ok(Response::State(state)) => Err(format!("it advertises the address {}", state.address)),
+        result => Err(describe_failure(result)),
     }
 }

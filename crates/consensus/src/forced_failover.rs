@@ -2,14 +2,12 @@
 //!
 //! Invariant: the new history is later than any that a reachable node knows of.
 
-use crate::context::PROBE_TIMEOUT;
 use crate::entry::{
     Header, History, SessionId, StoredMembership, create_log_id, get_next_generation_term,
 };
 use crate::error::OperatorError;
 use crate::formation::has_running_quorum;
 use crate::membership::create_membership;
-use crate::message::Request;
 use crate::peer_state::PeerState;
 use crate::runtime::{generate_id, get_unix_ms};
 use crate::status::ForcedHistory;
@@ -33,10 +31,9 @@ impl Supervisor {
                 .chain(durable.superseded_voters),
         );
         addresses.remove(&own.address);
-        context.close_channels();
         let probes = addresses
             .iter()
-            .map(|address| context.fetch_peer_state(address, Request::Probe, PROBE_TIMEOUT));
+            .map(|address| context.probe_peer_once(address));
         let mut peers: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
         peers.retain(|peer| !peer.conflicts_with(own.history));
         let nodes: Vec<_> = peers.iter().chain([&own]).collect();

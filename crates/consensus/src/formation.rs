@@ -26,6 +26,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
+use tokio::time::Instant;
 use vecgraft_log::LogEntry;
 
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -154,7 +155,12 @@ impl Supervisor {
                 own.max_term
             )));
         }
-        self.release_log().await;
+        // A node that follows stores only committed entries and starts no session here, so the old
+        // group gains nothing from it, and its snapshot transfer can go on.
+        if !own.is_following {
+            self.release_log().await;
+        }
+        self.progressed_at = Instant::now();
         self.context
             .update_durable_state(|state| state.promised_term = term)
             .await?;

@@ -30,6 +30,7 @@ async fn dispatch_request(context: &Context, request: Request) -> HandlerResult 
             session_id,
             request,
         } => handle_raft_request(context, session_id, request).await?,
+        Request::Ping => Response::Pong,
         Request::Probe => Response::State(context.read_peer_state().await?.into()),
         Request::Announce(leader) => {
             // The leader repeats it, so it must not take the capacity of other commands.

@@ -20,6 +20,7 @@ mod admission;
 mod announcement;
 mod consensus;
 mod context;
+mod control_channels;
 mod durable_state;
 mod entry;
 mod error;

@@ -26,6 +26,8 @@ pub enum Request {
     Prepare { term: u64, history: Option<History> },
     /// A former leader asks its successor to remove it. Answered with `Response::Outcome`.
     RemoveVoter(NodeAddress),
+    /// Answered with `Response::Pong`.
+    Ping,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +57,7 @@ pub enum Response {
     Verdict(Verdict),
     Outcome(Result<(), OperatorError>),
     Refused(String),
+    Pong,
 }
 
 #[derive(Serialize, Deserialize)]

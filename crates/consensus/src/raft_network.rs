@@ -1,5 +1,6 @@
 //! Presents the network to openraft, and records what each follower reports to its leader.
 
+use crate::control_channels::ControlChannels;
 use crate::entry::{Entry, RaftTypes, SessionId, Vote};
 use crate::message::{AppendOutcome, Fitness, RaftRequest, Request, Response};
 use crate::network::{CallResult, Channel, Network, describe_failure};
@@ -42,12 +43,15 @@ pub type Reports = watch::Sender<BTreeMap<SessionId, Report>>;
 
 pub struct RaftNetwork {
     pub network: Arc<dyn Network>,
+    pub control_channels: Arc<ControlChannels>,
     pub reports: Reports,
 }
 
 pub struct RaftClient {
     session_id: SessionId,
+    /// Carries appends.
     channel: Arc<dyn Channel>,
+    control_channel: Arc<dyn Channel>,
     reports: Reports,
 }
 
@@ -58,6 +62,21 @@ impl RaftNetworkFactory<RaftTypes> for RaftNetwork {
         RaftClient {
             session_id,
             channel: self.network.open_channel(address),
+            control_channel: self.control_channels.get_channel(session_id, address),
+            reports: self.reports.clone(),
+        }
+    }
+
+    async fn new_heartbeat_client(
+        &mut self,
+        session_id: SessionId,
+        address: &NodeAddress,
+    ) -> RaftClient {
+        let channel = self.control_channels.get_channel(session_id, address);
+        RaftClient {
+            session_id,
+            control_channel: channel.clone(),
+            channel,
             reports: self.reports.clone(),
         }
     }
@@ -70,7 +89,11 @@ fn create_error(result: CallResult) -> Unreachable<RaftTypes> {
 impl RaftClient {
     fn call_raft(&self, request: RaftRequest, timeout: Duration) -> BoxFuture<'static, CallResult> {
         let session_id = self.session_id;
-        self.channel.call(
+        let channel = match request {
+            RaftRequest::Append { .. } => &self.channel,
+            _ => &self.control_channel,
+        };
+        channel.call(
             Request::Raft {
                 session_id,
                 request,

@@ -4,6 +4,7 @@
 //! again, and no later session takes it.
 
 use crate::context::Context;
+use crate::control_channels::{ControlChannels, PING_INTERVAL};
 use crate::durable_state::Addresses;
 use crate::entry::{LeaderId, SessionId, StoredMembership};
 use crate::leadership::Leadership;
@@ -50,6 +51,7 @@ pub struct Session {
     pub invited_addresses: Mutex<Addresses>,
     /// When this node last began to change the voters.
     pub membership_changed_at: Mutex<Option<Instant>>,
+    control_channels: Arc<ControlChannels>,
     state_machine: StateMachine,
     /// Term and time of the latest answer from a quorum. Raft forgets it when a voter is added.
     quorum_contact: Mutex<Option<(u64, Instant)>>,
@@ -78,8 +80,10 @@ impl Session {
         let (storage, state_machine) =
             open_storage(context.log.clone(), u64::from(generation) << 32).await?;
         let reports = Reports::default();
+        let control_channels = Arc::new(ControlChannels::new(context.network.clone()));
         let network = RaftNetwork {
             network: context.network.clone(),
+            control_channels: control_channels.clone(),
             reports: reports.clone(),
         };
         let config = Arc::new(create_raft_config().validate().map_err(io::Error::other)?);
@@ -93,6 +97,7 @@ impl Session {
             proposal_lock: RwLock::default(),
             membership_lock: tokio::sync::Mutex::default(),
             invited_addresses: Mutex::default(),
+            control_channels,
             state_machine,
             membership_changed_at: Mutex::default(),
             quorum_contact: Mutex::default(),
@@ -262,6 +267,20 @@ impl Session {
             // Raft purges only up to its snapshot, which here is just a log id.
             drop(self.raft.trigger().snapshot().await);
             drop(self.raft.trigger().purge_log(bounds.first_index - 1).await);
+        }
+    }
+}
+
+/// Keeps the control channels to the other members connected.
+pub async fn run_pings(session: Arc<Session>) {
+    loop {
+        let membership = session.get_membership();
+        let others = membership.nodes().filter(|(id, _)| **id != session.id);
+        let members = others.map(|(id, address)| (*id, address.as_str()));
+        session.control_channels.ping_members(members.collect());
+        let next_ping_time = Instant::now() + PING_INTERVAL;
+        while Instant::now() < next_ping_time && session.get_membership() == membership {
+            session.wait_for_change().await;
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::error::OperatorError;
 use crate::leadership::run_leadership;
 use crate::peer_state::PeerState;
 use crate::runtime::Task;
-use crate::session::{Session, TICK_INTERVAL, monitor_session};
+use crate::session::{Session, TICK_INTERVAL, monitor_session, run_pings};
 use crate::status::ForcedHistory;
 use std::io;
 use std::sync::Arc;
@@ -129,6 +129,7 @@ impl Supervisor {
         context.volatile.lock().session = Some(session.clone());
         self.session_tasks = vec![
             Task::spawn(monitor_session(context.clone(), session.clone())),
+            Task::spawn(run_pings(session.clone())),
             Task::spawn(run_leadership(context.clone(), session.clone())),
             Task::spawn(run_announcements(context.clone(), session.clone())),
         ];

@@ -2,7 +2,7 @@
 
 use crate::admission::{change_membership, finish_membership_change, is_configured};
 use crate::announcement::announce_leader;
-use crate::context::{Context, PROBE_TIMEOUT};
+use crate::context::Context;
 use crate::error::OperatorError;
 use crate::handover::transfer_leadership;
 use crate::membership::{begin_change, finish_change, is_write_quorum};
@@ -22,15 +22,11 @@ pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), Op
     if is_configured(&session, &address) {
         return Err(refuse("it is a voter already".to_owned()));
     }
-    context.close_channels();
     let own = context
         .read_peer_state()
         .await
         .map_err(|error| refuse(error.to_string()))?;
-    let peer = context
-        .fetch_peer_state(&address, Request::Probe, PROBE_TIMEOUT)
-        .await
-        .map_err(refuse)?;
+    let peer = context.probe_peer_once(&address).await.map_err(refuse)?;
     if let Some(node) = [&own, &peer].into_iter().find(|node| !node.has_directory) {
         return Err(refuse(format!("{} runs without --data-dir", node.address)));
     }

@@ -23,6 +23,11 @@ pub enum TransportError {
     TlsMismatch,
     #[error("the peer has another password: give all nodes the same --password-file")]
     PasswordMismatch,
+    #[error(
+        "the node at {expected} advertises the address {actual}: check its --advertise and the \
+         DNS records"
+    )]
+    AddressMismatch { expected: String, actual: String },
     #[error("a message has {byte_count} bytes: expected at most {max_byte_count}")]
     MessageTooLarge {
         byte_count: usize,

@@ -5,6 +5,7 @@
 //! TLS handshake, if used
 //! both:                nonce: [u8; 16]
 //! dialer, acceptor:    HMAC-SHA256(password, side | dialer nonce | acceptor nonce)
+//! acceptor:            message with its advertised address
 //! ```
 //!
 //! The preamble is plain text, so a socket can move to its service's threads before TLS starts.
@@ -94,6 +95,7 @@ impl IncomingPeer {
 pub struct Transport {
     password_key: hmac::Key,
     tls: Option<TlsConfig>,
+    advertised_address: Option<String>,
     handshake_permits: Arc<Semaphore>,
 }
 
@@ -103,16 +105,49 @@ impl Transport {
         Self {
             password_key,
             tls,
+            advertised_address: None,
             handshake_permits: Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT)),
         }
     }
 
-    /// Dials `address` (`host:port`). The connection belongs to the calling runtime.
+    /// Makes [`Self::connect`] on other nodes fail unless they dial this node as `address`.
+    pub fn with_advertised_address(mut self, address: String) -> Self {
+        self.advertised_address = Some(address);
+        self
+    }
+
+    /// Dials the node that advertises `address` (`host:port`), and fails if another one answers.
+    /// A stale DNS record can lead to any node, even to this one, and the connection would outlast
+    /// the record. The connection belongs to the calling runtime.
     pub async fn connect(
         &self,
         address: &str,
         service: Service,
     ) -> Result<PeerConnection, TransportError> {
+        match self.dial_node(address, service).await? {
+            (_, Some(actual)) if actual != address => Err(TransportError::AddressMismatch {
+                expected: address.to_owned(),
+                actual,
+            }),
+            (connection, _) => Ok(connection),
+        }
+    }
+
+    /// Like [`Self::connect`], but `address` may be an alias or a load balancer.
+    pub async fn connect_to_any_node(
+        &self,
+        address: &str,
+        service: Service,
+    ) -> Result<PeerConnection, TransportError> {
+        Ok(self.dial_node(address, service).await?.0)
+    }
+
+    /// Returns the connection and the address that the acceptor advertises.
+    async fn dial_node(
+        &self,
+        address: &str,
+        service: Service,
+    ) -> Result<(PeerConnection, Option<String>), TransportError> {
         limit_handshake(async {
             let mut socket = TcpStream::connect(address).await?;
             self.start_connection(&mut socket, service).await?;
@@ -125,7 +160,9 @@ impl Transport {
                     Either::Right(Box::new(tls.connector.connect(name, socket).await?.into()))
                 }
             };
-            self.exchange_proofs(socket, true).await
+            let mut connection = self.exchange_proofs(socket, true).await?;
+            let advertised_address = connection.receive().await?;
+            Ok((connection, advertised_address))
         })
         .await
     }
@@ -160,7 +197,9 @@ impl Transport {
                 None => Either::Left(socket),
                 Some(tls) => Either::Right(Box::new(tls.acceptor.accept(socket).await?.into())),
             };
-            self.exchange_proofs(socket, false).await
+            let mut connection = self.exchange_proofs(socket, false).await?;
+            connection.send(&self.advertised_address).await?;
+            Ok(connection)
         })
         .await
     }

@@ -206,14 +206,26 @@ async fn open_first_stream(
     primary: &PrimaryView,
     origin: Option<&NodeAddress>,
 ) -> Result<Stream, StreamEnd> {
+    let mut slow_upstreams = Vec::new();
     let upstreams = [&primary.upstream].into_iter().chain(origin);
     for upstream in upstreams.filter(|upstream| **upstream != primary.address) {
         let stream = Stream::open(context, upstream, primary);
-        if let Ok(Ok(stream)) = tokio::time::timeout(UPSTREAM_RETRY_INTERVAL, stream).await {
-            return Ok(stream);
+        match tokio::time::timeout(UPSTREAM_RETRY_INTERVAL, stream).await {
+            Ok(Ok(stream)) => return Ok(stream),
+            Ok(Err(_)) => {}
+            Err(_) => slow_upstreams.push(upstream),
         }
     }
-    Stream::open(context, &primary.address, primary).await
+    let result = Stream::open(context, &primary.address, primary).await;
+    if matches!(result, Err(StreamEnd::Purged)) {
+        // A distant node may be the only one with the entries, and the alternative is a new sync.
+        for upstream in slow_upstreams {
+            if let Ok(stream) = Stream::open(context, upstream, primary).await {
+                return Ok(stream);
+            }
+        }
+    }
+    result
 }
 
 /// Resolves once the assigned upstream node differs from `current_upstream` and can take over.
