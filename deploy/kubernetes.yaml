@@ -105,9 +105,7 @@ spec:
         - name: vecgraft
           image: vecgraft:0.1.0
           env:
-            - name: POD_IP
-              valueFrom: { fieldRef: { fieldPath: status.podIP } }
-            - { name: VECGRAFT_ADVERTISE, value: "$(POD_IP):6379" }
+            # Without VECGRAFT_ADVERTISE, a replica announces the pod's IP address.
             - name: VECGRAFT_REPLICA_OF
               value: vecgraft-voter-0.vecgraft-voter:6379,vecgraft-voter-1.vecgraft-voter:6379,vecgraft-voter-2.vecgraft-voter:6379
             - { name: VECGRAFT_PASSWORD_FILE, value: /secret/password }

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
-import Redis from "ioredis";
 import * as support from "./support.js";
+
+// ioredis, or a package with its interface.
+const { default: Redis } = await import(process.env.CLIENT_PACKAGE ?? "ioredis");
 
 function connectThroughSentinel(options) {
   const client = new Redis({ name: "vecgraft", sentinels: support.addresses, ...options });
@@ -39,4 +41,20 @@ async function runReplica() {
   await support.readUntilStopped(async () => assert.equal(await client.hlen("0"), 1));
 }
 
-await support.runScenario({ documents: runDocuments, failover: runFailover, replica: runReplica });
+// Writes without retrying, as most applications do, and reports how many writes failed.
+async function runPlannedFailover(options) {
+  const client = connectThroughSentinel({ disableClientInfo: true, ...options });
+  await client.hset("steps", "first", 1);
+  await support.reportStep("written");
+  let failureCount = 0;
+  for (let n = 0; n < 100; n++) await client.hset("steps", n, 1).catch(() => failureCount++);
+  await support.reportStep(`${failureCount} failed`);
+}
+
+await support.runScenario({
+  documents: runDocuments,
+  failover: runFailover,
+  planned_failover: runPlannedFailover,
+  planned_failover_without_role_check: () => runPlannedFailover({ enableReadyCheck: false }),
+  replica: runReplica,
+});

@@ -1,4 +1,4 @@
-"""node-redis and ioredis. The assertions on replies are in the .js files beside this one."""
+"""node-redis, ioredis and iovalkey. The assertions on replies are in the .js files here."""
 
 import contextlib
 import subprocess
@@ -63,6 +63,29 @@ def test_follow_failovers_through_sentinel(cluster: Cluster, name: str) -> None:
         script.wait_for_step("written")
         script.resume()
     assert cluster.wait_for_primary().execute("HLEN", "steps") == 3
+
+
+@pytest.mark.parametrize("package", ["ioredis", "ioredis5", "iovalkey"])
+@pytest.mark.parametrize(
+    ("scenario", "failure_count"),
+    [("planned_failover", 0), ("planned_failover_without_role_check", 1)],
+)
+def test_move_unnamed_clients_to_the_new_primary(
+    cluster: Cluster,
+    monkeypatch: pytest.MonkeyPatch,
+    package: str,
+    scenario: str,
+    failure_count: int,
+) -> None:
+    monkeypatch.setenv("CLIENT_PACKAGE", package)
+    voters = cluster.start_voters()
+    with run_script("ioredis.js", scenario, voters) as script:
+        script.wait_for_step("written")
+        voters[0].execute("FAILOVER")
+        script.resume()
+        script.wait_for_step(f"{failure_count} failed")
+        script.resume()
+    assert cluster.wait_for_primary().execute("HLEN", "steps") == 101 - failure_count
 
 
 @pytest.mark.parametrize("name", SCRIPTS)

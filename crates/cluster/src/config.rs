@@ -18,6 +18,8 @@ pub struct NodeConfig {
     pub voters: Vec<NodeAddress>,
     /// Refuses writes while this node is the only voter.
     pub requires_durable: bool,
+    /// Lag above which the node reports that it is not ready.
+    pub ready_max_lag_ms: u64,
     pub stores_vectors_on_disk: bool,
     pub memory_limit_bytes: u64,
     /// Log bytes kept for returning replicas beyond what recovery needs, or the log's default.

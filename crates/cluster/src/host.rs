@@ -68,6 +68,6 @@ impl TransferHost for NodeHost {
     }
 
     fn list_nodes(&self) -> Vec<NodeStatus> {
-        self.context.topology.list_nodes(self.context.get_status())
+        self.context.list_nodes()
     }
 }

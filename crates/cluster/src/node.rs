@@ -89,10 +89,10 @@ impl Node {
         self.context.get_status()
     }
 
-    /// Returns the running nodes of the cluster, this one included, ordered by address. While no
-    /// primary is reachable, the entries for other nodes are the last ones received.
+    /// Returns the running nodes of the cluster, this one included, and the voters that are
+    /// unreachable, ordered by address.
     pub fn list_nodes(&self) -> Vec<NodeStatus> {
-        self.context.topology.list_nodes(self.get_status())
+        self.context.list_nodes()
     }
 
     /// Adds to the search rate in this node's status.

@@ -14,6 +14,26 @@ impl Context {
             .or(connected_primary)
     }
 
+    /// Returns the configured voters. A node outside the Raft group knows them from the primary.
+    pub fn list_voters(&self) -> Vec<NodeAddress> {
+        let consensus = self.get_consensus_status();
+        let reported_voters = self.topology.list_reported_voters();
+        let prefers_reported = match consensus.role {
+            Role::Leader { .. } | Role::Follower => false,
+            Role::Recovering => self.topology.get_primary().is_some(),
+            Role::Observer => !reported_voters.is_empty(),
+        };
+        match prefers_reported {
+            true => reported_voters,
+            false => consensus.voters,
+        }
+    }
+
+    pub fn list_nodes(&self) -> Vec<NodeStatus> {
+        let voters = self.list_voters();
+        self.topology.list_nodes(self.get_status(), &voters)
+    }
+
     pub fn describe_loading(&self) -> CommandError {
         let status = self.get_status();
         let mut text = format!(
@@ -53,7 +73,6 @@ impl Context {
         let consensus = self.get_consensus_status();
         let lifecycle = self.local.get_lifecycle();
         let cursor = self.local.get_cursor();
-        let is_leader = matches!(consensus.role, Role::Leader { .. });
         let role = match consensus.role {
             Role::Leader { .. }
                 if self.writes.is_accepting() && lifecycle.stage == Stage::Serving =>
@@ -77,24 +96,23 @@ impl Context {
             self.follower.get_problem(),
             self.topology.get_problem(),
             Some(consensus.detail).filter(|detail| !detail.is_empty()),
+            self.describe_refused_writes(),
         ];
         let lag = match role {
             NodeRole::Primary => Duration::ZERO,
             _ => self.topology.get_lag(cursor.log_index),
         };
         let primary_address = self.get_primary_address();
-        let voter_count = match self.topology.get_primary() {
-            Some(primary) if !is_leader => primary.voters.len(),
-            _ => consensus.voters.len(),
-        };
         // A redo holds the store's lock almost without a break. The threads that accept connections
         // and answer probes call this method, and must not wait for it.
         let store = (lifecycle.store.as_deref()).filter(|_| lifecycle.stage != Stage::Redoing);
-        NodeStatus {
+        let mut status = NodeStatus {
             address: self.config.address.clone(),
             role,
             is_recovering: matches!(consensus.role, Role::Recovering),
             state,
+            is_ready: false,
+            age_ms: 0,
             detail: problems
                 .into_iter()
                 .flatten()
@@ -108,7 +126,7 @@ impl Context {
             last_sync_mode: lifecycle.sync_mode,
             rebuild_count: lifecycle.rebuild_count,
             holds_shared_graph: store.is_some_and(|store| store.holds_shared_graph()),
-            is_durable: voter_count >= 2,
+            is_durable: self.list_voters().len() >= 2,
             upstream_address: match consensus.role {
                 Role::Follower => primary_address.clone(),
                 _ => self.follower.get_upstream(),
@@ -118,7 +136,46 @@ impl Context {
                 .restore_progress
                 .or_else(|| self.transfer.get()?.get_progress()),
             searches_per_second: self.search_rate.get_rate(),
+        };
+        let readiness = status.check_ready(self.config.ready_max_lag_ms);
+        status.is_ready = readiness.is_ok();
+        if let Err(reason) = readiness
+            && status.detail.is_empty()
+            && status.sync_progress.is_none()
+        {
+            status.detail = self
+                .describe_wait(&status, lifecycle.stage)
+                .unwrap_or(reason);
         }
+        status
+    }
+
+    fn describe_refused_writes(&self) -> Option<String> {
+        let error = self.consensus.get()?.check_write_quorum().err()?;
+        (error == ProposeError::NoQuorum).then(|| format!("writes are refused: {error}"))
+    }
+
+    /// Says what a node that reports no failure is waiting for, unless it serves.
+    fn describe_wait(&self, status: &NodeStatus, stage: Stage) -> Option<String> {
+        let primary = self.topology.get_primary();
+        Some(match (stage, primary) {
+            (Stage::Serving, _) => return None,
+            (Stage::Restoring, _) => "loading the data directory".to_owned(),
+            (Stage::Redoing, _) => "replaying the log and verifying the data".to_owned(),
+            (Stage::Rebuilding, _) => "rebuilding the graph".to_owned(),
+            _ if self.is_leader() => "applying the log before accepting writes".to_owned(),
+            (_, None) => "waiting for a primary".to_owned(),
+            (_, Some(primary)) if status.state == ServingState::Syncing => {
+                format!("waiting for data from the primary {}", primary.address)
+            }
+            (_, Some(primary)) if primary.confirmed_index.is_none() => {
+                format!(
+                    "waiting for the primary {} to reach a quorum",
+                    primary.address
+                )
+            }
+            (_, Some(primary)) => format!("catching up with the primary {}", primary.address),
+        })
     }
 }
 

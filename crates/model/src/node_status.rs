@@ -23,6 +23,8 @@ pub enum ServingState {
     Syncing,
     CatchingUp,
     Rebuilding,
+    /// Only in another node's list: a voter that has stopped reporting.
+    Unreachable,
 }
 
 impl ServingState {
@@ -32,6 +34,7 @@ impl ServingState {
             Self::Syncing => "syncing",
             Self::CatchingUp => "catching_up",
             Self::Rebuilding => "rebuilding",
+            Self::Unreachable => "unreachable",
         }
     }
 }
@@ -85,7 +88,11 @@ pub struct NodeStatus {
     /// True for a voter that neither votes nor counts toward a commit yet.
     pub is_recovering: bool,
     pub state: ServingState,
-    /// Why the node is not serving or not following, for operators. Empty otherwise.
+    /// True if the node serves with a lag within its `--ready-max-lag-ms`.
+    pub is_ready: bool,
+    /// Time since the node reported this status.
+    pub age_ms: u64,
+    /// Why the node is not ready, not following or refusing writes, for operators. Empty otherwise.
     pub detail: String,
     pub position: Position,
     pub applied_index: LogIndex,
@@ -103,4 +110,30 @@ pub struct NodeStatus {
     pub upstream_address: Option<NodeAddress>,
     pub sync_progress: Option<SyncProgress>,
     pub searches_per_second: u64,
+}
+
+impl NodeStatus {
+    pub fn is_voter(&self) -> bool {
+        self.role != NodeRole::ReadReplica
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.state != ServingState::Unreachable
+    }
+
+    /// True for a voter that runs and has recovered.
+    pub fn is_voting(&self) -> bool {
+        self.is_voter() && self.is_reachable() && !self.is_recovering
+    }
+
+    /// Says why the node should receive no reads under the limit `max_lag_ms`, if so.
+    pub fn check_ready(&self, max_lag_ms: u64) -> Result<(), String> {
+        if self.state != ServingState::Serving {
+            Err(format!("state is {}", self.state.get_name()))
+        } else if self.lag_ms > max_lag_ms {
+            Err(format!("lag_ms exceeds --ready-max-lag-ms {max_lag_ms}"))
+        } else {
+            Ok(())
+        }
+    }
 }

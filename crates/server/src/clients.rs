@@ -29,6 +29,8 @@ pub struct Client {
     pub busy_ns: AtomicU64,
     /// Woken after `request_close`.
     pub waker: AtomicWaker,
+    /// The last reply to `ROLE` or `INFO` said that this node is the primary.
+    pub expects_primary: AtomicBool,
     loop_index: AtomicUsize,
     is_closing: AtomicBool,
     is_evicted: AtomicBool,
@@ -119,6 +121,7 @@ impl ClientRegistry {
             busy_ns: AtomicU64::new(0),
             waker: AtomicWaker::new(),
             loop_index: AtomicUsize::new(loop_index),
+            expects_primary: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
             is_evicted: AtomicBool::new(false),
             buffer_bytes: AtomicUsize::new(0),

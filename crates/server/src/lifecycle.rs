@@ -87,6 +87,7 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
             .map(EventLoop::start)
             .collect::<Result<_, _>>()?,
         sentinel_events: Default::default(),
+        demotion: Default::default(),
         control_runtime: tokio::runtime::Handle::current(),
         shutdown: Default::default(),
         settings,
@@ -99,7 +100,8 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
         tracing::info!(address = %http_listener.local_addr()?, "listening for HTTP");
         tokio::spawn(http::serve_http(server.clone(), http_listener));
     }
-    tracing::info!(%address, thread_count, version = env!("CARGO_PKG_VERSION"), "listening");
+    let advertised_address = server.node.get_status().address;
+    tracing::info!(%address, advertised_address, thread_count, version = env!("CARGO_PKG_VERSION"), "listening");
     Ok(server)
 }
 

@@ -4,14 +4,14 @@ use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
 use crate::machine;
 use crate::metrics::{CommandKind, HistogramSnapshot};
-use crate::sentinel::SentinelEvents;
+use crate::sentinel::{Demotion, SentinelEvents};
 use crate::settings::Settings;
 use std::sync::Arc;
 use std::time::Instant;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use vecgraft_cluster::Node;
-use vecgraft_model::{CommandError, NodeStatus, ServingState};
+use vecgraft_model::CommandError;
 use vecgraft_store::Store;
 
 pub struct Server {
@@ -22,6 +22,7 @@ pub struct Server {
     pub clients: Arc<ClientRegistry>,
     pub event_loops: Vec<EventLoop>,
     pub sentinel_events: SentinelEvents,
+    pub demotion: Demotion,
     /// Its blocking threads are the pool for expensive reads.
     pub control_runtime: Handle,
     /// Cancelled when shutdown begins.
@@ -42,25 +43,13 @@ impl Server {
             .unwrap_or_else(|_| Err(CommandError::Loading("the node is shutting down".into())))
     }
 
-    /// Says why the node with `status` should receive no reads, if so.
-    pub fn check_ready(&self, status: &NodeStatus) -> Result<(), String> {
-        let max_lag_ms = self.settings.ready_max_lag_ms;
-        if status.state != ServingState::Serving {
-            Err(format!("state is {}", status.state.get_name()))
-        } else if status.lag_ms > max_lag_ms {
-            Err(format!(
-                "lag_ms {} exceeds --ready-max-lag-ms {max_lag_ms}",
-                status.lag_ms
-            ))
-        } else {
-            Ok(())
-        }
-    }
-
     pub fn check_own_readiness(&self) -> Result<(), String> {
         match self.shutdown.is_cancelled() {
             true => Err("shutting down".into()),
-            false => self.check_ready(&self.node.get_status()),
+            false => self
+                .node
+                .get_status()
+                .check_ready(self.settings.ready_max_lag_ms),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Checks the flags against each other and the machine, and resolves their defaults.
 
+use crate::advertised_address::resolve_advertised_address;
 use crate::machine;
 use crate::options::{Durability, Failpoint, ServerOptions, VectorStorage};
 use crate::password::Password;
@@ -72,22 +73,15 @@ impl Settings {
         options: &ServerOptions,
         bound_address: SocketAddr,
     ) -> anyhow::Result<NodeConfig> {
-        let is_clustered = !options.voters.is_empty() || !options.replica_of.is_empty();
-        ensure!(
-            options.advertise.is_some() || !options.bind.is_unspecified() || !is_clustered,
-            "other nodes cannot connect to --bind {}: give --advertise HOST:PORT",
-            options.bind
-        );
-        let address = options
-            .advertise
-            .clone()
-            .unwrap_or(bound_address.to_string());
+        let address = resolve_advertised_address(options.advertise.as_deref(), bound_address)?;
         ensure!(
             options.voters.is_empty() || options.voters.contains(&address),
             "--voters {} does not list this node's address {address}: add it, or set --advertise",
             options.voters.join(",")
         );
         let password = self.password.as_ref().map(Password::get_bytes);
+        let transport =
+            Transport::new(password, self.tls.clone()).with_advertised_address(address.clone());
         Ok(NodeConfig {
             address,
             data_directory: options.data_dir.clone(),
@@ -97,11 +91,12 @@ impl Settings {
             seed_addresses: options.replica_of.clone(),
             voters: options.voters.clone(),
             requires_durable: options.durability == Durability::Durable,
+            ready_max_lag_ms: self.ready_max_lag_ms,
             stores_vectors_on_disk: options.vector_storage == VectorStorage::Disk,
             memory_limit_bytes: self.max_memory_bytes,
             log_retention_bytes: options.log_retention,
             fails_renumbering: options.failpoints.contains(&Failpoint::Renumber),
-            transport: Arc::new(Transport::new(password, self.tls.clone())),
+            transport: Arc::new(transport),
         })
     }
 }

@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use vecgraft_bench::client::ConnectionOptions;
-use vecgraft_model::{NodeRole, NodeStatus};
+use vecgraft_model::{NodeRole, NodeStatus, ServingState};
 
-const HEADER: [&str; 10] = [
+const HEADER: [&str; 11] = [
     "NODE",
     "ROLE",
     "STATE",
@@ -14,6 +14,7 @@ const HEADER: [&str; 10] = [
     "LAG",
     "SEARCHES/S",
     "LAST SYNC",
+    "AGE",
     "",
 ];
 
@@ -37,12 +38,33 @@ pub fn run_status(options: StatusOptions) -> Result<()> {
     if options.json {
         println!("{}", reply.get_text()?);
     } else {
-        print!(
-            "{}",
-            format_table(serde_json::from_slice(reply.get_bytes()?)?)
-        );
+        let nodes: Vec<NodeStatus> = serde_json::from_slice(reply.get_bytes()?)?;
+        let problems = list_problems(&nodes);
+        print!("{}", format_table(nodes));
+        for problem in problems {
+            println!("warning: {problem}");
+        }
     }
     Ok(())
+}
+
+fn is_lagging(node: &NodeStatus) -> bool {
+    node.state == ServingState::Serving && !node.is_ready
+}
+
+fn list_problems(nodes: &[NodeStatus]) -> Vec<String> {
+    let mut problems = Vec::new();
+    if nodes.iter().all(|node| node.role != NodeRole::Primary) {
+        problems.push("no primary: writes are refused".to_owned());
+    }
+    for node in nodes {
+        if !node.is_reachable() {
+            problems.push(format!("the voter {} is unreachable", node.address));
+        } else if is_lagging(node) {
+            problems.push(format!("{} lags and fails /ready", node.address));
+        }
+    }
+    problems
 }
 
 fn format_table(mut nodes: Vec<NodeStatus>) -> String {
@@ -107,16 +129,24 @@ fn format_row(node: &NodeStatus, depth: usize) -> Row {
     let indent = depth
         .checked_sub(1)
         .map(|level| format!("{}└ ", "  ".repeat(level)));
+    let format_if_reachable = |text: &dyn ToString| match node.is_reachable() {
+        true => text.to_string(),
+        false => "-".to_owned(),
+    };
     [
         indent.unwrap_or_default() + &node.address,
         role.to_owned(),
-        node.state.get_name().to_owned(),
-        node.shard_count.to_string(),
-        node.key_count.to_string(),
-        node.position.to_string(),
-        format!("{} ms", node.lag_ms),
-        node.searches_per_second.to_string(),
-        node.last_sync_mode.get_name().to_owned(),
+        match is_lagging(node) {
+            true => "serving, not ready".to_owned(),
+            false => node.state.get_name().to_owned(),
+        },
+        format_if_reachable(&node.shard_count),
+        format_if_reachable(&node.key_count),
+        format_if_reachable(&node.position),
+        format_if_reachable(&format!("{} ms", node.lag_ms)),
+        format_if_reachable(&node.searches_per_second),
+        format_if_reachable(&node.last_sync_mode.get_name()),
+        format!("{:.1} s", node.age_ms as f64 / 1e3),
         progress.unwrap_or_default() + &node.detail,
     ]
 }

@@ -3,7 +3,7 @@
 //! Invariant: a node neither registers with, nor publishes the view of, a primary whose history has
 //! lost writes that the node holds.
 
-use super::messages::{Poll, PollReply, Report};
+use super::messages::{Poll, PollReply, Redirect, Report};
 use super::{POLL_INTERVAL, PrimaryView};
 use crate::context::Context;
 use futures_util::StreamExt;
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::time::{MissedTickBehavior, sleep};
 use vecgraft_consensus::Role;
-use vecgraft_model::{HistoryRelation, NodeAddress, NodeStatus, Position};
+use vecgraft_model::{HistoryRelation, NodeAddress, NodeRole, NodeStatus, Position};
 use vecgraft_transport::{PeerConnection, Service, TransportError};
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -29,7 +29,7 @@ enum PollError {
     #[error("{0}")]
     Transport(#[from] TransportError),
     #[error("it is not the primary")]
-    Redirected(Vec<NodeAddress>),
+    Redirected(Box<Redirect>),
     #[error(
         "its history lacks this node's writes after position {0}, so it may have an old disk; \
          this node keeps its data: send it FAILOVER FORCE once that primary is stopped, or empty \
@@ -48,6 +48,7 @@ struct Session {
     connection: PeerConnection,
     view: Option<PrimaryView>,
     nodes: Option<Vec<NodeStatus>>,
+    voters: Vec<NodeAddress>,
 }
 
 pub(crate) async fn run_client(context: Arc<Context>) {
@@ -96,8 +97,8 @@ async fn find_primary(context: &Context, candidates: &mut BTreeSet<NodeAddress>)
     let mut probed_addresses = BTreeSet::from([context.config.address.clone()]);
     let mut new_addresses: Vec<_> = candidates.iter().cloned().collect();
     new_addresses.extend(context.get_consensus_status().leader_address);
-    let known_nodes = context.topology.known_nodes.lock().clone();
-    new_addresses.extend(known_nodes.into_iter().map(|node| node.address));
+    let directory = &context.topology.directory;
+    new_addresses.extend(directory.lock().list_addresses());
     loop {
         for address in new_addresses.drain(..) {
             if probed_addresses.insert(address.clone()) {
@@ -107,13 +108,19 @@ async fn find_primary(context: &Context, candidates: &mut BTreeSet<NodeAddress>)
         let Some((result, address)) = probes.next().await else {
             return std::future::pending().await;
         };
-        match result {
+        let error = match result {
             Ok(session) => return session,
-            Err(PollError::Redirected(addresses)) => {
-                candidates.extend(addresses.iter().cloned());
-                new_addresses = addresses;
+            Err(error) => error,
+        };
+        match error {
+            PollError::Redirected(redirect) => {
+                new_addresses = record_redirect(context, *redirect);
+                candidates.extend(new_addresses.iter().cloned());
             }
-            Err(error) => report_problem(context, &address, &error),
+            _ => {
+                report_problem(context, &address, &error);
+                directory.lock().record_failure(&address);
+            }
         }
         let delay = match candidates.contains(&address) {
             true => PROBE_INTERVAL,
@@ -121,6 +128,19 @@ async fn find_primary(context: &Context, candidates: &mut BTreeSet<NodeAddress>)
         };
         probes.push(probe_after(address, delay));
     }
+}
+
+/// Returns the addresses that `redirect` names.
+fn record_redirect(context: &Context, Redirect { status, voters }: Redirect) -> Vec<NodeAddress> {
+    let addresses = status.primary_address.iter().chain(&voters);
+    let addresses = addresses.cloned().collect();
+    if context.topology.list_reported_voters().is_empty() {
+        context.topology.directory.lock().voters = voters;
+    }
+    let known_voters = context.list_voters();
+    let mut directory = context.topology.directory.lock();
+    directory.renew_status(status, &known_voters, Instant::now());
+    addresses
 }
 
 /// A refusal replaces any recorded problem, and an unreachable node replaces none.
@@ -147,9 +167,12 @@ fn report_problem(context: &Context, address: &str, error: &PollError) {
 async fn probe_node(context: &Context, address: &str) -> Result<Session, PollError> {
     let transport = &context.config.transport;
     let mut session = Session {
-        connection: transport.connect(address, Service::Topology).await?,
+        connection: transport
+            .connect_to_any_node(address, Service::Topology)
+            .await?,
         view: None,
         nodes: None,
+        voters: Vec::new(),
     };
     let poll = Poll {
         needs_nodes: true,
@@ -169,11 +192,15 @@ async fn poll_primary(
     let mut ticks = tokio::time::interval(POLL_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut node_list_time = Instant::now();
+    let mut accepts_writes = false;
     loop {
         if let Some(nodes) = session.nodes.take() {
-            *topology.known_nodes.lock() = nodes;
             node_list_time = Instant::now();
-            candidates.extend(session.view.iter().flat_map(|v| v.voters.iter().cloned()));
+            accepts_writes = nodes.iter().any(|node| node.role == NodeRole::Primary);
+            candidates.extend(session.voters.iter().cloned());
+            let mut directory = topology.directory.lock();
+            directory.replace_statuses(nodes, node_list_time);
+            directory.voters.clone_from(&session.voters);
         }
         topology
             .primary
@@ -186,7 +213,8 @@ async fn poll_primary(
                 status: context.get_status(),
                 can_relay: log_lag <= MAX_RELAY_LAG && context.log.get_bounds().last_index > 0,
             }),
-            needs_nodes: node_list_time.elapsed() >= NODE_LIST_INTERVAL,
+            // Sentinel clients wait for the list in which a new primary accepts writes.
+            needs_nodes: !accepts_writes || node_list_time.elapsed() >= NODE_LIST_INTERVAL,
             query_samples: store.map_or_else(Vec::new, |store| store.take_query_samples()),
         };
         if let Err(error) = session.send_poll(context, &poll).await {
@@ -202,7 +230,7 @@ impl Session {
         let send_time = Instant::now();
         self.connection.send(poll).await?;
         let reply = match self.connection.receive_unless_idle(POLL_TIMEOUT).await? {
-            PollReply::Redirect { candidates } => return Err(PollError::Redirected(candidates)),
+            PollReply::Redirect(redirect) => return Err(PollError::Redirected(redirect)),
             PollReply::Primary(reply) => *reply,
         };
         let previous_lineage = self.view.take().map(|view| view.lineage);
@@ -213,7 +241,6 @@ impl Session {
             position: reply.position,
             confirmed_index: reply.confirmed_index,
             upstream: reply.upstream,
-            voters: reply.voters,
         };
         match history.map(|(lineage, position)| view.relate_history(&lineage, position)) {
             Some(HistoryRelation::Diverged { fork_position }) => {
@@ -229,6 +256,7 @@ impl Session {
         }
         self.view = Some(view);
         self.nodes = reply.nodes;
+        self.voters = reply.voters;
         Ok(())
     }
 }

@@ -23,10 +23,15 @@ pub(super) struct Report {
 #[derive(Serialize, Deserialize)]
 pub(super) enum PollReply {
     Primary(Box<PrimaryReply>),
-    /// The node is not a primary with a loaded store. It names nodes that may be.
-    Redirect {
-        candidates: Vec<NodeAddress>,
-    },
+    /// The node is not a primary with a loaded store.
+    Redirect(Box<Redirect>),
+}
+
+/// Names the nodes that may be the primary: `status.primary_address` and `voters`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Redirect {
+    pub status: NodeStatus,
+    pub voters: Vec<NodeAddress>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 //! answers with its commit index, the list of nodes, and the upstream node to stream from.
 
 mod client;
+mod directory;
 mod lag;
 mod messages;
 mod registry;
@@ -13,6 +14,7 @@ pub(crate) use client::run_client;
 pub(crate) use registry::compute_tree_level;
 pub(crate) use server::answer_polls;
 
+use directory::Directory;
 use lag::LagTracker;
 use parking_lot::Mutex;
 use registry::Registry;
@@ -35,7 +37,6 @@ pub(crate) struct PrimaryView {
     pub confirmed_index: Option<LogIndex>,
     /// The node from which this one should receive the stream.
     pub upstream: NodeAddress,
-    pub voters: Vec<NodeAddress>,
 }
 
 impl PrimaryView {
@@ -58,8 +59,7 @@ pub(crate) struct Topology {
     primary: watch::Sender<Option<Arc<PrimaryView>>>,
     /// Set while this node leads: the commit index that a quorum confirmed for its term.
     own_confirmed_index: Mutex<Option<LogIndex>>,
-    /// The nodes that the primary listed last.
-    known_nodes: Mutex<Vec<NodeStatus>>,
+    directory: Mutex<Directory>,
     registry: Mutex<Registry>,
     lag: Mutex<LagTracker>,
     problem: Mutex<Option<String>>,
@@ -70,7 +70,7 @@ impl Topology {
         Self {
             primary: watch::Sender::default(),
             own_confirmed_index: Mutex::default(),
-            known_nodes: Mutex::default(),
+            directory: Mutex::new(Directory::new(Instant::now())),
             registry: Mutex::default(),
             lag: Mutex::new(LagTracker::new(Instant::now())),
             problem: Mutex::default(),
@@ -120,19 +120,30 @@ impl Topology {
         self.problem.lock().clone()
     }
 
-    /// Returns the nodes that are known to be running, ordered by address.
-    pub fn list_nodes(&self, own_status: NodeStatus) -> Vec<NodeStatus> {
-        let mut nodes = if own_status.primary_address.as_ref() == Some(&own_status.address) {
-            self.registry.lock().list_statuses(Instant::now())
-        } else {
-            self.known_nodes.lock().clone()
+    /// Returns the voters that another node named last.
+    pub fn list_reported_voters(&self) -> Vec<NodeAddress> {
+        self.directory.lock().voters.clone()
+    }
+
+    /// Returns the nodes that have reported recently and all of `voters`, ordered by address.
+    pub fn list_nodes(&self, own_status: NodeStatus, voters: &[NodeAddress]) -> Vec<NodeStatus> {
+        let now = Instant::now();
+        let primary_address = own_status.primary_address.as_ref();
+        let mut nodes = match primary_address == Some(&own_status.address) {
+            true => self.registry.lock().list_statuses(now),
+            false => self.directory.lock().list_recent_statuses(now),
         };
         nodes.retain(|node| {
-            let is_former_primary = node.role == NodeRole::Primary
-                && own_status.primary_address.as_ref() != Some(&node.address);
+            let is_former_primary =
+                node.role == NodeRole::Primary && primary_address != Some(&node.address);
             node.address != own_status.address && !is_former_primary
         });
         nodes.push(own_status);
+        for voter in voters {
+            if nodes.iter().all(|node| node.address != *voter) {
+                nodes.push(self.directory.lock().describe_lost_voter(voter, now));
+            }
+        }
         nodes.sort_by(|left, right| left.address.cmp(&right.address));
         nodes
     }

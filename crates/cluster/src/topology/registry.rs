@@ -63,7 +63,11 @@ impl Registry {
     pub fn list_statuses(&mut self, now: Instant) -> Vec<NodeStatus> {
         self.remove_expired(now);
         let members = self.members.iter();
-        members.map(|member| member.report.status.clone()).collect()
+        let get_status = |member: &Member| NodeStatus {
+            age_ms: now.duration_since(member.report_time).as_millis() as u64,
+            ..member.report.status.clone()
+        };
+        members.map(get_status).collect()
     }
 
     /// Returns the upstream of `address`, or of a node that is about to register. `None` stands for

@@ -1,6 +1,6 @@
 //! Answers the polls of one other node.
 
-use super::messages::{Poll, PollReply, PrimaryReply};
+use super::messages::{Poll, PollReply, PrimaryReply, Redirect};
 use crate::NodeError;
 use crate::context::Context;
 use std::time::{Duration, Instant};
@@ -41,14 +41,12 @@ pub(crate) async fn answer_polls(
 
 async fn answer_poll(context: &Context, session: &mut Session, poll: Poll) -> PollReply {
     let topology = &context.topology;
-    let voters = context.get_consensus_status().voters;
+    let voters = context.list_voters();
     let is_primary = context.is_leader() && !context.is_forced_history_pending();
     let history = context.local.get_history().filter(|_| is_primary);
     let Some((lineage, position)) = history else {
-        let candidates = context.get_primary_address().into_iter().chain(voters);
-        return PollReply::Redirect {
-            candidates: candidates.collect(),
-        };
+        let status = context.get_status();
+        return PollReply::Redirect(Box::new(Redirect { status, voters }));
     };
     let nonce = lineage.get_latest_nonce();
     let is_new_term = session.sent_nonce.replace(nonce) != Some(nonce);
@@ -64,6 +62,8 @@ async fn answer_poll(context: &Context, session: &mut Session, poll: Poll) -> Po
         let mut registry = topology.registry.lock();
         if let Some(report) = poll.report {
             session.peer_address = Some(report.status.address.clone());
+            let status = report.status.clone();
+            topology.directory.lock().add_status(status, Instant::now());
             registry.add_report(report, Instant::now());
         }
         registry.assign_upstream(session.peer_address.as_deref())
@@ -76,9 +76,7 @@ async fn answer_poll(context: &Context, session: &mut Session, poll: Poll) -> Po
         confirmed_index: session.confirmed_index,
         upstream: upstream.unwrap_or_else(|| address.clone()),
         voters,
-        nodes: poll
-            .needs_nodes
-            .then(|| topology.list_nodes(context.get_status())),
+        nodes: poll.needs_nodes.then(|| context.list_nodes()),
         address,
     }))
 }

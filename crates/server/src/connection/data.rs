@@ -6,6 +6,7 @@ use super::reply_queue::WriteSize;
 use super::transaction::ReplyShape;
 use super::{CloseReason, Connection};
 use crate::metrics::CommandKind;
+use crate::sentinel::is_writing_to_former_primary;
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 use vecgraft_model::{
@@ -88,6 +89,8 @@ impl Connection {
         self.channel
             .wait_for(self.server.node.wait_for_write_capacity())
             .await?;
+        self.has_written_to_former_primary |=
+            is_writing_to_former_primary(&self.server, self.channel.get_client());
         let write = self.server.node.submit(transaction, byte_count);
         self.channel.replies.push_write(write, shape, size);
         Ok(())

@@ -45,7 +45,7 @@ const RETAINED_ARGUMENT_COUNT: usize = 256;
 pub enum CloseReason {
     #[error("the client closed the connection")]
     EndOfInput,
-    #[error("QUIT, CLIENT KILL or shutdown")]
+    #[error("QUIT, CLIENT KILL, demotion or shutdown")]
     CloseRequested,
     #[error("ERR Protocol error: {0}")]
     Protocol(#[from] ProtocolError),
@@ -71,6 +71,8 @@ struct Connection {
     /// Set between `MULTI` and `EXEC`.
     transaction: Option<QueuedTransaction>,
     subscriptions: Option<Subscriptions>,
+    /// The connection closes once the requests that have arrived are answered.
+    has_written_to_former_primary: bool,
     /// Counts toward `--max-clients`.
     _permit: OwnedSemaphorePermit,
 }
@@ -113,6 +115,7 @@ impl Connection {
             arguments: Vec::new(),
             transaction: None,
             subscriptions: None,
+            has_written_to_former_primary: false,
             _permit: permit,
         })
     }
@@ -170,6 +173,9 @@ impl Connection {
         loop {
             self.wait_for_input().await?;
             self.execute_buffered_requests().await?;
+            if self.has_written_to_former_primary {
+                return Err(CloseReason::CloseRequested);
+            }
             let loop_index = self.channel.get_client().get_loop_index();
             if loop_index != self.channel.loop_index {
                 return Ok(loop_index);
@@ -317,9 +323,11 @@ impl Connection {
     async fn execute_node_command(&mut self, command: NodeCommand) -> Result<(), CloseReason> {
         self.channel.finish_writes().await?;
         let written_position = self.channel.replies.get_last_write_position();
+        let client_id = self.channel.get_client().id;
         let is_abandonable = matches!(command, NodeCommand::Wait { .. });
         let is_shutdown = matches!(command, NodeCommand::Shutdown);
-        let execution = execute_node_command(self.server.clone(), command, written_position);
+        let execution =
+            execute_node_command(self.server.clone(), client_id, command, written_position);
         let reply = match is_abandonable {
             true => self.channel.wait_while_open(execution).await?,
             // A task of its own, so that a broken connection cannot interrupt a failover halfway.

@@ -5,7 +5,9 @@ use crate::metrics::{BUCKET_BOUNDS_US, CommandKind};
 use crate::server::Server;
 use std::fmt::Display;
 use std::sync::atomic::Ordering::Relaxed;
-use vecgraft_model::{IndexInfo, NodeRole, ReadCommand, Reply, ServingState, VectorFieldInfo};
+use vecgraft_model::{
+    IndexInfo, NodeRole, NodeStatus, ReadCommand, Reply, ServingState, VectorFieldInfo,
+};
 
 #[derive(Default)]
 struct MetricsText(String);
@@ -51,6 +53,10 @@ pub(super) fn format_metrics(server: &Server) -> String {
 
 fn write_replication_metrics(text: &mut MetricsText, server: &Server) {
     let status = server.node.get_status();
+    let nodes = server.node.list_nodes();
+    let count_nodes = |is_counted: fn(&NodeStatus) -> bool| {
+        nodes.iter().filter(|node| is_counted(node)).count() as u64
+    };
     let progress = status.sync_progress.unwrap_or_default();
     for (name, help, value) in [
         (
@@ -67,6 +73,21 @@ fn write_replication_metrics(text: &mut MetricsText, server: &Server) {
             "is_ready",
             "1 while /ready succeeds.",
             u64::from(server.check_own_readiness().is_ok()),
+        ),
+        (
+            "has_primary",
+            "1 while this node knows of a primary that accepts writes.",
+            count_nodes(|node| node.role == NodeRole::Primary),
+        ),
+        (
+            "voters",
+            "Configured voters.",
+            count_nodes(NodeStatus::is_voter),
+        ),
+        (
+            "voting_voters",
+            "Voters that are reachable and have recovered.",
+            count_nodes(NodeStatus::is_voting),
         ),
         (
             "position",

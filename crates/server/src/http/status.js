@@ -12,6 +12,8 @@ const SYNC_MODE_NAMES = {
 };
 
 const formatCount = (count) => count.toLocaleString("en-US");
+const isUnreachable = (node) => node.state === "unreachable";
+const isLagging = (node) => node.state === "serving" && !node.is_ready;
 
 function formatBytes(byteCount) {
   const exponent = Math.min(4, Math.floor(Math.log10(Math.max(byteCount, 1)) / 3));
@@ -50,11 +52,14 @@ function createRow([node, branch]) {
     Object.assign(row.insertCell(), { textContent, className });
   addCell(branch + node.address, "address");
   addCell(ROLE_NAMES[node.role]);
-  addCell(node.state.replace("_", " "), `state ${node.state}`);
-  addCell(formatCount(node.shard_count), "number");
-  addCell(formatCount(node.position), "number");
-  addCell(`${formatCount(node.lag_ms)} ms`, "number");
-  addCell(formatCount(node.searches_per_second), "number");
+  if (isLagging(node)) addCell("serving, not ready", "state");
+  else addCell(node.state.replace("_", " "), `state ${node.state}`);
+  const addNumberCell = (text) => addCell(isUnreachable(node) ? "–" : text, "number");
+  addNumberCell(formatCount(node.shard_count));
+  addNumberCell(formatCount(node.position));
+  addNumberCell(`${formatCount(node.lag_ms)} ms`);
+  addNumberCell(formatCount(node.searches_per_second));
+  addCell(`${(node.age_ms / 1000).toFixed(1)} s`, "number");
   const progress = node.sync_progress;
   const syncCell = addCell(node.detail || SYNC_MODE_NAMES[node.last_sync_mode], "sync");
   if (progress) {
@@ -71,10 +76,20 @@ function setText(id, text) {
 
 function renderNodes(nodes) {
   const primary = nodes.find((node) => node.role === "Primary");
-  const servingCount = nodes.filter((node) => node.state === "serving").length;
+  const readyCount = nodes.filter((node) => node.is_ready).length;
+  const voters = nodes.filter((node) => node.role !== "ReadReplica");
+  const votingCount = voters.filter((node) => !isUnreachable(node) && !node.is_recovering).length;
+  const problems = [
+    ...(primary ? [] : ["No primary: writes are refused."]),
+    ...nodes.filter(isUnreachable).map((node) => `The voter ${node.address} is unreachable.`),
+    ...nodes.filter(isLagging).map((node) => `${node.address} lags and fails /ready.`),
+  ];
+  const createItem = (textContent) => Object.assign(document.createElement("li"), { textContent });
+  document.getElementById("problems").replaceChildren(...problems.map(createItem));
+  setText("voters", `${votingCount} of ${voters.length}`);
   setText("primary", primary?.address ?? "none");
-  setText("serving", `${servingCount} of ${nodes.length}`);
-  setText("keys", formatCount((primary ?? nodes[0]).key_count));
+  setText("serving", `${readyCount} of ${nodes.length}`);
+  setText("keys", formatCount(primary?.key_count ?? Math.max(...nodes.map((n) => n.key_count))));
   setText("searches", formatCount(nodes.reduce((sum, node) => sum + node.searches_per_second, 0)));
   document.getElementById("nodes").replaceChildren(...listTreeRows(nodes).map(createRow));
 }

@@ -1,8 +1,10 @@
 //! Formats the reply to `INFO`.
 
 use super::REDIS_VERSION;
+use crate::clients::Client;
 use crate::machine;
 use crate::metrics::CommandKind;
+use crate::sentinel::record_role_reply;
 use crate::server::Server;
 use bytes::Bytes;
 use std::fmt::Display;
@@ -31,7 +33,11 @@ impl InfoText {
     }
 }
 
-pub(super) fn format_info(server: &Server, requested_sections: &[Bytes]) -> String {
+pub(super) fn format_info(
+    server: &Server,
+    client: &Client,
+    requested_sections: &[Bytes],
+) -> String {
     let is_requested = |name: &str| {
         requested_sections
             .iter()
@@ -42,6 +48,9 @@ pub(super) fn format_info(server: &Server, requested_sections: &[Bytes]) -> Stri
             .into_iter()
             .any(is_requested);
     let status = server.node.get_status();
+    if includes_all || is_requested("replication") {
+        record_role_reply(server, client, &status);
+    }
     let sections = SECTIONS
         .iter()
         .filter(|(name, _)| includes_all || is_requested(name));
@@ -140,6 +149,12 @@ fn write_replication_section(text: &mut InfoText, server: &Server, status: &Node
         _ => "voting",
     };
     text.write_field("voter_state", voter_state);
+    text.write_field("is_ready", u8::from(server.check_own_readiness().is_ok()));
+    let nodes = server.node.list_nodes();
+    let count_nodes =
+        |is_counted: fn(&NodeStatus) -> bool| nodes.iter().filter(|node| is_counted(node)).count();
+    text.write_field("voter_count", count_nodes(NodeStatus::is_voter));
+    text.write_field("voting_voter_count", count_nodes(NodeStatus::is_voting));
     text.write_field("rebuild_count", status.rebuild_count);
     text.write_field("holds_shared_graph", u8::from(status.holds_shared_graph));
     if let Ok(store) = server.node.get_serving_store() {
@@ -148,7 +163,7 @@ fn write_replication_section(text: &mut InfoText, server: &Server, status: &Node
     if status.role == NodeRole::Primary {
         text.write_field(
             "connected_slaves",
-            server.node.list_nodes().len().saturating_sub(1),
+            count_nodes(NodeStatus::is_reachable) - 1,
         );
     } else {
         if let Some((host, port)) = status.primary_address.as_deref().map(split_address) {

@@ -2,10 +2,12 @@
 
 mod info;
 
+use crate::clients::Client;
 use crate::sentinel;
 use crate::server::Server;
 use bytes::Bytes;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 use vecgraft_model::{CommandError, GlobPattern, NodeRole, Position, Reply, ServingState};
 use vecgraft_protocol::{NodeCommand, build_map, build_text};
@@ -25,13 +27,18 @@ pub enum NodeReply {
 /// `written_position` is the position of the connection's last write.
 pub async fn execute_node_command(
     server: Arc<Server>,
+    client_id: u64,
     command: NodeCommand,
     written_position: Position,
 ) -> Result<NodeReply, CommandError> {
     let (server, node) = (&*server, &server.node);
+    let client = server.clients.find_client(client_id);
+    let client = client.ok_or_else(|| CommandError::Invalid("the connection has closed".into()))?;
     Ok(NodeReply::Value(match command {
         NodeCommand::Info { sections } => {
-            return Ok(NodeReply::Text(info::format_info(server, &sections)));
+            return Ok(NodeReply::Text(info::format_info(
+                server, &client, &sections,
+            )));
         }
         NodeCommand::ListClients => {
             let clients = server.clients.list_clients();
@@ -49,7 +56,7 @@ pub async fn execute_node_command(
                     .into(),
             )
         }
-        NodeCommand::Role => describe_role(server),
+        NodeCommand::Role => describe_role(server, &client),
         NodeCommand::Time => {
             let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             Reply::Array(vec![
@@ -73,7 +80,13 @@ pub async fn execute_node_command(
                     .await as i64,
             )
         }
-        NodeCommand::Failover { target } => node.fail_over(target).await.map(|_| Reply::OK)?,
+        NodeCommand::Failover { target } => {
+            // Like `CLIENT KILL`, the demotion spares the connection that causes it.
+            client.expects_primary.store(false, Relaxed);
+            node.fail_over(target).await?;
+            sentinel::check_demotion(server);
+            Reply::OK
+        }
         NodeCommand::ForceFailover => Reply::Status(
             match node.force_failover().await?.may_miss_acknowledged_writes {
                 true => "OK acknowledged writes may be missing",
@@ -82,6 +95,9 @@ pub async fn execute_node_command(
         ),
         NodeCommand::AddVoter(address) => node.add_voter(address).await.map(|()| Reply::OK)?,
         NodeCommand::RemoveVoter(address) => {
+            if address == node.get_status().address {
+                client.expects_primary.store(false, Relaxed);
+            }
             node.remove_voter(address).await.map(|()| Reply::OK)?
         }
         NodeCommand::Backup { name } => {
@@ -110,15 +126,16 @@ pub fn list_modules() -> Reply {
     ])])
 }
 
-fn describe_role(server: &Server) -> Reply {
+fn describe_role(server: &Server, client: &Client) -> Reply {
     let status = server.node.get_status();
+    sentinel::record_role_reply(server, client, &status);
     let position = Reply::Integer(status.position.0 as i64);
     if status.role == NodeRole::Primary {
         let replicas = server
             .node
             .list_nodes()
             .into_iter()
-            .filter(|node| node.address != status.address);
+            .filter(|node| node.address != status.address && node.is_reachable());
         let entries = replicas.map(|replica| {
             let (host, port) = split_address(&replica.address);
             Reply::Array(vec![

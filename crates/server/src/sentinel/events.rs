@@ -2,7 +2,7 @@
 //!
 //! Invariant: a subscriber gets no event for a change that preceded its subscription.
 
-use super::{SERVICE_NAME, Topology};
+use super::{SERVICE_NAME, Topology, check_demotion};
 use crate::server::Server;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -37,6 +37,7 @@ impl Default for SentinelEvents {
 
 pub async fn publish_events(server: Arc<Server>) {
     loop {
+        check_demotion(&server);
         publish_changes(&server);
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -56,22 +57,7 @@ fn publish_changes(server: &Server) {
         // Sending fails only if no client is subscribed.
         let _ = server.sentinel_events.sender.send(event);
     }
-    if published.primary != current.primary
-        && published.primary == Some(server.node.get_status().address)
-    {
-        disconnect_ioredis_clients(server);
-    }
     *published = current;
-}
-
-/// Redis Sentinel disconnects all clients of a demoted primary, and ioredis looks for the new one
-/// only then. Other clients react to `READONLY` or to events, so their searches go on undisturbed.
-fn disconnect_ioredis_clients(server: &Server) {
-    for client in server.clients.list_clients() {
-        if client.labels.lock().library_name.starts_with("ioredis") {
-            client.request_close();
-        }
-    }
 }
 
 impl Topology {
@@ -123,7 +109,7 @@ mod tests {
         Topology {
             primary: Some(primary.into()),
             ready_replicas: [replica.into()].into(),
-            other_voters: Vec::new(),
+            other_voters: Default::default(),
         }
     }
 

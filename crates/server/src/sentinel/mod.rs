@@ -2,12 +2,14 @@
 //!
 //! Every node answers from its own view of the cluster. It takes no part in failover decisions.
 
+mod demotion;
 mod events;
 
+pub use demotion::{Demotion, check_demotion, is_writing_to_former_primary, record_role_reply};
 pub use events::{SentinelEvent, SentinelEvents, publish_events, subscribe_to_events};
 
 use crate::server::Server;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use vecgraft_model::{CommandError, NodeAddress, NodeRole, Reply, quote_bytes};
 use vecgraft_protocol::{SentinelQuery, build_map, build_text};
 use vecgraft_transport::split_address;
@@ -16,27 +18,30 @@ const SERVICE_NAME: &str = "vecgraft";
 
 #[derive(Default)]
 struct Topology {
+    /// Only a node that accepts writes: an elected one may still be loading.
     primary: Option<NodeAddress>,
     ready_replicas: BTreeSet<NodeAddress>,
     /// Read replicas come and go, so clients are told to ask only the voters.
-    other_voters: Vec<NodeAddress>,
+    /// The value tells whether the voter is reachable.
+    other_voters: BTreeMap<NodeAddress, bool>,
 }
 
 impl Topology {
     fn read(server: &Server) -> Self {
         let own_status = server.node.get_status();
-        let mut topology = Self {
-            primary: own_status.primary_address,
-            ..Self::default()
-        };
+        let mut topology = Self::default();
         for status in server.node.list_nodes() {
             let is_self = status.address == own_status.address;
-            if status.role != NodeRole::ReadReplica && !is_self {
-                topology.other_voters.push(status.address.clone());
+            if status.is_voter() && !is_self {
+                let address = status.address.clone();
+                topology.other_voters.insert(address, status.is_reachable());
             }
-            let is_ready =
-                server.check_ready(&status).is_ok() && !(is_self && server.shutdown.is_cancelled());
-            if is_ready && topology.primary.as_ref() != Some(&status.address) {
+            let is_ready = status.is_ready
+                && status.check_ready(server.settings.ready_max_lag_ms).is_ok()
+                && !(is_self && server.shutdown.is_cancelled());
+            if status.role == NodeRole::Primary {
+                topology.primary = Some(status.address);
+            } else if is_ready && own_status.primary_address.as_ref() != Some(&status.address) {
                 topology.ready_replicas.insert(status.address);
             }
         }
@@ -115,7 +120,13 @@ pub fn answer_query(
             topology
                 .other_voters
                 .iter()
-                .map(|address| build_entry(address, address, "sentinel", []))
+                .map(|(address, is_reachable)| {
+                    let flags = match is_reachable {
+                        true => "sentinel",
+                        false => "s_down,sentinel,disconnected",
+                    };
+                    build_entry(address, address, flags, [])
+                })
                 .collect(),
         ),
     })
