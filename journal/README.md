@@ -41,6 +41,7 @@ product as it is.
 - [Choosing the search effort](calibration.md)
 - [Filtered search](filtered-search.md)
 - [Answering at one position: a publish lock and a ring of changes](publish-lock.md)
+- [Reads at a pinned position, with an undo log](pinned-reads.md)
 - [Reads that race with the reuse of a slot](racing-reads.md)
 - [Searches/s at 20M, beside the peers](search-against-peers.md)
 

@@ -1,5 +1,7 @@
 # Answering at one position: a publish lock and a ring of changes
 
+The ring has since been replaced by [an undo log](pinned-reads.md). The lock remains.
+
 ## Problem
 
 A search takes 100 µs to seconds, and 15,000 writes arrive per second. Its answer must be right at

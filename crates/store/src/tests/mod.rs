@@ -5,6 +5,7 @@ pub(crate) mod fixture;
 mod index_lifecycle;
 mod limits;
 mod lookahead;
+mod pinned_reads;
 mod random_history;
 mod records;
 mod reference_model;
