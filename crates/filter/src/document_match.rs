@@ -2,10 +2,9 @@
 //!
 //! Invariant: the result equals that of an index that holds the document.
 
-use crate::index::DocumentFields;
 use crate::numeric_index::parse_numeric_key;
 use crate::predicate::{CompiledFilter, Predicate};
-use crate::segment::visit_terms;
+use crate::segment::{DocumentFields, visit_terms};
 use crate::term_index::Term;
 use crate::tokenizer::split_words;
 use smallvec::SmallVec;
@@ -51,7 +50,9 @@ fn matches_predicate(
             .and_then(parse_numeric_key))
         .is_some_and(|key| keys.contains(&key)),
         Predicate::Missing { field_index } => match definition.fields[*field_index].kind {
-            FieldKind::Vector(_) => document.get_node_id(*field_index).is_none(),
+            FieldKind::Vector(_) => {
+                !document.has_vector(&definition.fields[*field_index].identifier)
+            }
             _ => get_value(*field_index).is_none(),
         },
         Predicate::VectorRange { range_index } => is_in_range(*range_index),

@@ -1,171 +1,163 @@
-//! The filter index of one search index in one shard.
+//! The filter index of one set of rows: a list of segments.
 
 use crate::evaluation::{DocumentSource, Evaluator};
 use crate::numeric_index::LEAST_KEY;
 use crate::predicate::CompiledFilter;
-use crate::segment::{FieldIndex, SEGMENT_DOCUMENT_COUNT, Segment, get_column_node};
+use crate::segment::{
+    DocumentFields, FieldIndex, RowUpdate, SEGMENT_ROW_COUNT, Segment, get_segment_index,
+};
+use rayon::prelude::*;
 use roaring::RoaringBitmap;
 use std::borrow::Cow;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use vecgraft_memory::prefetch_cache_line;
-use vecgraft_model::{IndexDefinition, NodeId};
+use vecgraft_model::IndexDefinition;
 
-const PREFETCH_BATCH_LENGTH: usize = 48;
+/// An estimate reads at most this many segments, at about 1 µs for each term and segment.
+const MAX_ESTIMATE_SEGMENT_COUNT: usize = 16;
 
-/// One version of a document.
-pub trait DocumentFields {
-    /// Returns the value of the hash field `identifier`, which has the type TAG, NUMERIC or TEXT.
-    fn get_value(&self, identifier: &[u8]) -> Option<&[u8]>;
-
-    /// Returns the node that holds the value of the schema's vector field `field_index`.
-    fn get_node_id(&self, field_index: usize) -> Option<NodeId>;
-}
-
-/// Which of a segment's matches are listed.
-#[derive(Clone, Copy)]
-pub enum MatchSubset {
-    All,
-    /// One in this many.
-    Stride(usize),
-    /// Those of the rarest alternatives of each OR, as long as they are about `max_count` in all.
-    Rare {
-        max_count: usize,
-    },
-}
-
-/// Holds one bit per document if the schema has only vector fields.
+/// Holds one bit per row if the schema has only the required vector field.
 pub struct FilterIndex {
     definition: Arc<IndexDefinition>,
+    required_field_index: Option<usize>,
     segments: Vec<Segment>,
     document_count: u64,
-    /// New segments hold members only.
-    defers_fields: bool,
 }
 
 impl FilterIndex {
-    pub fn new(definition: Arc<IndexDefinition>) -> Self {
+    /// `required_field_index` names a VECTOR field that every member has.
+    pub fn new(definition: Arc<IndexDefinition>, required_field_index: Option<usize>) -> Self {
         Self {
             definition,
+            required_field_index,
             segments: Vec::new(),
             document_count: 0,
-            defers_fields: false,
         }
     }
 
-    /// Makes an empty index track members only, for a bulk load. Call [`Self::build_segment`] for
-    /// every segment before any query.
-    pub fn defer_fields(&mut self) {
-        self.defers_fields = true;
-    }
-
-    /// Indexes the fields of a segment's members, several times faster than one document at a
-    /// time. Returns false if there is no such segment; later segments are then not deferred.
+    /// Indexes `documents`, several times faster than one update at a time. Their rows lie in one
+    /// segment, in any order. Pass the result to [`Self::insert_segment`].
     pub fn build_segment<Document: DocumentFields>(
-        &mut self,
+        &self,
         segment_index: usize,
-        get_document: impl Fn(u32) -> Document,
-    ) -> bool {
-        let Some(segment) = self.segments.get_mut(segment_index) else {
-            self.defers_fields = false;
-            return false;
-        };
-        segment.build_fields(&self.definition.fields, get_document);
-        true
+        documents: Vec<(u32, Document)>,
+    ) -> Segment {
+        let mut segment = self.create_segment(segment_index);
+        segment.insert_documents(&self.definition.fields, documents);
+        segment
     }
 
-    /// Replaces `old_document` by `new_document`, where `None` means "not a member". If
-    /// `local_index` is not a member, `old_document` is ignored. Fastest in increasing order.
-    pub fn update_document<Document: DocumentFields>(
+    /// The index must have no member among the rows of `segment`.
+    pub fn insert_segment(&mut self, segment: Segment) {
+        let segment_index = get_segment_index(segment.first_row);
+        self.reserve_segments(segment_index + 1);
+        self.document_count += segment.members.len();
+        self.segments[segment_index] = segment;
+    }
+
+    /// `update.old_document` must have been inserted at that row.
+    #[inline]
+    pub fn update_row<Document: DocumentFields>(&mut self, update: RowUpdate<Document>) {
+        let segment_index = get_segment_index(update.row);
+        self.reserve_segments(segment_index + 1);
+        let segment = &mut self.segments[segment_index];
+        self.document_count -= segment.members.len();
+        segment.update_rows(&self.definition.fields, &[update]);
+        self.document_count += segment.members.len();
+    }
+
+    /// Applies `list_updates(segment_index)` to each of the first `segment_count` segments, on the
+    /// current rayon pool.
+    pub fn update_segments<Document: DocumentFields>(
         &mut self,
-        local_index: u32,
-        old_document: Option<&Document>,
-        new_document: Option<&Document>,
+        segment_count: usize,
+        list_updates: impl Fn(usize) -> Vec<RowUpdate<Document>> + Sync,
     ) {
-        let segment_index = (local_index / SEGMENT_DOCUMENT_COUNT) as usize;
-        while new_document.is_some() && self.segments.len() <= segment_index {
-            let first_local_index = self.segments.len() as u32 * SEGMENT_DOCUMENT_COUNT;
-            let definitions = if self.defers_fields {
-                &[][..]
-            } else {
-                &self.definition.fields
-            };
-            self.segments
-                .push(Segment::new(first_local_index, definitions));
-        }
-        let Some(segment) = self.segments.get_mut(segment_index) else {
-            return;
-        };
-        let was_member = match new_document {
-            Some(_) => !segment.members.insert(local_index),
-            None => segment.members.remove(local_index),
-        };
-        self.document_count =
-            self.document_count + u64::from(new_document.is_some()) - u64::from(was_member);
-        let old_document = old_document.filter(|_| was_member);
-        segment.update_fields(
-            &self.definition.fields,
-            local_index,
-            old_document,
-            new_document,
-        );
+        self.reserve_segments(segment_count);
+        let definitions = &self.definition.fields;
+        (self.segments[..segment_count].par_iter_mut().enumerate())
+            .with_max_len(1)
+            .for_each(|(index, segment)| segment.update_rows(definitions, &list_updates(index)));
+        self.document_count = (self.segments.iter().map(|segment| segment.members.len())).sum();
     }
 
-    pub fn contains_document(&self, local_index: u32) -> bool {
-        self.find_segment(local_index)
-            .is_some_and(|segment| segment.members.contains(local_index))
+    /// Returns and clears, for each segment, the rows at which a document was inserted beside another
+    /// one. Once such a row has a single document, removing and inserting that makes the row exact.
+    pub fn take_contested_rows(&mut self) -> Vec<RoaringBitmap> {
+        let take_rows = |segment: &mut Segment| std::mem::take(&mut segment.contested_rows);
+        self.segments.iter_mut().map(take_rows).collect()
+    }
+
+    #[inline]
+    fn reserve_segments(&mut self, segment_count: usize) {
+        while self.segments.len() < segment_count {
+            self.segments.push(self.create_segment(self.segments.len()));
+        }
+    }
+
+    fn create_segment(&self, segment_index: usize) -> Segment {
+        let definitions = &self.definition.fields;
+        Segment::new(segment_index, definitions, self.required_field_index)
+    }
+
+    pub fn contains_row(&self, row: u32) -> bool {
+        self.find_segment(row)
+            .is_some_and(|segment| segment.members.contains(row))
     }
 
     pub fn get_document_count(&self) -> u64 {
         self.document_count
     }
 
+    /// Returns one more than the index of the last segment that has a member.
     pub fn get_segment_count(&self) -> usize {
-        self.segments.len()
+        (self.segments.iter())
+            .rposition(|segment| !segment.members.is_empty())
+            .map_or(0, |segment_index| segment_index + 1)
     }
 
     /// Returns an estimate, in time proportional to the segment count.
     pub fn get_memory_bytes(&self) -> usize {
-        self.segments.iter().map(Segment::get_memory_bytes).sum()
+        size_of_val(&self.segments[..])
+            + (self.segments.iter().map(Segment::get_memory_bytes)).sum::<usize>()
     }
 
-    /// Returns whether a member matches `filter`. The result for a non-member is unspecified.
+    /// Returns whether `row` is a member that matches `filter`.
     #[inline]
-    pub fn matches_document(
+    pub fn matches_row(
         &self,
         filter: &CompiledFilter,
-        local_index: u32,
+        row: u32,
         source: &impl DocumentSource,
     ) -> bool {
-        self.find_segment(local_index).is_some_and(|segment| {
-            Evaluator { segment, source }.matches_document(&filter.root, local_index)
+        self.find_segment(row).is_some_and(|segment| {
+            Evaluator { segment, source }.matches_row(&filter.root, row)
+                && (filter.implies_membership || segment.members.contains(row))
         })
     }
 
-    /// Appends the addresses of the column entries that `matches_document` reads, for prefetching.
+    /// Calls `visit` with the address of each column entry that `matches_row` reads, for prefetching.
     #[inline]
-    pub fn append_check_addresses(
+    pub fn visit_check_addresses(
         &self,
         filter: &CompiledFilter,
-        local_index: u32,
-        addresses: &mut Vec<*const u8>,
+        row: u32,
+        mut visit: impl FnMut(*const u8),
     ) {
-        let Some(segment) = self.find_segment(local_index) else {
+        let Some(segment) = self.find_segment(row) else {
             return;
         };
-        let offset = local_index % SEGMENT_DOCUMENT_COUNT;
+        let offset = row % SEGMENT_ROW_COUNT;
         for &field_index in &filter.column_fields {
             match &segment.fields[field_index] {
-                FieldIndex::Numeric(numbers) => addresses.push(numbers.get_key_address(offset)),
-                FieldIndex::Terms(terms, _) => {
-                    addresses.push(terms.get_fingerprint_address(offset))
-                }
-                FieldIndex::Nodes(_) => {}
+                FieldIndex::Numeric(numbers) => visit(numbers.get_key_address(offset)),
+                FieldIndex::Terms(terms, _) => visit(terms.get_fingerprint_address(offset)),
+                FieldIndex::Vector(_) | FieldIndex::RequiredVector => {}
             }
         }
     }
 
-    /// Returns the local indexes of the members in one segment that match `filter`.
+    /// Returns the rows in one segment that match `filter`.
     pub fn select_matches<'a>(
         &'a self,
         filter: &CompiledFilter,
@@ -176,85 +168,63 @@ impl FilterIndex {
         Evaluator { segment, source }.select_matches(&filter.root)
     }
 
-    /// Estimates the number of members that match `filter`, without reading posting lists.
+    /// Estimates the number of members that match `filter` from evenly spaced segments, the last
+    /// among them, without reading posting lists.
     pub fn estimate_match_count(
         &self,
         filter: &CompiledFilter,
         source: &impl DocumentSource,
     ) -> f64 {
-        (self.segments.iter())
-            .map(|segment| Evaluator { segment, source }.estimate_count(&filter.root))
-            .sum()
+        let segments = &self.segments[..self.get_segment_count()];
+        let stride = segments.len().div_ceil(MAX_ESTIMATE_SEGMENT_COUNT).max(1);
+        let (mut match_count, mut member_count) = (0.0, 0);
+        for segment in segments.iter().rev().step_by(stride) {
+            match_count += Evaluator { segment, source }.estimate_count(&filter.root);
+            member_count += segment.members.len();
+        }
+        match_count * (self.document_count as f64 / member_count.max(1) as f64)
     }
 
-    /// Appends the nodes that the matches in one segment have in a vector field, in no particular
-    /// order.
-    pub fn append_matching_nodes(
+    /// Appends `convert_row(row)` for each match in one segment, in ascending order of the rows.
+    pub fn append_matches<Output>(
         &self,
         filter: &CompiledFilter,
         segment_index: usize,
-        field_index: usize,
-        subset: MatchSubset,
         source: &impl DocumentSource,
-        node_ids: &mut Vec<NodeId>,
+        convert_row: impl Fn(u32) -> Output,
+        outputs: &mut Vec<Output>,
     ) {
-        let (segment, mut offsets) = (&self.segments[segment_index], Vec::new());
-        let evaluator = Evaluator { segment, source };
-        match subset {
-            MatchSubset::Rare { max_count } => {
-                evaluator.append_rare_alternatives(&filter.root, max_count as f64, &mut offsets);
-                offsets.retain(|offset| {
-                    evaluator.matches_document(&filter.root, segment.first_local_index + offset)
-                });
-            }
-            _ => evaluator.append_offsets(&filter.root, &mut offsets),
-        }
-        if let MatchSubset::Stride(stride @ 2..) = subset {
-            offsets = offsets.into_iter().step_by(stride).collect();
-        }
-        let Some(FieldIndex::Nodes(column)) = segment.fields.get(field_index) else {
-            let get_node_id =
-                |offset| source.get_node_id(segment.first_local_index + offset, field_index);
-            return node_ids.extend(offsets.into_iter().filter_map(get_node_id));
-        };
-        let mut later_batches = offsets.chunks(PREFETCH_BATCH_LENGTH);
-        let mut prefetch_next_batch = || {
-            for &offset in later_batches.next().unwrap_or_default() {
-                prefetch_cache_line(column.as_ptr().wrapping_add(offset as usize).cast());
-            }
-        };
-        prefetch_next_batch();
-        for batch in offsets.chunks(PREFETCH_BATCH_LENGTH) {
-            prefetch_next_batch();
-            for &offset in batch {
-                if let Some(node_id) = get_column_node(column, offset) {
-                    node_ids.push(node_id);
-                }
-            }
-        }
+        let segment = &self.segments[segment_index];
+        let offsets = Evaluator { segment, source }.list_offsets(&filter.root);
+        outputs.extend((offsets.iter()).map(|offset| convert_row(segment.first_row + offset)));
     }
 
-    /// Returns an integer that is ordered like the value of a member's NUMERIC field.
-    pub fn get_numeric_key(&self, local_index: u32, field_index: usize) -> Option<u64> {
-        match self.find_segment(local_index)?.fields.get(field_index)? {
-            FieldIndex::Numeric(numbers) => numbers.get_key(local_index % SEGMENT_DOCUMENT_COUNT),
-            _ => None,
-        }
+    /// Returns an integer that is ordered like the value of a row's NUMERIC field.
+    pub fn get_numeric_key(&self, row: u32, field_index: usize) -> Option<u64> {
+        (self.find_segment(row)?.get_numbers(field_index)).get_key(row % SEGMENT_ROW_COUNT)
     }
 
-    /// Returns the keys of a NUMERIC field up to which, from the least or the greatest, at least
-    /// `count` of `local_indexes` lie. `count` must be positive.
+    /// Returns keys of a NUMERIC field up to which, from the least or the greatest, at least `count`
+    /// of `rows` lie. `count` must be positive.
     pub fn find_leading_keys(
         &self,
         field_index: usize,
         is_descending: bool,
-        local_indexes: &RoaringBitmap,
+        rows: &RoaringBitmap,
         count: usize,
     ) -> Option<RangeInclusive<u64>> {
-        // Two segments bound the time, and hold both ends of a field that grows with each insert.
-        let outer_segments = self.segments.iter().step_by(self.segments.len().max(2) - 1);
-        let last_keys = outer_segments.filter_map(|segment| {
-            let is_counted = |offset| local_indexes.contains(segment.first_local_index + offset);
+        // Three segments bound the time, and hold both ends of a field that grows with each insert,
+        // even if the last one has fewer than `count` of `rows`.
+        let (first_index, last_index) = (
+            get_segment_index(rows.min()?),
+            get_segment_index(rows.max()?),
+        );
+        let later_indexes = last_index.saturating_sub(1).max(first_index + 1)..=last_index;
+        let last_keys = (later_indexes.chain([first_index])).filter_map(|segment_index| {
+            let segment = self.segments.get(segment_index)?;
+            let segment_rows = segment.first_row..=segment.first_row + (SEGMENT_ROW_COUNT - 1);
+            (rows.range_cardinality(segment_rows) >= count as u64).then_some(())?;
+            let is_counted = |offset| rows.contains(segment.first_row + offset);
             (segment.get_numbers(field_index)).find_key_at_rank(count, is_descending, is_counted)
         });
         Some(match is_descending {
@@ -263,7 +233,7 @@ impl FilterIndex {
         })
     }
 
-    /// Returns the members in one segment whose NUMERIC field has one of `keys`.
+    /// Returns the rows in one segment whose NUMERIC field has one of `keys`.
     pub fn select_keys(
         &self,
         field_index: usize,
@@ -271,12 +241,11 @@ impl FilterIndex {
         segment_index: usize,
     ) -> RoaringBitmap {
         let segment = &self.segments[segment_index];
-        (segment.get_numbers(field_index)).select_range(keys, segment.first_local_index)
+        (segment.get_numbers(field_index)).select_range(keys, segment.first_row)
     }
 
     #[inline]
-    fn find_segment(&self, local_index: u32) -> Option<&Segment> {
-        self.segments
-            .get((local_index / SEGMENT_DOCUMENT_COUNT) as usize)
+    fn find_segment(&self, row: u32) -> Option<&Segment> {
+        self.segments.get(get_segment_index(row))
     }
 }

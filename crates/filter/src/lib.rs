@@ -1,9 +1,11 @@
 //! Indexes of TAG, NUMERIC and TEXT fields, and predicates over them.
 //!
-//! A [`FilterIndex`] covers the documents of one search index in one shard, named by their
-//! shard-local indexes. It is derived state: a pure function of those documents. This crate knows
-//! nothing of keys, shards, locks or vector contents.
+//! A [`FilterIndex`] covers documents of one search index, each named by a row number that the
+//! caller chooses. It is derived state: every result, estimates and order included, is a function
+//! of the rows and their documents, and not of the order of the updates. This crate knows nothing
+//! of keys, shards, locks or vector contents.
 
+mod column;
 mod document_match;
 mod evaluation;
 mod index;
@@ -14,7 +16,7 @@ mod term_index;
 mod tokenizer;
 
 pub use evaluation::DocumentSource;
-pub use index::{DocumentFields, FilterIndex, MatchSubset};
+pub use index::FilterIndex;
 pub use numeric_index::{parse_numeric, parse_numeric_key};
 pub use predicate::{CompiledFilter, RangeClause, find_field_index};
-pub use segment::SEGMENT_DOCUMENT_COUNT;
+pub use segment::{DocumentFields, RowUpdate, SEGMENT_ROW_COUNT, Segment, get_segment_index};

@@ -4,7 +4,8 @@
 //! Invariant: a document with a value is in exactly one bucket, the last whose lower bound is not
 //! above its (key, offset) pair. Including the offset lets buckets of equal values split.
 
-use crate::segment::SEGMENT_DOCUMENT_COUNT;
+use crate::column::Column;
+use crate::segment::SEGMENT_ROW_COUNT;
 use roaring::RoaringBitmap;
 use std::ops::{Bound, Range, RangeInclusive};
 use vecgraft_memory::prefetch_bytes;
@@ -12,7 +13,7 @@ use vecgraft_memory::prefetch_bytes;
 const MAX_BUCKET_LENGTH: usize = 256;
 /// Leaves room for inserts before the first split.
 const BUILT_BUCKET_LENGTH: usize = MAX_BUCKET_LENGTH / 4 * 3;
-const OFFSET_BITS: u32 = SEGMENT_DOCUMENT_COUNT.ilog2();
+const OFFSET_BITS: u32 = SEGMENT_ROW_COUNT.ilog2();
 /// Selections up to this size are sorted; larger ones go through a dense bit set.
 const MAX_SORTED_SELECTION_LENGTH: usize = 256;
 /// A range that covers more than this fraction of the buckets is read from the column.
@@ -20,6 +21,7 @@ const COLUMN_SCAN_DIVISOR: usize = 5;
 /// The key of a NaN, which is never stored.
 const ABSENT_KEY: u64 = 0;
 pub(crate) const LEAST_KEY: u64 = ABSENT_KEY + 1;
+pub(crate) const ALL_KEYS: RangeInclusive<u64> = LEAST_KEY..=u64::MAX;
 
 /// Parses the value of a NUMERIC field or a bound of a query. Infinities are valid; NaN is not.
 pub fn parse_numeric(value: &[u8]) -> Option<f64> {
@@ -74,21 +76,22 @@ fn partition_into_buckets(pairs: &mut [u128]) {
 
 /// Documents are named by their offset in the segment.
 pub(crate) struct NumericIndex {
-    keys: Vec<u64>,
+    keys: Column<u64>,
     lower_bounds: Vec<u128>,
     /// An entry is an offset below a digit of its key, which spares a range from reading most keys
     /// of its outer buckets.
     buckets: Vec<Vec<u32>>,
-    value_count: usize,
+    /// The length of each bucket, where a count reads them in few cache lines.
+    bucket_lengths: Vec<u16>,
 }
 
 impl NumericIndex {
     pub fn new() -> Self {
         Self {
-            keys: Vec::new(),
+            keys: Column::default(),
             lower_bounds: vec![0],
             buckets: vec![Vec::new()],
-            value_count: 0,
+            bucket_lengths: vec![0],
         }
     }
 
@@ -98,16 +101,15 @@ impl NumericIndex {
         let mut entries = Vec::new();
         for (offset, number) in values {
             let key = encode_key(number);
-            index.keys.resize(offset as usize, ABSENT_KEY);
-            index.keys.push(key);
+            index.keys.set_value(offset, key);
             entries.push(combine_key(key, offset));
         }
-        index.value_count = entries.len();
         let bucket_count = entries.len().div_ceil(BUILT_BUCKET_LENGTH).max(1);
         partition_into_buckets(&mut entries);
         let buckets = entries.chunks(BUILT_BUCKET_LENGTH);
         (index.lower_bounds).extend(buckets.clone().skip(1).flat_map(|pairs| pairs.iter().min()));
         index.buckets.resize(bucket_count, Vec::new());
+        index.bucket_lengths.resize(bucket_count, 0);
         for (bucket_index, pairs) in buckets.enumerate() {
             index.fill_bucket(bucket_index, pairs);
         }
@@ -116,30 +118,24 @@ impl NumericIndex {
 
     /// Returns a key that is ordered like the document's value, or `None` if it has no value.
     pub fn get_key(&self, offset: u32) -> Option<u64> {
-        self.keys
-            .get(offset as usize)
-            .copied()
-            .filter(|&key| key != ABSENT_KEY)
+        Some(self.keys.get_value(offset)).filter(|&key| key != ABSENT_KEY)
     }
 
     #[inline]
     pub fn get_key_address(&self, offset: u32) -> *const u8 {
-        self.keys.as_ptr().wrapping_add(offset as usize).cast()
+        self.keys.get_address(offset)
     }
 
     #[inline]
     pub fn is_in_range(&self, offset: u32, range: &RangeInclusive<u64>) -> bool {
-        self.keys
-            .get(offset as usize)
-            .is_some_and(|key| range.contains(key))
+        range.contains(&self.keys.get_value(offset))
     }
 
     pub fn set_value(&mut self, offset: u32, number: Option<f64>) {
-        if let Some(key) = self.get_key(offset) {
-            self.remove_key(offset, key);
-        }
-        if let Some(number) = number {
-            self.insert_key(offset, encode_key(number));
+        let (old_key, new_key) = (self.get_key(offset), number.map(encode_key));
+        if old_key != new_key {
+            old_key.inspect(|&key| self.remove_key(offset, key));
+            new_key.inspect(|&key| self.insert_key(offset, key));
         }
     }
 
@@ -182,30 +178,28 @@ impl NumericIndex {
 
     /// Returns the (key, offset) pair of an entry.
     fn read_entry(&self, entry: u32) -> u128 {
-        let offset = entry % SEGMENT_DOCUMENT_COUNT;
-        combine_key(self.keys[offset as usize], offset)
+        let offset = entry % SEGMENT_ROW_COUNT;
+        combine_key(self.keys.get_value(offset), offset)
     }
 
     /// Replaces the entries of a bucket, after its bounds have changed.
     fn fill_bucket(&mut self, bucket_index: usize, pairs: &[u128]) {
         let mut bucket = std::mem::take(&mut self.buckets[bucket_index]);
         bucket.clear();
-        bucket.reserve_exact(MAX_BUCKET_LENGTH);
+        bucket.reserve_exact(pairs.len().next_power_of_two());
         let create_entry =
             |&pair: &u128| self.create_entry(bucket_index, (pair >> 64) as u64, pair as u32);
         bucket.extend(pairs.iter().map(create_entry));
         self.buckets[bucket_index] = bucket;
+        self.bucket_lengths[bucket_index] = pairs.len() as u16;
     }
 
     fn insert_key(&mut self, offset: u32, key: u64) {
-        if self.keys.len() <= offset as usize {
-            self.keys.resize(offset as usize + 1, ABSENT_KEY);
-        }
-        self.keys[offset as usize] = key;
-        self.value_count += 1;
+        self.keys.set_value(offset, key);
         let bucket_index = self.find_bucket(key, offset);
         let entry = self.create_entry(bucket_index, key, offset);
         self.buckets[bucket_index].push(entry);
+        self.bucket_lengths[bucket_index] += 1;
         if self.buckets[bucket_index].len() == MAX_BUCKET_LENGTH {
             self.split_bucket(bucket_index);
         }
@@ -218,6 +212,7 @@ impl NumericIndex {
         let middle = MAX_BUCKET_LENGTH / 2;
         pairs.select_nth_unstable(middle);
         self.buckets.insert(bucket_index + 1, Vec::new());
+        self.bucket_lengths.insert(bucket_index + 1, 0);
         self.lower_bounds.insert(bucket_index + 1, pairs[middle]);
         self.fill_bucket(bucket_index, &pairs[..middle]);
         self.fill_bucket(bucket_index + 1, &pairs[middle..]);
@@ -230,8 +225,8 @@ impl NumericIndex {
         let entry_index = bucket.iter().position(|&entry| entry == expected_entry);
         bucket
             .swap_remove(entry_index.expect("a document with a key must be in that key's bucket"));
-        self.keys[offset as usize] = ABSENT_KEY;
-        self.value_count -= 1;
+        self.keys.set_value(offset, ABSENT_KEY);
+        self.bucket_lengths[bucket_index] -= 1;
         self.merge_with_predecessor(bucket_index + 1);
         self.merge_with_predecessor(bucket_index);
     }
@@ -244,6 +239,7 @@ impl NumericIndex {
                 <= MAX_BUCKET_LENGTH / 2
         {
             self.lower_bounds.remove(bucket_index);
+            self.bucket_lengths.remove(bucket_index);
             let bucket = self.buckets.remove(bucket_index);
             let entries = self.buckets[bucket_index - 1].iter().chain(&bucket);
             let pairs = Vec::from_iter(entries.map(|&entry| self.read_entry(entry)));
@@ -251,17 +247,42 @@ impl NumericIndex {
         }
     }
 
-    /// Counts each inner bucket at the mean length, and the two outer ones at half of it.
-    pub fn estimate_count(&self, range: &RangeInclusive<u64>) -> f64 {
-        let buckets = &self.buckets[self.find_buckets(range)];
-        if self.buckets.len() <= 4 {
-            let entries = buckets.iter().flatten();
-            return entries
-                .filter(|&entry| self.is_in_range(entry % SEGMENT_DOCUMENT_COUNT, range))
-                .count() as f64;
+    /// Returns the exact number of documents in `range`. An estimate from the buckets would depend
+    /// on the order of the updates.
+    pub fn count_range(&self, range: &RangeInclusive<u64>) -> usize {
+        let mut bucket_indexes = self.find_buckets(range);
+        let mut count = 0;
+        for bucket_index in [bucket_indexes.next(), bucket_indexes.next_back()]
+            .into_iter()
+            .flatten()
+        {
+            self.visit_outer_bucket(bucket_index, range, |_| count += 1);
         }
-        let mean_length = self.value_count as f64 / self.buckets.len() as f64;
-        (buckets.len() as f64 - 1.0).max(0.1) * mean_length
+        let inner_lengths = self.bucket_lengths[bucket_indexes].iter();
+        count + inner_lengths.map(|&length| u32::from(length)).sum::<u32>() as usize
+    }
+
+    /// Calls `visit` with the offset of each of a bucket's documents that is in `range`.
+    #[inline]
+    fn visit_outer_bucket(
+        &self,
+        bucket_index: usize,
+        range: &RangeInclusive<u64>,
+        mut visit: impl FnMut(u32),
+    ) {
+        let get_key = |bound: &u128| (bound >> 64) as u64;
+        let first_key = get_key(&self.lower_bounds[bucket_index]).max(LEAST_KEY);
+        let last_key = (self.lower_bounds.get(bucket_index + 1)).map_or(u64::MAX, get_key);
+        let [first, last] =
+            [range.start(), range.end()].map(|&key| self.compute_digit(bucket_index, key));
+        for &entry in &self.buckets[bucket_index] {
+            let (digit, offset) = (entry >> OFFSET_BITS, entry % SEGMENT_ROW_COUNT);
+            let is_inside = (first < digit || *range.start() <= first_key)
+                & (digit < last || last_key <= *range.end());
+            if is_inside || ((digit == first || digit == last) && self.is_in_range(offset, range)) {
+                visit(offset);
+            }
+        }
     }
 
     /// Appends the offsets of the documents in `range`, in no particular order.
@@ -278,52 +299,40 @@ impl NumericIndex {
             prefetch_next_bucket();
             let entries = self.buckets[bucket_index].iter();
             if bucket_index > bucket_indexes.start && bucket_index + 1 < bucket_indexes.end {
-                offsets.extend(entries.map(|entry| entry % SEGMENT_DOCUMENT_COUNT));
-                continue;
-            }
-            let [first, last] =
-                [range.start(), range.end()].map(|&key| self.compute_digit(bucket_index, key));
-            for &entry in entries {
-                let (digit, offset) = (entry >> OFFSET_BITS, entry % SEGMENT_DOCUMENT_COUNT);
-                if digit.wrapping_sub(first) <= last - first
-                    && ((first < digit && digit < last) || self.is_in_range(offset, range))
-                {
-                    offsets.push(offset);
-                }
+                offsets.extend(entries.map(|entry| entry % SEGMENT_ROW_COUNT));
+            } else {
+                self.visit_outer_bucket(bucket_index, range, |offset| offsets.push(offset));
             }
         }
     }
 
-    /// Returns `first_local_index + offset` for every document in `range`.
-    pub fn select_range(
-        &self,
-        range: &RangeInclusive<u64>,
-        first_local_index: u32,
-    ) -> RoaringBitmap {
-        if self.find_buckets(range).len() * COLUMN_SCAN_DIVISOR > self.buckets.len() {
+    /// Returns `first_row + offset` for every document in `range`.
+    pub fn select_range(&self, range: &RangeInclusive<u64>, first_row: u32) -> RoaringBitmap {
+        if self.find_buckets(range).len() * COLUMN_SCAN_DIVISOR > self.buckets.len()
+            && let Some(keys) = self.keys.get_dense_values()
+        {
             let (first_key, span) = (*range.start(), range.end() - range.start());
             let create_byte = |keys: &[u64]| {
                 let is_inside = |key: &u64| u8::from(key.wrapping_sub(first_key) <= span);
                 keys.iter().rfold(0, |byte, key| byte << 1 | is_inside(key))
             };
-            let (groups, last_keys) = self.keys.as_chunks::<8>();
+            let (groups, last_keys) = keys.as_chunks::<8>();
             let bytes = groups.iter().map(|keys| create_byte(keys));
             let bytes = bytes.chain((!last_keys.is_empty()).then(|| create_byte(last_keys)));
-            return RoaringBitmap::from_lsb0_bytes(first_local_index, &Vec::from_iter(bytes));
+            return RoaringBitmap::from_lsb0_bytes(first_row, &Vec::from_iter(bytes));
         }
         let mut offsets = Vec::new();
         self.append_offsets(range, &mut offsets);
         if offsets.len() <= MAX_SORTED_SELECTION_LENGTH {
             offsets.sort_unstable();
-            let local_indexes = offsets.iter().map(|offset| first_local_index + offset);
-            return RoaringBitmap::from_sorted_iter(local_indexes)
-                .expect("offsets must be distinct");
+            let rows = offsets.iter().map(|offset| first_row + offset);
+            return RoaringBitmap::from_sorted_iter(rows).expect("offsets must be distinct");
         }
-        let mut bits = vec![0_u8; self.keys.len().div_ceil(8)];
+        let mut bits = vec![0_u8; SEGMENT_ROW_COUNT as usize / 8];
         for offset in offsets {
             bits[offset as usize / 8] |= 1 << (offset % 8);
         }
-        RoaringBitmap::from_lsb0_bytes(first_local_index, &bits)
+        RoaringBitmap::from_lsb0_bytes(first_row, &bits)
     }
 
     /// Returns the key of the document at `rank`, counted from 1 at the least or the greatest key,
@@ -341,8 +350,8 @@ impl NumericIndex {
             } else {
                 buckets.next()
             };
-            let offsets = bucket?.iter().map(|entry| entry % SEGMENT_DOCUMENT_COUNT);
-            let get_key = |offset| self.keys[offset as usize];
+            let offsets = bucket?.iter().map(|entry| entry % SEGMENT_ROW_COUNT);
+            let get_key = |offset| self.keys.get_value(offset);
             let mut keys =
                 Vec::from_iter(offsets.filter(|&offset| is_counted(offset)).map(get_key));
             if keys.len() >= remaining_count {
@@ -358,8 +367,14 @@ impl NumericIndex {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        let bucket_bytes = MAX_BUCKET_LENGTH * size_of::<u32>() + size_of::<(u128, Vec<u32>)>();
-        self.keys.len() * size_of::<u64>() + self.buckets.len() * bucket_bytes
+        let header_bytes = size_of::<(u128, Vec<u32>)>() + size_of::<u16>();
+        let entry_count = match &self.buckets[..] {
+            [only_bucket] => only_bucket.capacity(),
+            buckets => buckets.len() * MAX_BUCKET_LENGTH,
+        };
+        self.keys.get_memory_bytes()
+            + self.buckets.len() * header_bytes
+            + entry_count * size_of::<u32>()
     }
 }
 

@@ -37,6 +37,17 @@ pub(crate) enum Predicate {
     },
 }
 
+impl Predicate {
+    fn implies_membership(&self) -> bool {
+        match self {
+            Self::And(operands) => operands.iter().any(Self::implies_membership),
+            Self::Or(operands) => operands.iter().all(Self::implies_membership),
+            Self::Term { .. } | Self::Phrase { .. } | Self::Numeric { .. } => true,
+            Self::Not(_) | Self::Missing { .. } | Self::VectorRange { .. } => false,
+        }
+    }
+}
+
 /// A `VECTOR_RANGE` term. The caller computes its matches; see [`crate::DocumentSource`].
 #[derive(Debug)]
 pub struct RangeClause {
@@ -55,6 +66,8 @@ pub struct CompiledFilter {
     pub(crate) root: Predicate,
     /// The distinct TAG, NUMERIC and TEXT fields that `root` names.
     pub(crate) column_fields: Vec<usize>,
+    /// Whether `root` is false for every row that is not a member.
+    pub(crate) implies_membership: bool,
     ranges: Vec<RangeClause>,
 }
 
@@ -71,6 +84,7 @@ impl CompiledFilter {
         };
         let root = compiler.compile_predicate(filter, false)?;
         Ok(Self {
+            implies_membership: root.implies_membership(),
             root,
             column_fields: compiler.column_fields,
             ranges: compiler.ranges,

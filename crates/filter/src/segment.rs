@@ -1,38 +1,67 @@
-//! The field indexes of one aligned range of local indexes.
+//! The field indexes of one aligned range of rows.
 //!
 //! Segments share nothing. That bounds the time of every single operation (a hash table resize, the
-//! evaluation of a predicate), so a caller can release its lock between segments.
+//! evaluation of a predicate), so a caller can release its lock between segments, and lets threads
+//! build and update them in parallel.
+//!
+//! In a torn copy several documents can claim one row. Such a row is *contested*: it has only terms
+//! of its current claimants, but may lack some. Every other row is exact.
 
-use crate::index::DocumentFields;
 use crate::numeric_index::{NumericIndex, parse_numeric};
 use crate::term_index::TermIndex;
 use crate::tokenizer::{split_tags, split_words};
 use roaring::RoaringBitmap;
-use vecgraft_model::{FieldDefinition, FieldKind, NodeId};
+use vecgraft_model::{FieldDefinition, FieldKind};
 
-/// Local indexes that share `local_index / SEGMENT_DOCUMENT_COUNT` are in one segment.
-pub const SEGMENT_DOCUMENT_COUNT: u32 = 1 << 18;
-const ABSENT_NODE: u32 = u32::MAX;
+/// Rows that share `row / SEGMENT_ROW_COUNT` are in one segment.
+pub const SEGMENT_ROW_COUNT: u32 = 1 << 18;
+/// A loop over documents prefetches this many ahead, which covers the latency of memory.
+const PREFETCH_DISTANCE: usize = 8;
+
+#[inline]
+pub fn get_segment_index(row: u32) -> usize {
+    (row / SEGMENT_ROW_COUNT) as usize
+}
+
+/// One version of a document.
+pub trait DocumentFields {
+    /// Returns the value of the hash field `identifier`, which has the type TAG, NUMERIC or TEXT.
+    fn get_value(&self, identifier: &[u8]) -> Option<&[u8]>;
+
+    /// Returns whether the document has the hash field `identifier`, which has the type VECTOR.
+    fn has_vector(&self, identifier: &[u8]) -> bool;
+
+    /// Starts loading the document into the CPU cache.
+    fn prefetch_fields(&self) {}
+}
+
+/// Replaces the document of a row. `None` means that the row is not a member.
+#[derive(Clone, Copy)]
+pub struct RowUpdate<Document> {
+    pub row: u32,
+    pub old_document: Option<Document>,
+    pub new_document: Option<Document>,
+}
 
 pub(crate) enum FieldIndex {
-    /// A TAG or TEXT field, and the documents that have the field.
+    /// A TAG or TEXT field, and the rows that have the field.
     Terms(TermIndex, RoaringBitmap),
     Numeric(NumericIndex),
-    /// The node of each document, by offset, which saves a filtered scan from reading documents.
-    Nodes(Vec<u32>),
+    /// The rows that have a VECTOR field.
+    Vector(RoaringBitmap),
+    /// A VECTOR field that every member has.
+    RequiredVector,
 }
 
 impl FieldIndex {
     #[inline]
-    fn update_document<Document: DocumentFields>(
+    fn update_row<Document: DocumentFields>(
         &mut self,
-        field_index: usize,
         definition: &FieldDefinition,
-        local_index: u32,
+        row: u32,
         old_document: Option<&Document>,
         new_document: Option<&Document>,
     ) {
-        let offset = local_index % SEGMENT_DOCUMENT_COUNT;
         let identifier = &definition.identifier;
         let old_value = || old_document?.get_value(identifier);
         let new_value = || new_document?.get_value(identifier);
@@ -43,113 +72,142 @@ impl FieldIndex {
                     return;
                 }
                 if let Some(value) = old_value {
-                    present.remove(local_index);
+                    present.remove(row);
                     visit_terms(&definition.kind, value, |term| {
-                        terms.remove_posting(term, local_index)
+                        terms.remove_posting(term, row)
                     });
                 }
                 if let Some(value) = new_value {
-                    present.insert(local_index);
+                    present.insert(row);
                     visit_terms(&definition.kind, value, |term| {
-                        terms.insert_posting(term, local_index)
+                        terms.insert_posting(term, row)
                     });
                 }
             }
             Self::Numeric(numbers) => {
-                numbers.set_value(offset, new_value().and_then(parse_numeric))
+                numbers.set_value(row % SEGMENT_ROW_COUNT, new_value().and_then(parse_numeric))
             }
-            Self::Nodes(nodes) => {
-                if nodes.len() <= offset as usize {
-                    nodes.resize(offset as usize + 1, ABSENT_NODE);
-                }
-                nodes[offset as usize] = new_document
-                    .and_then(|document| document.get_node_id(field_index))
-                    .map_or(ABSENT_NODE, |node_id| node_id.0);
+            Self::Vector(present) => {
+                match new_document.is_some_and(|document| document.has_vector(identifier)) {
+                    true => present.insert(row),
+                    false => present.remove(row),
+                };
             }
+            Self::RequiredVector => {}
         }
     }
 }
 
-pub(crate) struct Segment {
-    pub first_local_index: u32,
-    pub members: RoaringBitmap,
-    /// Parallel to the schema's fields. Empty if the schema has only vector fields.
-    pub fields: Vec<FieldIndex>,
+pub struct Segment {
+    pub(crate) first_row: u32,
+    pub(crate) members: RoaringBitmap,
+    pub(crate) contested_rows: RoaringBitmap,
+    /// Parallel to the schema's fields.
+    pub(crate) fields: Vec<FieldIndex>,
 }
 
 impl Segment {
-    pub fn new(first_local_index: u32, definitions: &[FieldDefinition]) -> Self {
-        let create_index = |definition: &FieldDefinition| match definition.kind {
+    pub(crate) fn new(
+        segment_index: usize,
+        definitions: &[FieldDefinition],
+        required_field_index: Option<usize>,
+    ) -> Self {
+        let create_index = |(field_index, definition): (_, &FieldDefinition)| match definition.kind
+        {
             FieldKind::Tag { .. } | FieldKind::Text => {
                 FieldIndex::Terms(TermIndex::default(), RoaringBitmap::new())
             }
             FieldKind::Numeric => FieldIndex::Numeric(NumericIndex::new()),
-            FieldKind::Vector(_) => FieldIndex::Nodes(Vec::new()),
+            FieldKind::Vector(_) if Some(field_index) == required_field_index => {
+                FieldIndex::RequiredVector
+            }
+            FieldKind::Vector(_) => FieldIndex::Vector(RoaringBitmap::new()),
         };
-        let mut fields: Vec<FieldIndex> = definitions.iter().map(create_index).collect();
-        if fields
-            .iter()
-            .all(|field| matches!(field, FieldIndex::Nodes(_)))
-        {
-            fields.clear();
-        }
         Self {
-            first_local_index,
+            first_row: segment_index as u32 * SEGMENT_ROW_COUNT,
             members: RoaringBitmap::new(),
-            fields,
+            contested_rows: RoaringBitmap::new(),
+            fields: definitions.iter().enumerate().map(create_index).collect(),
         }
     }
 
-    /// Replaces the field indexes by those of the members. Taking one field at a time keeps that
-    /// field's index in the cache.
-    pub fn build_fields<Document: DocumentFields>(
+    /// Fills an empty segment. Taking one field at a time, in row order, keeps that field's index in
+    /// the cache and only appends to its bitmaps.
+    pub(crate) fn insert_documents<Document: DocumentFields>(
         &mut self,
         definitions: &[FieldDefinition],
-        get_document: impl Fn(u32) -> Document,
+        mut documents: Vec<(u32, Document)>,
     ) {
-        self.fields = Self::new(self.first_local_index, definitions).fields;
-        for (field_index, (field, definition)) in
-            self.fields.iter_mut().zip(definitions).enumerate()
-        {
-            if let FieldIndex::Numeric(numbers) = field {
-                *numbers =
-                    NumericIndex::from_values(self.members.iter().filter_map(|local_index| {
-                        let document = get_document(local_index);
-                        let value = document.get_value(&definition.identifier)?;
-                        Some((local_index % SEGMENT_DOCUMENT_COUNT, parse_numeric(value)?))
-                    }));
+        let mut bits = Vec::<u8>::new();
+        let is_repeated = |&mut (row, _): &mut (u32, Document)| {
+            let offset = (row - self.first_row) as usize;
+            bits.resize(bits.len().max(offset / 8 + 1), 0);
+            let (byte, mask) = (&mut bits[offset / 8], 1 << (offset % 8));
+            std::mem::replace(byte, *byte | mask) & mask != 0
+        };
+        let repeated_documents = Vec::from_iter(documents.extract_if(.., is_repeated));
+        self.members = RoaringBitmap::from_lsb0_bytes(self.first_row, &bits);
+        for (field, definition) in self.fields.iter_mut().zip(definitions) {
+            if matches!(field, FieldIndex::RequiredVector) {
                 continue;
             }
-            for local_index in &self.members {
-                let document = get_document(local_index);
-                field.update_document(field_index, definition, local_index, None, Some(&document));
+            documents.sort_by_key(|(row, _)| *row);
+            let prefetched_documents = documents.iter().enumerate().map(|(index, entry)| {
+                if let Some((_, document)) = documents.get(index + PREFETCH_DISTANCE) {
+                    document.prefetch_fields();
+                }
+                entry
+            });
+            if let FieldIndex::Numeric(numbers) = field {
+                let values = prefetched_documents.filter_map(|(row, document)| {
+                    let value = document.get_value(&definition.identifier)?;
+                    Some((row % SEGMENT_ROW_COUNT, parse_numeric(value)?))
+                });
+                *numbers = NumericIndex::from_values(values);
+                continue;
             }
+            for (row, document) in prefetched_documents {
+                field.update_row(definition, *row, None, Some(document));
+            }
+        }
+        for (row, document) in repeated_documents {
+            let update = RowUpdate {
+                row,
+                old_document: None,
+                new_document: Some(document),
+            };
+            self.update_rows(definitions, &[update]);
         }
     }
 
-    /// Updates every field index. The caller updates `members`.
-    pub fn update_fields<Document: DocumentFields>(
+    /// Applies `updates` in order, one field at a time.
+    #[inline]
+    pub(crate) fn update_rows<Document: DocumentFields>(
         &mut self,
         definitions: &[FieldDefinition],
-        local_index: u32,
-        old_document: Option<&Document>,
-        new_document: Option<&Document>,
+        updates: &[RowUpdate<Document>],
     ) {
-        for (field_index, (field, definition)) in
-            self.fields.iter_mut().zip(definitions).enumerate()
-        {
-            field.update_document(
-                field_index,
-                definition,
-                local_index,
-                old_document,
-                new_document,
-            );
+        for update in updates {
+            if update.new_document.is_none() {
+                self.members.remove(update.row);
+            } else if !self.members.insert(update.row) && update.old_document.is_none() {
+                self.contested_rows.insert(update.row);
+            }
+        }
+        for (field, definition) in self.fields.iter_mut().zip(definitions) {
+            for (index, update) in updates.iter().enumerate() {
+                if let Some(later) = updates.get(index + PREFETCH_DISTANCE) {
+                    (later.old_document.iter().chain(&later.new_document))
+                        .for_each(Document::prefetch_fields);
+                }
+                let (old, new) = (update.old_document.as_ref(), update.new_document.as_ref());
+                field.update_row(definition, update.row, old, new);
+            }
         }
     }
 
     #[inline]
-    pub fn get_terms(&self, field_index: usize) -> &TermIndex {
+    pub(crate) fn get_terms(&self, field_index: usize) -> &TermIndex {
         match &self.fields[field_index] {
             FieldIndex::Terms(terms, _) => terms,
             _ => unreachable!("field_index {field_index} must name a TAG or TEXT field"),
@@ -157,29 +215,43 @@ impl Segment {
     }
 
     #[inline]
-    pub fn get_numbers(&self, field_index: usize) -> &NumericIndex {
+    pub(crate) fn get_numbers(&self, field_index: usize) -> &NumericIndex {
         match &self.fields[field_index] {
             FieldIndex::Numeric(numbers) => numbers,
             _ => unreachable!("field_index {field_index} must name a NUMERIC field"),
         }
     }
 
-    pub fn get_memory_bytes(&self) -> usize {
+    pub(crate) fn get_memory_bytes(&self) -> usize {
         let bitmap_bytes = |bitmap: &RoaringBitmap| bitmap.serialized_size();
         let field_bytes = self.fields.iter().map(|field| match field {
             FieldIndex::Terms(terms, present) => terms.get_memory_bytes() + bitmap_bytes(present),
             FieldIndex::Numeric(numbers) => numbers.get_memory_bytes(),
-            FieldIndex::Nodes(nodes) => size_of_val(&nodes[..]),
+            FieldIndex::Vector(present) => bitmap_bytes(present),
+            FieldIndex::RequiredVector => 0,
         });
-        bitmap_bytes(&self.members) + field_bytes.sum::<usize>()
+        size_of_val(&self.fields[..]) + bitmap_bytes(&self.members) + field_bytes.sum::<usize>()
     }
 }
 
-/// Reads a column of `FieldIndex::Nodes`.
-#[inline]
-pub(crate) fn get_column_node(nodes: &[u32], local_index: u32) -> Option<NodeId> {
-    let node = *nodes.get((local_index % SEGMENT_DOCUMENT_COUNT) as usize)?;
-    (node != ABSENT_NODE).then_some(NodeId(node))
+/// Sorts the offsets in one segment and removes repeats, in linear time.
+pub(crate) fn sort_offsets(offsets: &mut Vec<u32>) {
+    /// Up to this length a comparison sort costs less than a pass over a segment's bit set.
+    const MAX_COMPARISON_SORT_LENGTH: usize = 256;
+    if offsets.len() <= MAX_COMPARISON_SORT_LENGTH {
+        offsets.sort_unstable();
+        return offsets.dedup();
+    }
+    let mut words = vec![0_u64; SEGMENT_ROW_COUNT as usize / 64];
+    for offset in offsets.drain(..) {
+        words[offset as usize / 64] |= 1 << (offset % 64);
+    }
+    for (mut word, first_offset) in words.into_iter().zip((0..).step_by(64)) {
+        while word != 0 {
+            offsets.push(first_offset + word.trailing_zeros());
+            word &= word - 1;
+        }
+    }
 }
 
 pub(crate) fn visit_terms(kind: &FieldKind, value: &[u8], mut visit: impl FnMut(&[u8])) {

@@ -2,7 +2,8 @@
 //!
 //! Invariant: no entry has an empty posting list, so memory follows the live terms.
 
-use crate::segment::SEGMENT_DOCUMENT_COUNT;
+use crate::column::Column;
+use crate::segment::SEGMENT_ROW_COUNT;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use roaring::RoaringBitmap;
@@ -29,10 +30,6 @@ fn compute_fingerprint(hash: u64) -> u8 {
     ((hash >> 32) as u8).clamp(NO_TERM + 1, SEVERAL_TERMS - 1)
 }
 
-fn get_offset(local_index: u32) -> usize {
-    (local_index % SEGMENT_DOCUMENT_COUNT) as usize
-}
-
 /// A normalized term of a query, hashed once for all segments.
 #[derive(Debug)]
 pub(crate) struct Term {
@@ -49,17 +46,17 @@ impl Term {
     }
 }
 
-/// Local indexes of the documents that have a term. Unique terms, such as ids, need no allocation.
+/// Rows of the documents that have a term. Unique terms, such as ids, need no allocation.
 pub(crate) enum Postings {
     Single(u32),
     Multiple(Box<RoaringBitmap>),
 }
 
 impl Postings {
-    fn contains_document(&self, local_index: u32) -> bool {
+    fn contains_document(&self, row: u32) -> bool {
         match self {
-            Self::Single(only_index) => *only_index == local_index,
-            Self::Multiple(bitmap) => bitmap.contains(local_index),
+            Self::Single(only_row) => *only_row == row,
+            Self::Multiple(bitmap) => bitmap.contains(row),
         }
     }
 
@@ -72,7 +69,7 @@ impl Postings {
 
     pub fn to_bitmap(&self) -> Cow<'_, RoaringBitmap> {
         match self {
-            Self::Single(only_index) => Cow::Owned(RoaringBitmap::from([*only_index])),
+            Self::Single(only_row) => Cow::Owned(RoaringBitmap::from([*only_row])),
             Self::Multiple(bitmap) => Cow::Borrowed(bitmap),
         }
     }
@@ -87,7 +84,7 @@ struct TermEntry {
 pub(crate) struct TermIndex {
     /// For each offset, the fingerprint of the document's only term, `NO_TERM` or `SEVERAL_TERMS`.
     /// It rejects most documents with one memory read, where a posting list takes about eight.
-    fingerprints: Vec<u8>,
+    fingerprints: Column<u8>,
     entries: HashTable<TermEntry>,
     bitmap_count: usize,
     posting_count: usize,
@@ -102,28 +99,24 @@ impl TermIndex {
     }
 
     #[inline]
-    pub fn has_term(&self, term: &Term, local_index: u32) -> bool {
-        let fingerprint = self.fingerprints.get(get_offset(local_index));
-        fingerprint
-            .is_some_and(|&byte| [compute_fingerprint(term.hash), SEVERAL_TERMS].contains(&byte))
-            && (self.find_postings(term))
-                .is_some_and(|postings| postings.contains_document(local_index))
+    pub fn has_term(&self, term: &Term, row: u32) -> bool {
+        let fingerprint = self.fingerprints.get_value(row % SEGMENT_ROW_COUNT);
+        [compute_fingerprint(term.hash), SEVERAL_TERMS].contains(&fingerprint)
+            && (self.find_postings(term)).is_some_and(|postings| postings.contains_document(row))
     }
 
     #[inline]
     pub fn get_fingerprint_address(&self, offset: u32) -> *const u8 {
-        self.fingerprints.as_ptr().wrapping_add(offset as usize)
+        self.fingerprints.get_address(offset)
     }
 
-    pub fn insert_posting(&mut self, term: &[u8], local_index: u32) {
-        let (hash, offset) = (hash_term(term), get_offset(local_index));
-        if self.fingerprints.len() <= offset {
-            self.fingerprints.resize(offset + 1, NO_TERM);
+    pub fn insert_posting(&mut self, term: &[u8], row: u32) {
+        let (hash, offset) = (hash_term(term), row % SEGMENT_ROW_COUNT);
+        match self.fingerprints.get_value(offset) {
+            NO_TERM => (self.fingerprints).set_value(offset, compute_fingerprint(hash)),
+            SEVERAL_TERMS => {}
+            _ => self.fingerprints.set_value(offset, SEVERAL_TERMS),
         }
-        self.fingerprints[offset] = match self.fingerprints[offset] {
-            NO_TERM => compute_fingerprint(hash),
-            _ => SEVERAL_TERMS,
-        };
         let entry = self.entries.entry(
             hash,
             |entry| *entry.term == *term,
@@ -134,19 +127,17 @@ impl TermIndex {
                 self.term_byte_count += term.len();
                 entry.insert(TermEntry {
                     term: SmallVec::from_slice(term),
-                    postings: Postings::Single(local_index),
+                    postings: Postings::Single(row),
                 });
                 true
             }
             Entry::Occupied(entry) => match &mut entry.into_mut().postings {
                 // A bulk load inserts in increasing order, where `try_push` avoids the search.
-                Postings::Multiple(bitmap) => {
-                    bitmap.try_push(local_index).is_ok() || bitmap.insert(local_index)
-                }
-                Postings::Single(only_index) if *only_index == local_index => false,
+                Postings::Multiple(bitmap) => bitmap.try_push(row).is_ok() || bitmap.insert(row),
+                Postings::Single(only_row) if *only_row == row => false,
                 postings => {
                     let mut bitmap = postings.to_bitmap().into_owned();
-                    bitmap.insert(local_index);
+                    bitmap.insert(row);
                     *postings = Postings::Multiple(Box::new(bitmap));
                     self.bitmap_count += 1;
                     true
@@ -157,7 +148,7 @@ impl TermIndex {
     }
 
     /// Does nothing if the posting is absent. The caller removes all of a document's terms together.
-    pub fn remove_posting(&mut self, term: &[u8], local_index: u32) {
+    pub fn remove_posting(&mut self, term: &[u8], row: u32) {
         let Ok(mut entry) = self
             .entries
             .find_entry(hash_term(term), |entry| *entry.term == *term)
@@ -165,20 +156,21 @@ impl TermIndex {
             return;
         };
         let postings = &mut entry.get_mut().postings;
-        if !postings.contains_document(local_index) {
+        if !postings.contains_document(row) {
             return;
         }
         self.posting_count -= 1;
-        self.fingerprints[get_offset(local_index)] = NO_TERM;
+        self.fingerprints
+            .set_value(row % SEGMENT_ROW_COUNT, NO_TERM);
         match postings {
             Postings::Single(_) => {
                 self.term_byte_count -= term.len();
                 entry.remove();
             }
             Postings::Multiple(bitmap) => {
-                bitmap.remove(local_index);
-                if let (1, Some(only_index)) = (bitmap.len(), bitmap.min()) {
-                    *postings = Postings::Single(only_index);
+                bitmap.remove(row);
+                if let (1, Some(only_row)) = (bitmap.len(), bitmap.min()) {
+                    *postings = Postings::Single(only_row);
                     self.bitmap_count -= 1;
                 }
             }
@@ -188,7 +180,7 @@ impl TermIndex {
     /// Returns an estimate, in constant time.
     pub fn get_memory_bytes(&self) -> usize {
         self.entries.allocation_size()
-            + self.fingerprints.len()
+            + self.fingerprints.get_memory_bytes()
             + self.term_byte_count
             + self.bitmap_count * BITMAP_OVERHEAD_BYTES
             + self.posting_count * size_of::<u16>()

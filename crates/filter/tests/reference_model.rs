@@ -5,23 +5,25 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use roaring::RoaringBitmap;
 use std::collections::BTreeMap;
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 use vecgraft_filter::{
-    CompiledFilter, DocumentFields, DocumentSource, FilterIndex, MatchSubset,
-    SEGMENT_DOCUMENT_COUNT,
+    CompiledFilter, DocumentFields, DocumentSource, FilterIndex, RowUpdate, SEGMENT_ROW_COUNT,
+    get_segment_index,
 };
 use vecgraft_model::{
-    ElementType, FieldDefinition, FieldKind, Filter, IndexDefinition, Metric, NodeId,
-    VectorAlgorithm, VectorFormat, VectorOptions,
+    ElementType, FieldDefinition, FieldKind, Filter, IndexDefinition, Metric, VectorAlgorithm,
+    VectorFormat, VectorOptions,
 };
 
 const ATTRIBUTES: [&str; 4] = ["tag", "number", "text", "vector"];
+/// They straddle a segment boundary, so the columns of the first segment are sparse.
+const ROWS: Range<u32> = SEGMENT_ROW_COUNT - 1_000..SEGMENT_ROW_COUNT + 7_000;
 
 #[derive(Clone)]
 struct Document {
     values: [Option<String>; 3],
-    node_id: Option<NodeId>,
+    has_vector: bool,
 }
 
 impl DocumentFields for Document {
@@ -30,23 +32,19 @@ impl DocumentFields for Document {
         self.values[field_index].as_deref().map(str::as_bytes)
     }
 
-    fn get_node_id(&self, _: usize) -> Option<NodeId> {
-        self.node_id
+    fn has_vector(&self, _: &[u8]) -> bool {
+        self.has_vector
     }
 }
 
-struct Shard {
+struct Source {
     documents: BTreeMap<u32, Document>,
     range_matches: RoaringBitmap,
 }
 
-impl DocumentSource for Shard {
-    fn get_value(&self, local_index: u32, field_index: usize) -> Option<&[u8]> {
-        self.documents[&local_index].get_value(ATTRIBUTES[field_index].as_bytes())
-    }
-
-    fn get_node_id(&self, local_index: u32, _: usize) -> Option<NodeId> {
-        self.documents[&local_index].node_id
+impl DocumentSource for Source {
+    fn get_value(&self, row: u32, field_index: usize) -> Option<&[u8]> {
+        self.documents[&row].get_value(ATTRIBUTES[field_index].as_bytes())
     }
 
     fn get_range_matches(&self, _: usize) -> Option<&RoaringBitmap> {
@@ -120,9 +118,7 @@ fn generate_document(random: &mut StdRng) -> Document {
     ];
     Document {
         values: values.map(|value| random.random_bool(0.9).then_some(value)),
-        node_id: random
-            .random_bool(0.9)
-            .then(|| NodeId(random.random_range(0..1_000_000))),
+        has_vector: random.random_bool(0.9),
     }
 }
 
@@ -169,13 +165,8 @@ fn generate_filter(random: &mut StdRng, depth: u32) -> Filter {
     }
 }
 
-fn evaluate_directly(
-    filter: &Filter,
-    shard: &Shard,
-    local_index: u32,
-    document: &Document,
-) -> bool {
-    let evaluate = |operand| evaluate_directly(operand, shard, local_index, document);
+fn evaluate_directly(filter: &Filter, source: &Source, row: u32, document: &Document) -> bool {
+    let evaluate = |operand| evaluate_directly(operand, source, row, document);
     let [tag_value, number_value, text_value] = &document.values;
     match filter {
         Filter::All => true,
@@ -205,130 +196,167 @@ fn evaluate_directly(
             .position(|name| attribute == name)
             .unwrap()
         {
-            3 => document.node_id.is_none(),
+            3 => !document.has_vector,
             field_index => document.values[field_index].is_none(),
         },
-        Filter::VectorRange { .. } => shard.range_matches.contains(local_index),
+        Filter::VectorRange { .. } => source.range_matches.contains(row),
     }
 }
 
-fn check_filter(filter: &Filter, definition: &IndexDefinition, index: &FilterIndex, shard: &Shard) {
+/// Returns the estimate of the match count.
+fn check_filter(
+    filter: &Filter,
+    definition: &IndexDefinition,
+    index: &FilterIndex,
+    source: &Source,
+) -> f64 {
     let compiled = CompiledFilter::compile_filter(filter, definition).unwrap();
     let mut expected_matches = RoaringBitmap::new();
-    for (&local_index, document) in &shard.documents {
-        let is_expected = evaluate_directly(filter, shard, local_index, document);
+    for (&row, document) in &source.documents {
+        let is_expected = evaluate_directly(filter, source, row, document);
         assert_eq!(
-            index.matches_document(&compiled, local_index, shard),
+            index.matches_row(&compiled, row, source),
             is_expected,
             "{filter:?}"
         );
-        let is_in_range = |_| shard.range_matches.contains(local_index);
+        let is_in_range = |_| source.range_matches.contains(row);
         assert_eq!(
             compiled.matches_fields(definition, document, is_in_range),
             is_expected,
             "{filter:?}"
         );
         if is_expected {
-            expected_matches.insert(local_index);
+            expected_matches.insert(row);
         }
     }
     let mut actual_matches = RoaringBitmap::new();
     for segment_index in 0..index.get_segment_count() {
-        actual_matches |= &*index.select_matches(&compiled, segment_index, shard);
+        actual_matches |= &*index.select_matches(&compiled, segment_index, source);
     }
     assert_eq!(actual_matches, expected_matches, "{filter:?}");
-    let list_nodes = |subset| {
-        let mut node_ids = Vec::new();
-        for segment_index in 0..index.get_segment_count() {
-            index.append_matching_nodes(&compiled, segment_index, 3, subset, shard, &mut node_ids);
-        }
-        node_ids.sort_unstable();
-        node_ids
-    };
-    let get_node = |local_index| shard.documents[&local_index].node_id;
-    let mut expected_nodes = Vec::from_iter(expected_matches.iter().filter_map(get_node));
-    expected_nodes.sort_unstable();
-    assert_eq!(list_nodes(MatchSubset::All), expected_nodes, "{filter:?}");
-    let mut rare_nodes = list_nodes(MatchSubset::Rare {
-        max_count: usize::MAX,
-    });
+    let mut listed_rows = Vec::new();
+    for segment_index in 0..index.get_segment_count() {
+        index.append_matches(
+            &compiled,
+            segment_index,
+            source,
+            |row| row,
+            &mut listed_rows,
+        );
+    }
+    assert!(expected_matches.iter().eq(listed_rows), "{filter:?}");
+    let mut free_rows = ROWS
+        .step_by(5)
+        .filter(|row| !source.documents.contains_key(row));
     assert!(
-        (rare_nodes.iter()).all(|node| expected_nodes.binary_search(node).is_ok()),
+        !free_rows.any(|row| index.matches_row(&compiled, row, source)),
         "{filter:?}"
     );
-    if matches!(filter, Filter::Or(_)) {
-        rare_nodes.dedup();
-        expected_nodes.dedup();
-        assert_eq!(rare_nodes, expected_nodes, "{filter:?}");
+    let estimate = index.estimate_match_count(&compiled, source);
+    if matches!(filter, Filter::Numeric { .. }) {
+        assert_eq!(estimate, expected_matches.len() as f64, "{filter:?}");
     }
-    if matches!(filter, Filter::Tag { .. } | Filter::Numeric { .. }) {
-        let error = index.estimate_match_count(&compiled, shard) - expected_matches.len() as f64;
-        assert!(
-            error.abs() <= 400.0 + 0.35 * expected_matches.len() as f64,
-            "{filter:?}: error {error}"
-        );
+    estimate
+}
+
+fn build_index<'a>(documents: impl Iterator<Item = (&'a u32, &'a Document)>) -> FilterIndex {
+    let mut index = FilterIndex::new(Arc::new(create_definition()), None);
+    let mut segments = BTreeMap::<_, Vec<_>>::new();
+    for (&row, document) in documents {
+        let entries = segments.entry(get_segment_index(row)).or_default();
+        entries.push((row, document.clone()));
+    }
+    for (segment_index, documents) in segments {
+        index.insert_segment(index.build_segment(segment_index, documents));
+    }
+    index
+}
+
+fn update_row(index: &mut FilterIndex, row: u32, old: Option<&Document>, new: Option<&Document>) {
+    index.update_row(RowUpdate {
+        row,
+        old_document: old.cloned(),
+        new_document: new.cloned(),
+    });
+}
+
+fn create_source() -> Source {
+    Source {
+        documents: BTreeMap::new(),
+        range_matches: ROWS.step_by(7).collect(),
     }
 }
 
 #[test]
-fn agree_with_direct_evaluation_under_churn() {
+fn agree_with_direct_evaluation_and_a_bulk_build_under_churn() {
     let mut random = StdRng::seed_from_u64(1);
-    let definition = Arc::new(create_definition());
-    let mut index = FilterIndex::new(definition.clone());
-    // The documents straddle a segment boundary.
-    let local_indexes = SEGMENT_DOCUMENT_COUNT - 1_000..SEGMENT_DOCUMENT_COUNT + 7_000;
-    let mut shard = Shard {
-        documents: BTreeMap::new(),
-        range_matches: local_indexes.clone().step_by(7).collect(),
-    };
+    let (definition, mut source) = (create_definition(), create_source());
+    let mut index = FilterIndex::new(Arc::new(definition.clone()), None);
     for write_probability in [1.0, 0.7, 0.02, 0.9, 0.0] {
         for _ in 0..30_000 {
-            let local_index = random.random_range(local_indexes.clone());
+            let row = random.random_range(ROWS);
             let new_document = random
                 .random_bool(write_probability)
                 .then(|| generate_document(&mut random));
-            let old_document = shard.documents.remove(&local_index);
-            index.update_document(local_index, old_document.as_ref(), new_document.as_ref());
-            shard
+            let old_document = source.documents.remove(&row);
+            update_row(
+                &mut index,
+                row,
+                old_document.as_ref(),
+                new_document.as_ref(),
+            );
+            source
                 .documents
-                .extend(new_document.map(|document| (local_index, document)));
+                .extend(new_document.map(|document| (row, document)));
         }
-        assert_eq!(index.get_document_count(), shard.documents.len() as u64);
-        for _ in 0..120 {
-            check_filter(
-                &generate_filter(&mut random, 2),
-                &definition,
-                &index,
-                &shard,
+        let built_index = build_index(source.documents.iter().rev());
+        for index in [&index, &built_index] {
+            assert_eq!(index.get_document_count(), source.documents.len() as u64);
+        }
+        for _ in 0..80 {
+            let filter = generate_filter(&mut random, 2);
+            assert_eq!(
+                check_filter(&filter, &definition, &index, &source),
+                check_filter(&filter, &definition, &built_index, &source),
+                "{filter:?}"
             );
         }
     }
 }
 
 #[test]
-fn ignore_the_old_version_of_a_non_member() {
-    let definition = Arc::new(create_definition());
-    let mut index = FilterIndex::new(definition.clone());
-    let document = Document {
-        values: [Some("a".into()), Some("1".into()), Some("b".into())],
-        node_id: None,
+fn restore_rows_that_several_documents_have_claimed() {
+    let mut random = StdRng::seed_from_u64(2);
+    let (definition, mut source) = (create_definition(), create_source());
+    let generate_claims = |random: &mut StdRng| {
+        Vec::from_iter((0..4000).map(|_| (random.random_range(ROWS), generate_document(random))))
     };
-    index.update_document(5, Some(&document), None);
-    assert_eq!(index.get_document_count(), 0);
-    index.update_document(5, Some(&document), Some(&document));
-    let shard = Shard {
-        documents: [(5, document)].into(),
-        range_matches: RoaringBitmap::new(),
-    };
-    check_filter(
-        &Filter::Tag {
-            attribute: "tag".into(),
-            tags: vec!["a".into()],
-        },
-        &definition,
-        &index,
-        &shard,
-    );
+    let mut claims = generate_claims(&mut random);
+    let mut index = build_index(claims.iter().map(|(row, document)| (row, document)));
+    for (row, document) in generate_claims(&mut random) {
+        update_row(&mut index, row, None, Some(&document));
+        claims.push((row, document));
+    }
+    for (row, document) in claims {
+        if source.documents.contains_key(&row) || random.random_bool(0.4) {
+            update_row(&mut index, row, Some(&document), None);
+        } else {
+            source.documents.insert(row, document);
+        }
+    }
+    for row in index.take_contested_rows().into_iter().flatten() {
+        update_row(&mut index, row, source.documents.get(&row), None);
+        update_row(&mut index, row, None, source.documents.get(&row));
+    }
+    assert_eq!(index.get_document_count(), source.documents.len() as u64);
+    for _ in 0..200 {
+        check_filter(
+            &generate_filter(&mut random, 1),
+            &definition,
+            &index,
+            &source,
+        );
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@
 
 use crate::catalog::Catalog;
 use crate::document::Document;
-use crate::keyspace::{DocumentId, KeyLocation, Keyspace, SlotAddress};
+use crate::keyspace::{DocumentId, KeyLocation, Keyspace};
 use crate::local_links::BacklogHints;
 use crate::record::{Record, TableChange, compute_record_hash};
 use crate::record_check::{check_effects, check_header, check_slot_counts, preview_changes};
@@ -226,9 +226,7 @@ impl State {
             return;
         }
         let catalog = record.catalog.as_ref().unwrap_or(&self.catalog).clone();
-        let dropped_filters: Vec<_> = (self.keyspace.stripes.iter_mut())
-            .flat_map(|stripe| stripe.set_catalog(&catalog))
-            .collect();
+        let dropped_filters = self.keyspace.set_catalog(&self.catalog, &catalog);
         let dropped_graphs: Vec<_> = (catalog.tables.iter().zip(&tables))
             .filter(|(entry, table)| !entry.is_indexed && table.graph.load().is_some())
             .map(|(_, table)| table.graph.swap(None))
@@ -248,22 +246,17 @@ impl State {
         }
         let mut undo_step = self.undo_log.begin_step(record.changes.len());
         for (change, location) in record.changes.iter().zip(locations) {
-            let KeyLocation {
-                stripe_index,
-                stripe_hash,
-            } = *location;
-            let stripe = &mut self.keyspace.stripes[stripe_index as usize];
             let (key, document) = (change.get_key(), change.get_document());
-            undo_step
-                .begin_change(|| Some(stripe.get_documents().find_document(stripe_hash, key)?.1));
-            let Some(slot_index) = stripe.write_document(&self.catalog, stripe_hash, key, document)
+            undo_step.begin_change(|| {
+                let documents =
+                    self.keyspace.stripes[location.stripe_index as usize].get_documents();
+                Some(documents.find_document(location.stripe_hash, key)?.1)
+            });
+            let Some(document_id) =
+                (self.keyspace).write_document(&self.catalog, *location, key, document)
             else {
                 continue;
             };
-            let document_id = self.keyspace.layout.get_document_id(SlotAddress {
-                stripe_index,
-                slot_index,
-            });
             if let Some(document) = document {
                 set_labels(&self.tables, document, document_id);
             }

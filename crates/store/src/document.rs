@@ -152,6 +152,15 @@ impl<'a> Document<'a> {
             .find_map(|(field_name, value)| (field_name == name).then_some(value))
     }
 
+    /// Returns the value of a field that is not stored in a vector table.
+    #[inline]
+    pub fn find_inline_value(self, name: &[u8]) -> Option<&'a [u8]> {
+        match self.find_field(name)? {
+            FieldValue::Inline(value) => Some(value),
+            FieldValue::Vector(_) => None,
+        }
+    }
+
     #[inline]
     pub fn get_vector_references(self) -> impl Iterator<Item = VectorReference> + 'a {
         self.get_fields().flat_map(|(_, value)| match value {

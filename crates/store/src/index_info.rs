@@ -28,13 +28,13 @@ pub(crate) fn describe_index(
             measured_recall,
         })
     };
-    let counts = overlay.sum_counts();
     Ok(IndexInfo {
         definition: (*index.definition).clone(),
-        document_count: counts.count_members(catalog, index.id),
+        document_count: overlay.count_documents(|membership| membership.contains_index(index.id)),
         backfill_progress: (!catalog.is_index_ready(index))
             .then_some(f64::from(state.sweep_percent) / 100.0),
-        indexing_failure_count: counts.count_invalid(catalog, index.id),
+        indexing_failure_count: overlay
+            .count_documents(|membership| membership.is_invalid_for(index.id)),
         vector_fields: index
             .definition
             .fields

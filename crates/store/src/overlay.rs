@@ -3,10 +3,10 @@
 //! Commands see the earlier writes of their batch through it. With no changes it is a plain view of
 //! the state, so reads have one implementation.
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Membership};
 use crate::decoded_document::DecodedDocument;
 use crate::document::Document;
-use crate::keyspace::{DocumentCounts, KeyHash};
+use crate::keyspace::KeyHash;
 use crate::store::State;
 use hashbrown::HashTable;
 use std::borrow::Cow;
@@ -128,21 +128,34 @@ impl<'a> Overlay<'a> {
         self.visit_entry_keys(KeyHash(0)..KeyHash::END, visit);
     }
 
-    pub fn sum_counts(&self) -> DocumentCounts {
-        let mut counts = match self.is_flushed {
-            true => DocumentCounts::default(),
-            false => self.state.keyspace.sum_counts(),
-        };
-        counts.regroup_documents(&self.catalog);
+    /// Returns the number of keys that exist for clients.
+    pub fn count_visible_keys(&self) -> u64 {
+        self.adjust_count(self.state.keyspace.count_keys(&self.catalog), |_| true)
+    }
+
+    /// Returns the number of documents that exist for clients and satisfy `predicate`.
+    pub fn count_documents(&self, predicate: impl Fn(&Membership) -> bool) -> u64 {
+        let stored_count = self
+            .state
+            .keyspace
+            .count_documents(&self.catalog, &predicate);
+        self.adjust_count(stored_count, predicate)
+    }
+
+    /// Applies the batch's changes to the `stored_count` of the documents that satisfy `predicate`.
+    fn adjust_count(&self, stored_count: u64, predicate: impl Fn(&Membership) -> bool) -> u64 {
+        let catalog = &*self.catalog;
+        let is_counted =
+            |membership: Membership| !membership.is_deleted(catalog) && predicate(&membership);
+        let mut count = if self.is_flushed { 0 } else { stored_count };
         for entry in &self.entries {
-            if let Some(stored) = entry.stored {
-                counts.add_documents(&self.catalog.compute_membership(stored), -1);
-            }
-            if let Some(current) = &entry.current {
-                counts.add_documents(&current.compute_membership(&self.catalog), 1);
-            }
+            let (current, stored) = (entry.current.as_ref(), entry.stored);
+            count +=
+                u64::from(current.is_some_and(|new| is_counted(new.compute_membership(catalog))));
+            count -=
+                u64::from(stored.is_some_and(|old| is_counted(catalog.compute_membership(old))));
         }
-        counts
+        count
     }
 
     /// Returns `entry.current` unless `FT.DROPINDEX … DD` has deleted it.

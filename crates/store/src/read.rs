@@ -92,7 +92,7 @@ impl ReadSource for &Overlay<'_> {
     }
 
     fn count_keys(&mut self) -> u64 {
-        self.sum_counts().count_keys(&self.catalog)
+        self.count_visible_keys()
     }
 
     fn describe_index(&mut self, index_name: &[u8]) -> Result<IndexInfo, CommandError> {

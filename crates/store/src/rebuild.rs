@@ -16,7 +16,7 @@ impl Store {
         let _gate = self.apply_gate.write();
         self.state.write().graph_mode = GraphMode::Stale;
         self.state.read().recompute_labels();
-        self.state.write().may_be_torn = false;
+        self.state.write().finish_torn_copy();
     }
 
     /// Replaces all labels and graphs of a store that is not serving and whose documents and

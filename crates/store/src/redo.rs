@@ -3,9 +3,10 @@
 //! Records are grouped into runs that share one catalog. Within a run only the order of effects on
 //! the same key, slot or link matters, so documents are partitioned by stripe and vectors by slot.
 //! Labels need no order: all released ones are cleared, then the final documents set theirs.
+//! The node filters get the net effect of the run, partitioned by segment.
 
 use crate::apply::{ApplyError, get_checked_table, set_labels};
-use crate::keyspace::{KeyLocation, PREFETCH_GROUP_SIZE, SlotAddress, Stripe};
+use crate::keyspace::{KeyLocation, PREFETCH_GROUP_SIZE, SlotAddress, Stripe, StripeChanges};
 use crate::record::{DocumentChange, Record, compute_record_hash};
 use crate::record_check::{check_effects, check_header, check_slot_counts};
 use crate::store::{GraphMode, State, Store};
@@ -148,39 +149,35 @@ impl State {
             }
         });
         let redo_stripe = |(stripe_index, stripe): (usize, &mut Stripe)| {
-            let mut written_slots = Vec::new();
+            let mut net_changes = StripeChanges::default();
             let changes = partitions.list_slices(stripe_index);
             for group in changes.flat_map(|changes| changes.chunks(PREFETCH_GROUP_SIZE)) {
                 prefetch_changes(stripe, group);
                 for &(stripe_hash, change) in group {
-                    let document = change.get_document();
-                    let slot_index = stripe.write_document(
+                    stripe.write_document(
                         &self.catalog,
                         stripe_hash,
                         change.get_key(),
-                        document,
+                        change.get_document(),
+                        |slot_index, old_document| {
+                            net_changes.record_write(slot_index, old_document)
+                        },
                     );
-                    written_slots.extend(slot_index.filter(|_| document.is_some()));
                 }
             }
-            for slot_index in written_slots {
-                if let Some(document) = stripe.get_documents().get_document(slot_index) {
-                    let stripe_index = stripe_index as u32;
-                    let document_id = layout.get_document_id(SlotAddress {
-                        stripe_index,
-                        slot_index,
-                    });
-                    set_labels(&self.tables, document, document_id);
-                }
-            }
+            net_changes.finish_writes(stripe, |slot_index, document| {
+                let document_id = layout.get_document_id(SlotAddress {
+                    stripe_index: stripe_index as u32,
+                    slot_index,
+                });
+                set_labels(&self.tables, document, document_id);
+            });
+            net_changes
         };
-        (self
-            .keyspace
-            .stripes
-            .par_iter_mut()
-            .enumerate()
-            .with_max_len(1))
-        .for_each(redo_stripe);
+        let keyspace = &mut self.keyspace;
+        let stripes = keyspace.stripes.par_iter_mut().enumerate();
+        let net_changes: Vec<_> = stripes.with_max_len(1).map(redo_stripe).collect();
+        (keyspace.node_filters).apply_changes(&keyspace.stripes, &net_changes);
     }
 }
 

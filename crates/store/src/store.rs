@@ -155,7 +155,7 @@ impl Store {
 
     pub fn get_key_count(&self) -> u64 {
         let state = self.state.read();
-        state.keyspace.sum_counts().count_keys(&state.catalog)
+        state.keyspace.count_keys(&state.catalog)
     }
 
     /// Returns the resident size of documents, filter indexes, vectors and graphs.

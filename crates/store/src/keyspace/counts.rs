@@ -28,34 +28,25 @@ impl DocumentCounts {
         }
     }
 
-    pub fn add_counts(&mut self, other: &Self) {
-        for (membership, document_count) in &other.groups {
-            self.add_documents(membership, *document_count);
-        }
-    }
-
-    /// Merges the groups that differ only in indexes that `catalog` no longer has.
-    pub fn regroup_documents(&mut self, catalog: &Catalog) {
-        for (mut membership, document_count) in std::mem::take(&mut self.groups) {
+    /// Merges the groups that differ only in those of `removed_ids` that `catalog` does not know.
+    pub fn regroup_documents(&mut self, catalog: &Catalog, removed_ids: &[IndexId]) {
+        let (changed_groups, kept_groups): (Vec<_>, _) =
+            (self.groups.drain(..)).partition(|(group, _)| {
+                (removed_ids.iter()).any(|&id| group.contains_index(id) || group.is_invalid_for(id))
+            });
+        self.groups = kept_groups.into();
+        for (mut membership, document_count) in changed_groups {
             membership.retain_known_indexes(catalog);
             self.add_documents(&membership, document_count);
         }
     }
 
-    /// Returns the number of keys that exist for clients.
-    pub fn count_keys(&self, catalog: &Catalog) -> u64 {
-        self.count_matching(catalog, |_| true)
-    }
-
-    pub fn count_members(&self, catalog: &Catalog, index_id: IndexId) -> u64 {
-        self.count_matching(catalog, |group| group.contains_index(index_id))
-    }
-
-    pub fn count_invalid(&self, catalog: &Catalog, index_id: IndexId) -> u64 {
-        self.count_matching(catalog, |group| group.is_invalid_for(index_id))
-    }
-
-    fn count_matching(&self, catalog: &Catalog, predicate: impl Fn(&Membership) -> bool) -> u64 {
+    /// Returns the number of documents that exist under `catalog` and satisfy `predicate`.
+    pub fn count_documents(
+        &self,
+        catalog: &Catalog,
+        predicate: impl Fn(&Membership) -> bool,
+    ) -> u64 {
         (self.groups.iter())
             .filter(|(group, _)| !group.is_deleted(catalog) && predicate(group))
             .map(|(_, document_count)| document_count)

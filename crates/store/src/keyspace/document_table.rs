@@ -48,7 +48,6 @@ impl Default for DocumentTable {
 }
 
 impl DocumentTable {
-    #[cfg(test)]
     pub fn get_document_count(&self) -> u32 {
         self.document_count
     }
@@ -120,6 +119,12 @@ impl DocumentTable {
     pub fn get_document(&self, slot_index: u32) -> Option<Document<'_>> {
         let cell = self.slots.get(slot_index as usize)?.cell;
         (cell.byte_count > 0).then(|| Document::from_valid_bytes(self.arena.get_bytes(cell)))
+    }
+
+    /// Returns the stripe hash of the key in an occupied slot, without reading the document.
+    #[inline]
+    pub fn get_stripe_hash(&self, slot_index: u32) -> u32 {
+        self.slots[slot_index as usize].bucket_hash.reverse_bits()
     }
 
     #[inline]
@@ -223,9 +228,8 @@ impl DocumentTable {
         }
     }
 
-    /// Prefetches for a write of `document` to the occupied `slot_index` or to a new slot. Returns
-    /// the index of the slot that is likely to be written.
-    pub fn prefetch_write(&self, slot_index: Option<u32>, document: Option<Document>) -> u32 {
+    /// Prefetches for a write of `document` to the occupied `slot_index` or to a new slot.
+    pub fn prefetch_write(&self, slot_index: Option<u32>, document: Option<Document>) {
         let old_document = slot_index.and_then(|slot_index| self.get_document(slot_index));
         for document in old_document.into_iter().chain(document) {
             if let Some(moved_index) = self.arena.get_last_owner(document.get_bytes().len() as u32)
@@ -235,7 +239,6 @@ impl DocumentTable {
         }
         let slot_index = slot_index.unwrap_or(self.first_free_index.min(self.get_slot_count()));
         self.prefetch_slot(slot_index);
-        slot_index
     }
 
     #[inline]

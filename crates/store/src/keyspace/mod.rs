@@ -5,35 +5,114 @@ mod buffer;
 mod counts;
 mod document_table;
 mod layout;
+mod node_filters;
+mod slot_filters;
 mod stripe;
 
-pub use counts::DocumentCounts;
 pub use document_table::prefetch_lookups;
 pub use layout::*;
-pub use stripe::{IndexedDocument, Stripe, compute_reference_digest};
+pub use node_filters::{NodeFilters, RowLists, SegmentId, StripeChanges};
+pub use stripe::{Stripe, compute_reference_digest};
 
-use crate::catalog::Catalog;
-use crate::document::Document;
+use crate::catalog::{Catalog, Membership};
+use crate::document::{Document, VectorReference};
+use vecgraft_filter::{DocumentFields, FilterIndex};
+use vecgraft_memory::prefetch_bytes;
 use vecgraft_model::TableId;
 
 /// The number of lookups whose cache misses are overlapped.
 pub const PREFETCH_GROUP_SIZE: usize = 16;
 
+/// A prefetch loads this much of a document, which is all of a typical one.
+const PREFETCHED_DOCUMENT_BYTES: usize = 256;
+
+impl DocumentFields for Document<'_> {
+    #[inline]
+    fn get_value(&self, identifier: &[u8]) -> Option<&[u8]> {
+        self.find_inline_value(identifier)
+    }
+
+    #[inline]
+    fn has_vector(&self, identifier: &[u8]) -> bool {
+        self.find_field(identifier).is_some()
+    }
+
+    #[inline]
+    fn prefetch_fields(&self) {
+        let bytes = self.get_bytes();
+        prefetch_bytes(bytes.as_ptr(), bytes.len().min(PREFETCHED_DOCUMENT_BYTES));
+    }
+}
+
 pub struct Keyspace {
     pub layout: ShardLayout,
     /// The stripes of each shard are adjacent.
     pub stripes: Vec<Stripe>,
+    pub node_filters: NodeFilters,
 }
 
 impl Keyspace {
     pub fn new(layout: ShardLayout, catalog: &Catalog) -> Self {
-        let create_stripe = |_| {
-            let mut stripe = Stripe::default();
-            stripe.set_catalog(catalog);
-            stripe
-        };
-        let stripes = (0..layout.get_stripe_count()).map(create_stripe).collect();
-        Self { layout, stripes }
+        let stripes = std::iter::repeat_with(Stripe::default).take(layout.get_stripe_count());
+        let mut node_filters = NodeFilters::default();
+        node_filters.set_catalog(catalog);
+        Self {
+            layout,
+            stripes: stripes.collect(),
+            node_filters,
+        }
+    }
+
+    /// Replaces `old_catalog`, and returns the filter indexes of the indexes that were dropped.
+    pub fn set_catalog(&mut self, old_catalog: &Catalog, catalog: &Catalog) -> Vec<FilterIndex> {
+        let mut dropped_filters = self.node_filters.set_catalog(catalog);
+        let dropped_ids = (old_catalog.indexes.iter().map(|index| index.id))
+            .filter(|id| (catalog.indexes.binary_search_by_key(id, |index| index.id)).is_err());
+        let finished_ids = (old_catalog.deletions.iter())
+            .filter(|deletion| !catalog.deletions.contains(deletion))
+            .map(|deletion| deletion.index_id);
+        let removed_ids = Vec::from_iter(dropped_ids.chain(finished_ids));
+        if !removed_ids.is_empty() {
+            for stripe in &mut self.stripes {
+                dropped_filters.extend(stripe.remove_indexes(catalog, &removed_ids));
+            }
+        }
+        dropped_filters
+    }
+
+    /// Stores `document` under `key`, or deletes the key if it is `None`. Returns the key's id, or
+    /// `None` if there was nothing to delete.
+    #[inline]
+    pub fn write_document(
+        &mut self,
+        catalog: &Catalog,
+        location: KeyLocation,
+        key: &[u8],
+        document: Option<Document>,
+    ) -> Option<DocumentId> {
+        let KeyLocation {
+            stripe_index,
+            stripe_hash,
+        } = location;
+        let update_filters =
+            |_, old: Option<Document>| self.node_filters.update_document(old, document);
+        let stripe = &mut self.stripes[stripe_index as usize];
+        let slot_index =
+            stripe.write_document(catalog, stripe_hash, key, document, update_filters)?;
+        Some(self.layout.get_document_id(SlotAddress {
+            stripe_index,
+            slot_index,
+        }))
+    }
+
+    /// Makes the node filters of a formerly torn copy exact. `get_label` must be exact.
+    pub fn repair_node_filters(
+        &mut self,
+        get_label: impl Fn(VectorReference) -> Option<DocumentId> + Sync,
+    ) {
+        let mut node_filters = std::mem::take(&mut self.node_filters);
+        node_filters.repair_contested_rows(|reference| self.get_document(get_label(reference)?));
+        self.node_filters = node_filters;
     }
 
     /// Returns the stored document, which [`Catalog::is_deleted`] may hide from clients.
@@ -97,12 +176,24 @@ impl Keyspace {
         cursor
     }
 
-    pub fn sum_counts(&self) -> DocumentCounts {
-        let mut counts = DocumentCounts::default();
-        for stripe in &self.stripes {
-            counts.add_counts(stripe.get_counts());
+    /// Returns the number of documents that exist under `catalog` and satisfy `predicate`.
+    pub fn count_documents(
+        &self,
+        catalog: &Catalog,
+        predicate: impl Fn(&Membership) -> bool,
+    ) -> u64 {
+        let count_stripe =
+            |stripe: &Stripe| stripe.get_counts().count_documents(catalog, &predicate);
+        self.stripes.iter().map(count_stripe).sum()
+    }
+
+    /// Returns the number of documents that exist under `catalog`.
+    pub fn count_keys(&self, catalog: &Catalog) -> u64 {
+        if !catalog.deletions.is_empty() {
+            return self.count_documents(catalog, |_| true);
         }
-        counts
+        let count_stripe = |stripe: &Stripe| u64::from(stripe.get_documents().get_document_count());
+        self.stripes.iter().map(count_stripe).sum()
     }
 
     /// Returns the number of stored documents that have a vector in the table `table_id`.
@@ -119,6 +210,7 @@ impl Keyspace {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.stripes.iter().map(Stripe::get_memory_bytes).sum()
+        let stripe_bytes = self.stripes.iter().map(Stripe::get_memory_bytes);
+        stripe_bytes.sum::<usize>() + self.node_filters.get_memory_bytes()
     }
 }

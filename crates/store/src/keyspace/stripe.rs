@@ -1,18 +1,19 @@
 //! One stripe of a shard: its documents and everything that is derived from them.
 //!
-//! Invariant: filter indexes, counts, the expiry queue and the digest are pure functions of the
+//! Invariant: slot filters, counts, the expiry queue and the digest are pure functions of the
 //! stored documents and the catalog. They are updated from the value actually replaced, so they
 //! stay exact on a torn copy. This requires that no stored document has a catalog version above
 //! that of the catalog.
 
 use super::counts::DocumentCounts;
 use super::document_table::DocumentTable;
-use crate::catalog::{Catalog, IndexEntry, IndexId, Membership};
-use crate::document::{Document, FieldValue, VectorReference};
+use super::slot_filters::SlotFilters;
+use crate::catalog::{Catalog, IndexId, Membership};
+use crate::document::{Document, VectorReference};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
-use vecgraft_filter::{DocumentFields, FilterIndex};
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_filter::{FilterIndex, RowUpdate};
+use vecgraft_model::TableId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Estimated size of an entry of `Stripe::expiries`, including B-tree overhead.
@@ -26,8 +27,9 @@ type ReferenceCounts = SmallVec<[(TableId, u32); 4]>;
 #[repr(align(128))]
 pub struct Stripe {
     documents: DocumentTable,
-    /// One for each of `Catalog::indexes`, in that order. Keyed by slot index.
-    filters: SmallVec<[(IndexId, FilterIndex); 2]>,
+    slot_filters: SlotFilters,
+    /// The appended documents that belong in `slot_filters`, until those are built.
+    deferred_slots: Vec<u32>,
     counts: DocumentCounts,
     reference_counts: ReferenceCounts,
     /// (expiry_unix_ms, slot index)
@@ -37,27 +39,12 @@ pub struct Stripe {
     reference_digest: u64,
 }
 
-/// A document as seen through the schema of an index.
-#[derive(Clone, Copy)]
-pub struct IndexedDocument<'a> {
-    pub document: Document<'a>,
-    pub index: &'a IndexEntry,
-}
-
-impl DocumentFields for IndexedDocument<'_> {
-    #[inline]
-    fn get_value(&self, identifier: &[u8]) -> Option<&[u8]> {
-        match self.document.find_field(identifier)? {
-            FieldValue::Inline(value) => Some(value),
-            FieldValue::Vector(_) => None,
-        }
-    }
-
-    #[inline]
-    fn get_node_id(&self, field_index: usize) -> Option<NodeId> {
-        self.document
-            .find_node_id(self.index.table_ids[field_index]?)
-    }
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum Write {
+    /// To a new slot, in a bulk load.
+    Append,
+    Insert,
+    Replace,
 }
 
 impl Stripe {
@@ -66,10 +53,10 @@ impl Stripe {
         &self.documents
     }
 
-    /// `index_number` is an index into `Catalog::indexes`.
+    /// Returns `None` if all of the index's documents in this stripe have its first vector field.
     #[inline]
-    pub fn get_filter_index(&self, index_number: usize) -> &FilterIndex {
-        &self.filters[index_number].1
+    pub fn find_slot_filter(&self, index_id: IndexId) -> Option<&FilterIndex> {
+        self.slot_filters.find_filter(index_id)
     }
 
     pub fn get_counts(&self) -> &DocumentCounts {
@@ -98,17 +85,14 @@ impl Stripe {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        let filter_bytes = self
-            .filters
-            .iter()
-            .map(|(_, filter)| filter.get_memory_bytes());
         self.documents.get_memory_bytes()
-            + filter_bytes.sum::<usize>()
+            + self.slot_filters.get_memory_bytes()
             + self.expiries.len() * EXPIRY_ENTRY_BYTES
     }
 
     /// Stores a document of a bulk load in a new slot, and returns its index. Call
-    /// [`Self::index_keys`] after the last one and before any other change or lookup.
+    /// [`Self::index_keys`] after the last one and before any lookup, and then
+    /// [`Self::set_slot_filters`] before any other change.
     #[inline]
     pub fn append_document(
         &mut self,
@@ -117,63 +101,49 @@ impl Stripe {
         document: Document,
     ) -> u32 {
         let slot_index = self.documents.append_document(stripe_hash, document);
-        self.update_derived_state(catalog, slot_index, false, Some(document));
+        self.update_derived_state(catalog, slot_index, Write::Append, Some(document));
         slot_index
     }
 
     /// Makes the appended documents findable. Of those with equal keys, it keeps one.
     pub fn index_keys(&mut self, catalog: &Catalog) {
         for (stripe_hash, key) in self.documents.rebuild_key_table() {
-            self.write_document(catalog, stripe_hash, &key, None);
+            self.write_document(catalog, stripe_hash, &key, None, |_, _| {});
         }
     }
 
-    /// Leaves fields out of the filter indexes until [`Self::build_filter_segment`]. The stripe
-    /// must be empty.
-    pub fn defer_filters(&mut self) {
-        (self.filters.iter_mut()).for_each(|(_, filter)| filter.defer_fields());
+    /// Indexes the appended documents, for [`Self::set_slot_filters`].
+    pub fn build_slot_filters(&self, catalog: &Catalog) -> SlotFilters {
+        SlotFilters::build_filters(catalog, &self.documents, &self.deferred_slots)
     }
 
-    /// Indexes the fields of one segment. Returns false once `segment_index` is past the last.
-    pub fn build_filter_segment(&mut self, catalog: &Catalog, segment_index: usize) -> bool {
-        let mut has_segment = false;
-        for (index, (_, filter)) in catalog.indexes.iter().zip(&mut self.filters) {
-            has_segment |= filter.build_segment(segment_index, |slot_index| {
-                let document = self.documents.get_document(slot_index);
-                let document = document.expect("a member of an index is stored");
-                IndexedDocument { document, index }
-            });
-        }
-        has_segment
+    pub fn set_slot_filters(&mut self, slot_filters: SlotFilters) {
+        (self.slot_filters, self.deferred_slots) = (slot_filters, Vec::new());
     }
 
-    /// Adopts `catalog`, and returns the filter indexes of the indexes that it no longer has.
-    pub fn set_catalog(&mut self, catalog: &Catalog) -> Vec<(IndexId, FilterIndex)> {
-        let mut old_filters = std::mem::take(&mut self.filters);
-        for index in &catalog.indexes {
-            let old_index = old_filters.iter().position(|(id, _)| *id == index.id);
-            self.filters.push(match old_index {
-                Some(old_index) => old_filters.remove(old_index),
-                None => (index.id, FilterIndex::new(index.definition.clone())),
-            });
-        }
-        self.counts.regroup_documents(catalog);
+    /// Adopts `catalog`, which no longer lists `removed_ids` as indexes, or no longer as deletions.
+    /// Returns their filter indexes.
+    pub fn remove_indexes(
+        &mut self,
+        catalog: &Catalog,
+        removed_ids: &[IndexId],
+    ) -> Vec<FilterIndex> {
+        self.counts.regroup_documents(catalog, removed_ids);
         self.reference_counts
             .retain(|(_, reference_count)| *reference_count > 0);
-        old_filters.into_vec()
+        let remove_filter = |index_id: &IndexId| self.slot_filters.remove_filter(*index_id);
+        removed_ids.iter().filter_map(remove_filter).collect()
     }
 
     /// Loads what `write_document` will touch into the CPU cache. `slot_index` is that of the key,
     /// if it is stored.
     pub fn prefetch_write(&self, slot_index: Option<u32>, document: Option<Document>) {
-        let slot_index = self.documents.prefetch_write(slot_index, document);
-        for (_, filter) in &self.filters {
-            std::hint::black_box(filter.contains_document(slot_index));
-        }
+        self.documents.prefetch_write(slot_index, document);
     }
 
     /// Stores `document` under `key`, or deletes the key if it is `None`. Returns the key's slot
-    /// index, or `None` if there was nothing to delete.
+    /// index, or `None` if there was nothing to delete. It passes that index and the replaced
+    /// document to `observe_write`.
     #[inline]
     pub fn write_document(
         &mut self,
@@ -181,13 +151,17 @@ impl Stripe {
         stripe_hash: u32,
         key: &[u8],
         document: Option<Document>,
+        observe_write: impl FnOnce(u32, Option<Document>),
     ) -> Option<u32> {
-        let Some((slot_index, _)) = self.documents.find_document(stripe_hash, key) else {
+        let Some((slot_index, old_document)) = self.documents.find_document(stripe_hash, key)
+        else {
             let slot_index = self.documents.insert_document(stripe_hash, document?);
-            self.update_derived_state(catalog, slot_index, false, document);
+            observe_write(slot_index, None);
+            self.update_derived_state(catalog, slot_index, Write::Insert, document);
             return Some(slot_index);
         };
-        self.update_derived_state(catalog, slot_index, true, document);
+        observe_write(slot_index, Some(old_document));
+        self.update_derived_state(catalog, slot_index, Write::Replace, document);
         match document {
             Some(document) => self.documents.replace_document(slot_index, document),
             None => self.documents.remove_document(slot_index),
@@ -195,16 +169,16 @@ impl Stripe {
         Some(slot_index)
     }
 
-    /// Accounts for `document` in `slot_index`, in place of the stored one if `is_replacement`.
+    /// Accounts for `document` in `slot_index`.
     #[inline(always)]
     fn update_derived_state(
         &mut self,
         catalog: &Catalog,
         slot_index: u32,
-        is_replacement: bool,
+        write: Write,
         document: Option<Document>,
     ) {
-        let old_document = is_replacement
+        let old_document = (write == Write::Replace)
             .then(|| self.documents.get_document(slot_index))
             .flatten();
         // Filled in place and read last: a wide load of what was just written stalls.
@@ -241,13 +215,17 @@ impl Stripe {
             old_document.inspect(|_| self.counts.add_documents(&old_membership, -1));
             document.inspect(|_| self.counts.add_documents(&membership, 1));
         }
-        for (index, (_, filter)) in catalog.indexes.iter().zip(&mut self.filters) {
-            let old = old_document.filter(|_| old_membership.contains_index(index.id));
-            let old = old.map(|document| IndexedDocument { document, index });
-            let new = document.filter(|_| membership.contains_index(index.id));
-            let new = new.map(|document| IndexedDocument { document, index });
-            if old.is_some() || new.is_some() {
-                filter.update_document(slot_index, old.as_ref(), new.as_ref());
+        for index in &catalog.indexes {
+            let update = RowUpdate {
+                row: slot_index,
+                old_document: old_document.filter(|&old| index.has_slot_row(old, &old_membership)),
+                new_document: document.filter(|&new| index.has_slot_row(new, &membership)),
+            };
+            if update.old_document.is_some() || update.new_document.is_some() {
+                if write == Write::Append {
+                    return self.deferred_slots.push(slot_index);
+                }
+                self.slot_filters.update_row(index, update);
             }
         }
     }
@@ -295,14 +273,24 @@ mod tests {
             bytes.push(0);
             let document = Document::parse(&bytes).unwrap();
             appended.append_document(&catalog, get_hash(number), document);
-            expected.write_document(&catalog, get_hash(number), &key, Some(document));
+            expected.write_document(&catalog, get_hash(number), &key, Some(document), |_, _| {});
         }
         appended.index_keys(&catalog);
         assert_eq!(appended.get_digest(), expected.get_digest());
-        assert_eq!(appended.get_counts().count_keys(&catalog), 1000);
+        assert_eq!(
+            appended.get_counts().count_documents(&catalog, |_| true),
+            1000
+        );
         for number in 0..1000_u32 {
-            let mut delete_key =
-                || appended.write_document(&catalog, get_hash(number), &number.to_le_bytes(), None);
+            let mut delete_key = || {
+                appended.write_document(
+                    &catalog,
+                    get_hash(number),
+                    &number.to_le_bytes(),
+                    None,
+                    |_, _| {},
+                )
+            };
             assert!(
                 delete_key().is_some() && delete_key().is_none(),
                 "key {number}"

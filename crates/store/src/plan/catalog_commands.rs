@@ -23,7 +23,7 @@ impl Batch<'_> {
     /// As in Redis, it drops the indexes too.
     pub(super) fn flush_all(&mut self) -> Reply {
         let catalog = &self.overlay.catalog;
-        if !catalog.indexes.is_empty() || self.overlay.sum_counts().count_keys(catalog) > 0 {
+        if !catalog.indexes.is_empty() || self.overlay.count_visible_keys() > 0 {
             self.overlay.flush_documents();
             self.record_bytes = 0;
             let catalog = self.edit_catalog();

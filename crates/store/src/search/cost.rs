@@ -14,7 +14,7 @@ const BEAM_ENTRY_BYTES: u64 = 4 << 10;
 /// Approximate bytes read and written per returned hit.
 const HIT_BYTES: u64 = 8 << 10;
 /// Approximate bytes read by any search but an unfiltered KNN: per document of the index, and per
-/// term and stripe.
+/// term and filter index.
 const DOCUMENT_BYTES: u64 = 512;
 
 impl Store {
@@ -35,13 +35,15 @@ impl Store {
         {
             estimate_knn_bytes(&state, table, knn)
         } else {
-            // Keys hash uniformly, so the first stripe represents all of them.
-            let stripes = &state.keyspace.stripes;
-            let document_count = stripes[0]
-                .get_filter_index(index_number)
-                .get_document_count();
+            let keyspace = &state.keyspace;
+            let node_filters = (index.table_ids.iter().flatten())
+                .filter_map(|&table_id| keyspace.node_filters.find_filter(table_id));
+            let slot_filters =
+                (keyspace.stripes.iter()).filter_map(|stripe| stripe.find_slot_filter(index.id));
             let term_count = request.filter.count_terms() as u64;
-            (document_count + term_count) * stripes.len() as u64 * DOCUMENT_BYTES
+            (node_filters.chain(slot_filters))
+                .map(|filter| (filter.get_document_count() + term_count) * DOCUMENT_BYTES)
+                .sum()
         };
         byte_count > EXPENSIVE_BYTE_COUNT
     }

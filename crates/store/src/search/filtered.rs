@@ -4,13 +4,11 @@ use super::exact::NearestCollector;
 use super::nearest::NearestQuery;
 use super::plan::SearchPlan;
 use super::range::RangeMatches;
-use super::view::{MatchScan, StripeView};
+use super::view::{MatchScan, PartitionView};
 use super::{Interruption, Search};
 use crate::Store;
 use crate::calibration::get_nominal_width;
-use crate::table::Table;
 use std::ops::ControlFlow;
-use vecgraft_filter::MatchSubset;
 use vecgraft_graph::{Neighbor, NodeFilter};
 use vecgraft_model::NodeId;
 
@@ -29,51 +27,26 @@ struct MatchFilter<'a> {
     store: &'a Store,
     plan: &'a SearchPlan,
     ranges: &'a [RangeMatches],
-    table: &'a Table,
-    field_index: usize,
     match_count: f64,
 }
 
 impl NodeFilter for MatchFilter<'_> {
     fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
-        nodes
-            .iter()
-            .for_each(|&node| self.table.prefetch_label(node));
         let state = self.store.state.read();
         // If the index is gone, any answer ends the traversal, and the resolve step reports it.
         let Ok(view) = self.plan.open_view(&state) else {
             return;
         };
-        view.prefetch_filter_checks(nodes.iter().filter_map(|&node| self.table.get_label(node)));
-        nodes.retain(|&node| {
-            self.table
-                .get_label(node)
-                .is_some_and(|document_id| view.matches_filter(document_id, self.ranges))
-        });
+        let partition = view.open_nodes(self.ranges);
+        partition.prefetch_checks(nodes.iter().map(|node| node.0));
+        nodes.retain(|node| partition.matches_row(node.0));
     }
 
-    /// Keys hash uniformly, so the first stripe represents all of them.
     fn append_sample(&mut self, sample_count: usize, nodes: &mut Vec<NodeId>) {
-        let stripe_count = self.store.state.read().keyspace.stripes.len();
-        let stride = self.match_count as usize / (stripe_count * sample_count);
-        let (filter, field_index) = (&self.plan.filter, self.field_index);
-        let visit_segment = |stripe: &StripeView, segment_index| {
-            let index = stripe.filter_index;
-            let max_count = 2 * sample_count / (stripe_count * index.get_segment_count());
-            let uniform_subset = (stripe.stripe_index == 0).then_some(MatchSubset::Stride(stride));
-            for subset in uniform_subset
-                .into_iter()
-                .chain([MatchSubset::Rare { max_count }])
-            {
-                index.append_matching_nodes(
-                    filter,
-                    segment_index,
-                    field_index,
-                    subset,
-                    stripe,
-                    nodes,
-                );
-            }
+        let (stride, mut matches) = (self.match_count as usize / sample_count, Vec::new());
+        let visit_segment = |partition: &PartitionView, segment_index| {
+            partition.append_nodes(segment_index, &mut matches);
+            nodes.extend(matches.drain(..).step_by(stride.max(1)));
             ControlFlow::Continue(())
         };
         // If the index is gone, the resolve step reports it.
@@ -98,7 +71,8 @@ impl Search<'_> {
             );
             let match_count = plan
                 .open_view(&store.state.read())?
-                .estimate_match_count(ranges);
+                .open_nodes(ranges)
+                .estimate_match_count();
             let max_distance_count = match_count / TRAVERSAL_COST_RATIO;
             // Even a selective filter may match everything near the query. The traversal finds out
             // early if it does not.
@@ -107,8 +81,6 @@ impl Search<'_> {
                     store,
                     plan,
                     ranges,
-                    table,
-                    field_index: query.clause.field_index,
                     match_count,
                 };
                 let scratch = &mut self.context.graph_scratch;
@@ -150,15 +122,8 @@ impl Search<'_> {
                 self.store,
                 self.plan,
                 &self.ranges,
-                |stripe, segment_index| {
-                    stripe.filter_index.append_matching_nodes(
-                        &self.plan.filter,
-                        segment_index,
-                        clause.field_index,
-                        MatchSubset::All,
-                        stripe,
-                        node_ids,
-                    );
+                |partition, segment_index| {
+                    partition.append_nodes(segment_index, node_ids);
                     if node_ids.len() < SCAN_BATCH_NODE_COUNT {
                         ControlFlow::Continue(())
                     } else {

@@ -18,6 +18,7 @@ mod projection;
 mod range;
 mod resolve;
 mod selection;
+mod unsorted;
 mod view;
 
 pub(crate) use exact::list_labeled_nodes;
@@ -33,6 +34,7 @@ use vecgraft_distance::ExactQuery;
 use vecgraft_graph::{Neighbor, SearchScratch};
 use vecgraft_model::{CommandError, NodeId, SearchRequest, SearchResponse};
 use vecgraft_vectors::AlignedBuffer;
+use view::RowLayout;
 
 /// Scratch vectors above this length are freed after a search.
 const MAX_RETAINED_LENGTH: usize = 1 << 19;
@@ -166,12 +168,14 @@ impl Search<'_> {
         if !self.plan.clauses.is_empty() {
             (self.context.changed_ids).extend_from_slice(self.undo.list_unlinked_ids());
         }
-        self.compute_ranges()?;
+        let shards = self.store.state.read().keyspace.layout;
+        let layout = RowLayout::new(self.plan, self.index, shards);
+        self.compute_ranges(layout)?;
         let proposal = match &self.request.knn {
             Some(knn) => self.propose_nearest(knn)?,
-            None => self.propose_selection()?,
+            None => self.propose_selection(layout)?,
         };
-        self.resolve_proposal(proposal, response)
+        self.resolve_proposal(layout, proposal, response)
     }
 }
 

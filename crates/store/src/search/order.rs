@@ -1,10 +1,10 @@
 //! The order of hits: by a column, with documents that lack it last, and then by key.
 
 use super::range::RangeMatches;
-use super::view::IndexView;
+use super::view::PartitionView;
 use super::{Hit, Search};
 use crate::catalog::IndexEntry;
-use crate::document::{Document, FieldValue};
+use crate::document::Document;
 use crate::pin::ReadError;
 use std::borrow::Cow;
 use std::cmp::Ordering;
@@ -119,20 +119,16 @@ fn encode_distance(distance: f32) -> u64 {
 }
 
 impl SortPlan {
-    /// Returns the value of `hit`, whose document is `get_document()`. A distance needs no document.
     fn compute_value<'a>(
         self,
         index: &IndexEntry,
         hit: Hit,
         ranges: &[RangeMatches],
-        get_document: impl FnOnce() -> Document<'a>,
+        document: Document<'a>,
     ) -> SortValue<'a> {
         let is_descending = self.is_descending;
-        let find_value = |field_index: usize| match get_document()
-            .find_field(&index.definition.fields[field_index].identifier)?
-        {
-            FieldValue::Inline(value) => Some(value),
-            FieldValue::Vector(_) => None,
+        let find_value = |field_index: usize| {
+            document.find_inline_value(&index.definition.fields[field_index].identifier)
         };
         let integer = match self.column {
             SortColumn::KnnDistance => Some(encode_distance(hit.distance)),
@@ -167,33 +163,36 @@ pub(super) fn compute_sort_key<'a>(
 ) -> SortKey<'a> {
     SortKey {
         value: sort_plan.map_or(SortValue::Missing, |sort_plan| {
-            sort_plan.compute_value(index, hit, ranges, || document)
+            sort_plan.compute_value(index, hit, ranges, document)
         }),
         key: document.get_key().into(),
     }
 }
 
-impl<'a> IndexView<'a> {
-    /// The hit's document must exist. A numeric column or a distance is read without the document.
-    pub fn get_sort_value(&self, hit: Hit, ranges: &[RangeMatches]) -> SortValue<'a> {
-        let Some(sort_plan) = self.plan.sort_plan else {
-            return SortValue::Missing;
+impl PartitionView<'_> {
+    /// Returns the value of `row` if it can be read without the document.
+    pub fn find_sort_value(
+        &self,
+        sort_plan: SortPlan,
+        row: u32,
+        ranges: &[RangeMatches],
+    ) -> Option<SortValue<'static>> {
+        let integer = match sort_plan.column {
+            SortColumn::Number { field_index } => {
+                self.filter_index.get_numeric_key(row, field_index)
+            }
+            SortColumn::RangeDistance { range_index } => {
+                let distance = ranges[range_index]
+                    .distances
+                    .get(&self.find_document_id(row)?);
+                distance.copied().map(encode_distance)
+            }
+            SortColumn::KnnDistance | SortColumn::Text { .. } => return None,
         };
-        let SortColumn::Number { field_index } = sort_plan.column else {
-            let get_document = || self.get_document(hit.document_id);
-            return sort_plan.compute_value(self.index, hit, ranges, get_document);
-        };
-        let address = self.get_address(hit.document_id);
-        let filter_index = self.open_stripe(address.stripe_index, &[]).filter_index;
-        let integer = filter_index.get_numeric_key(address.slot_index, field_index);
-        SortValue::from_optional_integer(integer, sort_plan.is_descending)
-    }
-
-    pub fn get_sort_key(&self, hit: Hit, ranges: &[RangeMatches]) -> SortKey<'a> {
-        SortKey {
-            value: self.get_sort_value(hit, ranges),
-            key: self.get_document(hit.document_id).get_key().into(),
-        }
+        Some(SortValue::from_optional_integer(
+            integer,
+            sort_plan.is_descending,
+        ))
     }
 }
 
@@ -232,7 +231,7 @@ impl Search<'_> {
     }
 
     /// Allocates nothing once the context's buffers have grown.
-    fn sort_by_key(&mut self, range: Range<usize>) -> Result<(), ReadError> {
+    pub(super) fn sort_by_key(&mut self, range: Range<usize>) -> Result<(), ReadError> {
         let context = &mut *self.context;
         let (hits, keys, keyed_hits) = (
             &mut context.hits[range],

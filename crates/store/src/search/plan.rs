@@ -101,7 +101,6 @@ impl SearchPlan {
             state,
             plan: self,
             index: &state.catalog.indexes[index_number],
-            index_number,
         })
     }
 

@@ -2,10 +2,11 @@
 
 use super::exact::list_labeled_nodes;
 use super::plan::VectorClause;
+use super::view::{NODE_PARTITION_INDEX, RowLayout, RowSets};
 use super::{Interruption, Search};
-use crate::keyspace::{DocumentId, ShardLayout};
+use crate::keyspace::DocumentId;
+use crate::pin::ReadError;
 use hashbrown::HashMap;
-use roaring::RoaringBitmap;
 use vecgraft_filter::RangeClause;
 use vecgraft_graph::Neighbor;
 use vecgraft_model::CommandError;
@@ -21,37 +22,18 @@ const CODE_SCAN_SLOT_COUNT: u32 = 1 << 17;
 const MIN_NODES_PER_RESULT: usize = 32;
 
 pub(super) struct RangeMatches {
-    /// The matching slots of each stripe.
-    pub slots: Vec<RoaringBitmap>,
+    /// What the filter indexes read. The resolve step corrects only `distances`.
+    pub rows: RowSets,
     pub distances: HashMap<DocumentId, f32>,
-}
-
-impl RangeMatches {
-    /// Records that a document matches at `distance`, or does not match if it is `None`.
-    pub fn set_match(
-        &mut self,
-        layout: ShardLayout,
-        document_id: DocumentId,
-        distance: Option<f32>,
-    ) {
-        let address = layout.get_slot_address(document_id);
-        let slots = &mut self.slots[address.stripe_index as usize];
-        if let Some(distance) = distance {
-            slots.insert(address.slot_index);
-            self.distances.insert(document_id, distance);
-        } else if slots.remove(address.slot_index) {
-            self.distances.remove(&document_id);
-        }
-    }
 }
 
 impl Search<'_> {
     /// Fills `ranges`.
-    pub(super) fn compute_ranges(&mut self) -> Result<(), Interruption> {
+    pub(super) fn compute_ranges(&mut self, layout: RowLayout) -> Result<(), Interruption> {
         for (range, clause) in self.plan.filter.get_ranges().iter().zip(&self.plan.clauses) {
-            let layout = self.store.state.read().keyspace.layout;
+            let is_row_field = layout.table_id == Some(clause.table.id);
             let mut matches = RangeMatches {
-                slots: vec![RoaringBitmap::new(); layout.get_stripe_count()],
+                rows: layout.create_sets(),
                 distances: HashMap::new(),
             };
             let mut add_neighbor = |neighbor: Neighbor| {
@@ -59,7 +41,10 @@ impl Search<'_> {
                     && matches.distances.len() <= MAX_RANGE_MATCH_COUNT
                     && let Some(document_id) = clause.table.get_label(neighbor.node)
                 {
-                    matches.set_match(layout, document_id, Some(neighbor.distance));
+                    matches.distances.insert(document_id, neighbor.distance);
+                    if is_row_field {
+                        matches.rows[NODE_PARTITION_INDEX].insert(neighbor.node.0);
+                    }
                 }
             };
             self.visit_nearby_nodes(range, clause, &mut add_neighbor)?;
@@ -70,9 +55,29 @@ impl Search<'_> {
                 ))
                 .into());
             }
+            if !is_row_field {
+                self.locate_matches(layout, &mut matches)?;
+            }
             self.ranges.push(matches);
         }
         Ok(())
+    }
+
+    /// Fills `matches.rows` for a term whose nodes are not the search's rows.
+    fn locate_matches(
+        &mut self,
+        layout: RowLayout,
+        matches: &mut RangeMatches,
+    ) -> Result<(), ReadError> {
+        let ids = Vec::from_iter(matches.distances.keys().copied());
+        (self.undo).visit_documents(self.store, &ids, DocumentId::clone, |index, document, _| {
+            if let Some(address) =
+                document.and_then(|document| layout.locate_row(ids[index], document))
+            {
+                matches.rows[address.partition_index].insert(address.row);
+            }
+            Ok(())
+        })
     }
 
     /// Calls `visit` with the nodes within the radius, and with some beyond it.

@@ -5,11 +5,12 @@
 //! proposal says about it is exact. Every other document is examined anew, as it was then.
 
 use super::order::compute_sort_key;
-use super::selection::{Shortlist, count_matches, list_matches};
+use super::selection::{Shortlist, count_matches};
+use super::view::{RowLayout, RowSets};
 use super::{Hit, Interruption, Search};
-use crate::keyspace::{DocumentId, IndexedDocument, ShardLayout};
+use crate::document::Document;
+use crate::keyspace::DocumentId;
 use crate::pin::ReadError;
-use roaring::RoaringBitmap;
 use std::ops::Range;
 use vecgraft_model::SearchResponse;
 
@@ -20,8 +21,7 @@ pub(super) enum Proposal {
         max_distance: Option<f32>,
     },
     Selection {
-        /// The matching slots of each stripe.
-        matches: Vec<RoaringBitmap>,
+        matches: RowSets,
         shortlist: Shortlist,
     },
 }
@@ -30,10 +30,14 @@ impl Search<'_> {
     /// `context.changed_ids` holds the documents that the graphs lacked when the attempt began.
     pub(super) fn resolve_proposal(
         &mut self,
+        layout: RowLayout,
         mut proposal: Proposal,
         response: &mut SearchResponse,
     ) -> Result<(), Interruption> {
-        let layout = self.undo.lock_state(self.store)?.keyspace.layout;
+        drop(self.undo.lock_state(self.store)?);
+        if let Proposal::Selection { matches, .. } = &mut proposal {
+            self.remove_changed_rows(layout, matches)?;
+        }
         let changed_ids = &mut self.context.changed_ids;
         changed_ids.extend(self.undo.list_changes().map(|(document_id, _)| document_id));
         if !changed_ids.is_empty() {
@@ -49,6 +53,33 @@ impl Search<'_> {
         }
         let page = self.order_hits(layout, &proposal, response)?;
         Ok(self.write_hits(page, response)?)
+    }
+
+    /// Removes the row of each version that a changed document has had since the pinned position,
+    /// because a new vector moves a document to another row. Whichever document had one of those
+    /// rows at that position is afterwards among `undo.list_changes`.
+    fn remove_changed_rows(
+        &mut self,
+        layout: RowLayout,
+        matches: &mut RowSets,
+    ) -> Result<(), ReadError> {
+        let mut remove_row = |document_id, document: Option<Document>| {
+            if let Some(address) =
+                document.and_then(|document| layout.locate_row(document_id, document))
+            {
+                matches[address.partition_index].remove(address.row);
+            }
+        };
+        let mut ids = Vec::from_iter(self.undo.list_changes().map(|(document_id, _)| document_id));
+        ids.extend_from_slice(&self.context.changed_ids);
+        (self.undo).visit_documents(self.store, &ids, DocumentId::clone, |index, _, state| {
+            remove_row(ids[index], state.keyspace.get_document(ids[index]));
+            Ok(())
+        })?;
+        for (document_id, document) in self.undo.list_replaced_documents() {
+            remove_row(document_id, Some(document));
+        }
+        Ok(())
     }
 
     /// Fills `context.changed_distances`.
@@ -90,7 +121,7 @@ impl Search<'_> {
     /// Replaces what `proposal`, `ranges` and `context.hits` say about `context.changed_ids`.
     fn decide_changes(
         &mut self,
-        layout: ShardLayout,
+        layout: RowLayout,
         proposal: &mut Proposal,
     ) -> Result<(), ReadError> {
         let (context, plan, index) = (&mut *self.context, self.plan, self.index);
@@ -105,16 +136,15 @@ impl Search<'_> {
             for (range_index, range) in self.ranges.iter_mut().enumerate() {
                 let radius = range_clauses[range_index].radius;
                 let distance = get_distance(range_index).filter(|&distance| distance <= radius);
-                range.set_match(layout, document_id, distance);
+                match distance {
+                    Some(distance) => range.distances.insert(document_id, distance),
+                    None => range.distances.remove(&document_id),
+                };
             }
             let distance = match proposal {
                 Proposal::Nearest { max_distance, .. } => get_distance(range_clauses.len())
                     .filter(|&distance| max_distance.is_none_or(|limit| distance <= limit)),
-                Proposal::Selection { matches, .. } => {
-                    let address = layout.get_slot_address(document_id);
-                    matches[address.stripe_index as usize].remove(address.slot_index);
-                    Some(0.0)
-                }
+                Proposal::Selection { .. } => Some(0.0),
             };
             candidates.extend(distance.map(|distance| Hit {
                 document_id,
@@ -127,17 +157,17 @@ impl Search<'_> {
             let is_in_range =
                 |range_index: usize| ranges[range_index].distances.contains_key(&hit.document_id);
             let Some(document) = document.filter(|&document| {
-                let fields = IndexedDocument { document, index };
                 (self.catalog.compute_membership(document)).contains_index(index.id)
-                    && (plan.filter).matches_fields(&index.definition, &fields, is_in_range)
+                    && (plan.filter).matches_fields(&index.definition, &document, is_in_range)
             }) else {
                 return Ok(());
             };
             let is_listed = match proposal {
                 Proposal::Nearest { .. } => true,
                 Proposal::Selection { matches, shortlist } => {
-                    let address = layout.get_slot_address(hit.document_id);
-                    matches[address.stripe_index as usize].insert(address.slot_index);
+                    if let Some(address) = layout.locate_row(hit.document_id, document) {
+                        matches[address.partition_index].insert(address.row);
+                    }
                     match shortlist {
                         Shortlist::Unordered => false,
                         Shortlist::Complete => true,
@@ -156,7 +186,7 @@ impl Search<'_> {
     /// Sorts `context.hits`, sets the total, and returns the hits of the page.
     fn order_hits(
         &mut self,
-        layout: ShardLayout,
+        layout: RowLayout,
         proposal: &Proposal,
         response: &mut SearchResponse,
     ) -> Result<Range<usize>, Interruption> {
@@ -182,12 +212,7 @@ impl Search<'_> {
             Proposal::Selection { matches, shortlist } => {
                 response.total_count = count_matches(matches);
                 if matches!(shortlist, Shortlist::Unordered) {
-                    let hits = &mut self.context.hits;
-                    hits.clear();
-                    if limit > 0 {
-                        hits.extend(list_matches(layout, matches, offset).take(limit));
-                    }
-                    return Ok(0..hits.len());
+                    return Ok(self.list_unsorted_page(layout, matches)?);
                 }
                 if hit_count < page_end.min(response.total_count as usize) {
                     return Err(Interruption::Restart);

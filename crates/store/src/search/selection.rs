@@ -1,23 +1,22 @@
 //! Proposes the hits of a search without KNN: all matches as bitmaps, and the first in sort order.
 
-use super::order::{SortColumn, SortKey, SortPlan, SortValue};
+use super::order::{SortColumn, SortKey, SortPlan, SortValue, compute_sort_key};
 use super::resolve::Proposal;
-use super::view::{MatchScan, StripeView};
+use super::view::{MatchScan, PartitionView, RowLayout, RowSets};
 use super::{Hit, Interruption, Search};
-use crate::keyspace::{DocumentId, ShardLayout, SlotAddress};
+use crate::keyspace::{DocumentId, PREFETCH_GROUP_SIZE};
 use parking_lot::RwLockReadGuard;
 use roaring::RoaringBitmap;
+use smallvec::SmallVec;
 use std::collections::BinaryHeap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
-/// Without a sort order, up to this many matches are ordered by key, and more by storage address.
-const MAX_KEY_ORDERED_COUNT: u64 = 4096;
 /// Documents examined per acquisition of the publish lock.
 const SLICE_DOCUMENT_COUNT: usize = 2048;
 
 /// Which matches `context.hits` holds.
 pub(super) enum Shortlist {
-    /// None: the page is read from the bitmaps.
+    /// None: the page is empty, or is read from the bitmaps.
     Unordered,
     Complete,
     /// At least those that sort at or before this key.
@@ -26,62 +25,29 @@ pub(super) enum Shortlist {
 
 impl Search<'_> {
     /// Fills `context.hits`.
-    pub(super) fn propose_selection(&mut self) -> Result<Proposal, Interruption> {
-        let stripe_count = self.store.state.read().keyspace.stripes.len();
-        let mut matches = vec![RoaringBitmap::new(); stripe_count];
-        let _ = MatchScan::default().visit_segments(
-            self.store,
-            self.plan,
-            &self.ranges,
-            |stripe, segment_index| {
-                let slots =
-                    (stripe.filter_index).select_matches(&self.plan.filter, segment_index, stripe);
-                matches[stripe.stripe_index as usize] |= slots.into_owned();
-                ControlFlow::Continue(())
-            },
-        )?;
+    pub(super) fn propose_selection(
+        &mut self,
+        layout: RowLayout,
+    ) -> Result<Proposal, Interruption> {
+        let matches = self.select_rows(layout, |partition, segment_index| {
+            partition.select_matches(segment_index).into_owned()
+        })?;
         self.context.hits.clear();
-        let is_ordered =
-            self.plan.sort_plan.is_some() || count_matches(&matches) <= MAX_KEY_ORDERED_COUNT;
-        let shortlist = if is_ordered && self.request.limit > 0 {
-            self.create_shortlist(&matches)?
-        } else {
-            Shortlist::Unordered
+        let shortlist = match self.plan.sort_plan.filter(|_| self.request.limit > 0) {
+            Some(sort_plan) => self.create_shortlist(layout, sort_plan, &matches)?,
+            None => Shortlist::Unordered,
         };
         Ok(Proposal::Selection { matches, shortlist })
     }
 
-    /// A numeric order needs only the matches up to a value that enough of them do not exceed.
-    fn create_shortlist(&mut self, matches: &[RoaringBitmap]) -> Result<Shortlist, Interruption> {
-        let page_end = self.request.offset.saturating_add(self.request.limit);
-        let hit_count = self.attempt.add_spare_hits(page_end);
-        let Some(SortPlan {
-            column: SortColumn::Number { field_index },
-            is_descending,
-        }) = self.plan.sort_plan
-        else {
-            return self.collect_first_matches(matches, hit_count);
-        };
-        // Keys hash uniformly, so the first stripe represents all of them.
-        let state = self.store.state.read();
-        let index = self
-            .plan
-            .open_view(&state)?
-            .open_stripe(0, &[])
-            .filter_index;
-        let match_fraction = matches[0].len() as f64 / index.get_document_count() as f64;
-        let is_useful = matches[0].len() as f64 > hit_count as f64 / match_fraction;
-        let keys = is_useful
-            .then(|| index.find_leading_keys(field_index, is_descending, &matches[0], hit_count));
-        drop(state);
-        let Some(keys) = keys.flatten() else {
-            return self.collect_first_matches(matches, hit_count);
-        };
-        let mut leading_matches = vec![RoaringBitmap::new(); matches.len()];
-        let visit_segment = |stripe: &StripeView, segment_index| {
-            let stripe_index = stripe.stripe_index as usize;
-            let slots = (stripe.filter_index).select_keys(field_index, &keys, segment_index);
-            leading_matches[stripe_index] |= slots & &matches[stripe_index];
+    fn select_rows(
+        &self,
+        layout: RowLayout,
+        select_segment: impl Fn(&PartitionView, usize) -> RoaringBitmap,
+    ) -> Result<RowSets, Interruption> {
+        let mut rows = layout.create_sets();
+        let visit_segment = |partition: &PartitionView, segment_index| {
+            rows[partition.partition_index] |= select_segment(partition, segment_index);
             ControlFlow::Continue(())
         };
         let _ = MatchScan::default().visit_segments(
@@ -90,6 +56,32 @@ impl Search<'_> {
             &self.ranges,
             visit_segment,
         )?;
+        Ok(rows)
+    }
+
+    /// A numeric order needs only the matches up to a value that enough of them do not exceed.
+    fn create_shortlist(
+        &mut self,
+        layout: RowLayout,
+        sort_plan: SortPlan,
+        matches: &[RoaringBitmap],
+    ) -> Result<Shortlist, Interruption> {
+        let page_end = self.request.offset.saturating_add(self.request.limit);
+        let (hit_count, is_descending) = (
+            self.attempt.add_spare_hits(page_end),
+            sort_plan.is_descending,
+        );
+        let SortColumn::Number { field_index } = sort_plan.column else {
+            return self.collect_first_matches(sort_plan, matches, hit_count);
+        };
+        let Some(keys) = self.find_leading_keys(field_index, is_descending, matches, hit_count)?
+        else {
+            return self.collect_first_matches(sort_plan, matches, hit_count);
+        };
+        let leading_matches = self.select_rows(layout, |partition, segment_index| {
+            (partition.filter_index).select_keys(field_index, &keys, segment_index)
+                & &matches[partition.partition_index]
+        })?;
         let last_value = SortValue::from_integer(
             *if is_descending {
                 keys.start()
@@ -98,48 +90,97 @@ impl Search<'_> {
             },
             is_descending,
         );
-        match self.collect_first_matches(&leading_matches, hit_count)? {
+        match self.collect_first_matches(sort_plan, &leading_matches, hit_count)? {
             Shortlist::Through(key) if key.value <= last_value => Ok(Shortlist::Through(key)),
             _ => Err(Interruption::Restart),
         }
     }
 
+    /// Returns keys that at least `hit_count` matches have, if finding them costs less than it saves.
+    fn find_leading_keys(
+        &self,
+        field_index: usize,
+        is_descending: bool,
+        matches: &[RoaringBitmap],
+        hit_count: usize,
+    ) -> Result<Option<RangeInclusive<u64>>, Interruption> {
+        let largest_index = (0..matches.len()).max_by_key(|&index| matches[index].len());
+        let state = self.store.state.read();
+        let view = self.plan.open_view(&state)?;
+        let partition = largest_index.and_then(|index| view.open_partition(index, &[]));
+        Ok(partition.and_then(|partition| {
+            let (index, rows) = (partition.filter_index, &matches[partition.partition_index]);
+            let match_fraction = rows.len() as f64 / index.get_document_count() as f64;
+            let visited_count = hit_count as f64 / match_fraction;
+            (visited_count < rows.len() as f64)
+                .then(|| index.find_leading_keys(field_index, is_descending, rows, hit_count))?
+        }))
+    }
+
     fn collect_first_matches(
         &mut self,
+        sort_plan: SortPlan,
         matches: &[RoaringBitmap],
         hit_count: usize,
     ) -> Result<Shortlist, Interruption> {
         let mut first_matches: BinaryHeap<(SortKey, DocumentId)> = BinaryHeap::new();
-        let mut addresses = iterate_addresses(matches).peekable();
-        let mut state = self.store.state.read();
-        while addresses.peek().is_some() {
-            let view = self.plan.open_view(&state)?;
-            for (stripe_index, slot_index) in addresses.by_ref().take(SLICE_DOCUMENT_COUNT) {
-                let hit = Hit {
-                    document_id: view.get_document_id(stripe_index, slot_index),
-                    distance: 0.0,
-                };
-                let last_key = first_matches
-                    .peek()
-                    .filter(|_| first_matches.len() == hit_count)
-                    .map(|(key, _)| key);
-                let documents = state.keyspace.stripes[stripe_index as usize].get_documents();
-                if documents.get_document(slot_index).is_none()
-                    || last_key.is_some_and(|last_key| {
-                        view.get_sort_value(hit, &self.ranges) > last_key.value
-                    })
-                {
-                    continue;
+        let (mut state, mut slice) = (self.store.state.read(), Vec::new());
+        for (partition_index, rows) in matches.iter().enumerate() {
+            let mut rows = rows.iter().peekable();
+            while rows.peek().is_some()
+                && let Some(partition) = self
+                    .plan
+                    .open_view(&state)?
+                    .open_partition(partition_index, &[])
+            {
+                slice.clear();
+                slice.extend(rows.by_ref().take(SLICE_DOCUMENT_COUNT));
+                for group in slice.chunks(PREFETCH_GROUP_SIZE) {
+                    let last_key = first_matches
+                        .peek()
+                        .filter(|_| first_matches.len() == hit_count);
+                    let is_late = |row: u32| {
+                        last_key.is_some_and(|(last_key, _)| {
+                            (partition.find_sort_value(sort_plan, row, &self.ranges))
+                                .is_some_and(|value| value > last_key.value)
+                        })
+                    };
+                    let document_ids: SmallVec<[_; PREFETCH_GROUP_SIZE]> = (group.iter())
+                        .filter(|&&row| !is_late(row))
+                        .filter_map(|&row| partition.find_document_id(row))
+                        .collect();
+                    state
+                        .keyspace
+                        .prefetch_documents(document_ids.iter().copied());
+                    for document_id in document_ids {
+                        let Some(document) = state.keyspace.get_document(document_id) else {
+                            continue;
+                        };
+                        let hit = Hit {
+                            document_id,
+                            distance: 0.0,
+                        };
+                        let key = compute_sort_key(
+                            Some(sort_plan),
+                            self.index,
+                            hit,
+                            &self.ranges,
+                            document,
+                        );
+                        if first_matches.len() == hit_count {
+                            if first_matches
+                                .peek()
+                                .is_some_and(|(last_key, _)| key >= *last_key)
+                            {
+                                continue;
+                            }
+                            first_matches.pop();
+                        }
+                        first_matches.push((key.into_owned(), document_id));
+                    }
                 }
-                let sort_key = view.get_sort_key(hit, &self.ranges);
-                match last_key {
-                    Some(last_key) if sort_key >= *last_key => continue,
-                    Some(_) => drop(first_matches.pop()),
-                    None => {}
-                }
-                first_matches.push((sort_key.into_owned(), hit.document_id));
+                RwLockReadGuard::bump(&mut state);
             }
-            RwLockReadGuard::bump(&mut state);
         }
         drop(state);
         let hits = first_matches.iter().map(|&(_, document_id)| Hit {
@@ -157,30 +198,4 @@ impl Search<'_> {
 
 pub(super) fn count_matches(matches: &[RoaringBitmap]) -> u64 {
     matches.iter().map(RoaringBitmap::len).sum()
-}
-
-/// Yields (stripe index, slot index).
-fn iterate_addresses(matches: &[RoaringBitmap]) -> impl Iterator<Item = (u32, u32)> {
-    (0..).zip(matches).flat_map(|(stripe_index, slots)| {
-        slots
-            .iter()
-            .map(move |slot_index| (stripe_index, slot_index))
-    })
-}
-
-/// Lists the matches from `offset` on, by storage address.
-pub(super) fn list_matches(
-    layout: ShardLayout,
-    matches: &[RoaringBitmap],
-    offset: usize,
-) -> impl Iterator<Item = Hit> {
-    iterate_addresses(matches)
-        .skip(offset)
-        .map(move |(stripe_index, slot_index)| Hit {
-            document_id: layout.get_document_id(SlotAddress {
-                stripe_index,
-                slot_index,
-            }),
-            distance: 0.0,
-        })
 }

@@ -3,16 +3,16 @@
 //! Invariant: a chunk is parsed completely before any stripe changes.
 //!
 //! A chunk only appends to the stripes. Key tables and filter indexes are built once the last chunk
-//! has been loaded, one stripe at a time, in the background while the other sections arrive.
+//! has been loaded, in the background while the other sections arrive.
 
 use super::Manifest;
+use super::build_indexes::IndexBuilder;
 use super::export::push_document;
 use super::renumber::{IdMap, OriginSlotAddress};
-use crate::catalog::Catalog;
 use crate::document::Document;
-use crate::keyspace::{Keyspace, ShardLayout, SlotAddress, Stripe};
+use crate::keyspace::{Keyspace, ShardLayout, SlotAddress};
 use crate::varint::take_string;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,35 +27,10 @@ const CORES_PER_INDEX_THREAD: usize = 2;
 
 pub(super) struct DocumentLoader {
     layout: ShardLayout,
-    shared: Arc<SharedStripes>,
+    shared: Arc<IndexBuilder>,
     id_map: IdMap,
     missing_slot_count: AtomicUsize,
     index_threads: Mutex<Vec<JoinHandle<()>>>,
-}
-
-struct SharedStripes {
-    catalog: Arc<Catalog>,
-    stripes: Vec<RwLock<Stripe>>,
-    /// The first stripe whose indexes no thread has begun to build.
-    next_stripe_index: AtomicUsize,
-}
-
-impl SharedStripes {
-    /// Builds key tables and filter indexes until every stripe has been begun.
-    fn build_indexes(&self) {
-        let take_index = || self.next_stripe_index.fetch_add(1, Ordering::Relaxed);
-        while let Some(stripe) = self.stripes.get(take_index()) {
-            stripe.write().index_keys(&self.catalog);
-            // A relay can read the stripe between segments.
-            let mut segment_index = 0;
-            while stripe
-                .write()
-                .build_filter_segment(&self.catalog, segment_index)
-            {
-                segment_index += 1;
-            }
-        }
-    }
 }
 
 struct ParsedDocument<'a> {
@@ -66,17 +41,10 @@ struct ParsedDocument<'a> {
 
 impl DocumentLoader {
     pub fn new(layout: ShardLayout, manifest: &Manifest) -> Self {
-        let catalog = manifest.0.catalog.clone();
-        let mut stripes = Keyspace::new(layout, &catalog).stripes;
-        stripes.iter_mut().for_each(Stripe::defer_filters);
         let id_map = IdMap::new(manifest);
         Self {
             layout,
-            shared: Arc::new(SharedStripes {
-                catalog,
-                stripes: stripes.into_iter().map(RwLock::new).collect(),
-                next_stripe_index: AtomicUsize::new(0),
-            }),
+            shared: Arc::new(IndexBuilder::new(layout, manifest.0.catalog.clone())),
             missing_slot_count: AtomicUsize::new(id_map.get_entry_count()),
             id_map,
             index_threads: Mutex::default(),
@@ -112,7 +80,7 @@ impl DocumentLoader {
         let spawn_thread = |_| {
             let shared = self.shared.clone();
             let builder = std::thread::Builder::new().name("index-build".to_owned());
-            builder.spawn(move || shared.build_indexes()).ok()
+            builder.spawn(move || shared.run_tasks()).ok()
         };
         let thread_count = rayon::current_num_threads().div_ceil(CORES_PER_INDEX_THREAD);
         *self.index_threads.lock() = (0..thread_count).filter_map(spawn_thread).collect();
@@ -208,20 +176,11 @@ impl DocumentLoader {
 
     pub fn finish(self) -> (Keyspace, IdMap) {
         let tasks = (0..rayon::current_num_threads()).into_par_iter();
-        tasks
-            .with_max_len(1)
-            .for_each(|_| self.shared.build_indexes());
+        tasks.with_max_len(1).for_each(|_| self.shared.run_tasks());
         for thread in self.index_threads.into_inner() {
             thread.join().expect("building indexes must not panic");
         }
         let shared = Arc::into_inner(self.shared).expect("the index threads have ended");
-        let stripes = shared.stripes.into_iter().map(RwLock::into_inner).collect();
-        (
-            Keyspace {
-                layout: self.layout,
-                stripes,
-            },
-            self.id_map,
-        )
+        (shared.finish_keyspace(self.layout), self.id_map)
     }
 }

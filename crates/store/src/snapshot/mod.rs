@@ -19,6 +19,7 @@
 //! also the key-to-document-id map. An empty chunk of a table means that it was dropped after S.
 
 mod adopt;
+mod build_indexes;
 mod error;
 mod export;
 mod ledger;

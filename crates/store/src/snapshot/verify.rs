@@ -6,7 +6,7 @@ use super::Damage;
 use crate::document::VectorReference;
 use crate::keyspace::{ShardLayout, compute_reference_digest};
 use crate::store::{GraphMode, State, Store};
-use crate::table::Table;
+use crate::table::{Table, find_table};
 use rayon::prelude::*;
 use std::ops::Range;
 use vecgraft_graph::{Graph, SlotState};
@@ -22,7 +22,7 @@ impl Store {
         let result = self.state.read().find_damage();
         let mut state = self.state.write();
         match result {
-            Ok(()) => state.may_be_torn = false,
+            Ok(()) => state.finish_torn_copy(),
             Err(_) => state.graph_mode = GraphMode::Stale,
         }
         result
@@ -30,6 +30,14 @@ impl Store {
 }
 
 impl State {
+    /// Call it once documents and labels are exact.
+    pub(crate) fn finish_torn_copy(&mut self) {
+        self.keyspace.repair_node_filters(|reference| {
+            find_table(&self.tables, reference.table_id)?.get_label(reference.node_id)
+        });
+        self.may_be_torn = false;
+    }
+
     fn find_damage(&self) -> Result<(), Damage> {
         let (expected, actual) = (self.cursor.digests, self.sum_digests());
         compare_digest("document", expected.documents, actual.documents).map_err(Damage::Data)?;

@@ -251,17 +251,18 @@ pub fn check_derived_state(store: &Store) {
     for (stripe, stripe_index) in keyspace.stripes.iter().zip(0..) {
         for slot_index in 0..stripe.get_documents().get_slot_count() {
             let document = stripe.get_documents().get_document(slot_index);
-            for (index_number, index) in catalog.indexes.iter().enumerate() {
+            for index in &catalog.indexes {
                 let is_member = document.is_some_and(|document| {
                     catalog
                         .compute_membership(document)
                         .contains_index(index.id)
                 });
+                let has_node = (document.zip(index.find_first_table()))
+                    .is_some_and(|(document, table_id)| document.find_node_id(table_id).is_some());
                 assert_eq!(
-                    stripe
-                        .get_filter_index(index_number)
-                        .contains_document(slot_index),
-                    is_member
+                    (stripe.find_slot_filter(index.id))
+                        .is_some_and(|filter| filter.contains_row(slot_index)),
+                    is_member && !has_node
                 );
                 for (field, table_id) in index.definition.fields.iter().zip(&index.table_ids) {
                     if let (Some(document), Some(table_id)) = (document, *table_id) {
@@ -298,7 +299,13 @@ pub fn check_derived_state(store: &Store) {
         assert_eq!(labeled_count as u32, keyspace.count_references(table.id));
         if let Some(graph) = table.graph.load_full() {
             graph.verify().unwrap();
+            let filter = keyspace.node_filters.find_filter(table.id).unwrap();
+            assert_eq!(filter.get_document_count(), labeled_count as u64);
             for node_id in node_ids {
+                assert_eq!(
+                    filter.contains_row(node_id.0),
+                    table.get_label(node_id).is_some()
+                );
                 assert_eq!(
                     graph.get_state(node_id) == SlotState::Live,
                     table.get_label(node_id).is_some()

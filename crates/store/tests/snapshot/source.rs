@@ -164,7 +164,7 @@ impl Source {
         }
         let [expected, actual] = [&*self.store, replica].map(|store| store.read(&commands).replies);
         for ((command, expected), actual) in commands.iter().zip(expected).zip(actual) {
-            assert_eq!(sort_hits(actual), sort_hits(expected), "{command:?}");
+            assert_eq!(actual, expected, "{command:?}");
         }
     }
 
@@ -291,22 +291,4 @@ fn create_search(index_name: &'static str, filter: Filter, knn: Option<KnnClause
         offset: 0,
         limit: 100_000,
     }))
-}
-
-/// The order of hits without a distance depends on the shard count.
-fn sort_hits(reply: Reply) -> Reply {
-    let Reply::Search(response) = reply else {
-        return reply;
-    };
-    let mut keys: Vec<_> = (0..response.get_hit_count())
-        .map(|index| response.get_key(index))
-        .collect();
-    keys.sort_unstable();
-    let keys = keys
-        .into_iter()
-        .map(|key| Reply::Bulk(Bytes::copy_from_slice(key)));
-    Reply::Array(
-        keys.chain([Reply::Integer(response.total_count as i64)])
-            .collect(),
-    )
 }
