@@ -125,7 +125,7 @@ impl Reader {
             _ => 0,
         };
         if self.planned_key_count + key_count > MAX_PLANNED_KEY_COUNT {
-            return Reply::Error(CommandError::Invalid(format!(
+            return Reply::Error(CommandError::LimitExceeded(format!(
                 "KEYS and SCAN would list {} keys in a transaction that also writes: expected at most {MAX_PLANNED_KEY_COUNT}; send them separately",
                 self.planned_key_count + key_count
             )));
@@ -270,7 +270,7 @@ impl Reader {
     pub fn count_reply_bytes(&mut self, byte_count: usize) -> Result<(), CommandError> {
         self.reply_bytes += byte_count;
         if self.reply_bytes > MAX_REPLY_BYTES {
-            return Err(CommandError::Invalid(format!(
+            return Err(CommandError::LimitExceeded(format!(
                 "reply exceeds the limit of {MAX_REPLY_BYTES} bytes"
             )));
         }

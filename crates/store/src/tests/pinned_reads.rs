@@ -246,3 +246,18 @@ fn free_a_long_undo_log_without_recursion() {
         1
     );
 }
+
+#[test]
+fn refuse_a_writing_transaction_that_lists_too_many_keys() {
+    let mut primary = Primary::new(1);
+    primary.write_all((0..40_000).map(|number| set_field(&number.to_string(), "f", "1")));
+    for (listing_count, expected_value) in [(2, Reply::Nil), (1, Reply::Bulk("1".into()))] {
+        let list_keys = DataCommand::Read(ReadCommand::Keys {
+            pattern: "x".into(),
+        });
+        let mut transaction = vec![list_keys; listing_count];
+        transaction.insert(0, DataCommand::Write(set_field("k", "f", "1")));
+        primary.run_batch(&[transaction], &[]);
+        assert_eq!(get_field(&primary.store, "k", "f"), expected_value);
+    }
+}
