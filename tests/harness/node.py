@@ -30,6 +30,8 @@ class Node:
         self.log_path = directory / "server.log"
         self.flags = {"data_dir": self.data_directory, "shards": 4, "threads": 2, **flags}
         self.environment: dict[str, str] = {}
+        # A program that replaces itself with the server, such as one that joins a cgroup.
+        self.command_prefix: list[str] = []
         # Extra arguments of every client, such as TLS settings.
         self.client_options: dict[str, Any] = {}
         self.process: subprocess.Popen[bytes] | None = None
@@ -39,7 +41,7 @@ class Node:
         """Starts the process without waiting. `flags` also apply to later starts."""
         assert not self.is_running(), f"{self.address} is already running"
         self.flags.update(flags)
-        command = [str(get_binary_path()), "server", f"--port={self.port}"]
+        command = [*self.command_prefix, str(get_binary_path()), "server", f"--port={self.port}"]
         for name, value in self.flags.items():
             flag = "--" + name.replace("_", "-")
             if value is not None:

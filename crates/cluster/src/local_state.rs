@@ -45,6 +45,8 @@ pub(crate) struct Lifecycle {
     pub restore_progress: Option<SyncProgress>,
     /// Why the last store was dropped or is being rebuilt.
     pub damage: Option<String>,
+    /// Why the store's new vectors cannot be written to their files.
+    pub disk_problem: Option<String>,
 }
 
 impl Lifecycle {
@@ -75,6 +77,8 @@ pub(crate) struct LocalState {
     /// The cursor of the store, or the default while there is none.
     pub cursor: watch::Sender<Cursor>,
     holds_shared_graph: AtomicBool,
+    /// Set while the whole process is close to the machine's memory limit.
+    pub memory_shortage: parking_lot::Mutex<Option<String>>,
 }
 
 impl LocalState {

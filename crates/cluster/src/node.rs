@@ -81,6 +81,11 @@ impl Node {
         count_replicas()
     }
 
+    /// While `reason` is set, writes that add data get `OOM` with it.
+    pub fn set_memory_shortage(&self, reason: Option<String>) {
+        *self.context.local.memory_shortage.lock() = reason;
+    }
+
     pub fn get_log_usage(&self) -> LogUsage {
         self.context.log.get_usage()
     }

@@ -93,6 +93,7 @@ impl Context {
         let problems = [
             self.log.get_failure().map(|failure| failure.to_string()),
             lifecycle.damage.clone(),
+            lifecycle.disk_problem.clone(),
             self.follower.get_problem(),
             self.topology.get_problem(),
             Some(consensus.detail).filter(|detail| !detail.is_empty()),

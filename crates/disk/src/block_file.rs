@@ -138,6 +138,17 @@ impl BlockFile {
         }
     }
 
+    /// Zeroes a range and frees its whole blocks. Returns false, and changes nothing, if the file
+    /// system cannot.
+    pub fn punch_hole(&self, offset: u64, byte_count: usize) -> io::Result<bool> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match rustix::fs::fallocate(&self.buffered, flags, offset, byte_count as u64) {
+            Ok(()) => Ok(true),
+            Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::NOSPC) => Ok(false),
+            Err(errno) => Err(errno.into()),
+        }
+    }
+
     pub fn set_byte_count(&self, byte_count: u64) -> io::Result<()> {
         self.buffered.set_len(byte_count)
     }

@@ -6,7 +6,6 @@ use crate::{FsyncMode, Lease, LogBounds, LogEntry, LogError, LogOptions, LogUsag
 use parking_lot::{Condvar, Mutex};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use tokio::sync::watch;
@@ -31,7 +30,8 @@ impl Log {
             bounds_sender: watch::Sender::new(state.bounds),
             state: Mutex::new(state),
             failure: Mutex::default(),
-            reserved_bytes: Default::default(),
+            reservation: Mutex::default(),
+            has_small_segments: Default::default(),
             write_requested: Condvar::new(),
             purge_requested: Condvar::new(),
             sync_advanced: Condvar::new(),
@@ -242,7 +242,7 @@ impl Log {
     /// Returns false if the file system has less than `min_free_bytes` plus the reserved bytes
     /// available. The primary then accepts only deletes. It costs one `statvfs` call.
     pub fn has_space(&self) -> bool {
-        self.shared.get_unreserved_bytes() > 0
+        self.shared.measure_space().usable_bytes > 0
     }
 
     /// Returns true if the file system has too little space left even for deletes.
@@ -256,7 +256,7 @@ impl Log {
     }
 
     pub fn get_usage(&self) -> LogUsage {
-        let unreserved_bytes = self.shared.get_unreserved_bytes();
+        let unreserved_bytes = self.shared.measure_space().usable_bytes;
         let state = self.shared.state.lock();
         LogUsage {
             stored_bytes: state.estimate_bytes_from(0),
@@ -266,8 +266,17 @@ impl Log {
     }
 
     /// Keeps `byte_count` free for the next checkpoint, without which the log could never be purged.
+    /// Each byte that is appended later raises the reservation by one, until the next call.
     pub fn set_reserved_bytes(&self, byte_count: u64) {
-        self.shared.reserved_bytes.store(byte_count, Relaxed);
+        let appended_bytes = self.shared.state.lock().appended_bytes;
+        let mut reservation = self.shared.reservation.lock();
+        (reservation.byte_count, reservation.appended_bytes) = (byte_count, appended_bytes);
+    }
+
+    /// Declares that other files hold `byte_count` of space that new data will overwrite. The log
+    /// may then use up to half of `min_free_bytes` to bring that data in.
+    pub fn set_reusable_bytes(&self, byte_count: u64) {
+        self.shared.reservation.lock().reusable_bytes = byte_count;
     }
 
     /// Makes all entries and the commit index durable and stops the background threads. Later

@@ -9,7 +9,6 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use vecgraft_disk::sync_directory;
 use vecgraft_model::LogIndex;
@@ -87,30 +86,6 @@ impl Drop for Lease {
 }
 
 impl Shared {
-    fn get_free_bytes(&self) -> u64 {
-        // A file system that gives no figures is taken to have space; a write will tell.
-        rustix::fs::statvfs(&self.directory).map_or(u64::MAX, |usage| {
-            usage.f_bavail.saturating_mul(usage.f_frsize)
-        })
-    }
-
-    /// The last quarter of `min_free_bytes` is kept for the entries that a restart appends.
-    pub fn is_space_exhausted(&self) -> bool {
-        self.get_free_bytes() < self.options.min_free_bytes / 4
-    }
-
-    pub fn get_unreserved_bytes(&self) -> u64 {
-        self.get_free_bytes()
-            .saturating_sub(self.options.min_free_bytes)
-            .saturating_sub(self.reserved_bytes.load(Relaxed))
-    }
-
-    /// Retained, leased and spare segments are removed while `has_space` still holds, so they never
-    /// cause a write to be refused.
-    pub fn is_space_low(&self) -> bool {
-        self.get_unreserved_bytes() <= self.options.min_free_bytes
-    }
-
     /// Marks the segment at `path` as damaged, and purges it if this node no longer needs it.
     pub fn abandon_segment(&self, path: &Path) {
         let mut state = self.state.lock();

@@ -10,12 +10,13 @@ use crate::cache::{EntryCache, OffsetCache};
 use crate::retention::Retention;
 use crate::segment::SegmentId;
 use crate::segment_writer::SegmentWriter;
+use crate::space::Reservation;
 use crate::status::{Status, StatusFile};
 use crate::{FsyncMode, LogError, LogOptions};
 use parking_lot::{Condvar, Mutex};
 use std::collections::VecDeque;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::AtomicBool;
 use tokio::sync::watch;
 use vecgraft_model::LogIndex;
 
@@ -115,7 +116,9 @@ pub(crate) struct Shared {
     pub state: Mutex<State>,
     /// No other lock is taken while this one is held.
     pub failure: Mutex<Option<LogError>>,
-    pub reserved_bytes: AtomicU64,
+    pub reservation: Mutex<Reservation>,
+    /// The last result of `is_space_low`.
+    pub has_small_segments: AtomicBool,
     pub bounds_sender: watch::Sender<LogBounds>,
     pub write_requested: Condvar,
     pub purge_requested: Condvar,

@@ -92,10 +92,8 @@ impl Shared {
             index: *unsynced_indexes.start(),
             offset: writer.end_offset,
         };
-        let free_bytes = self
-            .options
-            .segment_bytes
-            .saturating_sub(writer.get_info().byte_count);
+        let segment_bytes = self.get_segment_bytes();
+        let free_bytes = segment_bytes.saturating_sub(writer.get_info().byte_count);
         let entries = (state
             .cache
             .get_entries(unsynced_indexes, MAX_BATCH_BYTES.min(free_bytes as usize)))
@@ -122,7 +120,7 @@ impl Shared {
         drop(state);
         self.status_file.write_status(&self.state)?;
 
-        if writer.get_info().byte_count >= self.options.segment_bytes {
+        if writer.get_info().byte_count >= segment_bytes {
             *writer = self.create_segment(SegmentId {
                 first_index: next_index,
                 ..writer.id

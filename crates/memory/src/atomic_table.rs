@@ -1,7 +1,8 @@
 //! A safe view of a [`RowTable`] whose rows are arrays of atomic integers.
 #![allow(unsafe_code)]
 
-use crate::{CONTIGUOUS_ROW_COUNT, RowTable, append_shared_bytes, copy_shared_bytes};
+use crate::row_table::split_into_groups;
+use crate::{RowTable, append_shared_bytes, copy_shared_bytes};
 use std::marker::PhantomData;
 use std::num::NonZeroUsize;
 use std::ops::Range;
@@ -121,17 +122,10 @@ impl<Cell: AtomicCell> AtomicTable<Cell> {
     }
 }
 
-/// Splits `rows` into the ranges that are contiguous in memory.
-fn split_into_groups(mut rows: Range<usize>) -> impl Iterator<Item = Range<usize>> {
-    std::iter::from_fn(move || {
-        let end = (rows.end).min((rows.start + 1).next_multiple_of(CONTIGUOUS_ROW_COUNT));
-        (rows.start < end).then(|| std::mem::replace(&mut rows.start, end)..end)
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::CONTIGUOUS_ROW_COUNT;
     use std::sync::atomic::Ordering::Relaxed;
 
     #[test]

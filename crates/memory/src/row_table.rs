@@ -4,8 +4,10 @@
 //! address never changes. Capacity far beyond the reserved rows costs only address space.
 #![allow(unsafe_code)]
 
+use crate::copy_shared_bytes;
 use crate::segment::Segment;
 use parking_lot::Mutex;
+use rustix::mm::{Advice, madvise};
 use std::ops::Range;
 use std::ptr;
 use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering};
@@ -103,6 +105,35 @@ impl RowTable {
         )
     }
 
+    /// Zeroes `rows` and returns their whole pages to the kernel. A racing reader sees old bytes or
+    /// zeros. Panics if `rows` exceed the capacity.
+    pub fn clear_rows(&self, rows: Range<usize>) {
+        let page_bytes = rustix::param::page_size();
+        for rows in split_into_groups(rows) {
+            let bytes = self.get_rows_pointer(rows);
+            let (start, byte_count) = (bytes.cast::<u8>(), bytes.len());
+            let head_bytes = start.align_offset(page_bytes).min(byte_count);
+            let mut pages =
+                head_bytes..head_bytes + (byte_count - head_bytes) / page_bytes * page_bytes;
+            let address = start.wrapping_add(pages.start).cast();
+            // SAFETY: `get_rows_pointer` checks that the range is in this table's private anonymous
+            // mapping, which stays mapped and reads as zeros afterwards, as after any other write.
+            if unsafe { madvise(address, pages.len(), Advice::LinuxDontNeed) }.is_err() {
+                pages.end = pages.start;
+            }
+            for edge in [0..pages.start, pages.end..byte_count] {
+                let zeros = vec![0; edge.len()];
+                // SAFETY: `edge` lies in the checked rows, and `zeros` is a new allocation of its length.
+                unsafe { copy_shared_bytes(zeros.as_ptr(), start.add(edge.start), edge.len()) };
+            }
+        }
+    }
+
+    /// Applies to the segments that exist now. Huge pages are allowed at first.
+    pub fn allow_huge_pages(&self, is_allowed: bool) {
+        (self.segments.lock().iter()).for_each(|segment| segment.allow_huge_pages(is_allowed));
+    }
+
     #[inline(always)]
     pub fn prefetch_row(&self, index: usize) {
         prefetch_bytes(self.get_row_pointer(index), self.row_bytes);
@@ -128,6 +159,14 @@ impl RowLocator<'_> {
             .load(Ordering::Relaxed)
             .wrapping_add(index * self.row_bytes)
     }
+}
+
+/// Splits `rows` into the ranges that are contiguous in memory.
+pub(crate) fn split_into_groups(mut rows: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    std::iter::from_fn(move || {
+        let end = (rows.end).min((rows.start + 1).next_multiple_of(CONTIGUOUS_ROW_COUNT));
+        (rows.start < end).then(|| std::mem::replace(&mut rows.start, end)..end)
+    })
 }
 
 #[cold]

@@ -39,11 +39,21 @@ impl Segment {
             backed_offset: offsets.start,
             offsets,
         };
-        let small_page_bytes = usize::from(segment.offsets.start == 0) * HUGE_PAGE_BYTES;
-        let start = segment.get_padding_bytes() + small_page_bytes;
-        // A kernel without transparent huge pages refuses the advice; the table works without it.
-        let _ = (segment.mapping).advise_range(Advice::HugePage, start, mapped_bytes - start);
+        segment.allow_huge_pages(true);
         segment
+    }
+
+    pub fn allow_huge_pages(&self, is_allowed: bool) {
+        let (advice, small_page_bytes) = match is_allowed {
+            true => (
+                Advice::HugePage,
+                usize::from(self.offsets.start == 0) * HUGE_PAGE_BYTES,
+            ),
+            false => (Advice::NoHugePage, 0),
+        };
+        let start = self.get_padding_bytes() + small_page_bytes;
+        // A kernel without transparent huge pages refuses the advice; the table works without it.
+        let _ = (self.mapping).advise_range(advice, start, self.mapping.len() - start);
     }
 
     /// Returns the address that offset 0 of the table would have if the segment extended that far.

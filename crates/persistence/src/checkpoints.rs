@@ -13,15 +13,18 @@ use crate::{CheckpointInfo, PersistenceError, WriteOptions};
 use parking_lot::Mutex;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 use vecgraft_disk::{remove_file_gradually, sync_directory};
-use vecgraft_log::Log;
+use vecgraft_log::{Log, SMALL_SEGMENT_BYTES};
 use vecgraft_model::SyncProgress;
 use vecgraft_store::{LoadedStore, LoaderOptions, Store, StoreOptions};
 
 pub struct Checkpoints {
     directory: PathBuf,
     latest_info: Mutex<Option<CheckpointInfo>>,
+    /// The bytes of the latest checkpoint that are holes in its vector files, as far as known.
+    released_bytes: AtomicU64,
     /// Files that must stay, or `None` if all must because no manifest could be read. The lock is
     /// held while the directory is read or changed.
     needed_names: Mutex<Option<Vec<String>>>,
@@ -45,6 +48,7 @@ impl Checkpoints {
         Ok(Self {
             directory,
             latest_info: Mutex::new(latest_info),
+            released_bytes: AtomicU64::new(0),
             needed_names: Mutex::new(needed_names),
             _lock_file: lock_file,
         })
@@ -92,11 +96,12 @@ impl Checkpoints {
         let mut pacer = Pacer::new(log, options);
         // This checkpoint allocates its sections now. The next one can reuse the old ones' space.
         let freed_bytes = self.get_latest().map_or(0, |info| info.section_bytes);
-        let added_bytes = CheckpointCost::estimate(store).get_added_bytes();
-        log.set_reserved_bytes(added_bytes.saturating_sub(freed_bytes));
+        let cost = CheckpointCost::estimate(store);
+        log.set_reserved_bytes(cost.get_added_bytes().saturating_sub(freed_bytes));
         let outcome = self.replace_checkpoint(store, &mut needed_names, &mut pacer);
         if let Ok(info) = &outcome {
             *self.latest_info.lock() = Some(*info);
+            self.released_bytes.store(cost.released_bytes, Relaxed);
             log.purge_before(info.cursor.log_index);
             let (written_bytes, elapsed_ms) =
                 (pacer.get_written_bytes(), start_time.elapsed().as_millis());
@@ -151,14 +156,19 @@ impl Checkpoints {
         // A checkpoint cannot purge the entries that `store` has yet to apply.
         let unapplied_bytes = log.estimate_bytes_from(store.get_cursor().log_index + 1);
         let log_bytes = (log.estimate_bytes_from(next_index)).saturating_sub(unapplied_bytes);
+        let released_bytes = self.released_bytes.load(Relaxed);
+        let stored_bytes = latest.map_or(0, |info| info.byte_count.saturating_sub(released_bytes));
         next_index < log.get_bounds().first_index
             || cost.is_justified(log_bytes, is_space_low)
-            || (is_space_low && latest.is_some_and(|info| cost.has_shrunk(info.byte_count)))
+            || (is_space_low && cost.has_shrunk(stored_bytes))
+            // No write would make the log long enough to justify a checkpoint.
+            || (log_bytes >= SMALL_SEGMENT_BYTES && !log.has_space())
     }
 
     /// Makes [`Log::has_space`] leave enough space for the next checkpoint of `store`.
     pub fn reserve_space(&self, store: &Store, log: &Log) {
         log.set_reserved_bytes(CheckpointCost::estimate(store).get_added_bytes());
+        log.set_reusable_bytes(store.get_reusable_file_bytes());
     }
 }
 

@@ -18,10 +18,12 @@ pub(crate) struct CheckpointCost {
     pub section_bytes: u64,
     /// Changed blocks of the vectors that are in memory.
     pub dirty_vector_bytes: u64,
-    /// Vectors in memory for which no file has space yet.
+    /// Vectors for which no file has space yet.
     pub unsaved_vector_bytes: u64,
     /// The size of the whole checkpoint, unchanged vectors included.
     pub total_bytes: u64,
+    /// Vectors of free slots that are zero. The checkpoint frees their blocks.
+    pub released_bytes: u64,
     pub is_disk_mode: bool,
 }
 
@@ -41,6 +43,7 @@ impl CheckpointCost {
             cost.section_bytes -= vector_bytes;
             cost.dirty_vector_bytes += table.get_dirty_bytes();
             cost.unsaved_vector_bytes += table.get_unsaved_bytes();
+            cost.released_bytes += table.get_released_bytes();
             cost.is_disk_mode |= !table.is_resident();
         }
         cost
@@ -59,9 +62,12 @@ impl CheckpointCost {
                     >= self.section_bytes + self.dirty_vector_bytes)
     }
 
-    /// Returns whether deletes have made the checkpoint much smaller than the previous one.
+    /// Returns whether deletes have made the checkpoint much smaller than the previous one, which
+    /// takes `previous_bytes` on disk.
     pub fn has_shrunk(self, previous_bytes: u64) -> bool {
-        previous_bytes.saturating_sub(self.total_bytes) > MIN_LOG_BYTES.min(previous_bytes / 2)
+        let freed_bytes =
+            previous_bytes.saturating_sub(self.total_bytes.saturating_sub(self.released_bytes));
+        freed_bytes > MIN_LOG_BYTES.min(previous_bytes / 2)
     }
 
     /// Returns the bytes that the checkpoint adds before it can remove the previous one.

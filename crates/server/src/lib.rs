@@ -13,6 +13,7 @@ mod http;
 mod lifecycle;
 mod listener;
 mod machine;
+mod memory_limits;
 mod metrics;
 mod node_commands;
 mod options;

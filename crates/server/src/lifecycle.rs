@@ -3,6 +3,7 @@
 use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
 use crate::listener::{accept_connections, bind_listener};
+use crate::memory_limits::watch_resident_memory;
 use crate::metrics::CommandKind;
 use crate::options::LogFormat;
 use crate::server::Server;
@@ -95,6 +96,7 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(balancer::balance_connections(server.clone()));
     tokio::spawn(sentinel::publish_events(server.clone()));
+    tokio::spawn(watch_resident_memory(server.clone()));
     tokio::spawn(report_searches(server.clone()));
     if let Some(http_listener) = http_listener {
         tracing::info!(address = %http_listener.local_addr()?, "listening for HTTP");

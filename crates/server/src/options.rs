@@ -78,7 +78,7 @@ pub struct ServerOptions {
     #[arg(long, env = "VECGRAFT_VECTOR_STORAGE", value_enum, default_value_t = VectorStorage::Memory)]
     pub vector_storage: VectorStorage,
 
-    /// Memory above which writes get OOM, such as 64gb [default: the machine's or cgroup's limit]
+    /// Size of the data at which writes get OOM, such as 64gb [default: what the machine or cgroup has room for]
     #[arg(long, env = "VECGRAFT_MAX_MEMORY", value_name = "SIZE", value_parser = parse_byte_count)]
     pub max_memory: Option<u64>,
 
@@ -143,7 +143,7 @@ pub struct ServerOptions {
         value_parser = clap::value_parser!(u32).range(1..))]
     pub max_clients: u32,
 
-    /// Limit on the buffers of all clients together [default: 1/8 of --max-memory, 256mb to 4gb]
+    /// Limit on the buffers of all clients together [default: 1/8 of the memory, at most 4gb]
     #[arg(long, env = "VECGRAFT_MAX_CLIENT_MEMORY", value_name = "SIZE", value_parser = parse_byte_count)]
     pub max_client_memory: Option<u64>,
 

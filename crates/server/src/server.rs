@@ -58,7 +58,7 @@ impl Server {
         let store = self.node.get_serving_store();
         store.map_or_else(
             |_| machine::read_resident_bytes(),
-            |store| store.get_memory_bytes(),
+            |store| store.get_used_bytes(),
         )
     }
 

@@ -2,9 +2,10 @@
 
 use crate::advertised_address::resolve_advertised_address;
 use crate::machine;
+use crate::memory_limits::MemoryLimits;
 use crate::options::{Durability, Failpoint, ServerOptions, VectorStorage};
 use crate::password::Password;
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,11 +40,7 @@ impl Settings {
             "--bind {} is not a loopback address: give --password-file, or --insecure-no-auth",
             options.bind
         );
-        let max_memory_bytes = options
-            .max_memory
-            .or_else(machine::read_memory_limit_bytes)
-            .context("cannot read the machine's memory size: give --max-memory")?;
-        let default_client_memory = (max_memory_bytes / 8).clamp(256 << 20, 4 << 30);
+        let memory_limits = MemoryLimits::resolve(options)?;
         let thread_count = options
             .threads
             .map_or_else(machine::get_core_count, |count| count as usize);
@@ -59,10 +56,9 @@ impl Settings {
                 VectorStorage::Memory => thread_count.max(2),
                 VectorStorage::Disk => thread_count * DISK_READS_PER_THREAD,
             },
-            max_memory_bytes,
+            max_memory_bytes: memory_limits.data_bytes,
             max_client_count: fit_client_count(options.max_clients.into()),
-            max_client_memory_bytes: options.max_client_memory.unwrap_or(default_client_memory)
-                as usize,
+            max_client_memory_bytes: memory_limits.client_bytes as usize,
             client_output_timeout: Duration::from_millis(options.client_output_timeout_ms),
             ready_max_lag_ms: options.ready_max_lag_ms,
         })

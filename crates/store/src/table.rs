@@ -129,6 +129,20 @@ impl Table {
             .map_or(0, |graph| graph.get_memory_bytes());
         label_bytes + graph_bytes + self.vectors.get_memory_bytes()
     }
+
+    /// Returns the slots that inserts can reuse.
+    pub fn count_free_slots(&self) -> u32 {
+        (self.graph.load().as_ref()).map_or(0, |graph| graph.get_counts().get_free_count())
+    }
+
+    /// Returns the part of [`Self::get_memory_bytes`] that belongs to free slots.
+    pub fn get_reusable_bytes(&self) -> u64 {
+        let vectors = &self.vectors;
+        let released_bytes = u64::from(vectors.is_resident()) * vectors.get_released_bytes();
+        let slot_bytes =
+            (self.get_memory_bytes() + released_bytes) / u64::from(self.get_slot_count().max(1));
+        (u64::from(self.count_free_slots()) * slot_bytes).saturating_sub(released_bytes)
+    }
 }
 
 /// A failed read is recorded by the vector table; see `VectorTable::get_damage`.

@@ -4,12 +4,12 @@
 
 use crate::checksums::Checksums;
 use crate::imported_slots::ImportedSlots;
+use crate::lazy_file::LazyFile;
 use crate::vector_file::FileLayout;
 use crate::write_buffer::WriteBuffer;
 use crate::{VectorError, WriteBarrier};
-use parking_lot::Mutex;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
@@ -23,29 +23,20 @@ const MAX_GAP_BYTES: u64 = 16 << 10;
 
 pub(crate) struct DiskRows {
     layout: FileLayout,
-    path: PathBuf,
-    /// Created on first use, unless a checkpoint's file was adopted before.
-    file: OnceLock<Arc<BlockFile>>,
-    /// Serializes the creation and extension of `file`.
-    file_lock: Mutex<()>,
-    buffer: Arc<WriteBuffer>,
+    pub buffer: Arc<WriteBuffer>,
+    /// The outcome of starting the thread that flushes `buffer`.
+    flusher: OnceLock<Result<(), VectorError>>,
     pub imports: ImportedSlots,
     damage: OnceLock<VectorError>,
 }
 
 impl DiskRows {
     pub fn new(layout: FileLayout, directory: &Path, write_barrier: WriteBarrier) -> Self {
-        let file_name = format!(
-            "{}-{:016x}.vectors",
-            layout.table_id.0,
-            rand::random::<u64>()
-        );
+        let file = LazyFile::new(layout, directory);
         Self {
             layout,
-            path: directory.join(file_name),
-            file: OnceLock::new(),
-            file_lock: Mutex::default(),
-            buffer: Arc::new(WriteBuffer::new(layout, write_barrier)),
+            buffer: Arc::new(WriteBuffer::new(layout, file, write_barrier)),
+            flusher: OnceLock::new(),
             imports: ImportedSlots::new(),
             damage: OnceLock::new(),
         }
@@ -56,31 +47,23 @@ impl DiskRows {
     }
 
     pub fn adopt_file(&self, saved_path: &Path) -> Result<(), VectorError> {
-        assert!(
-            self.file.get().is_none(),
-            "a table must adopt a file before it is used"
-        );
-        self.initialize_file(|| {
-            fs_err::hard_link(saved_path, &self.path)?;
-            Ok(BlockFile::open(&self.path)?)
-        })?;
-        Ok(())
+        self.buffer.file.adopt_file(saved_path)
     }
 
     /// Makes all writes so far durable and gives the file a second name, `saved_path`.
     pub fn save_file(&self, saved_path: &Path, slot_count: u32) -> Result<(), VectorError> {
-        self.buffer.save_vectors(self.get_file()?, slot_count)?;
+        self.buffer.save_vectors(slot_count)?;
         if !fs_err::exists(saved_path)? {
-            fs_err::hard_link(&self.path, saved_path)?;
+            fs_err::hard_link(&self.buffer.file.path, saved_path)?;
         }
         Ok(())
     }
 
-    pub fn allocate_slots(&self, slot_count: u32) -> Result<&BlockFile, VectorError> {
-        let file = self.get_file()?;
-        let _file_guard = self.file_lock.lock();
-        file.allocate_bytes(self.layout.get_slot_offset(slot_count))?;
-        Ok(file)
+    /// Returns the bytes by which the file must grow to hold `slot_count` slots.
+    pub fn count_unallocated_bytes(&self, slot_count: u32) -> u64 {
+        let file = self.buffer.file.get_file();
+        let byte_count = file.and_then(|file| file.get_byte_count().ok());
+        (self.layout.get_slot_offset(slot_count)).saturating_sub(byte_count.unwrap_or(0))
     }
 
     pub fn write_vector(
@@ -94,15 +77,14 @@ impl DiskRows {
             self.layout.vector_bytes,
             "vector.len() must equal vector_bytes"
         );
-        // Opening the file starts the flusher.
-        self.get_file()?;
+        self.start_flusher()?;
         let checksum = checksums.compute_checksum(vector);
         if checksum == checksums.get_checksum(slot) && self.imports.holds_vector(slot, vector) {
             return Ok(());
         }
         self.imports.forget_slot(slot);
         let vector = Arc::from(vector);
-        self.buffer.wait_for_capacity()?;
+        self.buffer.wait_for_capacity();
         let mut locked_slot = self.buffer.vectors.lock_slot(slot);
         locked_slot.insert_vector(vector);
         checksums.set_checksums(slot, [checksum]);
@@ -117,7 +99,6 @@ impl DiskRows {
         vector: &mut [u8],
         visit: &mut dyn FnMut(usize, &[u8]),
     ) -> Result<(), VectorError> {
-        let file = self.get_file()?;
         for (group_index, group) in slots.chunks(READ_QUEUE_DEPTH).enumerate() {
             let mut buffered_vectors = [const { None }; READ_QUEUE_DEPTH];
             for (slot, buffered_vector) in group.iter().zip(&mut buffered_vectors) {
@@ -125,15 +106,20 @@ impl DiskRows {
             }
             let slots_on_disk = (group.iter().zip(&buffered_vectors))
                 .filter(|(_, buffered_vector)| buffered_vector.is_none());
-            // The first slot is read at once, so advice for it would only add a system call.
-            self.prefetch_slots(file, slots_on_disk.map(|(slot, _)| *slot).skip(1));
+            let file = self.buffer.file.get_file();
+            if let Some(file) = file {
+                // The first slot is read at once, so advice for it would only add a system call.
+                self.prefetch_slots(file, slots_on_disk.map(|(slot, _)| *slot).skip(1));
+            }
             for (index, &slot) in group.iter().enumerate() {
                 if let Some(buffered_vector) = &buffered_vectors[index] {
                     vector.copy_from_slice(buffered_vector);
-                } else {
+                } else if let Some(file) = file {
                     file.read_cached(vector, self.layout.get_slot_offset(slot.0))
                         .map_err(|error| self.report_damage(error.into()))?;
                     self.verify_vector(file, checksums, slot, vector)?;
+                } else {
+                    vector.fill(0);
                 }
                 visit(group_index * READ_QUEUE_DEPTH + index, vector);
             }
@@ -163,14 +149,20 @@ impl DiskRows {
         slots: Range<u32>,
         bytes: &mut [u8],
     ) -> Result<(), VectorError> {
-        let file = self.get_file()?;
         let buffered_vectors = (self.buffer.vectors).list_vectors(slots.clone(), Duration::ZERO);
-        file.read_uncached(bytes, self.layout.get_slot_offset(slots.start))
-            .map_err(|error| self.report_damage(error.into()))?;
+        let file = self.buffer.file.get_file();
+        match file {
+            Some(file) => (file.read_uncached(bytes, self.layout.get_slot_offset(slots.start)))
+                .map_err(|error| self.report_damage(error.into()))?,
+            None => bytes.fill(0),
+        }
         for (slot_index, vector) in buffered_vectors {
             let offset = (slot_index - slots.start) as usize * vector.len();
             bytes[offset..][..vector.len()].copy_from_slice(&vector);
         }
+        let Some(file) = file else {
+            return Ok(());
+        };
         for (slot_index, vector) in slots.zip(bytes.chunks_mut(self.layout.vector_bytes)) {
             self.verify_vector(file, checksums, NodeId(slot_index), vector)?;
         }
@@ -203,7 +195,7 @@ impl DiskRows {
             return Ok(());
         }
         Err(self.report_damage(VectorError::DamagedSlot {
-            path: self.path.clone(),
+            path: self.buffer.file.path.clone(),
             slot: slot.0,
             checksum,
             expected_checksum,
@@ -235,38 +227,19 @@ impl DiskRows {
         error
     }
 
-    fn get_file(&self) -> Result<&BlockFile, VectorError> {
-        match self.file.get() {
-            Some(file) => Ok(file),
-            None => self.initialize_file(|| self.layout.create_file(&self.path)),
-        }
-    }
-
-    fn initialize_file(
-        &self,
-        open_file: impl FnOnce() -> Result<BlockFile, VectorError>,
-    ) -> Result<&BlockFile, VectorError> {
-        let _file_guard = self.file_lock.lock();
-        if let Some(file) = self.file.get() {
-            return Ok(file);
-        }
-        // An earlier attempt may have failed after it created the file.
-        let _ = fs_err::remove_file(&self.path);
-        let file = Arc::new(open_file()?);
-        let (buffer, flushed_file) = (self.buffer.clone(), file.clone());
-        thread::Builder::new()
-            .name("vector-flusher".to_owned())
-            .spawn(move || buffer.run_flusher(&flushed_file))?;
-        Ok(self.file.get_or_init(|| file))
+    fn start_flusher(&self) -> Result<(), VectorError> {
+        let spawn_thread = || {
+            let buffer = self.buffer.clone();
+            let builder = thread::Builder::new().name("vector-flusher".to_owned());
+            Ok(builder.spawn(move || buffer.run_flusher()).map(drop)?)
+        };
+        self.flusher.get_or_init(spawn_thread).clone()
     }
 }
 
 impl Drop for DiskRows {
     fn drop(&mut self) {
-        // The flusher still holds the file open, so freeing its blocks does not delay this thread.
-        // A name that cannot be removed here is removed at the next start.
-        let _ = fs_err::remove_file(&self.path);
-        self.file.take();
+        self.buffer.file.remove_name();
         self.buffer.close();
     }
 }

@@ -92,8 +92,21 @@ impl MemoryRows {
         );
         // SAFETY: `get_row_pointer` checks `index`, and the assertions check length and overlap.
         unsafe { copy_shared_bytes(vector.as_ptr(), row, vector.len()) };
-        let offset = index * vector.len();
-        for block_index in offset / BLOCK_BYTES..=(offset + vector.len() - 1) / BLOCK_BYTES {
+        self.mark_rows_dirty(index..index + 1);
+    }
+
+    /// Zeroes `rows` and returns their memory. It marks nothing dirty.
+    pub fn clear_rows(&self, rows: Range<usize>) {
+        self.rows.clear_rows(rows);
+    }
+
+    pub fn allow_huge_pages(&self, is_allowed: bool) {
+        self.rows.allow_huge_pages(is_allowed);
+    }
+
+    pub fn mark_rows_dirty(&self, rows: Range<usize>) {
+        let [start, end] = [rows.start, rows.end].map(|index| index * self.rows.get_row_bytes());
+        for block_index in start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES) {
             self.mark_dirty(
                 block_index / BLOCKS_PER_WORD,
                 1 << (block_index % BLOCKS_PER_WORD),

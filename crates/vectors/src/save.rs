@@ -4,6 +4,7 @@
 //! the table was restored from that file, so a table from a sync never touches an older file.
 
 use crate::memory_rows::{BLOCKS_PER_WORD, MemoryRows};
+use crate::released_groups::is_zero;
 use crate::table::Rows;
 use crate::vector_file::HEADER_BYTES;
 use crate::{VectorError, VectorTable};
@@ -39,12 +40,16 @@ impl VectorTable {
         }
     }
 
-    /// Returns the disk space that the next [`Self::save_file`] would add.
+    /// Returns the disk space that the table takes by the end of the next [`Self::save_file`], and
+    /// does not have yet.
     pub fn get_unsaved_bytes(&self) -> u64 {
-        let slot_count = self
-            .get_slot_count()
-            .saturating_sub(self.saved_slot_count.load(Relaxed));
-        u64::from(self.is_resident()) * u64::from(slot_count) * self.layout.vector_bytes as u64
+        let slot_count = self.get_slot_count();
+        if let Rows::Disk(rows) = &self.rows {
+            return rows.count_unallocated_bytes(slot_count);
+        }
+        let new_count = slot_count.saturating_sub(self.saved_slot_count.load(Relaxed));
+        let refilled_count = self.released.get_refilled_slot_count();
+        (u64::from(new_count) + u64::from(refilled_count)) * self.layout.vector_bytes as u64
     }
 
     /// Makes every write to slots `0..slot_count` that preceded the call durable in the file at
@@ -72,6 +77,7 @@ impl VectorTable {
                 .inspect_err(|_| drop(fs_err::remove_file(path)))?
         };
         file.allocate_bytes(HEADER_BYTES + (block_count * BLOCK_BYTES) as u64)?;
+        let refilled_count = self.released.get_refilled_slot_count();
         let mut taken_words = Vec::new();
         write_dirty_blocks(rows, &file, block_count, &mut taken_words, control).inspect_err(
             |_| {
@@ -81,6 +87,7 @@ impl VectorTable {
             },
         )?;
         self.saved_slot_count.store(slot_count, Relaxed);
+        self.released.mark_refills_saved(refilled_count);
         Ok(())
     }
 
@@ -172,13 +179,24 @@ fn write_dirty_blocks(
             rows.copy_bytes(block_index * BLOCK_BYTES, copy);
         }
         control.wait_for_log()?;
+        let blocks: Vec<_> = (block_indexes.iter().zip(copies.chunks(BLOCK_BYTES)))
+            .map(|(block_index, copy)| (*block_index, is_zero(copy)))
+            .collect();
         let mut remaining_copies = &*copies;
-        let runs = block_indexes.chunk_by(|left, right| left + 1 == *right);
-        for run in runs.flat_map(|run| run.chunks(MAX_WRITE_BLOCK_COUNT)) {
+        for run in blocks.chunk_by(|left, right| (left.0 + 1, left.1) == *right) {
+            let (first_index, is_hole) = run[0];
+            let mut offset = HEADER_BYTES + (first_index * BLOCK_BYTES) as u64;
             let bytes;
             (bytes, remaining_copies) = remaining_copies.split_at(run.len() * BLOCK_BYTES);
-            file.write_uncached(bytes, HEADER_BYTES + (run[0] * BLOCK_BYTES) as u64)?;
-            control.pace_write(bytes.len())?;
+            if is_hole && file.punch_hole(offset, bytes.len())? {
+                control.pace_write(BLOCK_BYTES)?;
+                continue;
+            }
+            for part in bytes.chunks(MAX_WRITE_BLOCK_COUNT * BLOCK_BYTES) {
+                file.write_uncached(part, offset)?;
+                control.pace_write(part.len())?;
+                offset += part.len() as u64;
+            }
         }
     }
 }

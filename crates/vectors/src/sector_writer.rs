@@ -10,12 +10,13 @@
 //!   page's old bytes. The kernel drops that page when the write ends, but only if it is clean: a
 //!   dirty one would put the old bytes back on the disk. See `journal/disk-mode-writes.md`.
 
+use crate::released_groups::is_zero;
 use crate::vector_file::FileLayout;
 use parking_lot::Mutex;
 use std::ops::Range;
 use std::sync::Arc;
 use std::{io, thread};
-use vecgraft_disk::{AlignedBuffer, BlockFile};
+use vecgraft_disk::{AlignedBuffer, BLOCK_BYTES, BlockFile};
 
 /// A run of slots is split after this many bytes. A log fsync can be queued behind one such write.
 const MAX_WRITE_BYTES: u64 = 512 << 10;
@@ -39,6 +40,7 @@ pub(crate) fn write_slots(
     slot_writes: &[SlotWrite],
     finish_run: impl Fn(&[SlotWrite]) + Sync,
 ) -> io::Result<()> {
+    let slot_writes = &punch_zero_runs(file, layout, slot_writes, &finish_run)?;
     let cached_pages = file.map_cached_pages().ok();
     let (cached_runs, uncached_runs): (Vec<Run>, Vec<Run>) =
         split_runs(layout, file.get_sector_bytes(), slot_writes).partition(|(sectors, _)| {
@@ -56,6 +58,31 @@ pub(crate) fn write_slots(
         file.start_writeback();
     }
     write_runs_directly(file, layout, uncached_runs, finish_run)
+}
+
+/// Frees the blocks of adjacent zero vectors instead of writing them. Returns the other writes.
+fn punch_zero_runs(
+    file: &BlockFile,
+    layout: FileLayout,
+    slot_writes: &[SlotWrite],
+    finish_run: impl Fn(&[SlotWrite]),
+) -> io::Result<Vec<SlotWrite>> {
+    let mut other_writes = Vec::with_capacity(slot_writes.len());
+    let are_adjacent_zeros = |left: &SlotWrite, right: &SlotWrite| {
+        left.0 + 1 == right.0 && is_zero(&left.1) && is_zero(&right.1)
+    };
+    for run in slot_writes.chunk_by(are_adjacent_zeros) {
+        let (offset, byte_count) = (
+            layout.get_slot_offset(run[0].0),
+            run.len() * layout.vector_bytes,
+        );
+        if byte_count >= BLOCK_BYTES && is_zero(&run[0].1) && file.punch_hole(offset, byte_count)? {
+            finish_run(run);
+        } else {
+            other_writes.extend_from_slice(run);
+        }
+    }
+    Ok(other_writes)
 }
 
 fn write_runs_directly(

@@ -6,8 +6,9 @@
 use crate::checksums::Checksums;
 use crate::disk_rows::DiskRows;
 use crate::memory_rows::{BorrowedRows, MemoryRows};
+use crate::released_groups::ReleasedGroups;
 use crate::vector_file::FileLayout;
-use crate::{StorageConfig, VectorError};
+use crate::{StorageConfig, VectorError, WriteFailure};
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU32;
@@ -34,7 +35,8 @@ pub struct VectorTable {
     pub(crate) file_id: OnceLock<u64>,
     /// Slots that the last saved or adopted file holds.
     pub(crate) saved_slot_count: AtomicU32,
-    checksums: Checksums,
+    pub(crate) checksums: Checksums,
+    pub(crate) released: ReleasedGroups,
     slot_count: AtomicU32,
 }
 
@@ -62,6 +64,7 @@ impl VectorTable {
             file_id: OnceLock::new(),
             saved_slot_count: AtomicU32::new(0),
             checksums: Checksums::new(table_id, vector_bytes),
+            released: ReleasedGroups::new(vector_bytes),
             slot_count: AtomicU32::new(0),
         }
     }
@@ -87,13 +90,14 @@ impl VectorTable {
     }
 
     pub fn get_memory_bytes(&self) -> u64 {
-        let resident_bytes = if self.is_resident() {
-            self.layout.vector_bytes
-        } else {
-            // The fingerprint of an imported slot.
-            size_of::<u32>()
-        };
-        u64::from(self.get_slot_count()) * (resident_bytes + size_of::<u32>()) as u64
+        let slot_count = u64::from(self.get_slot_count());
+        let checksum_bytes = slot_count * size_of::<u32>() as u64;
+        if !self.is_resident() {
+            // An imported slot also has a fingerprint.
+            return 2 * checksum_bytes;
+        }
+        let resident_count = slot_count.saturating_sub(self.get_released_slot_count().into());
+        checksum_bytes + resident_count * self.layout.vector_bytes as u64
     }
 
     /// Makes slots `0..slot_count` readable. A slot holds zeros until it is written.
@@ -125,6 +129,7 @@ impl VectorTable {
     /// Panics if `vector` has the wrong length.
     pub fn write_vector(&self, slot: NodeId, vector: &[u8]) -> Result<(), VectorError> {
         self.reserve_slots(slot.0 + 1);
+        self.mark_used(slot);
         match &self.rows {
             Rows::Memory(rows) => {
                 rows.write_row(slot.to_index(), vector);
@@ -253,6 +258,8 @@ impl VectorTable {
         buffer: &'a mut AlignedBuffer,
     ) -> ChunkImport<'a> {
         self.reserve_slots(slots.end);
+        let group_starts = (slots.clone()).step_by(self.get_group_slot_count() as usize);
+        group_starts.for_each(|slot| self.mark_used(NodeId(slot)));
         let destination = match &self.rows {
             Rows::Memory(rows) => {
                 Destination::Rows(rows.borrow_rows(slots.start as usize..slots.end as usize))
@@ -266,6 +273,14 @@ impl VectorTable {
             first_slot: NodeId(slots.start),
             destination,
             is_in_file: false,
+        }
+    }
+
+    /// Returns why the last flush to the file failed, as it does on a full disk.
+    pub fn get_write_failure(&self) -> Option<WriteFailure> {
+        match &self.rows {
+            Rows::Memory(_) => None,
+            Rows::Disk(rows) => rows.buffer.get_write_failure(),
         }
     }
 
@@ -313,9 +328,14 @@ impl ChunkImport<'_> {
         let (table, mut slot, is_in_file) = (self.table, self.first_slot, self.is_in_file);
         let vector_bytes = table.layout.vector_bytes;
         let bytes = &*self.get_bytes_mut();
+        let zero_runs = table.list_zero_runs(slot, bytes);
         if let (Rows::Disk(rows), false) = (&table.rows, is_in_file) {
-            let file = rows.allocate_slots(table.get_slot_count())?;
+            let file = rows.buffer.file.allocate_slots(table.get_slot_count())?;
             file.write_uncached(bytes, table.layout.get_slot_offset(slot.0))?;
+            for run in &zero_runs {
+                let offset = table.layout.get_slot_offset(run.start);
+                file.punch_hole(offset, run.len() * vector_bytes)?;
+            }
         }
         let run_slot_count = RUN_BYTES.div_ceil(vector_bytes);
         for run in bytes.chunks(run_slot_count * vector_bytes) {
@@ -329,6 +349,13 @@ impl ChunkImport<'_> {
             }
             visit(slot, run);
             slot.0 += (run.len() / vector_bytes) as u32;
+        }
+        drop(self);
+        for run in zero_runs {
+            if let Rows::Memory(rows) = &table.rows {
+                rows.clear_rows(run.start as usize..run.end as usize);
+            }
+            table.mark_released(run);
         }
         Ok(())
     }

@@ -4,12 +4,12 @@
 //! that is not in the buffer is current in the file.
 
 use crate::buffered_vectors::BufferedVectors;
+use crate::lazy_file::LazyFile;
 use crate::sector_writer::{SlotWrite, write_slots};
 use crate::vector_file::FileLayout;
 use crate::{VectorError, WriteBarrier};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
-use vecgraft_disk::BlockFile;
 use vecgraft_model::NodeId;
 
 /// A writer waits while this many bytes are buffered.
@@ -22,6 +22,14 @@ const MIN_FLUSHED_AGE: Duration = Duration::from_millis(200);
 /// Waiting writers are woken when this many bytes are free.
 const WAKE_BYTES: usize = 1 << 20;
 
+/// Why a table's new vectors stay in memory for now. Nothing is lost, and the flush is retried.
+#[derive(Clone, Debug)]
+pub struct WriteFailure {
+    pub error: VectorError,
+    /// No further record may be applied.
+    pub is_buffer_full: bool,
+}
+
 #[derive(Default)]
 struct FlusherState {
     /// Outcome of the last flush.
@@ -31,6 +39,7 @@ struct FlusherState {
 
 pub(crate) struct WriteBuffer {
     layout: FileLayout,
+    pub file: LazyFile,
     write_barrier: WriteBarrier,
     pub vectors: BufferedVectors,
     state: Mutex<FlusherState>,
@@ -42,9 +51,10 @@ pub(crate) struct WriteBuffer {
 }
 
 impl WriteBuffer {
-    pub fn new(layout: FileLayout, write_barrier: WriteBarrier) -> Self {
+    pub fn new(layout: FileLayout, file: LazyFile, write_barrier: WriteBarrier) -> Self {
         Self {
             layout,
+            file,
             write_barrier,
             vectors: BufferedVectors::new(),
             state: Mutex::default(),
@@ -54,26 +64,30 @@ impl WriteBuffer {
         }
     }
 
-    /// Waits until one more vector fits. Fails if the buffer is full and cannot be flushed.
-    pub fn wait_for_capacity(&self) -> Result<(), VectorError> {
+    /// Waits until one more vector fits. While flushes fail it does not wait, so that a record
+    /// is never half applied; the applier checks [`Self::get_write_failure`] between records.
+    pub fn wait_for_capacity(&self) {
         if self.count_bytes() < URGENT_BYTES {
-            return Ok(());
+            return;
         }
         let mut state = self.state.lock();
         if self.is_urgent(&state) {
             self.flush_requested.notify_one();
         }
-        while self.count_bytes() >= MAX_BUFFERED_BYTES {
-            if let Some(error) = &state.flush_error {
-                return Err(error.clone());
-            }
+        while self.count_bytes() >= MAX_BUFFERED_BYTES && state.flush_error.is_none() {
             self.flush_progressed.wait(&mut state);
         }
-        Ok(())
+    }
+
+    pub fn get_write_failure(&self) -> Option<WriteFailure> {
+        Some(WriteFailure {
+            error: self.state.lock().flush_error.clone()?,
+            is_buffer_full: self.count_bytes() >= MAX_BUFFERED_BYTES,
+        })
     }
 
     /// Flushes periodically until [`Self::close`] is called.
-    pub fn run_flusher(&self, file: &BlockFile) {
+    pub fn run_flusher(&self) {
         let mut state = self.state.lock();
         loop {
             if !self.is_urgent(&state) && !state.is_closed {
@@ -89,7 +103,7 @@ impl WriteBuffer {
             };
             let flush_error = MutexGuard::unlocked(&mut state, || {
                 let _flush_guard = self.flush_lock.lock();
-                self.flush_vectors(file, min_age).err()
+                self.flush_vectors(min_age).err()
             });
             if let (Some(error), None) = (&flush_error, &state.flush_error) {
                 tracing::warn!(%error, "cannot write vectors to disk; retrying");
@@ -104,11 +118,11 @@ impl WriteBuffer {
         self.flush_requested.notify_one();
     }
 
-    /// Makes every vector written before the call durable in `file`, and extends it to `slot_count`.
-    pub fn save_vectors(&self, file: &BlockFile, slot_count: u32) -> Result<(), VectorError> {
+    /// Makes every vector written before the call durable in the file, and extends it to `slot_count`.
+    pub fn save_vectors(&self, slot_count: u32) -> Result<(), VectorError> {
         let mut sync_error = self.flush_lock.lock();
-        file.allocate_bytes(self.layout.get_slot_offset(slot_count))?;
-        self.flush_vectors(file, Duration::ZERO)?;
+        let file = self.file.allocate_slots(slot_count)?;
+        self.flush_vectors(Duration::ZERO)?;
         if let Err(error) = file.sync_data() {
             sync_error.get_or_insert(error.into());
         }
@@ -116,11 +130,12 @@ impl WriteBuffer {
     }
 
     /// Writes the vectors that are at least `min_age` old. The caller holds `flush_lock`.
-    fn flush_vectors(&self, file: &BlockFile, min_age: Duration) -> Result<(), VectorError> {
+    fn flush_vectors(&self, min_age: Duration) -> Result<(), VectorError> {
         let slot_writes = self.vectors.list_vectors(.., min_age);
         if slot_writes.is_empty() {
             return Ok(());
         }
+        let file = self.file.get_or_create_file()?;
         self.write_barrier.wait_for_log()?;
         let remove_run = |run: &[SlotWrite]| {
             for (slot_index, vector) in run {

@@ -2,7 +2,7 @@
 
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -305,7 +305,10 @@ fn buffer_a_bounded_amount_of_disk_writes_while_the_log_is_not_durable() {
     let saved_bytes = fs_err::read(&path).unwrap();
     is_log_failed.store(true, Ordering::SeqCst);
     let accepted_count = (0..10_000)
-        .take_while(|slot| table.write_vector(NodeId(*slot), &[1; 16_384]).is_ok())
+        .take_while(|slot| {
+            table.write_vector(NodeId(*slot), &[1; 16_384]).unwrap();
+            (table.get_write_failure()).is_none_or(|failure| !failure.is_buffer_full)
+        })
         .count();
     assert!(
         (4000..=4096).contains(&accepted_count),
@@ -318,6 +321,56 @@ fn buffer_a_bounded_amount_of_disk_writes_while_the_log_is_not_durable() {
         [1; 16_384]
     );
     assert!(fs_err::read(&path).unwrap() == saved_bytes);
+}
+
+#[test]
+fn keep_writes_readable_until_the_file_can_be_created() {
+    let (parent, write_barrier) = (TempDir::new().unwrap(), WriteBarrier::default());
+    let directory = TempDir::new_in(&parent).unwrap();
+    fs_err::remove_dir(&directory).unwrap();
+    let table = create_filled_table(&create_disk_config(&directory, write_barrier), 512, 3);
+    table.reserve_slots(4);
+    let expected_bytes = export_all(&table);
+    assert!(expected_bytes[1024..] == [create_vector(2, 512), vec![0; 512]].concat());
+    while table.get_write_failure().is_none() {
+        thread::sleep(std::time::Duration::from_millis(10));
+    }
+    assert!(table.get_damage().is_none());
+
+    fs_err::create_dir(&directory).unwrap();
+    let path = parent.path().join("saved");
+    save_table(&table, &path);
+    assert!(fs_err::read(&path).unwrap()[HEADER_BYTES..] == expected_bytes);
+}
+
+#[test]
+fn return_the_space_of_released_slots_also_after_a_restore() {
+    let directory = TempDir::new().unwrap();
+    for (config, name) in list_configs(&directory).iter().zip(["memory", "disk"]) {
+        for vector_bytes in [1200, 3072] {
+            let path = directory.path().join(format!("{name}-{vector_bytes}"));
+            let count_file_bytes = || fs_err::metadata(&path).unwrap().blocks() as usize * 512;
+            let table = create_filled_table(config, vector_bytes, 2048);
+            save_table(&table, &path);
+            let mut expected_bytes = export_all(&table);
+            table.release_slots(256..1792).unwrap();
+            expected_bytes[256 * vector_bytes..1792 * vector_bytes].fill(0);
+            table
+                .write_vector(NodeId(300), &vec![7; vector_bytes])
+                .unwrap();
+            expected_bytes[300 * vector_bytes..301 * vector_bytes].fill(7);
+            save_table(&table, &path);
+            assert!(count_file_bytes() < 600 * vector_bytes, "{path:?}");
+
+            let restored = restore_table(config, &table, &path).unwrap();
+            assert_eq!(restored.get_digest(), table.get_digest());
+            for table in [table, restored] {
+                assert!(export_all(&table) == expected_bytes, "{path:?}");
+                let expected_count = 1536 - table.get_group_slot_count();
+                assert_eq!(table.get_released_slot_count(), expected_count);
+            }
+        }
+    }
 }
 
 #[test]

@@ -4,11 +4,13 @@
 //! Invariant: no other thread changes the store's documents, vectors or cursor.
 
 mod damaged_graphs;
+mod limits;
 mod redo;
 mod restore;
 
 use crate::context::Context;
 use crate::local_state::{Lifecycle, Stage};
+use limits::MemoryWatch;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
@@ -28,6 +30,7 @@ const MAX_INITIAL_LAG: Duration = Duration::from_millis(500);
 enum Stop {
     Discarded,
     Damaged(String),
+    OverMemoryLimit(String),
 }
 
 pub(crate) struct Applier {
@@ -36,6 +39,7 @@ pub(crate) struct Applier {
     served_position: Position,
     /// The checkpoint is kept until a store that does not depend on it has been verified.
     has_damaged_checkpoint: bool,
+    memory_watch: MemoryWatch,
 }
 
 impl Applier {
@@ -45,6 +49,7 @@ impl Applier {
             context,
             served_position,
             has_damaged_checkpoint: false,
+            memory_watch: MemoryWatch::default(),
         }
     }
 
@@ -65,6 +70,7 @@ impl Applier {
 
     fn run_store(&mut self, loaded: LoadedStore, sync_mode: SyncMode) -> Stop {
         let store = Arc::new(loaded.store);
+        self.memory_watch = MemoryWatch::default();
         let is_new = sync_mode == SyncMode::None;
         self.context.local.publish_store(&store);
         self.context.local.update_lifecycle(|lifecycle| {
@@ -113,6 +119,7 @@ impl Applier {
             LOADING_POLL_INTERVAL
         };
         let entries = self.read_entries(store, APPLY_BATCH_BYTES, timeout)?;
+        let record_bytes = entries.iter().map(|entry| entry.record.len()).sum();
         let hints =
             store.find_backlog_hints(entries.iter().map(|entry| (entry.index, &entry.record[..])));
         for entry in entries {
@@ -135,7 +142,7 @@ impl Applier {
             }
             local.publish_store(store);
         }
-        Ok(())
+        self.check_memory(store, record_bytes)
     }
 
     /// Returns whether `store` is on the primary's history and holds every entry that was committed
@@ -168,6 +175,7 @@ impl Applier {
         let applied_index = store.get_cursor().log_index;
         let commit_index = self.context.log.wait_for_commit(applied_index, timeout);
         self.check_store(store)?;
+        self.wait_for_disk(store)?;
         self.read_log(applied_index, commit_index, max_bytes)
     }
 
@@ -218,14 +226,19 @@ impl Applier {
     }
 
     fn drop_store(&self, stop: Stop) {
+        let is_damaged = matches!(stop, Stop::Damaged(_));
         let damage = match stop {
             Stop::Discarded => None,
             Stop::Damaged(reason) => {
                 tracing::error!(%reason, "the local data is unusable and must come from another node");
                 Some(reason)
             }
+            Stop::OverMemoryLimit(reason) => {
+                tracing::error!(%reason, "no longer serving; a sync follows once the data fit");
+                Some(reason)
+            }
         };
-        let is_damaged = damage.is_some();
+        let needs_resync = damage.is_some();
         self.context.local.update_lifecycle(|lifecycle| {
             *lifecycle = Lifecycle {
                 stage: Stage::Empty,
@@ -240,7 +253,7 @@ impl Applier {
             };
             self.context.local.cursor.send_replace(Default::default());
         });
-        if is_damaged {
+        if needs_resync {
             self.context.get_consensus().request_resync();
         }
     }

@@ -25,7 +25,12 @@ impl Applier {
         let start_position = store.get_cursor().position;
         let mut entries = Vec::new();
         while store.get_cursor().log_index < redo_until || !self.is_caught_up(store) {
+            let record_bytes = entries
+                .iter()
+                .map(|entry: &LogEntry| entry.record.len())
+                .sum();
             entries = self.redo_entries(store, entries)?;
+            self.check_memory(store, record_bytes)?;
         }
         let redo_ms = start_time.elapsed().as_millis();
         let verification = store.verify();
@@ -61,6 +66,7 @@ impl Applier {
             return self.read_entries(store, REDO_BATCH_BYTES, LOADING_POLL_INTERVAL);
         };
         self.check_store(store)?;
+        self.wait_for_disk(store)?;
         let records: Vec<_> = entries.into_iter().map(|e| (e.index, e.record)).collect();
         let commit_index = self.context.log.get_bounds().commit_index;
         std::thread::scope(|scope| {

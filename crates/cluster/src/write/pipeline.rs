@@ -108,8 +108,7 @@ impl<'a> Leadership<'a> {
     /// Returns false if the pipeline must begin a term again before it plans.
     fn process_batch(&mut self) -> bool {
         let context = self.context;
-        let has_pending_work = context.log.has_space()
-            && self.check_writable().is_ok()
+        let has_pending_work = self.check_writable().is_ok()
             && self.planner.has_pending_work(&self.store, get_unix_ms());
         let timeout = match has_pending_work {
             true => BACKGROUND_DELAY.saturating_sub(self.last_reply_time.elapsed()),
@@ -126,8 +125,10 @@ impl<'a> Leadership<'a> {
             batch.fail_writes(error);
             return true;
         }
-        if !context.log.has_space() {
-            batch.fail_writes_that_add_data(self.describe_full_disk());
+        let growth = self.check_growth();
+        self.planner.set_growth_paused(growth.is_err());
+        if let Err(error) = growth {
+            batch.fail_writes_that_add_data(error);
         }
         if batch.transactions.is_empty() && batch.maintenance.is_empty() && !has_pending_work {
             return true;
@@ -137,11 +138,28 @@ impl<'a> Leadership<'a> {
 
     fn check_writable(&self) -> Result<(), CommandError> {
         let context = self.context;
-        if context.log.is_space_exhausted() {
+        let write_failure = self.store.get_write_failure();
+        if context.log.is_space_exhausted() || write_failure.is_some_and(|f| f.is_buffer_full) {
             return Err(self.describe_full_disk());
         }
         let quorum = context.get_consensus().check_write_quorum();
         quorum.map_err(|error| self.describe_error(error))
+    }
+
+    /// Fails while the node has room only for deletes, and for the background work that frees space.
+    fn check_growth(&self) -> Result<(), CommandError> {
+        if !self.context.log.has_space() {
+            return Err(self.describe_full_disk());
+        }
+        let reason = match self.store.get_write_failure() {
+            Some(failure) => Some(failure.error.to_string()),
+            None => self.context.local.memory_shortage.lock().clone(),
+        };
+        reason.map_or(Ok(()), |reason| {
+            Err(CommandError::OutOfMemory(format!(
+                "{reason}; the write was not applied"
+            )))
+        })
     }
 
     fn describe_full_disk(&self) -> CommandError {

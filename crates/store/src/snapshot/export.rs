@@ -63,7 +63,9 @@ impl Store {
             .collect();
         let resident_vector_bytes: u64 = (state.tables.iter().zip(&tables))
             .filter(|(table, _)| table.vectors.is_resident())
-            .map(|(_, layout)| layout.vectors.get_byte_count())
+            .map(|(table, layout)| {
+                layout.vectors.get_byte_count() - table.vectors.get_released_bytes()
+            })
             .sum();
         Manifest(Arc::new(ManifestData {
             cursor: state.cursor,
@@ -77,6 +79,9 @@ impl Store {
             chunk_bytes,
             documents: describe_documents(&state, chunk_bytes as usize),
             tables,
+            released_slot_counts: (state.tables.iter())
+                .map(|table| table.vectors.get_released_slot_count())
+                .collect(),
         }))
     }
 

@@ -20,6 +20,9 @@ use vecgraft_vectors::{ChunkImport, MIN_DISK_VECTOR_BYTES, VectorError};
 
 /// A lower bound on the memory of a document slot, with its entry in the id map.
 const MIN_DOCUMENT_MEMORY_BYTES: u64 = 16;
+/// One byte in this many may exceed the memory limit. A full primary exceeds its own by its last
+/// batch and its free slots, and a node with the same limit must be able to sync from it.
+const OVERSHOOT_DIVISOR: u64 = 10;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LoaderOptions {
@@ -55,14 +58,30 @@ impl Manifest {
             .index_memory_bytes
             .max(slot_count * MIN_DOCUMENT_MEMORY_BYTES);
         let sum_resident_bytes = |is_on_disk: &dyn Fn(usize) -> bool| {
-            (self.0.tables.iter())
-                .filter(|table| !is_on_disk(table.vectors.row_bytes as usize))
-                .map(|table| table.vectors.get_byte_count())
-                .fold(index_bytes, u64::saturating_add)
+            let released_counts = self
+                .0
+                .released_slot_counts
+                .iter()
+                .chain(std::iter::repeat(&0));
+            (self
+                .0
+                .tables
+                .iter()
+                .map(|table| table.vectors)
+                .zip(released_counts))
+            .filter(|(vectors, _)| !is_on_disk(vectors.row_bytes as usize))
+            .map(|(vectors, released_count)| {
+                u64::from(vectors.row_count.saturating_sub(*released_count))
+                    * u64::from(vectors.row_bytes)
+            })
+            .fold(index_bytes, u64::saturating_add)
         };
-        let required_bytes =
-            sum_resident_bytes(&|bytes| options.vector_storage.stores_on_disk(bytes));
-        let disk_mode_bytes = sum_resident_bytes(&|bytes| bytes >= MIN_DISK_VECTOR_BYTES);
+        let find_limit = |byte_count: u64| byte_count - byte_count / OVERSHOOT_DIVISOR;
+        let required_bytes = find_limit(sum_resident_bytes(&|bytes| {
+            options.vector_storage.stores_on_disk(bytes)
+        }));
+        let disk_mode_bytes =
+            find_limit(sum_resident_bytes(&|bytes| bytes >= MIN_DISK_VECTOR_BYTES));
         let limit_bytes = options.memory_limit_bytes;
         if required_bytes > limit_bytes {
             return Err(SnapshotError::InsufficientMemory {

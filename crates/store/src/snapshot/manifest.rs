@@ -121,6 +121,8 @@ pub(super) struct ManifestData {
     pub documents: DocumentLayout,
     /// One for each of `catalog.tables`, in that order.
     pub tables: Vec<TableLayout>,
+    /// For each of `tables`, the slots whose vectors take no space. Empty in version 1.
+    pub released_slot_counts: Vec<u32>,
 }
 
 /// Cloning is cheap.
@@ -346,12 +348,12 @@ impl Manifest {
     }
 }
 
-/// Version 1 differs only in the encoding of the catalog, which follows the cursor.
+/// Version 1 has another encoding of the catalog, which follows the cursor, and lacks the last field.
 fn decode_version_1(body: &[u8]) -> postcard::Result<ManifestData> {
     let ((cursor, catalog), remainder): ((Cursor, crate::version_1::Catalog), _) =
         postcard::take_from_bytes(body)?;
     let prefix = postcard::to_stdvec(&(cursor, Catalog::from(catalog)))?;
-    postcard::from_bytes(&[&prefix, remainder].concat())
+    postcard::from_bytes(&[&prefix, remainder, &[0]].concat())
 }
 
 impl From<Manifest> for Vec<u8> {

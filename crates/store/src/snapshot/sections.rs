@@ -76,7 +76,9 @@ pub(super) fn import_vector_bytes(
 ) -> Result<(), VectorError> {
     let vector_bytes = table.vectors.get_vector_bytes();
     let run_slot_count = match table.vectors.is_resident() {
-        true => IMPORT_RUN_BYTES.div_ceil(vector_bytes),
+        // Only a group that lies within one run is released if it is zero.
+        true => (IMPORT_RUN_BYTES.div_ceil(vector_bytes))
+            .next_multiple_of(table.vectors.get_group_slot_count() as usize),
         false => slots.len(),
     };
     let runs = bytes.chunks(run_slot_count * vector_bytes);

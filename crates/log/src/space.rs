@@ -1,0 +1,72 @@
+//! Divides the file system's free space among new data, the next checkpoint and deletes.
+//!
+//! | Free space beyond the reservation | Consequence |
+//! |---|---|
+//! | Below 2 × `min_free_bytes` | Nothing is retained for other nodes, and segments are small |
+//! | Below `min_free_bytes`, or as little as half of it if slots are reusable | Only deletes |
+//! | Any, with less than a quarter of `min_free_bytes` free in all | No write |
+
+use crate::state::Shared;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// The size of a segment while space is low. The last segment cannot be purged, so this bounds the
+/// log that a checkpoint leaves behind.
+pub const SMALL_SEGMENT_BYTES: u64 = 4 << 20;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Reservation {
+    /// What the next checkpoint adds, as of `appended_bytes`.
+    pub byte_count: u64,
+    pub appended_bytes: u64,
+    pub reusable_bytes: u64,
+}
+
+pub(crate) struct Space {
+    /// What writes that add data may still take.
+    pub usable_bytes: u64,
+    pub is_low: bool,
+}
+
+impl Shared {
+    /// The caller must not hold the lock of `state`.
+    pub fn measure_space(&self) -> Space {
+        let (reservation, min_free_bytes) = (*self.reservation.lock(), self.options.min_free_bytes);
+        let added_bytes = self.state.lock().appended_bytes - reservation.appended_bytes;
+        let spare_bytes = (self.get_free_bytes())
+            .saturating_sub(reservation.byte_count)
+            .saturating_sub(added_bytes);
+        let lent_bytes = reservation.reusable_bytes.min(min_free_bytes / 2);
+        let is_low = spare_bytes.saturating_sub(min_free_bytes) <= min_free_bytes;
+        self.has_small_segments.store(is_low, Relaxed);
+        Space {
+            usable_bytes: spare_bytes.saturating_sub(min_free_bytes - lent_bytes),
+            is_low,
+        }
+    }
+
+    /// Retained, leased and spare segments are removed while `has_space` still holds, so they never
+    /// cause a write to be refused.
+    pub fn is_space_low(&self) -> bool {
+        self.measure_space().is_low
+    }
+
+    /// The last quarter of `min_free_bytes` is kept for the entries that a restart appends.
+    pub fn is_space_exhausted(&self) -> bool {
+        self.get_free_bytes() < self.options.min_free_bytes / 4
+    }
+
+    /// Returns the size at which the active segment ends.
+    pub fn get_segment_bytes(&self) -> u64 {
+        match self.has_small_segments.load(Relaxed) {
+            true => self.options.segment_bytes.min(SMALL_SEGMENT_BYTES),
+            false => self.options.segment_bytes,
+        }
+    }
+
+    fn get_free_bytes(&self) -> u64 {
+        // A file system that gives no figures is taken to have space; a write will tell.
+        rustix::fs::statvfs(&self.directory).map_or(u64::MAX, |usage| {
+            usage.f_bavail.saturating_mul(usage.f_frsize)
+        })
+    }
+}

@@ -1,0 +1,127 @@
+//! Divides the memory of the machine or cgroup among data, clients and the rest of the process.
+
+use crate::machine;
+use crate::options::{ServerOptions, VectorStorage};
+use crate::server::Server;
+use anyhow::Context;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The process without data and clients: the log's cache, a batch and its record, a checkpoint's or
+/// a redo's buffers, thread stacks, and memory that the allocator has not returned yet.
+const PROCESS_BYTES: u64 = 256 << 20;
+/// Clients get the memory divided by this.
+const CLIENT_DIVISOR: u64 = 8;
+/// Holds a few requests of the maximum size.
+const MIN_CLIENT_BYTES: u64 = 256 << 20;
+const MAX_CLIENT_BYTES: u64 = 4 << 30;
+/// Data get at least the memory divided by this, however little there is.
+const MIN_DATA_DIVISOR: u64 = 8;
+/// The part of the rest that data may fill. Beyond it come free slots, old versions for running
+/// reads, and a second code table while a quantizer is replaced.
+const MEMORY_MODE_DATA_SHARE: f64 = 0.85;
+/// Codes are a larger part of the data here, and written vectors pass through the page cache.
+const DISK_MODE_DATA_SHARE: f64 = 0.7;
+/// Whatever the data use, writes are refused when less than the memory divided by this is left.
+const SPARE_DIVISOR: u64 = 32;
+/// What a bulk load adds during a few `RESIDENT_POLL_INTERVAL`s.
+const MIN_SPARE_BYTES: u64 = 64 << 20;
+const RESIDENT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Eq, PartialEq)]
+pub struct MemoryLimits {
+    pub data_bytes: u64,
+    pub client_bytes: u64,
+}
+
+impl MemoryLimits {
+    pub fn resolve(options: &ServerOptions) -> anyhow::Result<Self> {
+        let total_bytes = machine::read_memory_limit_bytes()
+            .or(options.max_memory.map(|_| u64::MAX))
+            .context("cannot read the machine's memory size: give --max-memory")?;
+        Ok(Self::divide_memory(
+            total_bytes,
+            options.max_memory,
+            options.max_client_memory,
+            options.vector_storage,
+        ))
+    }
+
+    fn divide_memory(
+        total_bytes: u64,
+        data_bytes: Option<u64>,
+        client_bytes: Option<u64>,
+        storage: VectorStorage,
+    ) -> Self {
+        let client_bytes = client_bytes.unwrap_or_else(|| {
+            (data_bytes.unwrap_or(total_bytes) / CLIENT_DIVISOR)
+                .clamp(MIN_CLIENT_BYTES, MAX_CLIENT_BYTES)
+                .min(total_bytes / CLIENT_DIVISOR)
+        });
+        let data_bytes = data_bytes.unwrap_or_else(|| {
+            let remaining_bytes = total_bytes
+                .saturating_sub(client_bytes)
+                .saturating_sub(PROCESS_BYTES);
+            let data_share = match storage {
+                VectorStorage::Memory => MEMORY_MODE_DATA_SHARE,
+                VectorStorage::Disk => DISK_MODE_DATA_SHARE,
+            };
+            ((remaining_bytes as f64 * data_share) as u64).max(total_bytes / MIN_DATA_DIVISOR)
+        });
+        Self {
+            data_bytes,
+            client_bytes,
+        }
+    }
+}
+
+/// Makes the node refuse new data while the process is close to being killed. That covers memory
+/// that no limit counts, and a `--max-memory` that the machine cannot honor.
+pub async fn watch_resident_memory(server: Arc<Server>) {
+    let Some(total_bytes) = machine::read_memory_limit_bytes() else {
+        return;
+    };
+    let spare_bytes = (total_bytes / SPARE_DIVISOR)
+        .max(MIN_SPARE_BYTES)
+        .min(total_bytes / 4);
+    loop {
+        let resident_bytes = machine::read_resident_bytes();
+        let is_short = resident_bytes > total_bytes - spare_bytes;
+        server.node.set_memory_shortage(is_short.then(|| {
+            format!(
+                "the process uses {resident_bytes} of the {total_bytes} bytes of its machine or cgroup"
+            )
+        }));
+        tokio::time::sleep(RESIDENT_POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leave_room_for_clients_and_the_process_at_every_size() {
+        for total_bytes in [512 << 20, 1 << 30, 16 << 30, 1 << 40] {
+            for storage in [VectorStorage::Memory, VectorStorage::Disk] {
+                let limits = MemoryLimits::divide_memory(total_bytes, None, None, storage);
+                let peak_bytes = limits.data_bytes / 8 * 9 + limits.client_bytes + PROCESS_BYTES;
+                assert!(peak_bytes <= total_bytes, "{limits:?} of {total_bytes}");
+                assert!(
+                    limits.data_bytes >= total_bytes / 4,
+                    "{limits:?} of {total_bytes}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn keep_a_given_data_limit() {
+        let limits =
+            MemoryLimits::divide_memory(16 << 30, Some(1 << 20), None, VectorStorage::Memory);
+        assert_eq!(
+            (limits.data_bytes, limits.client_bytes),
+            (1 << 20, MIN_CLIENT_BYTES)
+        );
+    }
+}
