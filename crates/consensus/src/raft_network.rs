@@ -62,7 +62,7 @@ impl RaftNetworkFactory<RaftTypes> for RaftNetwork {
         RaftClient {
             session_id,
             channel: self.network.open_channel(address),
-            control_channel: self.control_channels.get_channel(session_id, address),
+            control_channel: self.control_channels.get_channel(address),
             reports: self.reports.clone(),
         }
     }
@@ -72,7 +72,7 @@ impl RaftNetworkFactory<RaftTypes> for RaftNetwork {
         session_id: SessionId,
         address: &NodeAddress,
     ) -> RaftClient {
-        let channel = self.control_channels.get_channel(session_id, address);
+        let channel = self.control_channels.get_channel(address);
         RaftClient {
             session_id,
             control_channel: channel.clone(),

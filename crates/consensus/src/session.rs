@@ -8,7 +8,7 @@ use crate::control_channels::{ControlChannels, PING_INTERVAL};
 use crate::durable_state::Addresses;
 use crate::entry::{LeaderId, SessionId, StoredMembership};
 use crate::leadership::Leadership;
-use crate::membership::is_raft_quorum;
+use crate::membership::{is_joint, is_raft_quorum, list_addresses};
 use crate::message::{Fitness, Readiness};
 use crate::peer_state::SessionState;
 use crate::raft_network::{RaftNetwork, Report, Reports};
@@ -155,6 +155,14 @@ impl Session {
             .is_some_and(|voter_ids| voter_ids.contains(&self.id))
     }
 
+    /// True if `address` is a voter in the committed membership, and no change is under way there.
+    pub fn has_admitted(&self, address: &str) -> bool {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let membership = metrics.committed_membership_config.membership();
+        !is_joint(membership) && list_addresses(membership).contains(address)
+    }
+
     /// True if this node is Raft's leader and has recently heard from a quorum.
     pub fn is_leading(&self) -> bool {
         let metrics = self.raft.metrics();
@@ -271,15 +279,19 @@ impl Session {
     }
 }
 
-/// Keeps the control channels to the other members connected.
-pub async fn run_pings(session: Arc<Session>) {
+/// Keeps the control channels to the other voters, and to the invited ones, connected.
+pub async fn run_pings(context: Arc<Context>, session: Arc<Session>) {
+    let list_peers = || {
+        let mut addresses = list_addresses(session.get_membership().membership());
+        addresses.extend(session.invited_addresses.lock().iter().cloned());
+        addresses.remove(&context.config.address);
+        addresses
+    };
     loop {
-        let membership = session.get_membership();
-        let others = membership.nodes().filter(|(id, _)| **id != session.id);
-        let members = others.map(|(id, address)| (*id, address.as_str()));
-        session.control_channels.ping_members(members.collect());
+        let addresses = list_peers();
+        session.control_channels.ping_nodes(&addresses);
         let next_ping_time = Instant::now() + PING_INTERVAL;
-        while Instant::now() < next_ping_time && session.get_membership() == membership {
+        while Instant::now() < next_ping_time && list_peers() == addresses {
             session.wait_for_change().await;
         }
     }

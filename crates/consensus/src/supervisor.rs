@@ -129,7 +129,7 @@ impl Supervisor {
         context.volatile.lock().session = Some(session.clone());
         self.session_tasks = vec![
             Task::spawn(monitor_session(context.clone(), session.clone())),
-            Task::spawn(run_pings(session.clone())),
+            Task::spawn(run_pings(context.clone(), session.clone())),
             Task::spawn(run_leadership(context.clone(), session.clone())),
             Task::spawn(run_announcements(context.clone(), session.clone())),
         ];

@@ -39,6 +39,11 @@ pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), Op
     let join = async {
         drop(announce_leader(context, &address).await);
         while session.invited_addresses.lock().contains(&address) {
+            // The leader finishes a change whose `Join` request was interrupted.
+            if session.has_admitted(&address) {
+                session.invited_addresses.lock().remove(&address);
+                break;
+            }
             if !session.is_leading() {
                 return Err(OperatorError::Interrupted(
                     "this node is no longer the primary".to_owned(),
