@@ -13,6 +13,8 @@ product as it is.
 - [Where "caught up" is enforced](caught-up-voters.md)
 - [Telling histories apart](lineage.md)
 - [The stream tree, and measuring lag](stream-tree-and-lag.md)
+- [A node list that stays true without a primary](node-list.md)
+- [Addresses that lead elsewhere, and links with a long round trip](addresses-and-slow-links.md)
 
 ## Syncing a replica
 

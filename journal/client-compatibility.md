@@ -11,7 +11,15 @@ only when its connection closes; Redis Sentinel closes all client connections of
 | Close every connection at demotion, as Redis does | Not built: searches on that node would fail during each planned failover. |
 | Close a connection after its first `READONLY` | Not built: it turns the refusals of a pipeline's later writes into unknown outcomes. |
 | Tell users to set `failoverDetector` | Not an unchanged client. |
-| Close only the connections whose `LIB-NAME` is ioredis | Chosen. redis-py and node-redis pass the same test without it. |
+| Close only the connections whose `LIB-NAME` is ioredis | Chosen first, and wrong: iovalkey, and ioredis without client information, failed 100 of 100 writes. |
+| Close the connections that were told `master` by `ROLE` or `INFO` | Chosen. The Sentinel client specification requires that check, so this finds every client that follows it: 0 of 100 writes fail with ioredis 5, ioredis 6 and iovalkey. |
+
+A client can switch the check off (`enableReadyCheck: false`), so any other connection from before the
+demotion is closed after its next refused write, once its buffered requests are answered: 1 of 100 fails.
+That begins only when the successor is known, by which time a client that acts on `READONLY` has left.
+
+Redis Sentinel also disconnects the clients of a promoted replica. That is left out: their reads stay
+right, and it would cut off the operator's first write after `FAILOVER FORCE`.
 
 ## A slow reader
 

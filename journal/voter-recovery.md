@@ -60,6 +60,13 @@ Designs that were rejected on paper, each by a counterexample with at most one l
   quorum. A restarted voter now serves only once it votes, so that a readiness check is enough for a
   rolling restart. An empty voter serves later by the time of its first checkpoint.
 
+## A formation during a transfer
+
+Every voter used to release its log for a formation, which also ended a snapshot transfer. A restart of the
+primary needs a formation while a voter is recovering, so that voter fetched everything again. It now goes
+on following. It has no session and stores only committed entries, so it can neither help the old group
+commit nor hold an entry that the formation must overrule, and the second round still detects a changed log.
+
 ## Forced histories
 
 A forced history is ordered by its wall-clock time, not by a counter: two nodes forced one after the

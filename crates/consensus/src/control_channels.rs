@@ -1,7 +1,7 @@
 //! One standing connection to each other voter, for votes, heartbeats and handovers.
 //!
-//! A new connection takes up to five round trips. On a slow link that is longer than an election,
-//! so a request that had to connect first would always be answered too late.
+//! A new connection takes up to five round trips. On a slow link that would be most of an election,
+//! and most of the time for which a leader may go without an answer.
 
 use crate::durable_state::Addresses;
 use crate::message::Request;
