@@ -82,6 +82,25 @@ def test_refuse_reply_that_repeats_large_field(node: Node) -> None:
     assert "--max-client-memory" in node.read_log()
 
 
+def test_refuse_replies_that_exceed_the_budget_before_they_are_built(cluster: Cluster) -> None:
+    node = cluster.start_primary(max_client_memory="16mb", threads=8)
+    node.execute("FT.CREATE", "all", "SCHEMA", "tag", "TAG")
+    node.execute("HSET", "large", "f", bytes(MIB))
+    fields = [word for number in range(200) for word in ("f", "AS", f"f{number}")]
+    initial_bytes = node.read_memory_bytes("VmRSS")
+    for request in [
+        ("HMGET", "large", *["f"] * 200),
+        ("FT.SEARCH", "all", "*", "RETURN", len(fields), *fields),
+    ]:
+        with contextlib.ExitStack() as stack:
+            clients = [stack.enter_context(RawClient(node.port)) for _ in range(8)]
+            for client in clients:
+                client.send_bytes(encode_request(*request))
+            for client in clients:
+                assert "--max-client-memory" in client.read_reply().message
+    assert node.read_memory_bytes("VmHWM") - initial_bytes < 200 * MIB
+
+
 def test_bound_partial_requests_of_all_clients_together(node: Node) -> None:
     partial_request = encode_request("ECHO", bytes(60 * MIB))[:-1]
     with contextlib.ExitStack() as stack:

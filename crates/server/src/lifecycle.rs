@@ -78,6 +78,7 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
     let address = listener.local_addr()?;
     let node_config = settings.create_node_config(options, address)?;
     let node = tokio::task::spawn_blocking(|| Node::start(node_config)).await??;
+    vecgraft_store::set_reply_budget(settings.max_client_memory_bytes);
     let thread_count = settings.thread_count;
     let server = Arc::new(Server {
         node,

@@ -22,6 +22,7 @@ mod rebuild;
 mod record;
 mod record_check;
 mod redo;
+mod reply_budget;
 mod search;
 mod snapshot;
 mod store;
@@ -41,6 +42,7 @@ pub use plan::{
     Maintenance, NeighborFinder, NeighborHints, PlannedBatch, Planner, RepairSteps, TableRepairs,
 };
 pub use read::get_unix_ms;
+pub use reply_budget::set_reply_budget;
 pub use search::SearchContext;
 pub use snapshot::*;
 pub use store::{CreateError, Store, StoreOptions};

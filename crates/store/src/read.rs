@@ -6,6 +6,7 @@ use crate::index_info::describe_index;
 use crate::keyspace::KeyHash;
 use crate::overlay::Overlay;
 use crate::pin::ReadError;
+use crate::reply_budget::ReplyCharge;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::time::UNIX_EPOCH;
@@ -105,6 +106,7 @@ pub(crate) struct Reader {
     /// `None` to use the system clock.
     now_unix_ms: Option<u64>,
     reply_bytes: usize,
+    charge: ReplyCharge,
     planned_key_count: u64,
 }
 
@@ -113,6 +115,7 @@ impl Reader {
         Self {
             now_unix_ms,
             reply_bytes: 0,
+            charge: ReplyCharge::default(),
             planned_key_count: 0,
         }
     }
@@ -233,18 +236,16 @@ impl Reader {
                 let end =
                     source.scan_keys(KeyHash(*cursor), (*count).max(1), |key| keys.add_key(key))?;
                 let next_cursor = if end < KeyHash::END { end.0 } else { 0 };
-                self.reply_bytes += keys.bytes.len();
                 Reply::Array(vec![
                     Reply::Bulk(next_cursor.to_string().into()),
-                    keys.into_reply(),
+                    self.take_keys(keys)?,
                 ])
             }
             ReadCommand::Keys { pattern } => {
                 self.count_reply_bytes(0)?;
                 let mut keys = KeyCollector::new(pattern)?;
                 source.visit_keys(|key| keys.add_key(key))?;
-                self.reply_bytes += keys.bytes.len();
-                keys.into_reply()
+                self.take_keys(keys)?
             }
             ReadCommand::DatabaseSize => Reply::Integer(source.count_keys() as i64),
             ReadCommand::IndexInfo { index_name } => {
@@ -274,11 +275,19 @@ impl Reader {
                 "reply exceeds the limit of {MAX_REPLY_BYTES} bytes"
             )));
         }
-        Ok(())
+        self.charge.grow_to(self.reply_bytes)
+    }
+
+    /// The keys count toward the limit of the later replies only.
+    fn take_keys(&mut self, mut keys: KeyCollector) -> Result<Reply, CommandError> {
+        std::mem::replace(&mut keys.outcome, Ok(()))?;
+        self.reply_bytes += keys.count_reply_bytes();
+        let reply = keys.into_reply();
+        self.charge.grow_to(self.reply_bytes).map(|()| reply)
     }
 
     fn copy_bytes(&mut self, bytes: &[u8]) -> Result<Reply, CommandError> {
-        self.count_reply_bytes(bytes.len())?;
+        self.count_reply_bytes(size_of::<Reply>() + bytes.len())?;
         Ok(Reply::Bulk(Bytes::copy_from_slice(bytes)))
     }
 
@@ -331,6 +340,9 @@ struct KeyCollector {
     pattern: GlobPattern,
     bytes: Vec<u8>,
     key_lengths: Vec<usize>,
+    charge: ReplyCharge,
+    /// After an error no key is added.
+    outcome: Result<(), CommandError>,
 }
 
 impl KeyCollector {
@@ -339,14 +351,21 @@ impl KeyCollector {
             pattern: GlobPattern::compile_pattern(pattern)?,
             bytes: Vec::new(),
             key_lengths: Vec::new(),
+            charge: ReplyCharge::default(),
+            outcome: Ok(()),
         })
     }
 
     fn add_key(&mut self, key: &[u8]) {
-        if self.pattern.matches_text(key) {
+        if self.outcome.is_ok() && self.pattern.matches_text(key) {
             self.bytes.extend_from_slice(key);
             self.key_lengths.push(key.len());
+            self.outcome = self.charge.grow_to(self.count_reply_bytes());
         }
+    }
+
+    fn count_reply_bytes(&self) -> usize {
+        self.bytes.len() + self.key_lengths.len() * size_of::<Reply>()
     }
 
     fn into_reply(self) -> Reply {

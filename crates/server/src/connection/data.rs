@@ -20,6 +20,8 @@ const POSITION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Longest wait for an index that is being built, before the reply is `LOADING`.
 const INDEX_BUILD_TIMEOUT: Duration = Duration::from_secs(2);
 const INDEX_BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// An event loop keeps no larger buffer for its next search.
+const RETAINED_RESPONSE_BYTES: usize = 1 << 20;
 
 thread_local! {
     static SEARCH_SCRATCH: RefCell<(SearchContext, SearchResponse)> = RefCell::default();
@@ -143,7 +145,11 @@ impl Connection {
             return true;
         };
         SEARCH_SCRATCH.with_borrow_mut(|(context, response)| {
-            match store.search(request, context, response) {
+            let result = store.search(request, context, response);
+            let large_response = (response.get_byte_count() > RETAINED_RESPONSE_BYTES)
+                .then(|| std::mem::take(response));
+            let response = large_response.as_ref().unwrap_or(response);
+            match result {
                 Ok(()) => {
                     if reports_position {
                         writer.write_position_prefix(response.position);

@@ -4,6 +4,7 @@ use super::plan::SearchPlan;
 use super::{Hit, Search};
 use crate::document::FieldValue;
 use crate::pin::ReadError;
+use crate::reply_budget::ReplyCharge;
 use crate::store::State;
 use crate::table::Table;
 use smallvec::SmallVec;
@@ -35,6 +36,7 @@ struct Column<'a> {
 struct HitWriter<'a> {
     response: &'a mut SearchResponse,
     deferred_reads: SmallVec<[DeferredReads; 1]>,
+    charge: ReplyCharge,
 }
 
 impl Search<'_> {
@@ -57,6 +59,7 @@ impl Search<'_> {
         let mut writer = HitWriter {
             response,
             deferred_reads: SmallVec::new(),
+            charge: ReplyCharge::default(),
         };
         let (hits, get_id) = (&context.hits[page], |hit: &Hit| hit.document_id);
         (self.undo).visit_documents(self.store, hits, get_id, |index, document, state| {
@@ -201,12 +204,12 @@ impl HitWriter<'_> {
         Ok(self.check_byte_count()?)
     }
 
-    fn check_byte_count(&self) -> Result<(), CommandError> {
+    fn check_byte_count(&mut self) -> Result<(), CommandError> {
         if self.response.get_byte_count() > MAX_RESPONSE_BYTES {
             return Err(CommandError::Invalid(format!(
                 "the reply exceeds {MAX_RESPONSE_BYTES} bytes: lower LIMIT or list fewer fields in RETURN"
             )));
         }
-        Ok(())
+        self.charge.grow_to(self.response.get_byte_count())
     }
 }
