@@ -29,6 +29,12 @@ def wait_for_states(observer: Node, states_by_node: dict[Node, str]) -> None:
     wait_until(has_states, f"{expected_states} on {observer.address}", STATE_TIMEOUT_S)
 
 
+def wait_until_none_is_ready(observer: Node) -> None:
+    wait_until(
+        lambda: not any(r["is_ready"] for r in read_rows(observer).values()), "no ready node"
+    )
+
+
 def run_status_command(node: Node) -> str:
     command = [str(get_binary_path()), "status", "--address", node.address]
     return subprocess.run(command, check=True, capture_output=True, text=True).stdout
@@ -71,10 +77,7 @@ def test_tell_lost_from_running_nodes_without_a_quorum(
         voter.kill()
     states = dict.fromkeys(voters, "unreachable") | {survivor: "serving", replica: "serving"}
     for observer in (survivor, replica):
-        wait_until(
-            lambda node=observer: not any(row["is_ready"] for row in read_rows(node).values()),
-            "no ready node",
-        )
+        wait_until_none_is_ready(observer)
         wait_for_states(observer, states)
         output = run_status_command(observer)
         assert "no primary" in output
