@@ -5,7 +5,7 @@
 use crate::codes::CodeTable;
 use crate::delta::Delta;
 use crate::graph::View;
-use crate::rows::Edit;
+use crate::rows::{Edit, FREE, STATE_COLUMN};
 use crate::{Graph, GraphError, VectorSource};
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -28,6 +28,42 @@ impl Graph {
             actual if actual == expected => Ok(()),
             actual => Err(GraphError::Diverged { expected, actual }),
         }
+    }
+
+    /// Fails if [`Self::apply`] would, and otherwise returns the digest after `delta`.
+    pub fn check_delta(&self, delta: &[u8]) -> Result<u64, GraphError> {
+        let delta = Delta::decode_bytes(delta, self.config.row_width)?;
+        let mut view = View::clone(&self.view.load());
+        delta.preamble.update_view(&mut view, &self.config)?;
+        let is_same_row = |left: &Edit, right: &Edit| left.node == right.node;
+        let compute_change = |edits| self.compute_row_digest_change(edits);
+        let digest_change = if delta.edits.len() < MIN_PARALLEL_EDIT_COUNT {
+            let changes = delta.edits.chunk_by(is_same_row).map(compute_change);
+            changes.fold(0, u64::wrapping_add)
+        } else {
+            let changes = delta.edits.par_chunk_by(is_same_row).map(compute_change);
+            changes.reduce(|| 0, u64::wrapping_add)
+        };
+        let actual = (self.rows.get_digest())
+            .wrapping_add(digest_change)
+            .wrapping_add(view.compute_digest());
+        match delta.digest {
+            expected if expected == actual => Ok(actual),
+            expected => Err(GraphError::Diverged { expected, actual }),
+        }
+    }
+
+    fn compute_row_digest_change(&self, edits: &[Edit]) -> u64 {
+        let effective_edits = match edits {
+            // Freeing a slot clears its row, whatever the earlier edits wrote.
+            [.., last] if last.column == STATE_COLUMN && last.value == u32::from(FREE) => {
+                std::slice::from_ref(last)
+            }
+            _ => edits,
+        };
+        (effective_edits.iter())
+            .map(|&edit| self.rows.compute_digest_change(edit))
+            .fold(0, u64::wrapping_add)
     }
 
     /// Applies consecutive deltas in parallel to a copy that may be torn, without comparing digests.

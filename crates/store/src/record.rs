@@ -188,6 +188,12 @@ impl<'a> Record<'a> {
         }
     }
 
+    pub fn find_table_change(&self, table_id: TableId) -> Option<&TableChange<'a>> {
+        let changes = &self.table_changes;
+        let index = changes.binary_search_by_key(&table_id, |change| change.table_id);
+        Some(&changes[index.ok()?])
+    }
+
     /// Returns the cursor after this record.
     pub fn get_cursor(&self, log_index: LogIndex, record_hash: u64) -> Cursor {
         Cursor {

@@ -1,17 +1,142 @@
 //! Checks that a decoded record fits the state on which it lands, so that applying it cannot index
-//! out of bounds or allocate more than in proportion to its size. Each error is a reason in words.
+//! out of bounds or allocate more than in proportion to its size.
+//!
+//! The primary runs every check of `apply` before it proposes a record, because a committed record
+//! that fails one would stop every node at every replay.
 
+use crate::apply::{ApplyError, get_checked_table};
 use crate::catalog::Catalog;
 use crate::document::{Document, VectorReference};
 use crate::keyspace::{KeyLocation, Keyspace, PREFETCH_GROUP_SIZE};
 use crate::record::Record;
+use crate::store::{GraphMode, State};
 use crate::table::{Table, find_table};
 use std::num::Wrapping;
 use std::sync::Arc;
-use vecgraft_model::{Cursor, NodeId, TableId};
+use vecgraft_graph::GraphError;
+use vecgraft_model::{Cursor, LogIndex, NodeId, TableId};
+use vecgraft_vectors::StorageConfig;
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAX_POSITION: u64 = (1 << 53) - 1;
+
+/// A smaller record is checked on one thread, where that costs less than a handoff.
+const PARALLEL_MIN_RECORD_BYTES: usize = 256 << 10;
+
+/// Checks the structure of `record`, and returns the tables of the catalog after it.
+pub fn check_structure(
+    log_index: LogIndex,
+    record: &Record,
+    state: &State,
+    storage: &StorageConfig,
+) -> Result<Vec<Arc<Table>>, ApplyError> {
+    let malformed = |reason| ApplyError::Malformed { log_index, reason };
+    check_header(record, &state.cursor, &state.catalog).map_err(malformed)?;
+    let catalog = record.catalog.as_ref().unwrap_or(&state.catalog);
+    let tables = state.list_tables(catalog, storage);
+    check_slot_counts(record, &tables).map_err(malformed)?;
+    check_effects(record, catalog, &tables).map_err(malformed)?;
+    Ok(tables)
+}
+
+/// Checks `record` against the documents that it replaces, and returns the location of each key.
+pub fn check_documents(
+    log_index: LogIndex,
+    record: &Record,
+    state: &State,
+) -> Result<Vec<KeyLocation>, ApplyError> {
+    let locations: Vec<_> = (record.changes.iter())
+        .map(|change| state.keyspace.layout.locate_key(change.get_key()))
+        .collect();
+    let preview = preview_changes(record, &locations, &state.keyspace);
+    let expected = record.digests.documents;
+    compare_digest(log_index, "document", expected, preview.document_digest)?;
+    if !preview.has_matching_nodes {
+        let reason = "its inserted and released nodes do not match its documents".to_owned();
+        return Err(ApplyError::Malformed { log_index, reason });
+    }
+    Ok(locations)
+}
+
+/// Fails if applying `bytes` to `state` would, except for I/O errors. Changes nothing.
+pub fn check_proposal(
+    bytes: &[u8],
+    state: &State,
+    storage: &StorageConfig,
+) -> Result<(), ApplyError> {
+    let log_index = state.cursor.log_index + 1;
+    let record = Record::decode_record(bytes)
+        .map_err(|reason| ApplyError::Malformed { log_index, reason })?;
+    let tables = check_structure(log_index, &record, state, storage)?;
+    let check_data = || {
+        check_documents(log_index, &record, state)?;
+        let vector_digest = preview_vector_digest(&record, &tables);
+        compare_digest(log_index, "vector", record.digests.vectors, vector_digest)
+    };
+    let check_graphs = || {
+        if state.get_graph_mode_for(&record) != GraphMode::Shared {
+            return Ok(());
+        }
+        let catalog = record.catalog.as_ref().unwrap_or(&state.catalog);
+        check_graph_deltas(&record, catalog, &tables)
+            .map_err(|source| ApplyError::GraphDiverged { log_index, source })
+    };
+    let (data_result, graph_result) = match bytes.len() < PARALLEL_MIN_RECORD_BYTES {
+        true => (check_data(), check_graphs()),
+        false => rayon::join(check_data, check_graphs),
+    };
+    data_result.and(graph_result)
+}
+
+pub fn compare_digest(
+    log_index: LogIndex,
+    section: &'static str,
+    expected: u64,
+    actual: u64,
+) -> Result<(), ApplyError> {
+    match actual == expected {
+        true => Ok(()),
+        false => Err(ApplyError::DataDiverged {
+            log_index,
+            section,
+            expected,
+            actual,
+        }),
+    }
+}
+
+fn preview_vector_digest(record: &Record, tables: &[Arc<Table>]) -> u64 {
+    let changes = record.table_changes.iter().flat_map(|change| {
+        let vectors = &get_checked_table(tables, change).vectors;
+        (change.inserts.iter())
+            .map(|&(node_id, vector)| vectors.compute_digest_delta(node_id, vector))
+    });
+    let old_digests = tables.iter().map(|table| table.get_vector_digest());
+    old_digests.chain(changes).fold(0, u64::wrapping_add)
+}
+
+fn check_graph_deltas(
+    record: &Record,
+    catalog: &Catalog,
+    tables: &[Arc<Table>],
+) -> Result<(), GraphError> {
+    let (expected, mut actual) = (record.digests.links, 0_u64);
+    for (table, entry) in tables.iter().zip(&catalog.tables) {
+        let Some(graph) = table.graph.load_full().filter(|_| entry.is_indexed) else {
+            continue;
+        };
+        let delta =
+            (record.find_table_change(table.id)).map_or(&[][..], |change| change.graph_delta);
+        actual = actual.wrapping_add(match delta.is_empty() {
+            true => graph.get_digest(),
+            false => graph.check_delta(delta)?,
+        });
+    }
+    match actual == expected {
+        true => Ok(()),
+        false => Err(GraphError::Diverged { expected, actual }),
+    }
+}
 
 /// Checks the position and the change of catalog.
 pub fn check_header(record: &Record, cursor: &Cursor, old: &Catalog) -> Result<(), String> {
@@ -81,11 +206,7 @@ pub fn check_effects(
     tables: &[Arc<Table>],
 ) -> Result<(), String> {
     let check_node = |table_id: TableId, node_id: NodeId| {
-        let change = record
-            .table_changes
-            .iter()
-            .find(|change| change.table_id == table_id);
-        let slot_count = match change {
+        let slot_count = match record.find_table_change(table_id) {
             Some(change) => change.slot_count,
             None => find_table(tables, table_id).map_or(0, |table| table.get_slot_count()),
         };

@@ -4,6 +4,7 @@
 //! Only the last version of each key is recorded, so rewriting a hot key costs one graph insert.
 
 use super::lookahead::RecentNodes;
+use super::record_size::MAX_BATCH_BYTES;
 use super::training::Trainer;
 use super::{Batch, NeighborHints, RepairSteps, TableRepairs};
 use crate::catalog::{Catalog, TableEntry};
@@ -15,7 +16,7 @@ use crate::table::Table;
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
-use vecgraft_graph::{Graph, GraphError, PlanRequest, RepairStep};
+use vecgraft_graph::{Graph, GraphError, PlanRequest, RepairStep, Training};
 use vecgraft_model::{Digests, NodeId, TableId};
 use vecgraft_vectors::StorageConfig;
 
@@ -78,10 +79,13 @@ impl Batch<'_> {
             &mut document_bytes,
             &mut digests.documents,
         );
+        let mut delta_bytes = 0;
         for plan in &mut plans {
             digests.vectors = digests.vectors.wrapping_add(plan.compute_vector_digest());
             if self.may_change_graphs() {
-                digests.links = digests.links.wrapping_add(plan.plan_graph(inputs)?);
+                let link_digest = plan.plan_graph(inputs, delta_bytes < MAX_BATCH_BYTES)?;
+                digests.links = digests.links.wrapping_add(link_digest);
+                delta_bytes += plan.graph_delta.len();
             }
         }
         let mut repair_steps = RepairSteps::default();
@@ -254,17 +258,24 @@ impl<'a> TablePlan<'a> {
         })
     }
 
-    /// Returns the link digest after the planned delta.
-    fn plan_graph(&mut self, inputs: &GraphInputs<'_>) -> Result<u64, GraphError> {
+    /// Returns the link digest after the planned delta. Without `has_space`, the graph's background
+    /// work waits for a later record, so that thousands of graphs cannot overfill this one.
+    fn plan_graph(&mut self, inputs: &GraphInputs<'_>, has_space: bool) -> Result<u64, GraphError> {
         self.free_slots = None;
         let Some(graph) = self.graph else {
             return Ok(0);
         };
+        if !has_space && self.inserts.is_empty() && self.releases.is_empty() {
+            return Ok(graph.get_digest());
+        }
         let hints = inputs.hints.find_hints(self.table.id, &self.inserts);
         let request = PlanRequest {
             inserts: &self.inserts,
             hints: &hints,
-            training: inputs.trainer.get_training(self.table.id),
+            training: match has_space {
+                true => inputs.trainer.get_training(self.table.id),
+                false => Training::Deferred,
+            },
             recent_nodes: &inputs.recent_nodes.list_nodes(self.table.id),
             repairs: inputs.repairs.0.get(&self.table.id),
             deletes: &self.releases,

@@ -24,6 +24,7 @@ pub use repairs::{RepairSteps, TableRepairs};
 
 use crate::overlay::Overlay;
 use crate::record::compute_record_hash;
+use crate::record_check::check_proposal;
 use crate::store::{GraphMode, State};
 use crate::{Calibration, Store};
 use bytes::Bytes;
@@ -31,8 +32,12 @@ use finalize::GraphInputs;
 use memory::{MemoryEstimator, MemoryUse};
 use record_size::{MAX_RECORD_BYTES, check_record_bytes};
 use std::mem::take;
+use std::time::{Duration, Instant};
 use sweep::Sweep;
 use vecgraft_model::*;
+
+/// After a batch could not be planned, background work waits this long instead of failing in a loop.
+const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
 
 /// A change that the node itself requests.
 #[derive(Clone, Debug, PartialEq)]
@@ -68,6 +73,7 @@ pub struct Planner {
     pub repairs: TableRepairs,
     trainer: training::Trainer,
     memory: MemoryEstimator,
+    last_failure_time: Option<Instant>,
     pub(crate) limits: StepLimits,
 }
 
@@ -164,6 +170,7 @@ impl Planner {
                 }
                 Err(PlanError::Internal(reason)) => reason,
             };
+            self.last_failure_time = Some(Instant::now());
             break refuse_batch(&state, candidates, reason);
         };
         planned.results.splice(..0, results);
@@ -235,7 +242,15 @@ impl Planner {
         let (record, repair_steps) =
             record.map_err(|error| PlanError::Internal(error.to_string()))?;
         let record_bytes = record.as_deref().unwrap_or_default();
+        if record_bytes.len() > MAX_RECORD_BYTES && !take(&mut self.repairs).0.is_empty() {
+            // The length of the prepared repairs follows from the preceding batch, not from this one.
+            return self.try_plan(store, state, transactions, maintenance, now_unix_ms);
+        }
         check_batch_bytes(record_bytes.len(), results.len())?;
+        if let Some(record) = &record {
+            check_proposal(record, state, &store.options.vector_storage)
+                .map_err(|error| PlanError::Internal(error.to_string()))?;
+        }
         self.memory.add_record(record_bytes);
         let record_hash = record.as_deref().map_or(parent_hash, compute_record_hash);
         self.sweeps = [(parent_hash, old_sweep), (record_hash, sweep)];
@@ -259,6 +274,7 @@ impl Planner {
         };
         state.graph_mode == GraphMode::Shared
             && state.get_damage().is_none()
+            && (self.last_failure_time).is_none_or(|time| time.elapsed() >= FAILURE_BACKOFF)
             && (expiry::has_expired_keys(&state, now_unix_ms)
                 || needs_repair()
                 || sweep::has_pending_work(&state, || MemoryUse::measure_store(store, &state)))

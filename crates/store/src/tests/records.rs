@@ -2,6 +2,7 @@
 
 use super::fixture::*;
 use crate::record::Record;
+use crate::record_check::check_proposal;
 use crate::*;
 use rand::prelude::*;
 use vecgraft_model::*;
@@ -65,6 +66,36 @@ fn never_panic_on_a_damaged_record() {
         }
         let _ = create_follower_before_last_record(&primary).redo(&[(*log_index, damaged.into())]);
     }
+}
+
+#[test]
+fn accept_as_a_proposal_exactly_the_records_that_apply() {
+    let primary = create_primary_with_history();
+    let (log_index, record) = primary.log.last().unwrap();
+    let mut random = StdRng::seed_from_u64(2);
+    for offset in 0..record.len() {
+        let mut damaged = record.to_vec();
+        damaged[offset] ^= 1 << random.random_range(0..8);
+        let follower = create_follower_before_last_record(&primary);
+        let storage = &follower.options.vector_storage;
+        let verdict = check_proposal(&damaged, &follower.state.read(), storage);
+        let outcome = follower.apply(*log_index, &damaged);
+        if !matches!(outcome, Ok(ApplyOutcome::Skipped)) {
+            assert_eq!(verdict.is_ok(), outcome.is_ok(), "{verdict:?} {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn refuse_the_writes_of_a_record_that_would_not_apply() {
+    let mut primary = create_primary_with_history();
+    let cursor = primary.store.get_cursor();
+    // The planner derives the record's digest from this one.
+    primary.store.state.write().cursor.digests.documents ^= 1;
+    assert_error_contains(primary.write_one(set_point(30)), "was not applied");
+    assert_eq!(primary.store.get_cursor().log_index, cursor.log_index);
+    primary.store.state.write().cursor = cursor;
+    assert_eq!(primary.write_one(set_point(30)), Reply::Integer(1));
 }
 
 #[test]
