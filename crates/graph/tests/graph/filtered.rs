@@ -1,82 +1,84 @@
-//! Filters that reject everything near the query.
+//! Filters that reject most or all nodes near the query.
 
 use crate::harness::{Generator, Table, create_options, create_query};
-use vecgraft_graph::{NodeFilter, SearchScratch};
+use vecgraft_graph::{SearchQuery, SearchScratch};
 use vecgraft_model::{Metric, NodeId};
 
-const NEAR_NODE_COUNT: usize = 10_000;
-const FAR_NODE_COUNT: usize = 5000;
+const DIMENSION: u32 = 64;
+const CLUSTER_NODE_COUNT: usize = 5000;
 const QUERY_COUNT: usize = 40;
+const RESULT_COUNT: usize = 10;
 
-struct ListFilter {
-    /// Sorted.
-    matches: Vec<NodeId>,
-    checked_count: usize,
+/// Three clusters on a line. The queries lie in the first.
+struct Clusters {
+    table: Table,
+    nodes: Vec<NodeId>,
+    queries: Vec<Vec<f32>>,
 }
 
-impl NodeFilter for ListFilter {
-    fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
-        self.checked_count += nodes.len();
-        nodes.retain(|node| self.matches.binary_search(node).is_ok());
+impl Clusters {
+    fn new() -> Self {
+        let mut generator = Generator::new(DIMENSION, 6);
+        let mut vectors = generator.generate_vectors(3 * CLUSTER_NODE_COUNT);
+        let offset = generator.generate_noise(DIMENSION as usize, 3.0);
+        for (index, vector) in vectors.iter_mut().enumerate() {
+            let factor = (index / CLUSTER_NODE_COUNT) as f32;
+            (vector.iter_mut().zip(&offset)).for_each(|(value, offset)| *value += factor * offset);
+        }
+        let table = Table::new(create_options(DIMENSION, Metric::L2));
+        Self {
+            nodes: table.insert_vectors(&vectors, 1000),
+            queries: generator.generate_vectors(QUERY_COUNT),
+            table,
+        }
     }
 
-    fn append_sample(&mut self, _sample_count: usize, nodes: &mut Vec<NodeId>) {
-        nodes.extend(self.matches.iter().step_by(8));
+    fn get_cluster(&self, cluster_index: usize) -> &[NodeId] {
+        &self.nodes[cluster_index * CLUSTER_NODE_COUNT..][..CLUSTER_NODE_COUNT]
+    }
+
+    /// Returns the recall and the distance count of each search. The recall is `None` if the search
+    /// stopped without a result. `matches` are sorted.
+    fn search_matches(&self, matches: &[NodeId], budget: usize) -> Vec<(Option<f64>, usize)> {
+        let (table, scratch) = (&self.table, &mut SearchScratch::default());
+        let search_vector = |vector: &Vec<f32>| {
+            let expected = &table.rank_exactly(vector, matches)[..RESULT_COUNT];
+            let query = SearchQuery {
+                slack: 0.25,
+                ..create_query(vector, RESULT_COUNT, 32)
+            };
+            let filter = &mut |node| matches.binary_search(&node).is_ok();
+            let found =
+                (table.graph).search_filtered(query, filter, budget, &table.vectors, scratch);
+            let recall = found.map(|found| {
+                let found_count = expected.iter().filter(|hit| found.contains(hit)).count();
+                found_count as f64 / RESULT_COUNT as f64
+            });
+            (recall, scratch.get_costs().distance_count)
+        };
+        self.queries.iter().map(search_vector).collect()
     }
 }
 
 #[test]
-fn search_a_distant_region_unless_other_matches_are_scattered_nearer() {
-    let mut generator = Generator::new(64, 6);
-    let mut vectors = generator.generate_vectors(NEAR_NODE_COUNT + FAR_NODE_COUNT);
-    let offset = generator.generate_noise(64, 3.0);
-    for vector in &mut vectors[NEAR_NODE_COUNT..] {
-        (vector.iter_mut().zip(&offset)).for_each(|(value, offset)| *value += offset);
-    }
-    let table = Table::new(create_options(64, Metric::L2));
-    let nodes = table.insert_vectors(&vectors, 1000);
-    let (near_nodes, far_nodes) = nodes.split_at(NEAR_NODE_COUNT);
-    let (queries, scratch) = (
-        generator.generate_vectors(QUERY_COUNT),
-        &mut SearchScratch::default(),
-    );
-    for scattered_count in [0, 20] {
-        let mut filter = ListFilter {
-            matches: [&near_nodes[..scattered_count], far_nodes].concat(),
-            checked_count: 0,
-        };
-        let mut found_count = 0;
-        for vector in &queries {
-            let expected = table.rank_exactly(vector, &filter.matches);
-            let query = create_query(vector, 10, 32);
-            match (table.graph).search_filtered(
-                query,
-                &mut filter,
-                1 << 20,
-                &table.vectors,
-                scratch,
-            ) {
-                Some(found) => {
-                    found_count += expected[..10]
-                        .iter()
-                        .filter(|hit| found.contains(hit))
-                        .count();
-                }
-                None => {
-                    assert!(scattered_count > 0, "a lone region must not need a scan");
-                    found_count += 10;
-                }
-            }
+fn find_isolated_matches_beside_a_distant_cluster_or_stop_within_the_budget() {
+    const SMALL_BUDGET: usize = 5000;
+    let clusters = Clusters::new();
+    for (cluster_index, isolated_count) in [(0, 0), (0, 4), (0, 20), (1, 4), (1, 20)] {
+        let isolated_nodes = &clusters.get_cluster(cluster_index)[..isolated_count];
+        let matches = [isolated_nodes, clusters.get_cluster(2)].concat();
+        let case = format!("cluster_index {cluster_index} and isolated_count {isolated_count}");
+
+        let outcomes = clusters.search_matches(&matches, usize::MAX);
+        let recalls = outcomes.iter().map(|(recall, _)| recall.unwrap());
+        let recall = recalls.sum::<f64>() / QUERY_COUNT as f64;
+        assert!(recall >= 0.96, "recall is {recall} with {case}");
+
+        for (recall, distance_count) in clusters.search_matches(&matches, SMALL_BUDGET) {
+            assert!(
+                recall.is_none_or(|recall| recall >= 0.8) && distance_count <= 3 * SMALL_BUDGET,
+                "recall is {recall:?} and distance_count is {distance_count} with {case}"
+            );
         }
-        let recall = found_count as f64 / (10 * QUERY_COUNT) as f64;
-        assert!(
-            recall >= 0.95,
-            "recall is {recall} with scattered_count {scattered_count}"
-        );
-        let checked_count = filter.checked_count / QUERY_COUNT;
-        assert!(
-            checked_count < NEAR_NODE_COUNT / 2,
-            "checked_count is {checked_count}"
-        );
     }
 }

@@ -1,11 +1,28 @@
-//! Estimates the cost of a search before it is planned, to keep long ones off the event loops.
+//! The cost model of searches: it chooses between a traversal and a scan, and keeps long searches off
+//! the event loops.
+//!
+//! Invariant: a choice of method depends only on the request and on replicated state, never on time
+//! or on the node, so all nodes give the same answer.
 
 use crate::Store;
 use crate::calibration::get_nominal_width;
 use crate::store::State;
 use crate::table::Table;
 use vecgraft_filter::find_field_index;
+use vecgraft_graph::SearchQuery;
 use vecgraft_model::{Filter, KnnClause, SearchRequest};
+
+/// A scan of at most this many nodes skips the codes: re-ranking would read a tenth of the vectors.
+pub(super) const MAX_EXACT_NODE_COUNT: usize = 256;
+/// A scan for more than one result among this many nodes skips the codes too.
+pub(super) const MIN_NODES_PER_RESULT: usize = 32;
+/// A distance costs about 30 ns in a traversal, and 10 ns in a scan, whose reads are in order.
+const TRAVERSAL_COST_RATIO: f64 = 3.0;
+/// Distances that an unfiltered traversal computes per unit of beam width.
+const DISTANCES_PER_WIDTH: f64 = 25.0;
+/// A filtered traversal is tried if a scan costs more than this many unfiltered ones. Even a narrow
+/// filter may match everything near the query, and a traversal finds out early if it does not.
+const MIN_SCAN_COST_RATIO: f64 = 2.0;
 
 /// A search that reads more than about this many bytes should not run on an event loop.
 const EXPENSIVE_BYTE_COUNT: u64 = 8 << 20;
@@ -16,6 +33,15 @@ const HIT_BYTES: u64 = 8 << 10;
 /// Approximate bytes read by any search but an unfiltered KNN: per document of the index, and per
 /// term and filter index.
 const DOCUMENT_BYTES: u64 = 512;
+
+/// Returns the distances of a traversal that cost as much as a scan of the codes of `match_count`
+/// nodes, or `None` if a traversal for `query` is not worth trying.
+pub(super) fn compute_traversal_budget(query: &SearchQuery, match_count: f64) -> Option<usize> {
+    let max_distance_count = match_count / TRAVERSAL_COST_RATIO;
+    let unfiltered_count = get_nominal_width(query) * DISTANCES_PER_WIDTH;
+    (max_distance_count > MIN_SCAN_COST_RATIO * unfiltered_count)
+        .then_some(max_distance_count as usize)
+}
 
 impl Store {
     /// Returns whether `request` may block or take long enough to delay an event loop.

@@ -1,33 +1,25 @@
 //! Finds the nearest nodes among those that match a filter, by traversal or by a scan of the matches.
 
+use super::cost::{MAX_EXACT_NODE_COUNT, compute_traversal_budget};
 use super::exact::NearestCollector;
 use super::nearest::NearestQuery;
 use super::plan::SearchPlan;
 use super::range::RangeMatches;
-use super::view::{MatchScan, PartitionView};
+use super::view::MatchScan;
 use super::{Interruption, Search};
 use crate::Store;
-use crate::calibration::get_nominal_width;
 use std::ops::ControlFlow;
 use vecgraft_graph::{Neighbor, NodeFilter};
 use vecgraft_model::NodeId;
 
 /// A scan ranks its nodes in batches of about this many, which bounds its memory.
 const SCAN_BATCH_NODE_COUNT: usize = 1 << 17;
-/// Scans of at most this many nodes skip the codes.
-const MAX_EXACT_NODE_COUNT: usize = 256;
-/// A distance costs this many times more in a traversal than in a scan.
-const TRAVERSAL_COST_RATIO: f64 = 2.0;
-/// A traversal is tried if a scan costs more than this many distances per unit of beam width, which
-/// is twice the cost of an unfiltered search.
-const MIN_DISTANCES_PER_WIDTH: f64 = 50.0;
 
 /// Checks a batch of nodes under one acquisition of the publish lock.
 struct MatchFilter<'a> {
     store: &'a Store,
     plan: &'a SearchPlan,
     ranges: &'a [RangeMatches],
-    match_count: f64,
 }
 
 impl NodeFilter for MatchFilter<'_> {
@@ -40,18 +32,6 @@ impl NodeFilter for MatchFilter<'_> {
         let partition = view.open_nodes(self.ranges);
         partition.prefetch_checks(nodes.iter().map(|node| node.0));
         nodes.retain(|node| partition.matches_row(node.0));
-    }
-
-    fn append_sample(&mut self, sample_count: usize, nodes: &mut Vec<NodeId>) {
-        let (stride, mut matches) = (self.match_count as usize / sample_count, Vec::new());
-        let visit_segment = |partition: &PartitionView, segment_index| {
-            partition.append_nodes(segment_index, &mut matches);
-            nodes.extend(matches.drain(..).step_by(stride.max(1)));
-            ControlFlow::Continue(())
-        };
-        // If the index is gone, the resolve step reports it.
-        let _ =
-            MatchScan::default().visit_segments(self.store, self.plan, self.ranges, visit_segment);
     }
 }
 
@@ -73,21 +53,17 @@ impl Search<'_> {
                 .open_view(&store.state.read())?
                 .open_nodes(ranges)
                 .estimate_match_count();
-            let max_distance_count = match_count / TRAVERSAL_COST_RATIO;
-            // Even a selective filter may match everything near the query. The traversal finds out
-            // early if it does not.
-            if max_distance_count > get_nominal_width(&traversal) * MIN_DISTANCES_PER_WIDTH {
+            if let Some(max_distance_count) = compute_traversal_budget(&traversal, match_count) {
                 let mut filter = MatchFilter {
                     store,
                     plan,
                     ranges,
-                    match_count,
                 };
                 let scratch = &mut self.context.graph_scratch;
                 let found = graph.search_filtered(
                     traversal,
                     &mut filter,
-                    max_distance_count as usize,
+                    max_distance_count,
                     table,
                     scratch,
                 );

@@ -1,5 +1,6 @@
 //! Computes the matches of each `VECTOR_RANGE` term, which the filter then treats as a bitmap.
 
+use super::cost::{MIN_NODES_PER_RESULT, compute_traversal_budget};
 use super::exact::list_labeled_nodes;
 use super::plan::VectorClause;
 use super::view::{NODE_PARTITION_INDEX, RowLayout, RowSets};
@@ -8,18 +9,19 @@ use crate::keyspace::DocumentId;
 use crate::pin::ReadError;
 use hashbrown::HashMap;
 use vecgraft_filter::RangeClause;
-use vecgraft_graph::Neighbor;
+use vecgraft_graph::{Neighbor, SearchQuery};
 use vecgraft_model::CommandError;
 
 /// Bounds the memory of one term at about 100 MB.
 const MAX_RANGE_MATCH_COUNT: usize = 4_000_000;
-/// The neighbor counts that are tried on the graph before a scan.
+/// The neighbor counts that are tried on the graph, while that costs less than a scan.
 const GRAPH_RESULT_COUNTS: [usize; 5] = [32, 128, 512, 2048, 8192];
-
-/// A scan ranks the codes of this many slots at a time, or reads their vectors if it needs more than
-/// one result for each `MIN_NODES_PER_RESULT` nodes.
+/// These factors on the calibrated search raise its recall from 0.97 to over 0.99: see
+/// `journal/filtered-search.md`.
+const EFFORT_FACTOR: u32 = 2;
+const SLACK_FACTOR: f32 = 1.5;
+/// A scan ranks the codes of this many slots at a time.
 const CODE_SCAN_SLOT_COUNT: u32 = 1 << 17;
-const MIN_NODES_PER_RESULT: usize = 32;
 
 pub(super) struct RangeMatches {
     /// What the filter indexes read. The resolve step corrects only `distances`.
@@ -109,6 +111,14 @@ impl Search<'_> {
             found.len() == result_count && found[result_count * 3 / 4].distance > range.radius
         };
         for query in GRAPH_RESULT_COUNTS.into_iter().map_while(plan_query) {
+            let query = SearchQuery {
+                effort: query.effort.saturating_mul(EFFORT_FACTOR),
+                slack: query.slack * SLACK_FACTOR,
+                ..query
+            };
+            if compute_traversal_budget(&query, f64::from(live_count)).is_none() {
+                break;
+            }
             let found = graph.search(query, table, &mut context.graph_scratch);
             if is_complete(found, query.result_count) {
                 found.iter().copied().for_each(visit);

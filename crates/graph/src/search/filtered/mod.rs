@@ -1,8 +1,8 @@
 //! Searches among the nodes that a filter accepts.
 //!
-//! A search starts as a traversal through all nodes. If the accepted nodes form regions of their
-//! own, away from the query, the nearest of them have few links from the query's side. The search
-//! then continues within those regions, from the nodes that it has found or from a sample.
+//! A search traverses all nodes, accepted or not, until it has passed its last result by a margin.
+//! It never answers from a part of the accepted nodes: if passing the nearer nodes costs too much,
+//! it stops without a result, and the caller scans the accepted nodes.
 //! `journal/filtered-search.md` has the measurements behind the constants.
 
 mod frontier;
@@ -10,46 +10,28 @@ mod traversal;
 
 pub use traversal::FilteredTraversal;
 
-use super::beam::Candidate;
 use super::probe::{CodeProbe, ExactProbe, Probe};
-use super::scan::Scan;
 use super::{Neighbor, SearchQuery, SearchScratch};
-use crate::rows::Rows;
 use crate::{Graph, VectorSource};
 use traversal::{Budget, Task};
 use vecgraft_model::NodeId;
 
-/// A traversal looks for regions once it needs this fraction of its budget, within these bounds on
-/// distances per unit of beam width.
-const SHORT_BUDGET_DIVISOR: usize = 8;
-const SHORT_DISTANCES_PER_WIDTH: [usize; 2] = [80, 240];
-const SAMPLE_COUNT: usize = 4096;
-const SEED_COUNT: usize = 64;
 /// Cohesion is the fraction of the links of accepted nodes that lead to accepted nodes. It is
-/// measured on this many of them.
-const COHESION_NODE_COUNT: usize = 24;
-/// Regions are searched from a sample above this cohesion, and from found nodes above half of it.
-const MIN_COHESION: f32 = 0.2;
-/// A node borders a region if this fraction of the nodes at two links from it is accepted.
-const MIN_BORDER_FRACTION: f32 = 0.005;
-/// A finished traversal has met a region if cohesion exceeds its acceptance rate by this factor.
+/// measured on this many of the nearest.
+const COHESION_NODE_COUNT: usize = 12;
+/// The accepted nodes form a cluster if their cohesion exceeds both this value and this multiple of
+/// the traversal's acceptance rate.
+const MIN_COHESION: f32 = 0.1;
 const MIN_COHESION_RATIO: f32 = 1.5;
-/// The accepted nodes that are expanded in regions, times cohesion, per unit of beam width.
-const SAMPLED_REGION_WIDTH_FACTOR: f32 = 6.0;
-const FOUND_REGION_WIDTH_FACTOR: f32 = 1.5;
-/// Limits the latter to this multiple of the last result's rank among all nodes.
-const FOUND_REGION_RANK_FACTOR: usize = 8;
-/// The cost of expanding a node in a region, in distances, with a premium for the scan's recall.
-const REGION_DISTANCES_PER_NODE: usize = 70;
+/// The accepted nodes that are expanded in a cluster, times cohesion, per unit of beam width.
+const CLUSTER_WIDTH_FACTOR: f32 = 2.0;
+/// Limits their number to this multiple of the last result's rank among all nodes.
+const CLUSTER_RANK_FACTOR: usize = 12;
 
 /// Decides which live nodes can be results.
 pub trait NodeFilter {
     /// Removes the rejected nodes and keeps the order of the others.
     fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>);
-
-    /// Appends accepted nodes, if the filter can list them: a uniform sample of about
-    /// `sample_count`, and those of small groups that the sample would miss.
-    fn append_sample(&mut self, _sample_count: usize, _nodes: &mut Vec<NodeId>) {}
 }
 
 impl<Predicate: FnMut(NodeId) -> bool> NodeFilter for Predicate {
@@ -72,97 +54,43 @@ impl SearchQuery<'_> {
     }
 }
 
-fn list_link_targets(rows: &Rows, nodes: impl Iterator<Item = u32> + Clone) -> Vec<NodeId> {
-    nodes.clone().for_each(|node| rows.prefetch_links(node));
-    let targets = nodes.flat_map(|node| rows.list_neighbors(node));
+fn measure_cohesion(traversal: &FilteredTraversal, task: &mut Task<impl NodeFilter>) -> f32 {
+    let nearest = traversal.candidates.iter().take(COHESION_NODE_COUNT);
+    let targets = nearest.flat_map(|candidate| task.rows.list_neighbors(candidate.get_node()));
     // A torn row can hold any value.
-    let is_valid = |&target: &u32| (target as usize) < rows.get_capacity();
-    targets.filter(is_valid).map(NodeId).collect()
-}
-
-fn measure_accepted_fraction(filter: &mut impl NodeFilter, mut nodes: Vec<NodeId>) -> f32 {
-    let node_count = nodes.len();
-    filter.retain_nodes(&mut nodes);
-    nodes.len() as f32 / node_count.max(1) as f32
-}
-
-fn measure_cohesion(
-    task: &mut Task<impl NodeFilter>,
-    nodes: impl Iterator<Item = u32> + Clone,
-) -> f32 {
-    measure_accepted_fraction(task.filter, list_link_targets(task.rows, nodes))
-}
-
-/// Returns whether `node` lies outside every region of accepted nodes.
-fn is_scattered(task: &mut Task<impl NodeFilter>, node: u32) -> bool {
-    let neighbors = list_link_targets(task.rows, [node].into_iter());
-    if measure_accepted_fraction(task.filter, neighbors.clone()) > 0.0 {
-        return false;
-    }
-    let mut targets = list_link_targets(task.rows, neighbors.iter().map(|neighbor| neighbor.0));
-    targets.retain(|target| target.0 != node);
-    measure_accepted_fraction(task.filter, targets) < MIN_BORDER_FRACTION
-}
-
-fn list_nearest_nodes(candidates: &[Candidate]) -> impl Iterator<Item = u32> + Clone {
-    (candidates.iter().take(COHESION_NODE_COUNT)).map(|candidate| candidate.get_node())
+    let is_valid = |&target: &u32| (target as usize) < task.rows.get_capacity();
+    let mut targets = Vec::from_iter(targets.filter(is_valid).map(NodeId));
+    let target_count = targets.len();
+    task.filter.retain_nodes(&mut targets);
+    targets.len() as f32 / target_count.max(1) as f32
 }
 
 /// Returns `false` if the search is likely to need more than `max_distance_count` further distances.
+///
+/// If the accepted nodes form a cluster away from the query, the nearest of them have few links from
+/// the query's side. A finished traversal therefore continues within the cluster.
 fn collect_candidates(
     traversal: &mut FilteredTraversal,
     probe: &mut impl Probe,
     task: &mut Task<impl NodeFilter>,
-    scan: &mut Scan,
     max_distance_count: usize,
 ) -> bool {
-    let (width, budget) = (
-        task.query.get_beam_width(),
-        Budget::Remaining(max_distance_count),
-    );
-    let [min_count, max_count] = SHORT_DISTANCES_PER_WIDTH.map(|count| width.saturating_mul(count));
-    let short_count = (max_distance_count / SHORT_BUDGET_DIVISOR)
-        .clamp(min_count, max_count)
-        .min(max_distance_count);
-    if !traversal.expand_nodes(probe, task, Budget::Remaining(short_count)) {
-        if short_count == max_distance_count {
-            return false;
-        }
-        let mut sample = Vec::new();
-        task.filter.append_sample(SAMPLE_COUNT, &mut sample);
-        scan.scan_nodes(
-            probe,
-            task.rows,
-            sample.iter().map(|node| node.0),
-            SEED_COUNT,
-        );
-        let mut nearest_seeds = list_nearest_nodes(&scan.candidates);
-        let cohesion = measure_cohesion(task, nearest_seeds.clone());
-        if cohesion >= MIN_COHESION {
-            let region_width = (width as f32 * SAMPLED_REGION_WIDTH_FACTOR / cohesion) as usize;
-            // Only a scan finds the accepted nodes that are scattered outside the regions.
-            if region_width * REGION_DISTANCES_PER_NODE > max_distance_count
-                || nearest_seeds.any(|seed| is_scattered(task, seed))
-            {
-                return false;
-            }
-            traversal.add_seeds(probe, scan.candidates.iter().map(|seed| seed.get_node()));
-            (task.accepted_width, task.expands_rejected_nodes) = (region_width, false);
-        }
-        return traversal.expand_nodes(probe, task, budget);
+    let budget = Budget::Remaining(max_distance_count);
+    if !traversal.expand_nodes(probe, task, budget) {
+        return false;
     }
     let Some(result_rank) = traversal.result_rank else {
         return true;
     };
     let acceptance_rate = task.query.result_count as f32 / result_rank as f32;
-    let min_cohesion = (MIN_COHESION_RATIO * acceptance_rate).max(MIN_COHESION / 2.0);
+    let min_cohesion = (MIN_COHESION_RATIO * acceptance_rate).max(MIN_COHESION);
     if min_cohesion < 1.0
-        && let cohesion = measure_cohesion(task, list_nearest_nodes(&traversal.candidates))
+        && let cohesion = measure_cohesion(traversal, task)
         && cohesion > min_cohesion
     {
-        let region_width = (width as f32 * FOUND_REGION_WIDTH_FACTOR / cohesion) as usize;
-        let region_width = region_width.min(FOUND_REGION_RANK_FACTOR * result_rank);
-        task.accepted_width = task.accepted_width.max(region_width);
+        let width = (task.query.get_beam_width() as f32 * CLUSTER_WIDTH_FACTOR / cohesion) as usize;
+        let width = width.min(CLUSTER_RANK_FACTOR * result_rank);
+        task.accepted_width = task.accepted_width.max(width);
         task.expands_rejected_nodes = false;
         return traversal.expand_nodes(probe, task, budget);
     }
@@ -193,7 +121,6 @@ impl Graph {
             exact,
             filtered,
             ranking,
-            scan,
             traversal,
             ..
         } = scratch;
@@ -225,7 +152,7 @@ impl Graph {
                     filtered.least_distance =
                         code_query.compute_least_distance(codes.get_code(seed.get_node()));
                 }
-                if !collect_candidates(filtered, &mut probe, &mut task, scan, max_distance_count) {
+                if !collect_candidates(filtered, &mut probe, &mut task, max_distance_count) {
                     return false;
                 }
                 // If the codes cannot tell the accepted nodes apart, more of them may suffice.
@@ -253,13 +180,8 @@ impl Graph {
             }
             (task.accepted_width, task.expands_rejected_nodes) = (accepted_width, true);
             filtered.start_from(&mut exact_probe, &view.entry_points);
-            let is_finished = collect_candidates(
-                filtered,
-                &mut exact_probe,
-                &mut task,
-                scan,
-                max_distance_count,
-            );
+            let is_finished =
+                collect_candidates(filtered, &mut exact_probe, &mut task, max_distance_count);
             ranking.take_candidates(&filtered.candidates, result_count, &mut exact_probe);
             is_finished
         };

@@ -24,6 +24,15 @@ const MIN_STEP_LENGTH: usize = 2;
 const MAX_STEP_LENGTH: usize = 256;
 /// Nodes taken before the acceptance rate is used to predict the cost.
 const MIN_PREDICTION_COUNT: usize = 64;
+/// A traversal takes about this many nodes for each one that is nearer than its last result.
+const TAKEN_PER_RANK: f64 = 2.0;
+/// The prediction counts this many more accepted nodes than were seen, so it rarely stops too early.
+const ASSUMED_ACCEPTED_COUNT: usize = 3;
+/// The predicted remaining cost is at least this fraction of the cost so far.
+const MIN_REMAINING_FRACTION: f64 = 0.5;
+/// A traversal that reaches its widest beam inside the margin has an uncertain result. It counts as
+/// this many times its cost so far, so that a scan replaces it unless that costs more.
+const SATURATED_COST_FACTOR: f64 = 8.0;
 /// With this factor on the slack, an independent filter has the recall of an unfiltered search.
 const SLACK_FACTOR: f32 = 1.1;
 /// A larger set of taken nodes is freed after its search.
@@ -37,7 +46,9 @@ pub struct FilteredTraversal {
     measured: NodeCache,
     /// The nodes that were taken from the frontier. `measured` may admit a node twice.
     taken: HashSet<u32>,
-    /// The nodes that had to be taken to accept `result_count` of them.
+    /// The distances of the taken nodes that were expanded whether accepted or not.
+    routed_distances: Vec<f32>,
+    /// The rank of the last result among all nodes, once `result_count` are accepted.
     pub(super) result_rank: Option<usize>,
     /// The origin from which the slack is measured.
     pub(super) least_distance: f32,
@@ -66,6 +77,17 @@ pub(super) enum Budget {
     Total(usize),
     /// Once it is likely to need more than this many further ones.
     Remaining(usize),
+}
+
+/// Which rejected nodes a traversal expands.
+#[derive(Clone, Copy)]
+enum Routing {
+    Unbounded,
+    /// Those below this distance.
+    Below(f32),
+    /// None, because the beam is at its widest.
+    Saturated,
+    Finished,
 }
 
 impl FilteredTraversal {
@@ -101,11 +123,9 @@ impl FilteredTraversal {
         self.measured.clear_nodes();
         self.taken.clear();
         self.taken.shrink_to(MAX_RETAINED_NODE_COUNT);
+        self.routed_distances.clear();
+        self.routed_distances.shrink_to(MAX_RETAINED_NODE_COUNT);
         self.result_rank = None;
-        self.add_seeds(probe, seeds.iter().copied());
-    }
-
-    pub(super) fn add_seeds(&mut self, probe: &mut impl Probe, seeds: impl Iterator<Item = u32>) {
         self.nodes.clear();
         self.nodes.extend(seeds);
         self.measure_new_nodes(probe, f32::INFINITY);
@@ -125,40 +145,50 @@ impl FilteredTraversal {
         );
     }
 
-    /// Returns the distance below which a rejected node is expanded, or `None` if all are.
-    fn get_routing_bound(&self, task: &Task<impl NodeFilter>) -> Option<f32> {
+    /// Returns how far rejected nodes are expanded: as far as an unfiltered search for `result_rank`
+    /// results would.
+    fn get_routing(&self, task: &Task<impl NodeFilter>) -> Routing {
         if !task.expands_rejected_nodes {
-            return Some(f32::NEG_INFINITY);
+            return Routing::Finished;
         }
-        let result_rank = self.result_rank?;
+        let Some(result_rank) = self.result_rank else {
+            return Routing::Unbounded;
+        };
         let unfiltered_query = task.query.scale_to_count(result_rank);
         let width = (unfiltered_query.effort as usize).max(result_rank * 3 / 2);
-        if self.taken.len() >= (task.query.get_beam_width() * MAX_SLACK_WIDENING).max(2 * width) {
-            return Some(f32::NEG_INFINITY);
+        if self.routed_distances.len() < width {
+            return Routing::Unbounded;
+        }
+        if self.routed_distances.len() >= width.saturating_mul(MAX_SLACK_WIDENING) {
+            return Routing::Saturated;
         }
         let result_distance = self.candidates[task.query.result_count - 1].get_distance();
         let slack = SLACK_FACTOR * unfiltered_query.slack;
-        (self.taken.len() >= width)
-            .then(|| result_distance + slack * (result_distance - self.least_distance).max(0.0))
+        Routing::Below(result_distance + slack * (result_distance - self.least_distance).max(0.0))
     }
 
-    fn exceeds_budget(&self, task: &Task<impl NodeFilter>, budget: Budget) -> bool {
-        match budget {
-            Budget::Total(max_count) => task.distance_count > max_count,
-            Budget::Remaining(max_count) => {
-                // A traversal ends near twice `result_count` acceptances. Counting three more than
-                // were seen makes a premature stop unlikely.
-                let progress = (self.candidates.len() + 3) as f64 / task.query.result_count as f64;
-                let is_predictable =
-                    task.expands_rejected_nodes && self.taken.len() >= MIN_PREDICTION_COUNT;
-                let remaining_factor = if is_predictable {
-                    2.0 / progress - 1.0
-                } else {
-                    0.0
-                };
-                task.distance_count as f64 * remaining_factor.max(0.25) > max_count as f64
+    fn exceeds_budget(
+        &self,
+        task: &Task<impl NodeFilter>,
+        routing: Routing,
+        budget: Budget,
+    ) -> bool {
+        let max_count = match budget {
+            Budget::Total(max_count) => return task.distance_count > max_count,
+            Budget::Remaining(max_count) => max_count,
+        };
+        let remaining_factor = match (routing, self.step_candidates.last()) {
+            (Routing::Saturated, _) => SATURATED_COST_FACTOR,
+            (Routing::Finished, _) => 0.0,
+            (_, Some(last_taken)) if self.taken.len() >= MIN_PREDICTION_COUNT => {
+                // Farther nodes were accepted on the way to the query, and are no progress.
+                let passed_count = self.candidates.partition_point(|other| other <= last_taken);
+                let result_count = task.query.result_count as f64;
+                TAKEN_PER_RANK * result_count / (passed_count + ASSUMED_ACCEPTED_COUNT) as f64 - 1.0
             }
-        }
+            _ => 0.0,
+        };
+        task.distance_count as f64 * remaining_factor.max(MIN_REMAINING_FRACTION) > max_count as f64
     }
 
     /// Returns `false` if it has stopped because of `budget`. It can then be called again.
@@ -171,8 +201,16 @@ impl FilteredTraversal {
         let is_below = |bound: Option<f32>, candidate: Candidate| {
             bound.is_none_or(|bound| candidate.get_distance() < bound)
         };
-        while !self.exceeds_budget(task, budget) {
-            let routing_bound = self.get_routing_bound(task);
+        loop {
+            let routing = self.get_routing(task);
+            if self.exceeds_budget(task, routing, budget) {
+                return false;
+            }
+            let routing_bound = match routing {
+                Routing::Unbounded => None,
+                Routing::Below(bound) => Some(bound),
+                Routing::Saturated | Routing::Finished => Some(f32::NEG_INFINITY),
+            };
             let last_accepted = self.candidates.get(task.accepted_width - 1);
             let bound = (routing_bound.zip(last_accepted))
                 .map(|(bound, accepted)| bound.max(accepted.get_distance()));
@@ -191,7 +229,6 @@ impl FilteredTraversal {
             let max_distance = bound.filter(|_| !task.expands_rejected_nodes);
             self.measure_new_nodes(probe, max_distance.unwrap_or(f32::INFINITY));
         }
-        false
     }
 
     /// Fills `nodes`. Whether a neighbor is new is unpredictable, so nothing branches on it.
@@ -221,6 +258,7 @@ impl FilteredTraversal {
         for &candidate in &self.step_candidates {
             if is_routing(candidate) {
                 task.rows.prefetch_links(candidate.get_node());
+                self.routed_distances.push(candidate.get_distance());
             }
             self.step_nodes.push(NodeId(candidate.get_node()));
         }
@@ -231,8 +269,7 @@ impl FilteredTraversal {
         }
         self.expanded_nodes.clear();
         let mut retained_nodes = self.step_nodes.iter().peekable();
-        let first_rank = self.taken.len() - self.step_candidates.len() + 1;
-        for (rank, &candidate) in (first_rank..).zip(&self.step_candidates) {
+        for &candidate in &self.step_candidates {
             let node = candidate.get_node();
             let is_accepted =
                 retained_nodes.next_if_eq(&&NodeId(node)).is_some() && task.rows.is_live(node);
@@ -241,13 +278,18 @@ impl FilteredTraversal {
                     self.candidates.partition_point(|other| *other < candidate),
                     candidate,
                 );
-                if self.candidates.len() == task.query.result_count {
-                    self.result_rank = Some(rank);
-                }
             }
             if is_accepted || is_routing(candidate) {
                 self.expanded_nodes.push(node);
             }
+        }
+        if task.expands_rejected_nodes
+            && let Some(last_result) = self.candidates.get(task.query.result_count - 1)
+        {
+            let result_distance = last_result.get_distance();
+            let is_nearer = |&&distance: &&f32| distance < result_distance;
+            let nearer_count = self.routed_distances.iter().filter(is_nearer).count();
+            self.result_rank = Some((nearer_count + 1).max(task.query.result_count));
         }
     }
 }
