@@ -3,7 +3,7 @@
 //! Invariant: the types of this module never change. Before a type that they import changes its
 //! encoding, copy it here.
 
-use crate::calibration::Calibration;
+use crate::calibration;
 use crate::catalog::{self, CatalogVersion, Deletion, IndexId};
 use bytes::Bytes;
 use serde::Deserialize;
@@ -69,6 +69,15 @@ struct TableEntry {
     options: VectorOptions,
     is_indexed: bool,
     calibration: Option<Calibration>,
+}
+
+#[derive(Deserialize)]
+struct Calibration {
+    table_id: TableId,
+    /// The slack in thousandths in the upper half, and the beam width in the lower one.
+    effort: Option<u32>,
+    measured_recall: f32,
+    _live_count: u32,
 }
 
 impl From<Catalog> for catalog::Catalog {
@@ -144,7 +153,14 @@ impl From<TableEntry> for catalog::TableEntry {
             id: old.id,
             options: old.options.into(),
             is_indexed: old.is_indexed,
-            calibration: old.calibration,
+            calibration: old.calibration.map(Into::into),
         }
+    }
+}
+
+impl From<Calibration> for calibration::Calibration {
+    fn from(old: Calibration) -> Self {
+        let slack = old.effort.map(|word| (word >> 16) as f32 / 1000.0);
+        Self::from_slack(old.table_id, slack, old.measured_recall)
     }
 }

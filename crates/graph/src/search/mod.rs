@@ -13,7 +13,7 @@ pub(crate) mod traversal;
 
 use crate::graph::View;
 use crate::{Graph, VectorSource};
-use beam::BeamLimits;
+use beam::{BeamLimits, Candidate};
 use filtered::FilteredTraversal;
 use probe::{CodeProbe, ExactProbe, ExactScratch};
 use ranking::Ranking;
@@ -24,6 +24,12 @@ use vecgraft_model::NodeId;
 
 /// How far `slack` can widen a beam, as a multiple of `effort`.
 const MAX_SLACK_WIDENING: usize = 16;
+/// A query for which the widest beam is too narrow is answered by a scan of all codes, if they are at
+/// most this many times those that the traversal read. The scan then takes about 5 times as long.
+const MAX_RESCAN_RATIO: usize = 24;
+/// The slack is measured from the candidate at rank `result_count`, so dead nodes before it shorten
+/// the search. One per this many results costs about 0.01 of slack.
+const RESULTS_PER_DEAD_NODE: usize = 4;
 /// The re-ranking margin of a scan, in standard deviations.
 const SCAN_MARGIN: f32 = 4.0;
 
@@ -69,8 +75,6 @@ pub struct SearchCosts {
     pub expansion_count: usize,
     /// Full-precision vectors read.
     pub vector_count: usize,
-    /// Whether `slack` would have widened the beam beyond its limit, so that recall may be low.
-    pub is_saturated: bool,
 }
 
 /// Per-thread buffers, usable with any graph.
@@ -82,6 +86,7 @@ pub struct SearchScratch {
     pub(crate) traversal: Traversal,
     pub(crate) filtered: FilteredTraversal,
     scan: Scan,
+    scanned_nodes: Vec<NodeId>,
     ranking: Ranking,
 }
 
@@ -91,7 +96,6 @@ impl SearchScratch {
             distance_count: self.traversal.distance_count,
             expansion_count: self.traversal.expanded_nodes.len(),
             vector_count: self.exact.read_count,
-            is_saturated: self.traversal.beam.is_saturated(),
         }
     }
 }
@@ -111,8 +115,27 @@ impl Graph {
         {
             let filter = &mut |node: NodeId| Some(node) != query.excluded;
             self.search_filtered(query, filter, usize::MAX, vectors, scratch);
+        } else if scratch.traversal.beam.is_saturated()
+            && let slot_count = self.get_counts().slot_count
+            && slot_count as usize <= MAX_RESCAN_RATIO * scratch.traversal.distance_count
+        {
+            let mut nodes = std::mem::take(&mut scratch.scanned_nodes);
+            let is_eligible =
+                |&node: &NodeId| self.rows.is_live(node.0) && Some(node) != query.excluded;
+            nodes.clear();
+            nodes.extend((0..slot_count).map(NodeId).filter(is_eligible));
+            self.scan(query, &nodes, vectors, scratch);
+            scratch.scanned_nodes = nodes;
         }
         &scratch.ranking.neighbors
+    }
+
+    /// Returns whether dead nodes among the nearest `candidates` have made the slack too small.
+    fn is_slack_shortened(&self, query: SearchQuery<'_>, candidates: &[Candidate]) -> bool {
+        let max_dead_count = query.result_count / RESULTS_PER_DEAD_NODE;
+        let nearest = (candidates.iter()).take(query.result_count.saturating_add(max_dead_count));
+        let dead_nodes = nearest.filter(|candidate| !self.rows.is_live(candidate.get_node()));
+        query.slack > 0.0 && dead_nodes.count() > max_dead_count
     }
 
     /// Returns `false` if dead nodes took up too much of the beam.
@@ -191,7 +214,9 @@ impl Graph {
         let expected_count = query
             .result_count
             .min(view.header.counts.live_count as usize);
-        ranking.neighbors.len() >= expected_count && ranking.skipped_count <= width / 3
+        ranking.neighbors.len() >= expected_count
+            && ranking.skipped_count <= width / 3
+            && !self.is_slack_shortened(query, traversal.beam.get_candidates())
     }
 
     /// Returns the nearest live nodes among the distinct `nodes`, with exact distances. It ranks

@@ -1,176 +1,141 @@
-//! Decides when each table is measured, within a CPU budget, and which results are worth a record.
+//! Keeps a window of recent measurements for each table, within a CPU budget.
 
-use super::Priority;
-use super::effort::{Calibration, EffortModel, compute_size_ratio, is_traversal_useful};
-use super::probe_set::{MAX_QUERY_PROBE_COUNT, ProbeSet};
-use super::tuning::MIN_QUERY_PROBE_COUNT;
+use super::effort::{Calibration, EffortModel, get_min_level, is_traversal_useful};
+use super::probe::{Measurement, Prober};
+use super::sampler::push_bounded;
+use super::selection::{Evidence, START_LEVEL_MARGIN};
 use crate::Store;
 use crate::table::Table;
 use crate::value_check::check_vector;
-use hashbrown::HashMap;
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use vecgraft_graph::Graph;
-use vecgraft_model::TableId;
+use vecgraft_graph::{Graph, SearchScratch, VectorSource};
+use vecgraft_model::{NodeId, TableId};
 
-const IDLE_INTERVAL: Duration = Duration::from_millis(20);
-/// The pause after a measurement, as a multiple of its CPU time: half a core while the result may
-/// be outdated, and a tenth otherwise.
+/// Measurements kept of each kind. The mean recall of 1,024 has a standard error of about 0.003.
+const STORED_WINDOW_LENGTH: usize = 512;
+const QUERY_WINDOW_LENGTH: usize = 1024;
+/// A measurement is urgent to repeat once the table's size has changed by this factor.
+const URGENT_SIZE_RATIO: f64 = 1.25;
+/// CPU time of one step, after which the level is selected again.
+const STEP_DURATION: Duration = Duration::from_millis(20);
+/// The pause after a step, as a multiple of its CPU time: half a core, or a tenth.
 const URGENT_PAUSE_FACTOR: u32 = 1;
 const ROUTINE_PAUSE_FACTOR: u32 = 9;
-const MIN_ROUTINE_PAUSE: Duration = Duration::from_secs(1);
-/// A measurement is urgent once the size has changed by this factor, which slows every search.
-const URGENT_SIZE_RATIO: f64 = 1.1;
-/// A result replaces the current calibration if the size or the effort differs by more than these
-/// factors. A higher effort always does.
-const SIZE_TOLERANCE: f64 = 1.02;
-const EFFORT_TOLERANCE: f64 = 1.1;
-const SLACK_TOLERANCE: f64 = 1.05;
-const RECALL_TOLERANCE: f32 = 0.01;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Priority {
+    /// Searches are exact until the table has a calibration.
+    First,
+    /// A window is not full, or describes a table of another size.
+    Urgent,
+    /// The graph has changed, or new queries have arrived.
+    Routine,
+}
 
 /// The state of a table at one instant.
 struct Observation {
     table: Arc<Table>,
     graph: Arc<Graph>,
-    live_count: u32,
-    graph_digest: u64,
     model: EffortModel,
+    version: GraphVersion,
 }
 
-struct LastMeasurement {
-    result: Calibration,
-    graph_digest: u64,
-    query_probe_count: usize,
-    end_time: Instant,
+#[derive(Clone, Copy, PartialEq)]
+struct GraphVersion {
+    digest: u64,
+    live_count: u32,
 }
 
+struct Probe {
+    /// Empty for a stored vector, which is replaced and not measured again.
+    query: Bytes,
+    version: GraphVersion,
+    measurement: Measurement,
+}
+
+/// Each queue has its oldest element first.
+#[derive(Default)]
 struct TableState {
-    probes: ProbeSet,
-    has_new_queries: bool,
-    last: Option<LastMeasurement>,
+    stored_probes: VecDeque<Probe>,
+    query_probes: VecDeque<Probe>,
+    new_queries: VecDeque<Bytes>,
+    last_step_time: Option<Instant>,
+}
+
+pub struct CalibrationStep {
+    /// Set if it should replace the current one.
+    pub calibration: Option<Calibration>,
+    /// The time to wait before the next step, to stay within the CPU budget.
+    pub pause: Duration,
 }
 
 /// Measures the tables of one store.
-#[derive(Default)]
 pub struct Calibrator {
-    tables: HashMap<TableId, TableState>,
-    /// End and CPU time of the last measurement of any table.
-    last_run: Option<(Instant, Duration)>,
+    tables: BTreeMap<TableId, TableState>,
+    random: SmallRng,
+    scratch: SearchScratch,
+}
+
+impl Default for Calibrator {
+    fn default() -> Self {
+        Self::new()
+    }
 }
 
 impl Calibrator {
     pub fn new() -> Self {
-        Self::default()
-    }
-
-    /// Runs one measurement if one is due, and otherwise sleeps briefly. Call it in a loop. Returns
-    /// a calibration that should replace the current one.
-    pub fn run_step(&mut self, store: &Store) -> Option<Calibration> {
-        let observations = observe_tables(store);
-        self.tables.retain(|&id, _| {
-            observations
-                .iter()
-                .any(|observation| observation.table.id == id)
-        });
-        for Observation { table, .. } in &observations {
-            let create_state = || TableState {
-                probes: ProbeSet::new(table),
-                has_new_queries: false,
-                last: None,
-            };
-            self.tables.entry(table.id).or_insert_with(create_state);
+        Self {
+            tables: BTreeMap::new(),
+            random: SmallRng::seed_from_u64(0),
+            scratch: SearchScratch::default(),
         }
-        self.add_sampled_queries(store, &observations);
-        let (idle_time, last_cpu_time) = self
-            .last_run
-            .map_or((Duration::MAX, Duration::ZERO), |(end, duration)| {
-                (end.elapsed(), duration)
-            });
-        let min_priority =
-            if idle_time >= MIN_ROUTINE_PAUSE.max(last_cpu_time * ROUTINE_PAUSE_FACTOR) {
-                Priority::Routine
-            } else {
-                Priority::Urgent
-            };
-        let due_observation = (observations.into_iter())
-            .filter_map(|observation| {
-                let state = self.tables.get_mut(&observation.table.id)?;
-                let last_time = state.last.as_ref().map(|last| last.end_time);
-                let priority = state.compute_priority(&observation);
-                (priority >= min_priority).then_some((last_time, priority, observation))
-            })
-            .min_by_key(|(last_time, ..)| *last_time)
-            .filter(|_| idle_time >= last_cpu_time * URGENT_PAUSE_FACTOR);
-        let Some((_, priority, observation)) = due_observation else {
-            std::thread::sleep(IDLE_INTERVAL);
-            return None;
-        };
-        let start_cpu_time = get_thread_cpu_time();
-        let result = self
-            .tables
-            .get_mut(&observation.table.id)?
-            .measure_table(&observation, priority);
-        let cpu_time = get_thread_cpu_time().saturating_sub(start_cpu_time);
-        self.last_run = Some((Instant::now(), cpu_time));
-        tracing::debug!(?result, ?cpu_time, "measured recall");
-        let result = result.filter(|result| differs_from_model(result, &observation.model))?;
-        let effort = result.effort;
-        tracing::info!(
-            table_id = result.table_id.0,
-            beam_width = effort.map(|effort| effort.beam_width),
-            slack_permille = effort.map(|effort| effort.slack_permille),
-            is_exact = effort.is_none(),
-            recall = result.measured_recall,
-            "new search effort"
-        );
-        Some(result)
     }
 
-    fn add_sampled_queries(&mut self, store: &Store, observations: &[Observation]) {
-        let received_samples = store.query_sampler.take_received_samples();
-        for sample in received_samples
-            .into_iter()
-            .chain(store.take_query_samples())
-        {
-            if let Some(Observation { table, .. }) = observations
-                .iter()
-                .find(|observation| observation.table.id == sample.table_id)
-                && let Some(state) = self.tables.get_mut(&table.id)
+    /// Measures the table that needs it most. Returns `None` if none does.
+    pub fn run_step(&mut self, store: &Store) -> Option<CalibrationStep> {
+        let observations = observe_tables(store);
+        self.tables.retain(|id, _| observations.contains_key(id));
+        for sample in store.query_sampler.take_calibration_samples() {
+            if let Some(Observation { table, .. }) = observations.get(&sample.table_id)
                 && check_vector(&table.options, &sample.vector).is_ok()
             {
-                state.has_new_queries |= state.probes.add_query(table, sample.vector);
+                let state = self.tables.entry(table.id).or_default();
+                state.add_query(sample.vector);
             }
         }
-    }
-}
-
-impl TableState {
-    fn compute_priority(&mut self, observation: &Observation) -> Priority {
-        let Some(last) = &self.last else {
-            return Priority::Urgent;
+        let (priority, _, observation) = (observations.into_values())
+            .filter_map(|observation| {
+                let state = self.tables.entry(observation.table.id).or_default();
+                let priority = state.compute_priority(&observation)?;
+                // Tables take turns, except that a first calibration is completed before the next.
+                let time = state.last_step_time.filter(|_| priority != Priority::First);
+                Some((priority, time, observation))
+            })
+            .min_by_key(|(priority, time, _)| (*priority != Priority::First, *time))?;
+        let start_cpu_time = get_thread_cpu_time();
+        let result = self.measure_table(&observation, priority);
+        let pause_factor = match priority {
+            Priority::Routine => ROUTINE_PAUSE_FACTOR,
+            _ => URGENT_PAUSE_FACTOR,
         };
-        let has_graph_changed = observation.graph_digest != last.graph_digest;
-        let is_outdated =
-            compute_size_ratio(observation.live_count, last.result.live_count) > URGENT_SIZE_RATIO;
-        let urgent_probe_count =
-            (2 * last.query_probe_count).clamp(MIN_QUERY_PROBE_COUNT, MAX_QUERY_PROBE_COUNT);
-        let has_first_queries = last.query_probe_count < MAX_QUERY_PROBE_COUNT
-            && self.probes.get_query_probe_count() >= urgent_probe_count;
-        if is_outdated || has_first_queries {
-            Priority::Urgent
-        } else if has_graph_changed
-            || self.has_new_queries
-            || differs_from_model(&last.result, &observation.model)
-            || self.probes.count_unscanned_slots(&observation.table) > 0
+        let pause = get_thread_cpu_time().saturating_sub(start_cpu_time) * pause_factor;
+        if let Some(calibration) = result
+            && observation.model.calibration.map(|old| old.level) != Some(calibration.level)
         {
-            Priority::Routine
-        } else {
-            Priority::None
+            tracing::info!(?calibration, "new search effort");
         }
+        Some(CalibrationStep {
+            calibration: result,
+            pause,
+        })
     }
 
-    /// Returns `None` if vectors could not be read. The next `apply` reports that damage.
     fn measure_table(
         &mut self,
         observation: &Observation,
@@ -179,30 +144,115 @@ impl TableState {
         let Observation {
             table,
             graph,
-            live_count,
-            graph_digest,
-            ..
+            model,
+            version,
         } = observation;
-        if self
-            .last
-            .as_ref()
-            .is_none_or(|last| last.graph_digest != *graph_digest)
-        {
-            self.probes.redraw_probes(table, *live_count);
+        let (state, version) = (self.tables.get_mut(&table.id)?, *version);
+        let target_recall = table.options.target_recall;
+        let min_level = get_min_level(target_recall);
+        let mut prober = Prober {
+            table,
+            graph,
+            first_level: min_level.saturating_sub(START_LEVEL_MARGIN),
+            current_level: model.get_level(target_recall).unwrap_or(min_level),
+            scratch: &mut self.scratch,
+            // A thread that does not yield keeps a core for a whole scheduler slice, which shows in
+            // the tail latency of searches. One that does gets almost no time on a saturated machine.
+            pause: match priority {
+                Priority::Routine => std::thread::yield_now,
+                _ => || {},
+            },
+        };
+        let (end_cpu_time, mut buffer) = (get_thread_cpu_time() + STEP_DURATION, Vec::new());
+        while get_thread_cpu_time() < end_cpu_time {
+            let query = state.take_due_query(version);
+            let needs_stored_probe = state.needs_stored_probe(version);
+            if query.is_none() && !needs_stored_probe {
+                break;
+            }
+            let create_probe = |query, measurement| Probe {
+                query,
+                version,
+                measurement,
+            };
+            if let Some(query) = query
+                && let Some(measurement) = prober.measure_vector(&query, None)
+            {
+                let probe = create_probe(query, measurement);
+                push_bounded(&mut state.query_probes, probe, QUERY_WINDOW_LENGTH);
+            }
+            if needs_stored_probe
+                && let Some(node) = draw_node(table, &mut self.random)
+                && let vector = table.read_vector(node, &mut buffer).to_vec()
+                && let Some(measurement) = prober.measure_vector(&vector, Some(node))
+            {
+                let probe = create_probe(Bytes::new(), measurement);
+                push_bounded(&mut state.stored_probes, probe, STORED_WINDOW_LENGTH);
+            }
         }
-        self.has_new_queries = false;
-        let result = self
-            .probes
-            .measure_table(table, graph, *live_count, priority)
-            .ok()?;
-        self.last = Some(LastMeasurement {
-            result,
-            graph_digest: *graph_digest,
-            query_probe_count: self.probes.get_query_probe_count(),
-            end_time: Instant::now(),
-        });
-        Some(result)
+        state.last_step_time = Some(Instant::now());
+        let list_measurements =
+            |probes: &VecDeque<Probe>| probes.iter().map(|probe| probe.measurement).collect();
+        let evidence = Evidence {
+            table_id: table.id,
+            target_recall,
+            stored: list_measurements(&state.stored_probes),
+            queries: list_measurements(&state.query_probes),
+        };
+        evidence.select_calibration(model)
     }
+}
+
+impl TableState {
+    /// A repeated query counts once.
+    fn add_query(&mut self, query: Bytes) {
+        let measured_queries = self.query_probes.iter().map(|probe| &probe.query);
+        if !(measured_queries.chain(&self.new_queries)).any(|other| *other == query) {
+            push_bounded(&mut self.new_queries, query, QUERY_WINDOW_LENGTH);
+        }
+    }
+
+    /// Returns the newest query that is not measured, or else the oldest one if it is outdated.
+    fn take_due_query(&mut self, version: GraphVersion) -> Option<Bytes> {
+        self.new_queries.pop_back().or_else(|| {
+            let probe = (self.query_probes).pop_front_if(|probe| probe.version != version)?;
+            Some(probe.query)
+        })
+    }
+
+    fn needs_stored_probe(&self, version: GraphVersion) -> bool {
+        self.stored_probes.len() < STORED_WINDOW_LENGTH || self.stored_probes[0].version != version
+    }
+
+    /// Returns `None` if there is nothing to measure.
+    fn compute_priority(&self, observation: &Observation) -> Option<Priority> {
+        let oldest_probes = self.stored_probes.front().into_iter();
+        let mut versions =
+            (oldest_probes.chain(self.query_probes.front())).map(|probe| probe.version);
+        let is_resized = |old: GraphVersion| {
+            let ratio = f64::from(old.live_count) / f64::from(observation.version.live_count);
+            ratio.max(ratio.recip()) > URGENT_SIZE_RATIO
+        };
+        let has_new_queries = !self.new_queries.is_empty();
+        if observation.model.calibration.is_none() {
+            Some(Priority::First)
+        } else if self.stored_probes.len() < STORED_WINDOW_LENGTH
+            || has_new_queries && self.query_probes.len() < QUERY_WINDOW_LENGTH
+            || versions.clone().any(is_resized)
+        {
+            Some(Priority::Urgent)
+        } else {
+            (has_new_queries || versions.any(|version| version != observation.version))
+                .then_some(Priority::Routine)
+        }
+    }
+}
+
+/// Returns a uniformly drawn live node, or `None` if almost all slots are free.
+fn draw_node(table: &Table, random: &mut SmallRng) -> Option<NodeId> {
+    let slot_count = table.get_slot_count();
+    let mut nodes = (0..slot_count).map(|_| NodeId(random.random_range(0..slot_count)));
+    nodes.find(|&node| table.get_label(node).is_some())
 }
 
 fn get_thread_cpu_time() -> Duration {
@@ -210,34 +260,21 @@ fn get_thread_cpu_time() -> Duration {
 }
 
 /// Lists the tables that are large enough for a traversal.
-fn observe_tables(store: &Store) -> Vec<Observation> {
+fn observe_tables(store: &Store) -> BTreeMap<TableId, Observation> {
     let state = store.state.read();
     let observe_table = |table: &Arc<Table>| {
         let graph = table.graph.load_full()?;
         let live_count = graph.get_counts().live_count;
-        is_traversal_useful(table, live_count, 0.0).then(|| Observation {
+        let observation = is_traversal_useful(table, live_count, 0.0).then(|| Observation {
             table: table.clone(),
-            live_count,
-            graph_digest: graph.get_digest(),
-            graph,
             model: state.get_effort_model(table),
-        })
+            version: GraphVersion {
+                digest: graph.get_digest(),
+                live_count,
+            },
+            graph,
+        })?;
+        Some((table.id, observation))
     };
     state.tables.iter().filter_map(observe_table).collect()
-}
-
-fn differs_from_model(result: &Calibration, model: &EffortModel) -> bool {
-    let Some(current) = model.calibration.filter(|_| !model.is_from_other_graph) else {
-        return true;
-    };
-    let (Some(new_effort), Some(old_effort)) = (result.effort, current.effort) else {
-        return result.effort != current.effort;
-    };
-    new_effort.beam_width > old_effort.beam_width
-        || new_effort.slack_permille > old_effort.slack_permille
-        || f64::from(old_effort.slack_permille)
-            > f64::from(new_effort.slack_permille) * SLACK_TOLERANCE
-        || compute_size_ratio(new_effort.beam_width, old_effort.beam_width) > EFFORT_TOLERANCE
-        || compute_size_ratio(result.live_count, current.live_count) > SIZE_TOLERANCE
-        || (result.measured_recall - current.measured_recall).abs() > RECALL_TOLERANCE
 }

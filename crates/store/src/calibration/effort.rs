@@ -1,7 +1,7 @@
-//! Derives the effort of one search from the latest calibration.
+//! Derives the effort of one search from `TARGET_RECALL` and the latest calibration.
 //!
-//! Invariant: a missing or outdated calibration makes searches slower, not less accurate. Without
-//! one they are exact, and the effort rises with the change in size since the measurement.
+//! Invariant: no calibration lowers the effort below the level of the target. So one that is
+//! outdated, or was measured on easy queries only, does not lower the recall of other queries.
 
 use crate::Store;
 use crate::store::{GraphMode, State};
@@ -13,94 +13,86 @@ use vecgraft_model::{KnnClause, TableId, VectorAlgorithm};
 
 /// The K at which recall is measured.
 pub(super) const MEASURED_NEIGHBOR_COUNT: usize = 10;
-/// Wider beams are replaced by an exact search.
+
+/// For each effort level: the highest `TARGET_RECALL` that may use it, the beam width and the slack.
+/// At that recall the slack is the least with which the hardest measured groups of queries reach
+/// `selection::compute_group_target`: see `journal/calibration.md`. A level costs about a third more
+/// than the one before it. Calibrations store indexes into this table.
+const EFFORT_LEVELS: [(f32, u32, f32); 14] = [
+    (0.8, 32, 0.12),
+    (0.85, 32, 0.15),
+    (0.9, 32, 0.18),
+    (0.93, 40, 0.2),
+    (0.95, 48, 0.22),
+    (0.96, 56, 0.24),
+    (0.97, 64, 0.26),
+    (0.977, 80, 0.28),
+    (0.983, 100, 0.3),
+    (0.99, 144, 0.33),
+    (0.994, 208, 0.36),
+    (0.997, 320, 0.4),
+    (0.999, 512, 0.45),
+    (0.9999, 1024, 0.5),
+];
+/// The level of an exact search.
+pub(super) const EXACT_LEVEL: usize = EFFORT_LEVELS.len();
+
+/// Nodes. Insertion into a wider beam is so slow that an exact search replaces it.
 const MAX_BEAM_WIDTH: f64 = 16_384.0;
 /// Tables with at most this many nodes, or this many bytes, are always searched exactly.
 const EXACT_NODE_COUNT: u32 = 1024;
 const EXACT_BYTE_COUNT: f64 = 512.0 * 1024.0;
-/// See `Calibration::compute_size_factor`.
-const SIZE_EXPONENT_MARGIN: f64 = 1.8;
-const MIN_SIZE_EXPONENT: f64 = 0.4;
-/// On hard data the slack that is needed grows with the fourth root of the width.
-const MAX_SLACK_FACTOR: f64 = 1.4;
-/// Applied to the shared graph's calibration until a rebuilt graph has its own.
-const REBUILT_GRAPH_FACTOR: f64 = 2.0;
+/// Costs are in bytes that an exact search reads in the same time. A shorter vector costs this much.
+const MIN_VECTOR_COST: usize = 128;
+/// The cost of a traversal per unit of beam width: a fixed part for its cache misses, and a part per
+/// dimension for the query's rotation and the re-ranking.
+const BEAM_ENTRY_COST: f64 = 4800.0;
+const BEAM_ENTRY_COST_PER_DIMENSION: f64 = 37.5;
 
-/// The result of one measurement on one table.
+/// The replicated result of measuring one table.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Calibration {
     pub table_id: TableId,
-    /// `None` if the graph cannot reach the target at less cost than an exact search.
-    pub(super) effort: Option<Effort>,
+    /// An index into `EFFORT_LEVELS`, or `EXACT_LEVEL`.
+    pub(super) level: u8,
     pub(super) measured_recall: f32,
-    /// Live nodes when the measurement began.
-    pub(super) live_count: u32,
+    /// The sampled queries on which `level` rests. Lowering it takes at least as many, so a node that
+    /// has lost the samples in a failover or restart can only raise it.
+    pub(super) query_count: u16,
 }
 
 impl Calibration {
-    /// Returns the factor by which the beam grows now that the table has `live_count` nodes.
-    ///
-    /// The need grows with a power of the size: about 0.2 on embeddings and 0.7 on uniform noise.
-    /// The power is estimated from the measurement, given that K nodes would need a beam of K.
-    fn compute_size_factor(&self, effort: Effort, live_count: u32) -> f64 {
-        let compute_growth = |count: u32| (f64::from(count) / MEASURED_NEIGHBOR_COUNT as f64).ln();
-        let exponent = SIZE_EXPONENT_MARGIN * compute_growth(effort.beam_width)
-            / compute_growth(self.live_count);
-        compute_size_ratio(live_count, self.live_count).powf(exponent.clamp(MIN_SIZE_EXPONENT, 1.0))
-    }
-}
-
-/// The parameters of a traversal for `MEASURED_NEIGHBOR_COUNT` results.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(from = "u32", into = "u32")]
-pub(super) struct Effort {
-    /// The width of a fixed beam that reaches the target.
-    pub beam_width: u32,
-    /// If positive, the beam has half that width, and each query widens it as far as this
-    /// `SearchQuery::slack`, in thousandths, requires.
-    pub slack_permille: u16,
-}
-
-/// The stored form has the slack in its upper half. A calibrated width fits in the lower one.
-impl From<Effort> for u32 {
-    fn from(effort: Effort) -> Self {
-        u32::from(effort.slack_permille) << 16 | effort.beam_width
-    }
-}
-
-impl From<u32> for Effort {
-    fn from(word: u32) -> Self {
+    /// Converts a result of format version 1. `slack` is `None` for exact searches.
+    pub(crate) fn from_slack(table_id: TableId, slack: Option<f32>, measured_recall: f32) -> Self {
+        let count_lower_levels = |slack| EFFORT_LEVELS.partition_point(|level| level.2 < slack);
         Self {
-            beam_width: word & 0xffff,
-            slack_permille: (word >> 16) as u16,
+            table_id,
+            level: slack.map_or(EXACT_LEVEL, count_lower_levels) as u8,
+            measured_recall,
+            query_count: 0,
         }
     }
 }
 
-impl Effort {
-    pub fn from_fixed_width(beam_width: u32) -> Self {
-        Self {
-            beam_width,
-            slack_permille: 0,
-        }
-    }
+/// Returns the least level that a table with `target_recall` uses.
+pub(super) fn get_min_level(target_recall: f32) -> usize {
+    EFFORT_LEVELS.partition_point(|level| level.0 < target_recall)
+}
 
-    /// `lag_factor`, at least 1, compensates for what has changed since the measurement.
-    pub fn create_query(self, vector: &[u8], lag_factor: f64) -> SearchQuery<'_> {
-        let slack_factor = lag_factor.sqrt().sqrt().min(MAX_SLACK_FACTOR);
-        let width_factor = if self.slack_permille > 0 {
-            lag_factor - 0.5
-        } else {
-            lag_factor
-        };
-        SearchQuery {
-            vector,
-            result_count: MEASURED_NEIGHBOR_COUNT,
-            effort: (f64::from(self.beam_width) * width_factor) as u32,
-            slack: f32::from(self.slack_permille) / 1000.0 * slack_factor as f32,
-            excluded: None,
-        }
-    }
+/// Returns the traversal of `level` for `MEASURED_NEIGHBOR_COUNT` results, or `None` if it is exact.
+pub(super) fn create_level_query<'a>(
+    table: &Table,
+    level: usize,
+    vector: &'a [u8],
+) -> Option<SearchQuery<'a>> {
+    let &(_, beam_width, slack) = EFFORT_LEVELS.get(level)?;
+    Some(SearchQuery {
+        vector,
+        result_count: MEASURED_NEIGHBOR_COUNT,
+        effort: beam_width.max(table.options.ef_runtime.unwrap_or(0)),
+        slack,
+        ..SearchQuery::default()
+    })
 }
 
 /// Returns the width of the fixed beam that costs about as much as `query`.
@@ -109,29 +101,16 @@ pub(crate) fn get_nominal_width(query: &SearchQuery) -> f64 {
     (f64::from(query.effort) * width_factor).max(2.0 * query.result_count as f64)
 }
 
-/// Returns the cost of an exact search, in bytes of sequential reading.
-pub(super) fn estimate_scan_cost(table: &Table, live_count: u32) -> f64 {
-    f64::from(live_count) * table.vectors.get_vector_bytes().max(128) as f64
-}
-
-/// Returns the cost of a traversal, in the unit of `estimate_scan_cost`.
-pub(super) fn estimate_traversal_cost(table: &Table, beam_width: f64) -> f64 {
-    beam_width * 75.0 * (64.0 + f64::from(table.options.format.dimension) / 2.0)
-}
-
 /// Returns whether a traversal with `beam_width` is preferable to an exact search.
 pub(super) fn is_traversal_useful(table: &Table, live_count: u32, beam_width: f64) -> bool {
-    let scan_cost = estimate_scan_cost(table, live_count);
+    let vector_cost = table.vectors.get_vector_bytes().max(MIN_VECTOR_COST);
+    let scan_cost = f64::from(live_count) * vector_cost as f64;
+    let dimension = f64::from(table.options.format.dimension);
+    let traversal_cost = beam_width * (BEAM_ENTRY_COST + BEAM_ENTRY_COST_PER_DIMENSION * dimension);
     table.options.algorithm == VectorAlgorithm::Graph
         && live_count > EXACT_NODE_COUNT
         && beam_width <= MAX_BEAM_WIDTH
-        && scan_cost > EXACT_BYTE_COUNT.max(estimate_traversal_cost(table, beam_width))
-}
-
-/// Returns the factor, at least 1, by which two counts differ.
-pub(super) fn compute_size_ratio(first_count: u32, second_count: u32) -> f64 {
-    f64::from(first_count.max(second_count).max(1))
-        / f64::from(first_count.min(second_count).max(1))
+        && scan_cost > EXACT_BYTE_COUNT.max(traversal_cost)
 }
 
 /// The calibration that applies to a table on this node.
@@ -143,6 +122,11 @@ pub(crate) struct EffortModel {
 }
 
 impl EffortModel {
+    /// Returns `None` before the first calibration.
+    pub(super) fn get_level(&self, target_recall: f32) -> Option<usize> {
+        Some(usize::from(self.calibration?.level).clamp(get_min_level(target_recall), EXACT_LEVEL))
+    }
+
     /// Returns a traversal for at least `result_count` results, or `None` for an exact search.
     /// The `EF_RUNTIME` and `EPSILON` of `knn` replace the calibration.
     pub fn plan_traversal<'a>(
@@ -162,21 +146,14 @@ impl EffortModel {
                 ..SearchQuery::default()
             },
             None => {
-                let calibration = self.calibration?;
-                let graph_factor = if self.is_from_other_graph {
-                    REBUILT_GRAPH_FACTOR
-                } else {
-                    1.0
-                };
-                let effort = calibration.effort?;
-                let size_factor = calibration.compute_size_factor(effort, live_count);
-                let mut query = effort.create_query(vector, size_factor * graph_factor);
+                let level = self.get_level(table.options.target_recall)?;
+                let query = create_level_query(table, level, vector)?;
                 // Fewer results get the measured search too: the slack would give them less effort.
                 if result_count > MEASURED_NEIGHBOR_COUNT {
-                    query = query.scale_to_count(result_count);
+                    query.scale_to_count(result_count)
+                } else {
+                    query
                 }
-                query.effort = query.effort.max(table.options.ef_runtime.unwrap_or(0));
-                query
             }
         };
         is_traversal_useful(table, live_count, get_nominal_width(&query)).then_some(query)

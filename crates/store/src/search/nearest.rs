@@ -1,6 +1,6 @@
 //! Proposes the hits of a KNN search.
 
-use super::exact::{NearestCollector, list_labeled_nodes};
+use super::exact::NearestCollector;
 use super::plan::VectorClause;
 use super::resolve::Proposal;
 use super::{Hit, Interruption, Search};
@@ -9,9 +9,6 @@ use vecgraft_model::KnnClause;
 
 /// Above this many slots per live node, listing the documents is cheaper than reading all labels.
 const MAX_SCANNED_SLOTS_PER_NODE: u32 = 32;
-/// A query for which the widest beam was too narrow is answered by a scan of all codes, if they are
-/// at most this many times those that the traversal read.
-const MAX_RESCAN_RATIO: usize = 24;
 
 /// What a method needs to find the nearest nodes.
 #[derive(Clone, Copy)]
@@ -103,18 +100,6 @@ impl Search<'_> {
         if let Some((graph, traversal)) = query.approximation {
             let (table, context) = (&*clause.table, &mut *self.context);
             neighbors.extend_from_slice(graph.search(traversal, table, &mut context.graph_scratch));
-            let (costs, slot_count) = (context.graph_scratch.get_costs(), table.get_slot_count());
-            if costs.is_saturated && slot_count as usize <= MAX_RESCAN_RATIO * costs.distance_count
-            {
-                list_labeled_nodes(table, 0..slot_count, &mut context.node_ids);
-                neighbors.clear();
-                neighbors.extend_from_slice(graph.scan(
-                    traversal,
-                    &context.node_ids,
-                    table,
-                    &mut context.graph_scratch,
-                ));
-            }
             if neighbors.len() >= result_count {
                 return Ok(());
             }

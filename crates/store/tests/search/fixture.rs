@@ -106,15 +106,13 @@ impl Fixture {
         }
     }
 
-    /// Runs the calibrator until it has a new result, and commits that.
+    /// Runs the calibrator until it has nothing to measure, and commits its results.
     pub fn commit_calibration(&mut self) {
-        let calibration = (0..3000).find_map(|_| self.calibrator.run_step(&self.store));
-        self.commit_batch(
-            Vec::new(),
-            &[Maintenance::Calibration(
-                calibration.expect("no new calibration"),
-            )],
-        );
+        while let Some(step) = self.calibrator.run_step(&self.store) {
+            if let Some(calibration) = step.calibration {
+                self.commit_batch(Vec::new(), &[Maintenance::Calibration(calibration)]);
+            }
+        }
     }
 
     pub fn search(&self, request: &SearchRequest) -> Result<SearchResponse, CommandError> {
