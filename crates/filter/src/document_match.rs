@@ -2,9 +2,9 @@
 //!
 //! Invariant: the result equals that of an index that holds the document.
 
-use crate::numeric_index::parse_numeric_key;
+use crate::numeric_index::{encode_key, parse_numeric_key};
 use crate::predicate::{CompiledFilter, Predicate};
-use crate::segment::{DocumentFields, visit_terms};
+use crate::segment::{DocumentFields, get_expiry, visit_terms};
 use crate::term_index::Term;
 use crate::tokenizer::split_words;
 use smallvec::SmallVec;
@@ -45,6 +45,9 @@ fn matches_predicate(
         }),
         Predicate::Phrase { field_index, words } => {
             get_value(*field_index).is_some_and(|value| contains_phrase(value, words))
+        }
+        Predicate::Numeric { field_index, keys } if *field_index == definition.fields.len() => {
+            get_expiry(document).is_some_and(|time| keys.contains(&encode_key(time)))
         }
         Predicate::Numeric { field_index, keys } => (get_value(*field_index)
             .and_then(parse_numeric_key))

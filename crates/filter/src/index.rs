@@ -2,7 +2,7 @@
 
 use crate::evaluation::{DocumentSource, Evaluator};
 use crate::numeric_index::LEAST_KEY;
-use crate::predicate::CompiledFilter;
+use crate::predicate::{CompiledFilter, encode_expired_keys};
 use crate::segment::{
     DocumentFields, FieldIndex, RowUpdate, SEGMENT_ROW_COUNT, Segment, get_segment_index,
 };
@@ -107,6 +107,13 @@ impl FilterIndex {
 
     pub fn get_document_count(&self) -> u64 {
         self.document_count
+    }
+
+    /// Returns the number of members that expire at or before `unix_ms`.
+    pub fn count_expired_rows(&self, unix_ms: u64) -> u64 {
+        let (field_index, keys) = (self.definition.fields.len(), encode_expired_keys(unix_ms));
+        let count_rows = |segment: &Segment| segment.get_numbers(field_index).count_range(&keys);
+        self.segments.iter().map(count_rows).sum::<usize>() as u64
     }
 
     /// Returns one more than the index of the last segment that has a member.

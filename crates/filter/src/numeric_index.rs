@@ -35,7 +35,7 @@ pub fn parse_numeric_key(value: &[u8]) -> Option<u64> {
 }
 
 /// Maps a number to an integer with the same order. Both zeros have the same key.
-fn encode_key(number: f64) -> u64 {
+pub(crate) fn encode_key(number: f64) -> u64 {
     let bits = (number + 0.0).to_bits();
     if bits >> 63 == 0 {
         bits | 1 << 63

@@ -5,7 +5,7 @@ use crate::numeric_index::encode_key_range;
 use crate::term_index::Term;
 use crate::tokenizer::{normalize_tag, split_words};
 use bytes::Bytes;
-use std::ops::RangeInclusive;
+use std::ops::{Bound, RangeInclusive};
 use vecgraft_model::{CommandError, FieldKind, Filter, IndexDefinition, quote_bytes};
 
 /// `field_index` is an index into the schema's fields, and the field has the matching type.
@@ -25,6 +25,7 @@ pub(crate) enum Predicate {
         field_index: usize,
         words: Vec<Term>,
     },
+    /// The `field_index` after the schema's last field stands for the expiry time.
     Numeric {
         field_index: usize,
         keys: RangeInclusive<u64>,
@@ -91,6 +92,18 @@ impl CompiledFilter {
         })
     }
 
+    /// Excludes the documents that expire at or before `unix_ms`.
+    pub fn exclude_expired(&mut self, definition: &IndexDefinition, unix_ms: u64) {
+        let (field_index, keys) = (definition.fields.len(), encode_expired_keys(unix_ms));
+        let is_live = Predicate::Not(Box::new(Predicate::Numeric { field_index, keys }));
+        let root = std::mem::replace(&mut self.root, Predicate::And(Vec::new()));
+        self.root = Predicate::And(match root {
+            Predicate::And(operands) => operands.into_iter().chain([is_live]).collect(),
+            root => vec![root, is_live],
+        });
+        self.column_fields.push(field_index);
+    }
+
     pub fn matches_all_documents(&self) -> bool {
         matches!(&self.root, Predicate::And(operands) if operands.is_empty())
     }
@@ -99,6 +112,10 @@ impl CompiledFilter {
     pub fn get_ranges(&self) -> &[RangeClause] {
         &self.ranges
     }
+}
+
+pub(crate) fn encode_expired_keys(unix_ms: u64) -> RangeInclusive<u64> {
+    encode_key_range(Bound::Unbounded, Bound::Included(unix_ms as f64))
 }
 
 /// Returns the index in `definition.fields` of the field that queries name `attribute`.

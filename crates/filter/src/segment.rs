@@ -31,6 +31,10 @@ pub trait DocumentFields {
     /// Returns whether the document has the hash field `identifier`, which has the type VECTOR.
     fn has_vector(&self, identifier: &[u8]) -> bool;
 
+    fn get_expiry_unix_ms(&self) -> Option<u64> {
+        None
+    }
+
     /// Starts loading the document into the CPU cache.
     fn prefetch_fields(&self) {}
 }
@@ -102,7 +106,7 @@ pub struct Segment {
     pub(crate) first_row: u32,
     pub(crate) members: RoaringBitmap,
     pub(crate) contested_rows: RoaringBitmap,
-    /// Parallel to the schema's fields.
+    /// Parallel to the schema's fields, and then a NUMERIC index of the expiry times.
     pub(crate) fields: Vec<FieldIndex>,
 }
 
@@ -127,7 +131,9 @@ impl Segment {
             first_row: segment_index as u32 * SEGMENT_ROW_COUNT,
             members: RoaringBitmap::new(),
             contested_rows: RoaringBitmap::new(),
-            fields: definitions.iter().enumerate().map(create_index).collect(),
+            fields: (definitions.iter().enumerate().map(create_index))
+                .chain([FieldIndex::Numeric(NumericIndex::new())])
+                .collect(),
         }
     }
 
@@ -170,6 +176,15 @@ impl Segment {
                 field.update_row(definition, *row, None, Some(document));
             }
         }
+        let mut expiries = Vec::new();
+        for (index, (row, document)) in documents.iter().enumerate() {
+            if let Some((_, document)) = documents.get(index + PREFETCH_DISTANCE) {
+                document.prefetch_fields();
+            }
+            expiries.extend(get_expiry(document).map(|time| (row % SEGMENT_ROW_COUNT, time)));
+        }
+        expiries.sort_unstable_by_key(|&(offset, _)| offset);
+        *self.get_expiries_mut() = NumericIndex::from_values(expiries.into_iter());
         for (row, document) in repeated_documents {
             let update = RowUpdate {
                 row,
@@ -204,6 +219,19 @@ impl Segment {
                 field.update_row(definition, update.row, old, new);
             }
         }
+        let expiries = self.get_expiries_mut();
+        for update in updates {
+            let time = update.new_document.as_ref().and_then(get_expiry);
+            expiries.set_value(update.row % SEGMENT_ROW_COUNT, time);
+        }
+    }
+
+    #[inline]
+    fn get_expiries_mut(&mut self) -> &mut NumericIndex {
+        match self.fields.last_mut() {
+            Some(FieldIndex::Numeric(expiries)) => expiries,
+            _ => unreachable!("the last field index must hold the expiry times"),
+        }
     }
 
     #[inline]
@@ -232,6 +260,12 @@ impl Segment {
         });
         size_of_val(&self.fields[..]) + bitmap_bytes(&self.members) + field_bytes.sum::<usize>()
     }
+}
+
+/// Returns the expiry time as the value of a NUMERIC field. It is exact for the next 285,000 years.
+#[inline]
+pub(crate) fn get_expiry(document: &impl DocumentFields) -> Option<f64> {
+    document.get_expiry_unix_ms().map(|unix_ms| unix_ms as f64)
 }
 
 /// Sorts the offsets in one segment and removes repeats, in linear time.

@@ -33,6 +33,9 @@ pub struct Catalog {
     pub next_table_id: u32,
     pub graph_epoch: u64,
     pub lineage: Lineage,
+    /// Stored documents that expire at or before this time no longer exist for clients. It returns to
+    /// 0 once they are deleted.
+    pub expired_through_unix_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -140,11 +143,23 @@ impl Catalog {
             })
     }
 
-    /// Returns true if a stored document no longer exists for clients. A ready index contains no
-    /// such document.
+    /// Returns true if a stored document no longer exists for clients. A ready index contains such a
+    /// document only if it has expired.
     #[inline]
     pub fn is_deleted(&self, document: Document) -> bool {
-        !self.deletions.is_empty() && self.compute_membership(document).is_deleted(self)
+        (self.has_expired_documents() && self.is_expired(document.get_expiry_unix_ms()))
+            || (!self.deletions.is_empty() && self.compute_membership(document).is_deleted(self))
+    }
+
+    /// Returns false if no stored document has expired.
+    #[inline]
+    pub fn has_expired_documents(&self) -> bool {
+        self.expired_through_unix_ms > 0
+    }
+
+    #[inline]
+    pub fn is_expired(&self, expiry_unix_ms: Option<u64>) -> bool {
+        expiry_unix_ms.is_some_and(|unix_ms| (1..=self.expired_through_unix_ms).contains(&unix_ms))
     }
 
     #[inline]
@@ -225,6 +240,12 @@ impl Catalog {
             return Err(format!(
                 "catalog version {} is too high or has unsorted ids",
                 self.version
+            ));
+        }
+        if self.expired_through_unix_ms > i64::MAX as u64 {
+            let unix_ms = self.expired_through_unix_ms;
+            return Err(format!(
+                "expired_through_unix_ms {unix_ms} is not below 2^63"
             ));
         }
         if let Some(table) = self.tables.iter().find(|table| {

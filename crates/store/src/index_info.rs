@@ -19,10 +19,15 @@ pub(crate) fn describe_index(
             None => (None, None),
         };
         let slot_counts = graph.map(|graph| graph.get_counts()).unwrap_or_default();
+        let expired_count = (state.keyspace.node_filters.find_filter(table_id))
+            .filter(|_| catalog.has_expired_documents())
+            .map_or(0, |filter| {
+                filter.count_expired_rows(catalog.expired_through_unix_ms)
+            });
         Some(VectorFieldInfo {
             attribute: field.attribute.clone(),
-            live_count: state.keyspace.count_references(table_id).into(),
-            dead_count: slot_counts.dead_count.into(),
+            live_count: u64::from(state.keyspace.count_references(table_id)) - expired_count,
+            dead_count: u64::from(slot_counts.dead_count) + expired_count,
             slot_count: slot_counts.slot_count.into(),
             search_effort,
             measured_recall,

@@ -6,10 +6,11 @@
 use crate::catalog::{Catalog, Membership};
 use crate::decoded_document::DecodedDocument;
 use crate::document::Document;
-use crate::keyspace::KeyHash;
+use crate::keyspace::{KeyHash, Stripe};
 use crate::store::State;
 use hashbrown::HashTable;
 use std::borrow::Cow;
+use std::sync::OnceLock;
 
 pub struct Overlay<'a> {
     pub state: &'a State,
@@ -18,6 +19,8 @@ pub struct Overlay<'a> {
     pub is_flushed: bool,
     pub entries: Vec<Entry<'a>>,
     entry_indexes: HashTable<u32>,
+    /// Set on first use, if the batch has moved `expired_through_unix_ms`.
+    expired_groups: OnceLock<Vec<(&'a Membership, u32)>>,
 }
 
 /// A key that the batch has touched.
@@ -41,6 +44,7 @@ impl<'a> Overlay<'a> {
             is_flushed: false,
             entries: Vec::with_capacity(entry_capacity),
             entry_indexes: HashTable::with_capacity(entry_capacity),
+            expired_groups: OnceLock::new(),
         }
     }
 
@@ -147,9 +151,14 @@ impl<'a> Overlay<'a> {
         let catalog = &*self.catalog;
         let is_counted =
             |membership: Membership| !membership.is_deleted(catalog) && predicate(&membership);
-        let mut count = if self.is_flushed { 0 } else { stored_count };
+        let mut count = match self.is_flushed {
+            true => 0,
+            false => stored_count - self.count_expired_documents(&predicate),
+        };
         for entry in &self.entries {
-            let (current, stored) = (entry.current.as_ref(), entry.stored);
+            let current =
+                (entry.current.as_ref()).filter(|new| !catalog.is_expired(new.expiry_unix_ms));
+            let stored = (entry.stored).filter(|old| !catalog.is_expired(old.get_expiry_unix_ms()));
             count +=
                 u64::from(current.is_some_and(|new| is_counted(new.compute_membership(catalog))));
             count -=
@@ -158,12 +167,42 @@ impl<'a> Overlay<'a> {
         count
     }
 
-    /// Returns `entry.current` unless `FT.DROPINDEX … DD` has deleted it.
+    /// Counts the stored documents that satisfy `predicate` and that only their expiry hides.
+    fn count_expired_documents(&self, predicate: impl Fn(&Membership) -> bool) -> u64 {
+        let (keyspace, catalog) = (&self.state.keyspace, &*self.catalog);
+        let count_group = |(membership, count): (&Membership, u32)| {
+            u64::from(count) * u64::from(!membership.is_deleted(catalog) && predicate(membership))
+        };
+        let old_unix_ms = self.state.catalog.expired_through_unix_ms;
+        match catalog.expired_through_unix_ms {
+            0 => 0,
+            unix_ms if unix_ms == old_unix_ms => {
+                keyspace.list_expired_groups().map(count_group).sum()
+            }
+            unix_ms => {
+                let list_groups = |stripe: &'a Stripe| {
+                    let queue = stripe.get_expiries();
+                    let counts = queue.compute_expired_counts(old_unix_ms, unix_ms);
+                    queue
+                        .list_groups()
+                        .map(|(membership, _)| membership)
+                        .zip(counts)
+                };
+                let stripes = self.state.keyspace.stripes.iter();
+                let groups =
+                    (self.expired_groups).get_or_init(|| stripes.flat_map(list_groups).collect());
+                groups.iter().copied().map(count_group).sum()
+            }
+        }
+    }
+
+    /// Returns `entry.current` unless it has expired or `FT.DROPINDEX … DD` has deleted it.
     fn get_visible_document<'e>(&self, entry: &'e Entry<'a>) -> Option<&'e DecodedDocument<'a>> {
         let catalog = &self.catalog;
         entry.current.as_ref().filter(|document| {
-            catalog.deletions.is_empty()
-                || !document.compute_membership(catalog).is_deleted(catalog)
+            !catalog.is_expired(document.expiry_unix_ms)
+                && (catalog.deletions.is_empty()
+                    || !document.compute_membership(catalog).is_deleted(catalog))
         })
     }
 

@@ -9,6 +9,7 @@
 use crate::calibration::QuerySampler;
 use crate::catalog::Catalog;
 use crate::keyspace::{Keyspace, MAX_SHARD_COUNT, ShardLayout};
+use crate::overlay::Overlay;
 use crate::publish_lock::PublishLock;
 use crate::table::{Table, find_table};
 use crate::undo_log::UndoLog;
@@ -155,7 +156,7 @@ impl Store {
 
     pub fn get_key_count(&self) -> u64 {
         let state = self.state.read();
-        state.keyspace.count_keys(&state.catalog)
+        Overlay::new(&state, 0).count_visible_keys()
     }
 
     /// Returns the resident size of documents, filter indexes, vectors and graphs.

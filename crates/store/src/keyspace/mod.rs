@@ -4,6 +4,7 @@ mod arena;
 mod buffer;
 mod counts;
 mod document_table;
+mod expiry_queue;
 mod layout;
 mod node_filters;
 mod slot_filters;
@@ -35,6 +36,11 @@ impl DocumentFields for Document<'_> {
     #[inline]
     fn has_vector(&self, identifier: &[u8]) -> bool {
         self.find_field(identifier).is_some()
+    }
+
+    #[inline]
+    fn get_expiry_unix_ms(&self) -> Option<u64> {
+        Document::get_expiry_unix_ms(*self)
     }
 
     #[inline]
@@ -75,6 +81,13 @@ impl Keyspace {
         if !removed_ids.is_empty() {
             for stripe in &mut self.stripes {
                 dropped_filters.extend(stripe.remove_indexes(catalog, &removed_ids));
+            }
+        }
+        let [old_unix_ms, new_unix_ms] =
+            [old_catalog, catalog].map(|catalog| catalog.expired_through_unix_ms);
+        if old_unix_ms != new_unix_ms {
+            for stripe in &mut self.stripes {
+                stripe.move_expired_time(old_unix_ms, new_unix_ms);
             }
         }
         dropped_filters
@@ -176,7 +189,13 @@ impl Keyspace {
         cursor
     }
 
-    /// Returns the number of documents that exist under `catalog` and satisfy `predicate`.
+    /// Lists the membership and the number of the expired documents, in groups.
+    pub fn list_expired_groups(&self) -> impl Iterator<Item = (&Membership, u32)> {
+        (self.stripes.iter()).flat_map(|stripe| stripe.get_expiries().list_groups())
+    }
+
+    /// Returns the number of documents that satisfy `predicate`, expired ones included, without those
+    /// that a drop in `catalog` has deleted.
     pub fn count_documents(
         &self,
         catalog: &Catalog,
@@ -187,7 +206,7 @@ impl Keyspace {
         self.stripes.iter().map(count_stripe).sum()
     }
 
-    /// Returns the number of documents that exist under `catalog`.
+    /// Like [`Self::count_documents`] for all documents.
     pub fn count_keys(&self, catalog: &Catalog) -> u64 {
         if !catalog.deletions.is_empty() {
             return self.count_documents(catalog, |_| true);

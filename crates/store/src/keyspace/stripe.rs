@@ -7,17 +7,14 @@
 
 use super::counts::DocumentCounts;
 use super::document_table::DocumentTable;
+use super::expiry_queue::ExpiryQueue;
 use super::slot_filters::SlotFilters;
 use crate::catalog::{Catalog, IndexId, Membership};
 use crate::document::{Document, VectorReference};
 use smallvec::SmallVec;
-use std::collections::BTreeSet;
 use vecgraft_filter::{FilterIndex, RowUpdate};
 use vecgraft_model::TableId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-/// Estimated size of an entry of `Stripe::expiries`, including B-tree overhead.
-const EXPIRY_ENTRY_BYTES: usize = 28;
 
 type ReferenceCounts = SmallVec<[(TableId, u32); 4]>;
 
@@ -32,8 +29,7 @@ pub struct Stripe {
     deferred_slots: Vec<u32>,
     counts: DocumentCounts,
     reference_counts: ReferenceCounts,
-    /// (expiry_unix_ms, slot index)
-    expiries: BTreeSet<(u64, u32)>,
+    expiries: ExpiryQueue,
     digest: u64,
     /// The wrapping sum of [`compute_reference_digest`] over all vector references.
     reference_digest: u64,
@@ -77,17 +73,19 @@ impl Stripe {
         self.digest
     }
 
-    /// Returns the slots of the documents that expire at or before `now_unix_ms`, earliest first.
-    pub fn list_expired_slots(&self, now_unix_ms: u64) -> impl Iterator<Item = u32> {
-        (self.expiries.iter())
-            .take_while(move |(expiry_unix_ms, _)| *expiry_unix_ms <= now_unix_ms)
-            .map(|(_, slot_index)| *slot_index)
+    pub fn get_expiries(&self) -> &ExpiryQueue {
+        &self.expiries
+    }
+
+    /// Follows a change of the catalog's `expired_through_unix_ms`.
+    pub fn move_expired_time(&mut self, old_unix_ms: u64, new_unix_ms: u64) {
+        self.expiries.move_expired_time(old_unix_ms, new_unix_ms);
     }
 
     pub fn get_memory_bytes(&self) -> usize {
         self.documents.get_memory_bytes()
             + self.slot_filters.get_memory_bytes()
-            + self.expiries.len() * EXPIRY_ENTRY_BYTES
+            + self.expiries.get_memory_bytes()
     }
 
     /// Stores a document of a bulk load in a new slot, and returns its index. Call
@@ -195,7 +193,8 @@ impl Stripe {
                 -1,
             );
             if let Some(expiry_unix_ms) = old_document.get_expiry_unix_ms() {
-                self.expiries.remove(&(expiry_unix_ms, slot_index));
+                self.expiries
+                    .remove_entry(catalog, expiry_unix_ms, slot_index);
             }
         }
         if let Some(document) = document {
@@ -208,7 +207,8 @@ impl Stripe {
                 1,
             );
             if let Some(expiry_unix_ms) = document.get_expiry_unix_ms() {
-                self.expiries.insert((expiry_unix_ms, slot_index));
+                self.expiries
+                    .insert_entry(catalog, expiry_unix_ms, slot_index, &membership);
             }
         }
         if old_document.is_some() != document.is_some() || old_membership != membership {

@@ -1,42 +1,95 @@
-//! Key expiry. Only the primary reads the clock; other nodes receive ordinary deletes.
+//! Key expiry. Only the primary reads the clock, and all keys that are due vanish at one position.
+//!
+//! A few are deleted there. If they are more, the catalog's `expired_through_unix_ms` hides them, and
+//! later batches delete them in small steps.
 
 use super::Batch;
-use super::transaction::list_written_keys;
+use crate::document::Document;
 use crate::store::State;
-use vecgraft_model::{CommandError, ExpiryConditions, ExpiryTime, Reply, Transaction};
+use std::ops::RangeInclusive;
+use vecgraft_model::*;
+
+/// Deleting a graph node costs as much as deleting this many keys, because it advances the repair.
+const NODE_COST: usize = 32;
+/// A step is this many times shorter when clients wait for its batch.
+const BUSY_STEP_DIVISOR: usize = 4;
+/// Keys that a step deletes in addition for each `EXPIRE` of its batch, so that it outpaces any load.
+const KEYS_PER_EXPIRE_COMMAND: usize = 2;
 
 pub fn has_expired_keys(state: &State, now_unix_ms: u64) -> bool {
-    (state.keyspace.stripes.iter())
-        .any(|stripe| stripe.list_expired_slots(now_unix_ms).next().is_some())
+    state.catalog.has_expired_documents() || list_documents(state, 1..=now_unix_ms).next().is_some()
+}
+
+/// Lists the stored documents that expire within `times`.
+fn list_documents(state: &State, times: RangeInclusive<u64>) -> impl Iterator<Item = Document<'_>> {
+    state.keyspace.stripes.iter().flat_map(move |stripe| {
+        let entries = stripe.get_expiries().list_entries(times.clone());
+        entries.filter_map(|(_, slot_index)| stripe.get_documents().get_document(slot_index))
+    })
+}
+
+/// The deletes that one batch may still make.
+#[derive(Clone, Copy)]
+struct StepBudget {
+    /// Keys of any cost.
+    key_count: usize,
+    /// A key costs 1, and `NODE_COST` for each of its vectors.
+    cost: usize,
+}
+
+impl StepBudget {
+    /// Returns false if the budget was used up before.
+    fn charge_document(&mut self, document: Document) -> bool {
+        if self.key_count > 0 {
+            self.key_count -= 1;
+            return true;
+        }
+        let has_budget = self.cost > 0;
+        let cost = 1 + NODE_COST * document.get_vector_references().count();
+        self.cost = self.cost.saturating_sub(cost);
+        has_budget
+    }
 }
 
 impl<'a> Batch<'a> {
-    /// Deletes expired keys at one position: a bounded number, and all that `transactions` write.
-    pub(super) fn expire_keys(&mut self, transactions: &'a [Transaction]) {
-        let (stripes, now_unix_ms) = (&self.overlay.state.keyspace.stripes, self.now_unix_ms);
-        // The first stripe varies, so that a lasting backlog starves none.
-        let (last_stripes, first_stripes) =
-            stripes.split_at(self.position.0 as usize % stripes.len());
-        let documents = first_stripes.iter().chain(last_stripes).flat_map(|stripe| {
-            let slot_indexes = stripe.list_expired_slots(now_unix_ms);
-            slot_indexes.filter_map(|slot_index| stripe.get_documents().get_document(slot_index))
-        });
-        let mut expired_count = 0;
-        for document in documents.take(self.limits.expired_key_count) {
-            self.remove_key(document.get_key());
-            expired_count += 1;
-        }
-        if expired_count == self.limits.expired_key_count {
-            for key in transactions.iter().flat_map(list_written_keys) {
-                let expiry_unix_ms = self
-                    .overlay
-                    .find_document(key)
-                    .and_then(|document| document.expiry_unix_ms);
-                if expiry_unix_ms.is_some_and(|expiry_unix_ms| expiry_unix_ms <= now_unix_ms) {
-                    self.remove_key(key);
-                }
+    /// Makes all keys that are due absent, and deletes a bounded number of expired keys.
+    pub(super) fn expire_keys(&mut self, transactions: &[Transaction]) {
+        let state = self.overlay.state;
+        let old_unix_ms = state.catalog.expired_through_unix_ms;
+        let due_times = old_unix_ms + 1..=self.now_unix_ms;
+        let divisor = if transactions.is_empty() {
+            1
+        } else {
+            BUSY_STEP_DIVISOR
+        };
+        let expire_commands = (transactions.iter().flatten())
+            .filter(|command| matches!(command, DataCommand::Write(WriteCommand::Expire { .. })));
+        let mut budget = StepBudget {
+            key_count: KEYS_PER_EXPIRE_COMMAND * expire_commands.count(),
+            cost: self.limits.expired_key_count.div_ceil(divisor),
+        };
+        let mut remaining_budget = budget;
+        if list_documents(state, due_times.clone()).all(|due| remaining_budget.charge_document(due))
+        {
+            list_documents(state, due_times).for_each(|due| self.remove_key(due.get_key()));
+            budget = remaining_budget;
+            if old_unix_ms > 0 && list_documents(state, 1..=old_unix_ms).next().is_none() {
+                self.edit_catalog().expired_through_unix_ms = 0;
             }
+        } else {
+            // The last expiry time, not the clock, so that a clock that ran ahead affects no later key.
+            let last_entries = (state.keyspace.stripes.iter()).filter_map(|stripe| {
+                stripe
+                    .get_expiries()
+                    .list_entries(due_times.clone())
+                    .next_back()
+            });
+            let last_unix_ms = last_entries.map(|(unix_ms, _)| unix_ms).fold(0, u64::max);
+            self.edit_catalog().expired_through_unix_ms = last_unix_ms;
         }
+        list_documents(state, 1..=old_unix_ms)
+            .take_while(|&expired| budget.charge_document(expired))
+            .for_each(|expired| self.remove_key(expired.get_key()));
         self.take_position();
     }
 
@@ -74,7 +127,9 @@ impl<'a> Batch<'a> {
         if is_allowed && expiry_unix_ms <= now_unix_ms {
             self.delete_key(key);
         } else if is_allowed {
-            self.replace_expiry(key, Some(expiry_unix_ms as u64));
+            // After the clock has stepped back, the key expires late instead of at once.
+            let min_unix_ms = self.overlay.catalog.expired_through_unix_ms + 1;
+            self.replace_expiry(key, Some(min_unix_ms.max(expiry_unix_ms as u64)));
         }
         Ok(Reply::Integer(is_allowed.into()))
     }

@@ -45,7 +45,7 @@ impl SearchPlan {
         request: &SearchRequest,
     ) -> Result<Self, ReadError> {
         let definition = &*index.definition;
-        let filter = CompiledFilter::compile_filter(&request.filter, definition)?;
+        let mut filter = CompiledFilter::compile_filter(&request.filter, definition)?;
         let state = undo.lock_state(store)?;
         if !catalog.is_index_ready(index) {
             let (name, percent) = (definition.name.escape_ascii(), state.sweep_percent);
@@ -54,6 +54,10 @@ impl SearchPlan {
             ))));
         }
         locate_index(&state, index.id)?;
+        // An expired document that was deleted since the position is excluded by the resolve step.
+        if catalog.has_expired_documents() && state.has_expired_members(index.id) {
+            filter.exclude_expired(definition, catalog.expired_through_unix_ms);
+        }
         let mut clauses = SmallVec::new();
         for range in filter.get_ranges() {
             clauses.push(bind_clause(
@@ -190,6 +194,15 @@ impl SearchPlan {
             column,
             is_descending: *is_descending,
         }))
+    }
+}
+
+impl State {
+    /// Returns whether an index holds documents that have expired but are not deleted yet.
+    pub(super) fn has_expired_members(&self, index_id: IndexId) -> bool {
+        self.catalog.has_expired_documents()
+            && (self.keyspace.list_expired_groups())
+                .any(|(membership, count)| count > 0 && membership.contains_index(index_id))
     }
 }
 

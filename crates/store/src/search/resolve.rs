@@ -158,6 +158,7 @@ impl Search<'_> {
                 |range_index: usize| ranges[range_index].distances.contains_key(&hit.document_id);
             let Some(document) = document.filter(|&document| {
                 (self.catalog.compute_membership(document)).contains_index(index.id)
+                    && !self.catalog.is_deleted(document)
                     && (plan.filter).matches_fields(&index.definition, &document, is_in_range)
             }) else {
                 return Ok(());
