@@ -56,6 +56,7 @@ impl Store {
             return true;
         }
         let byte_count = if let (Some(knn), Filter::All) = (&request.knn, &request.filter)
+            && !state.has_expired_members(index.id)
             && let Ok(field_index) = find_field_index(&index.definition, &knn.attribute)
             && let Some(table) = index.table_ids[field_index].and_then(|id| state.find_table(id))
         {
