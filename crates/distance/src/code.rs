@@ -1,26 +1,35 @@
 //! The layout of a code, and its computation from a projected vector.
 //!
 //! A code is one or more cache lines of 4-bit components. Component value `u` stands for
-//! `(u − 7.5) × step`. The last four bytes of the first line hold two `bfloat16` values instead of
-//! components: `step`, and the squared norm of the projected vector.
+//! `(u − 7.5) × step`. The last four bytes of the first line hold the code's [`Factors`] instead of
+//! components.
 #![allow(unsafe_code)]
 
 mod blocks;
+mod error_model;
+mod factors;
 mod query;
 
 pub use blocks::CodeBlocks;
+pub use error_model::{DistancePredictions, is_outside_basis};
 pub use query::CodeQuery;
 
 use crate::kernels::LINE_COMPONENT_COUNT;
 use crate::lanes::{divide_or_zero, round_to_integer};
+use factors::{Factors, MAX_RESIDUAL_STEPS};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use vecgraft_memory::AtomicCell;
 
 const LINE_BYTES: usize = 64;
-/// Offset of the two factors in the first line.
+/// Offset of the factors in the first line.
 const FACTOR_OFFSET: usize = 60;
 /// The step that minimizes the error of 16 uniform levels on a standard normal variable.
 const GAUSSIAN_STEP: f32 = 0.335;
+/// Rounding the matrix changes the squared norm of a projection by up to this fraction, so a smaller
+/// squared residual counts as zero.
+const RESIDUAL_TOLERANCE: f32 = 0.005;
+/// Longer vectors are scaled down to this norm, so that their squared distances fit an `f32`.
+const MAX_NORM: f32 = 4e18;
 
 /// One cache line of a code.
 ///
@@ -68,21 +77,9 @@ pub(crate) fn is_reserved_component(index: usize) -> bool {
     index < LINE_COMPONENT_COUNT && index % LINE_BYTES >= FACTOR_OFFSET
 }
 
+#[inline(always)]
 pub(crate) fn count_components(line_count: usize) -> usize {
     line_count * LINE_COMPONENT_COUNT - 2 * (LINE_BYTES - FACTOR_OFFSET)
-}
-
-fn pack_factors(step: f32, squared_norm: f32) -> u32 {
-    let round_to_bfloat16 = |value: f32| (value.min(1e38).to_bits().wrapping_add(0x8000)) >> 16;
-    round_to_bfloat16(step) | round_to_bfloat16(squared_norm) << 16
-}
-
-#[inline(always)]
-fn unpack_factors(factors: u32) -> (f32, f32) {
-    (
-        f32::from_bits(factors << 16),
-        f32::from_bits(factors & 0xffff_0000),
-    )
 }
 
 /// A centered vector in the quantizer's basis. Its sums are of integers, so their order is free.
@@ -94,26 +91,39 @@ pub(crate) struct Projection {
     /// The sum of the squared components.
     square_sum: f32,
     squared_norm: f32,
+    /// The norm of the part of the vector that is outside the basis.
+    residual: f32,
 }
 
 impl Projection {
-    /// Completes a projection whose `lines` are set. One whose squared norm overflows becomes zero.
+    /// Completes a projection whose `lines` are the product of a matrix and `inputs`. The units are
+    /// the values of an entry of 1 and of an input of 1.
     #[inline(always)]
-    pub fn set_unit(&mut self, unit: f32) {
+    pub fn set_norms(&mut self, inputs: &[i8], input_unit: f32, matrix_unit: f32) {
+        let squares = inputs.iter().map(|&input| i32::from(input).pow(2));
+        let input_square_sum = squares.fold(0, i32::wrapping_add) as u32 as f32;
+        let input_unit = input_unit.min(MAX_NORM / input_square_sum.max(1.0).sqrt());
         let components = self.lines.as_flattened();
         self.square_sum = sum_products(components, components) as f32;
-        let squared_norm = self.square_sum * unit * unit;
-        (self.unit, self.squared_norm) = match squared_norm.is_finite() {
-            true => (unit, squared_norm),
-            false => (0.0, 0.0),
-        };
+        self.unit = matrix_unit * input_unit;
+        self.squared_norm = self.square_sum * self.unit * self.unit;
+        let input_squared_norm = input_square_sum * input_unit * input_unit;
+        let squared_residual = input_squared_norm - (1.0 + RESIDUAL_TOLERANCE) * self.squared_norm;
+        self.residual = squared_residual.max(0.0).sqrt();
+    }
+
+    /// Returns the smallest step with which the factors can hold the residual.
+    #[inline(always)]
+    fn get_min_step(&self) -> f32 {
+        self.residual * (1.0 / MAX_RESIDUAL_STEPS)
     }
 
     /// Returns the factor from components to levels.
     #[inline(always)]
     pub fn compute_inverse_step(&self) -> f32 {
         let deviation = (self.square_sum / count_components(self.lines.len()) as f32).sqrt();
-        divide_or_zero(1.0, GAUSSIAN_STEP * deviation)
+        let step = (GAUSSIAN_STEP * deviation * self.unit).max(self.get_min_step());
+        divide_or_zero(self.unit, step)
     }
 
     /// Panics unless `code` has as many lines as the projection.
@@ -142,8 +152,12 @@ impl Projection {
                 // This step makes the error orthogonal to the vector, so that the error of an
                 // estimate shrinks with the distance being estimated.
                 let step = self.unit * divide_or_zero(2.0 * self.square_sum, doubled_dot as f32);
-                bytes[FACTOR_OFFSET..]
-                    .copy_from_slice(&pack_factors(step, self.squared_norm).to_le_bytes());
+                let factors = Factors {
+                    step: step.max(self.get_min_step()),
+                    squared_norm: self.squared_norm,
+                    residual: self.residual,
+                };
+                bytes[FACTOR_OFFSET..].copy_from_slice(&factors.to_bits(code.len()).to_le_bytes());
             }
             line.store_bytes(&bytes);
         }

@@ -18,7 +18,7 @@ mod selection;
 mod sorted_keys;
 mod training;
 
-pub use code::{CodeBlocks, CodeLine, CodeQuery};
+pub use code::{CodeBlocks, CodeLine, CodeQuery, DistancePredictions, is_outside_basis};
 pub use element::{decode_vector, is_finite_vector};
 pub use exact::ExactQuery;
 pub use kernels::{BLOCK_CODE_COUNT, run_vectorized};

@@ -239,7 +239,8 @@ impl Quantizer {
             }
         }
         for scratch in batch {
-            (scratch.projection).set_unit(self.matrix_unit * scratch.input_unit);
+            let inputs = scratch.inputs.as_flattened();
+            (scratch.projection).set_norms(inputs, scratch.input_unit, self.matrix_unit);
         }
     }
 }

@@ -1,5 +1,5 @@
-//! Measures the quantizer's error on linked nodes. When it has grown, trains a new quantizer with the
-//! shortest code that is accurate enough.
+//! Measures the quantizer's error. When it has grown, trains a new quantizer with the shortest code
+//! that is accurate enough, both for the median vector and for any minority of over 1%.
 //!
 //! Like a search, this takes no lock: a concurrent delta can only change the sample.
 
@@ -9,12 +9,14 @@ use crate::graph::View;
 use crate::header::TrainingState;
 use crate::source::collect_vectors;
 use crate::{Graph, VectorSource};
+use hashbrown::HashSet;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use vecgraft_distance::{
-    CodeLine, CodeQuery, EncodeScratch, ExactQuery, Measure, Quantizer, TrainingSample,
+    CodeLine, CodeQuery, DistancePredictions, EncodeScratch, ExactQuery, Measure, Quantizer,
+    TrainingSample, is_outside_basis,
 };
 use vecgraft_model::NodeId;
 
@@ -23,7 +25,13 @@ const MIN_LIVE_COUNT: u32 = 1024;
 const MAX_SAMPLE_COUNT: u32 = 4096;
 /// The error is measured whenever the inserts amount to this fraction of the live nodes.
 const CHECK_DIVISOR: u32 = 8;
-/// The error is measured on this many nodes and their nearest neighbors.
+/// The fraction of the vectors that may lie outside the basis. A search among them reads full vectors
+/// at about ten times the cost, which for fewer is cheaper than a longer code for all.
+const MAX_OUTSIDE_FRACTION: f32 = 0.01;
+/// An insert outside the basis counts as this many more towards the next check, which is thus due
+/// before such inserts exceed `MAX_OUTSIDE_FRACTION`.
+pub const OUTSIDE_INSERT_WEIGHT: u32 = 16;
+/// The median error is measured on this many nodes and their nearest neighbors.
 const GROUP_COUNT: usize = 256;
 const GROUP_NEIGHBOR_COUNT: usize = 16;
 /// The code lengths to try, in cache lines.
@@ -37,6 +45,21 @@ const MAX_RELATIVE_SPREAD: f32 = 0.08;
 const MAX_ERROR_RATIO: f32 = 1.0;
 /// The factor by which the error must change to justify training, or recomputing all codes.
 const SIGNIFICANT_ERROR_FACTOR: f32 = 1.15;
+
+/// How well a quantizer fits the stored vectors.
+#[derive(Clone, Copy)]
+struct Fit {
+    median_ratio: f32,
+    outside_fraction: f32,
+}
+
+impl Fit {
+    /// Returns the worse of the two errors, on the scale of `median_ratio`.
+    fn get_error_ratio(self) -> f32 {
+        let outside_ratio = TARGET_ERROR_RATIO * self.outside_fraction / MAX_OUTSIDE_FRACTION;
+        self.median_ratio.max(outside_ratio)
+    }
+}
 
 /// The result of [`Graph::run_training`], for a later plan on the same graph.
 pub struct TrainingOutcome {
@@ -76,16 +99,25 @@ impl Graph {
         if groups.len() < GROUP_COUNT {
             return None;
         }
-        let current = view.codes.as_ref().map(|codes| {
-            let ratio = measure_error_ratio(&codes.quantizer, &groups, config);
-            (codes.quantizer.get_line_count(), ratio)
-        });
         let sample_count = live_count.min(MAX_SAMPLE_COUNT);
+        let mut test_nodes = sample_live_nodes(self, sample_count as usize, &mut rng);
+        // The code table may lack a slot that a concurrent delta adds.
+        test_nodes.retain(|node| node.0 < view.header.counts.slot_count);
+        let current = view.codes.as_ref().map(|codes| {
+            let test_codes = test_nodes.iter().map(|node| codes.get_code(node.0));
+            let fit = Fit {
+                median_ratio: measure_error_ratio(&codes.quantizer, &groups, config),
+                outside_fraction: measure_outside_fraction(test_codes),
+            };
+            (codes.quantizer.get_line_count(), fit)
+        });
         let is_sample_larger = sample_count > state.sample_count
             && sample_count >= MAX_SAMPLE_COUNT.min(2 * state.sample_count);
-        if current.is_some_and(|(_, ratio)| ratio <= SIGNIFICANT_ERROR_FACTOR * state.error_ratio)
+        if let Some((_, fit)) = current
+            && fit.get_error_ratio() <= SIGNIFICANT_ERROR_FACTOR * state.error_ratio
             && !is_sample_larger
         {
+            state.allow_for_outside_inserts(fit);
             return None;
         }
 
@@ -95,46 +127,88 @@ impl Graph {
         }
         state.sample_count = sample_count;
         let sample_vectors = collect_vectors(vectors, &sample_nodes);
-        let Some((quantizer, ratio)) = train_shortest_code(config, &sample_vectors, &groups) else {
+        let sample = TrainingSample::new(config.metric, config.format, &sample_vectors);
+        let test_vectors = collect_vectors(vectors, &hold_out_nodes(test_nodes, &sample_nodes));
+        let Some((quantizer, fit)) = train_shortest_code(config, &sample, &groups, &test_vectors)
+        else {
             state.insert_countdown = live_count;
             return current.map(|_| QuantizerChange::Switch);
         };
-        match current {
-            Some((line_count, current_ratio))
-                if line_count == quantizer.get_line_count()
-                    && current_ratio <= SIGNIFICANT_ERROR_FACTOR * ratio =>
-            {
-                state.error_ratio = current_ratio;
-                None
-            }
-            _ => {
-                (state.error_ratio, state.recode_cursor) = (ratio, 0);
-                Some(QuantizerChange::Begin(quantizer))
-            }
-        }
+        let kept_fit = current.filter(|&(line_count, current_fit)| {
+            line_count == quantizer.get_line_count()
+                && current_fit.get_error_ratio() <= SIGNIFICANT_ERROR_FACTOR * fit.get_error_ratio()
+        });
+        let fit = kept_fit.map_or(fit, |(_, fit)| fit);
+        state.error_ratio = fit.get_error_ratio();
+        state.allow_for_outside_inserts(fit);
+        kept_fit.is_none().then(|| {
+            state.recode_cursor = 0;
+            QuantizerChange::Begin(quantizer)
+        })
     }
 }
 
-/// Returns a quantizer and its error ratio, or `None` if codes would not save time.
+impl TrainingState {
+    /// Extends the countdown so that only a higher fraction of inserts outside the basis than `fit`
+    /// has makes the next check early.
+    fn allow_for_outside_inserts(&mut self, fit: Fit) {
+        let mean_weight = 1.0 + OUTSIDE_INSERT_WEIGHT as f32 * fit.outside_fraction;
+        self.insert_countdown = (self.insert_countdown as f32 * mean_weight) as u32;
+    }
+}
+
+/// Returns the shortest code that meets both targets, or else the shortest that meets the median's,
+/// or else the longest. Returns `None` if codes would not save time.
 fn train_shortest_code(
     config: &Config,
-    sample_vectors: &[u8],
+    sample: &TrainingSample,
     groups: &[Group],
-) -> Option<(Quantizer, f32)> {
-    let sample = TrainingSample::new(config.metric, config.format, sample_vectors);
-    let mut best = None;
+    test_vectors: &[u8],
+) -> Option<(Quantizer, Fit)> {
+    let mut best: Option<(Quantizer, Fit)> = None;
     for line_count in LINE_COUNTS {
         if 2 * line_count * size_of::<CodeLine>() > config.format.get_byte_count() {
             break;
         }
         let quantizer = sample.train_quantizer(line_count);
-        let ratio = measure_error_ratio(&quantizer, groups, config);
-        best = (ratio <= MAX_ERROR_RATIO).then_some((quantizer, ratio));
-        if ratio <= TARGET_ERROR_RATIO {
-            break;
+        let test_count = test_vectors.len() / config.format.get_byte_count();
+        let lines = create_lines(test_count * line_count);
+        quantizer.encode_vectors(test_vectors, &mut EncodeScratch::default(), |index| {
+            &lines[index * line_count..][..line_count]
+        });
+        let fit = Fit {
+            median_ratio: measure_error_ratio(&quantizer, groups, config),
+            outside_fraction: measure_outside_fraction(lines.chunks(line_count)),
+        };
+        if fit.get_error_ratio() <= TARGET_ERROR_RATIO {
+            return Some((quantizer, fit));
+        }
+        if (best.as_ref()).is_none_or(|(_, best_fit)| best_fit.median_ratio > TARGET_ERROR_RATIO) {
+            best = Some((quantizer, fit));
         }
     }
-    best
+    best.filter(|(_, fit)| fit.median_ratio <= MAX_ERROR_RATIO)
+}
+
+/// Returns the `test_nodes` that are not in `sample_nodes`, or all if those are too few. A basis can
+/// hold the sampled vectors of a small group without holding the group's next ones.
+fn hold_out_nodes(test_nodes: Vec<NodeId>, sample_nodes: &[NodeId]) -> Vec<NodeId> {
+    let sampled_nodes: HashSet<_> = sample_nodes.iter().collect();
+    let mut unseen_nodes = test_nodes.clone();
+    unseen_nodes.retain(|node| !sampled_nodes.contains(node));
+    match unseen_nodes.len() >= GROUP_COUNT {
+        true => unseen_nodes,
+        false => test_nodes,
+    }
+}
+
+fn create_lines(line_count: usize) -> Vec<CodeLine> {
+    (0..line_count).map(|_| CodeLine::default()).collect()
+}
+
+fn measure_outside_fraction<'a>(codes: impl ExactSizeIterator<Item = &'a [CodeLine]>) -> f32 {
+    let code_count = codes.len().max(1);
+    codes.filter(|code| is_outside_basis(code)).count() as f32 / code_count as f32
 }
 
 /// Returns fewer nodes if a concurrent delta deletes most.
@@ -195,15 +269,13 @@ fn sample_groups(graph: &Graph, vectors: &dyn VectorSource, rng: &mut SmallRng) 
         .collect()
 }
 
-/// Returns the median, over `groups`, of the standard deviation of the estimates' errors divided by
-/// that of the distances.
+/// Returns the median, over `groups`, of the standard deviation of the errors divided by that of the
+/// distances. The errors count as no smaller than predicted, because a search allows for that.
 fn measure_error_ratio(quantizer: &Quantizer, groups: &[Group], config: &Config) -> f32 {
     let measure_group = |group: &Group| {
         let (mut scratch, mut query, mut estimates) =
             (EncodeScratch::default(), CodeQuery::default(), Vec::new());
-        let code: Vec<CodeLine> = (0..quantizer.get_line_count())
-            .map(|_| CodeLine::default())
-            .collect();
+        let code = create_lines(quantizer.get_line_count());
         quantizer.prepare_query(
             &group.vector,
             get_error_measure(config),
@@ -212,16 +284,20 @@ fn measure_error_ratio(quantizer: &Quantizer, groups: &[Group], config: &Config)
         );
         quantizer.encode_vector(&group.vector, &mut scratch, &code);
         let noise_floor = CodeQuery::compute_noise_floor(&code, get_error_measure(config));
-        let (mut errors, mut resolved_count) = (Vec::new(), 0);
+        let (mut errors, mut predicted_deviations) = (Vec::new(), Vec::new());
+        let (mut prediction, mut resolved_count) = (DistancePredictions::default(), 0);
         for (distance, neighbor) in &group.neighbors {
             quantizer.encode_vector(neighbor, &mut scratch, &code);
             query.estimate_distances(&[0], |_| &code, &mut estimates);
-            errors.push(estimates[0] - distance);
+            query.predict_distances([(&code[..], estimates[0])].into_iter(), &mut prediction);
+            errors.push(prediction.means[0] - distance);
+            predicted_deviations.push(prediction.deviations[0]);
             resolved_count += usize::from(estimates[0] > noise_floor);
         }
         let distances: Vec<f32> = group.neighbors.iter().map(|neighbor| neighbor.0).collect();
         let max_spread = MAX_RELATIVE_SPREAD * compute_mean(&distances);
-        let ratio = compute_deviation(&errors) / compute_deviation(&distances).min(max_spread);
+        let deviation = compute_deviation(&errors).max(compute_mean(&predicted_deviations));
+        let ratio = deviation / compute_deviation(&distances).min(max_spread);
         if ratio.is_nan() || 4 * resolved_count < 3 * errors.len() {
             f32::INFINITY
         } else {

@@ -1,9 +1,11 @@
 //! Estimates distances from a query to codes.
 //!
-//! Estimates are of distances between projections. They omit the part of a vector outside the
-//! quantizer's basis, so drift can make a node seem nearer but cannot hide it.
+//! A code has only the norm of its *residual*, the part of the vector outside the quantizer's basis.
+//! An estimate takes the residuals of query and vector to be parallel. Apart from the quantization
+//! error it is thus a lower bound: an unsuitable basis can make a node seem nearer but cannot hide it.
 
-use super::{CodeLine, FACTOR_OFFSET, LINE_BYTES, Projection, count_components, unpack_factors};
+use super::factors::Factors;
+use super::{CodeLine, FACTOR_OFFSET, LINE_BYTES, Projection};
 use crate::kernels::{
     GROUP_SIZE, KernelTask, Kernels, LINE_COMPONENT_COUNT, LineDots, LineWeights, run_task,
 };
@@ -11,28 +13,29 @@ use crate::lanes::{divide_or_zero, round_to_integer};
 use crate::measure::invert_squared_norm;
 use crate::{Measure, run_vectorized};
 
-/// The mean squared error of the 16 levels of a component, in squared steps.
-const ERROR_PER_COMPONENT: f32 = 0.103;
-
 /// A query for estimating distances to codes, in the units of its measure. It is reusable without
 /// allocation.
 ///
-/// An estimate is `offset + norm_weight × squared_norm + dot_weight × step × (dot − dot_origin)`,
-/// where `dot` is the integer dot product of `weights` with the code's components.
+/// An estimate is `offset + norm_weight × total_squared_norm + residual_weight × residual +
+/// dot_weight × step × (dot − dot_origin)`, where `dot` is the integer dot product of `weights` with
+/// the code's components.
 #[derive(Default)]
 pub struct CodeQuery {
-    measure: Measure,
+    pub(super) measure: Measure,
     pub(super) weights: Vec<LineWeights>,
     offset: f32,
-    norm_weight: f32,
+    pub(super) norm_weight: f32,
+    residual_weight: f32,
     dot_weight: f32,
     dot_origin: f32,
-    /// Of the projected query.
-    squared_norm: f32,
+    /// The decrease of a distance for each unit of the dot product of the centered vectors.
+    pub(super) dot_scale: f32,
+    /// The norms of the query.
+    pub(super) factors: Factors,
 }
 
 /// Returns the factor by which a query of `squared_norm` scales squared Euclidean distances.
-fn get_distance_scale(measure: Measure, squared_norm: f32) -> f32 {
+pub(super) fn get_distance_scale(measure: Measure, squared_norm: f32) -> f32 {
     match measure {
         Measure::Cosine => 0.5,
         Measure::InvertedL2 => invert_squared_norm(squared_norm),
@@ -58,15 +61,19 @@ impl CodeQuery {
                 *weight = round_to_integer(component as f32 * inverse_unit) as i8;
             }
         }
+        self.factors = Factors {
+            step: 0.0,
+            squared_norm: projection.squared_norm,
+            residual: projection.residual,
+        };
         self.set_weight_unit(projection.unit * maximum / 127.0, offset);
-        self.squared_norm = projection.squared_norm;
     }
 
     /// Estimates the distance to `projection` under any measure but the inner product.
     #[inline(always)]
     pub(crate) fn set_distance(&mut self, projection: &Projection, measure: Measure) {
         self.set_dot_product(projection, 0.0);
-        self.convert_to_distance(projection.squared_norm, measure);
+        self.convert_to_distance(measure);
     }
 
     /// Estimates the distance to the vector of `code` under any measure but the inner product.
@@ -93,9 +100,9 @@ impl CodeQuery {
                             (2 * (bytes[index] >> 4) as i8 - 15) & mask[index];
                     }
                 }
-                let (step, squared_norm) = unpack_factors(code[0].load_factors());
-                self.set_weight_unit(step / 2.0, 0.0);
-                self.convert_to_distance(squared_norm, measure);
+                self.factors = Factors::from_code(code);
+                self.set_weight_unit(self.factors.step / 2.0, 0.0);
+                self.convert_to_distance(measure);
             },
         );
     }
@@ -114,59 +121,29 @@ impl CodeQuery {
         self.dot_origin = 7.5 * weight_sum as f32;
         self.dot_weight = -weight_unit;
         self.norm_weight = 0.0;
+        self.residual_weight = -self.factors.residual;
+        self.dot_scale = 1.0;
         self.measure = Measure::InnerProduct;
         self.offset = offset;
     }
 
     #[inline(always)]
-    fn convert_to_distance(&mut self, squared_norm: f32, measure: Measure) {
+    fn convert_to_distance(&mut self, measure: Measure) {
+        let squared_norm = self.factors.get_total_squared_norm();
         let scale = get_distance_scale(measure, squared_norm);
         self.measure = measure;
         self.offset = scale * squared_norm;
         self.norm_weight = scale;
-        self.dot_weight *= 2.0 * scale;
+        self.dot_scale = 2.0 * scale;
+        self.residual_weight *= self.dot_scale;
+        self.dot_weight *= self.dot_scale;
     }
 
-    /// Returns the estimated distance from the vector of `code` below which estimates are mostly
-    /// noise, under any measure but the inner product.
-    pub fn compute_noise_floor(code: &[CodeLine], measure: Measure) -> f32 {
-        /// At this multiple of the quantization error, estimates are wrong by about 10%.
-        const ERROR_MULTIPLE: f32 = 6.0;
-        let (step, squared_norm) = unpack_factors(code[0].load_factors());
-        let error = ERROR_PER_COMPONENT * step * step * count_components(code.len()) as f32;
-        let scale = get_distance_scale(measure, squared_norm);
-        ERROR_MULTIPLE
-            * error
-            * if measure == Measure::InvertedL2 {
-                scale * scale
-            } else {
-                scale
-            }
-    }
-
-    /// Returns the largest estimate that a vector as near as that of `code` is likely to have.
-    /// `estimate` is the expected one, and the bound lies `margin` standard deviations above it. The
-    /// deviation is `observed_deviation` or that of the quantization, whichever is larger.
-    pub fn compute_estimate_bound(
-        &self,
-        code: &[CodeLine],
-        estimate: f32,
-        observed_deviation: f32,
-        margin: f32,
-    ) -> f32 {
-        let squared_gradient = if self.measure == Measure::InnerProduct {
-            self.squared_norm
-        } else {
-            4.0 * self.norm_weight * estimate.max(0.0)
-        };
-        let deviation = unpack_factors(code[0].load_factors()).0
-            * (ERROR_PER_COMPONENT * squared_gradient).sqrt();
-        let bound = estimate + margin * deviation.max(observed_deviation);
-        if self.measure == Measure::InnerProduct || bound.is_nan() {
-            bound
-        } else {
-            bound.max(Self::compute_noise_floor(code, self.measure))
-        }
+    /// Returns the estimate for a code with `factors` whose projection is orthogonal to the query's.
+    #[inline(always)]
+    pub(super) fn estimate_orthogonal_distance(&self, factors: Factors) -> f32 {
+        (self.offset + self.norm_weight * factors.get_total_squared_norm())
+            + self.residual_weight * factors.residual
     }
 
     /// Returns the least distance that a vector with the norm of `code` can have.
@@ -174,7 +151,9 @@ impl CodeQuery {
         if self.measure != Measure::InnerProduct {
             return 0.0;
         }
-        self.offset - (self.squared_norm * unpack_factors(code[0].load_factors()).1).sqrt()
+        let norms = [self.factors, Factors::from_code(code)]
+            .map(|factors| factors.get_total_squared_norm().sqrt());
+        self.offset - norms[0] * norms[1]
     }
 
     /// Replaces `estimates` with one estimate for each of `indexes`, whose codes `get_code` returns.
@@ -227,15 +206,16 @@ impl CodeQuery {
         dots: [i32; GROUP_SIZE],
         factors: [u32; GROUP_SIZE],
     ) -> [f32; GROUP_SIZE] {
-        let mut estimates = [0.0; GROUP_SIZE];
+        let (mut estimates, line_count) = ([0.0; GROUP_SIZE], self.weights.len());
         for lane in 0..GROUP_SIZE {
-            let (step, squared_norm) = unpack_factors(factors[lane]);
-            estimates[lane] = (self.offset + self.norm_weight * squared_norm)
-                + (self.dot_weight * step) * (dots[lane] as f32 - self.dot_origin);
+            let factors = Factors::from_bits(factors[lane], line_count);
+            estimates[lane] = self.estimate_orthogonal_distance(factors)
+                + (self.dot_weight * factors.step) * (dots[lane] as f32 - self.dot_origin);
         }
         if self.measure == Measure::InvertedL2 {
             for lane in 0..GROUP_SIZE {
-                estimates[lane] *= invert_squared_norm(unpack_factors(factors[lane]).1);
+                let factors = Factors::from_bits(factors[lane], line_count);
+                estimates[lane] *= invert_squared_norm(factors.get_total_squared_norm());
             }
         }
         estimates

@@ -212,6 +212,69 @@ fn estimate_distances_identically_and_closely_on_every_instruction_set() {
     }
 }
 
+/// The basis has 120 of 300 dimensions, so it misses most of each vector.
+#[test]
+fn bound_the_distances_outside_the_basis_identically_on_every_instruction_set() {
+    let mut rng = SmallRng::seed_from_u64(4);
+    let element_types = [
+        ElementType::Float32,
+        ElementType::Float16,
+        ElementType::BFloat16,
+    ];
+    for (metric, element_type) in METRICS.into_iter().zip(element_types) {
+        let format = VectorFormat {
+            element_type,
+            dimension: 300,
+        };
+        let mut generate_vectors = |count, offset| -> Vec<_> {
+            (0..count)
+                .map(|_| generate_vector(format, offset, &mut rng))
+                .collect()
+        };
+        let sample = generate_vectors(500, 0.0).concat();
+        let quantizer = TrainingSample::new(metric, format, &sample).train_quantizer(1);
+        let vectors = [0.0, 1.0, 50.0]
+            .map(|offset| generate_vectors(30, offset))
+            .concat();
+        let indexes: Vec<u32> = (0..vectors.len() as u32).collect();
+        for query_vector in vectors.iter().step_by(30) {
+            let bounds = compute_on_all_sets(|| {
+                let (mut scratch, mut query) = (EncodeScratch::default(), CodeQuery::default());
+                let lines: Vec<_> = vectors.iter().map(|_| CodeLine::default()).collect();
+                let get_code = |index: usize| &lines[index..=index];
+                quantizer.encode_vectors(&vectors.concat(), &mut scratch, get_code);
+                assert!(lines.chunks(1).all(crate::is_outside_basis));
+                quantizer.prepare_query(query_vector, metric, &mut scratch, &mut query);
+                let (mut estimates, mut predictions) =
+                    (Vec::new(), crate::DistancePredictions::default());
+                query.estimate_distances(
+                    &indexes,
+                    |index| get_code(index as usize),
+                    &mut estimates,
+                );
+                query.predict_distances(lines.chunks(1).zip(estimates.clone()), &mut predictions);
+                let compute_bounds = |index: usize| {
+                    // The rounding of the query's norm shifts all of its estimates alike.
+                    let noise =
+                        3.0 * predictions.noise_deviations[index] + 0.005 * estimates[index].abs();
+                    [
+                        estimates[index] - noise,
+                        predictions.compute_bound(index, 1.5) + noise,
+                    ]
+                };
+                (0..lines.len()).flat_map(compute_bounds).collect()
+            });
+            for (vector, [lower, upper]) in vectors.iter().zip(bounds.as_chunks().0) {
+                let distance = compute_distance(metric, format, query_vector, vector);
+                assert!(
+                    (lower..=upper).contains(&&distance),
+                    "{metric:?}: {distance} is not in {lower}..={upper}"
+                );
+            }
+        }
+    }
+}
+
 #[test]
 fn keep_keys_sorted_on_every_instruction_set() {
     compute_on_all_sets(|| {

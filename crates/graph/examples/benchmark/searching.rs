@@ -35,6 +35,7 @@ struct Measurement {
     distance_count: f64,
     expansion_count: f64,
     vector_count: f64,
+    exact_fraction: f64,
     searches_per_second: f64,
     cpu_us: f64,
 }
@@ -72,6 +73,7 @@ impl Workload<'_> {
                 distance_count,
                 expansion_count,
                 vector_count,
+                exact_fraction,
                 ..
             } = self.run_searches(query, Duration::ZERO);
             let runs: Vec<_> = (0..options.repeats)
@@ -84,7 +86,7 @@ impl Workload<'_> {
                 .collect();
             rates.sort_unstable();
             println!(
-                "{label}: effort {} slack {} recall {recall:.4} distances {distance_count:.0} expansions {expansion_count:.0} vectors {vector_count:.1} cpu_us {cpu_us:.1} searches/s {rates:?}",
+                "{label}: effort {} slack {} recall {recall:.4} distances {distance_count:.0} expansions {expansion_count:.0} vectors {vector_count:.1} exact {exact_fraction:.4} cpu_us {cpu_us:.1} searches/s {rates:?}",
                 query.effort, query.slack
             );
         }
@@ -96,7 +98,7 @@ impl Workload<'_> {
         let (next_index, start_time) = (AtomicUsize::new(0), Instant::now());
         let start_cpu_seconds = get_cpu_seconds();
         let thread_totals = rayon::broadcast(|_| {
-            let (mut scratch, mut totals) = (SearchScratch::default(), [0; 5]);
+            let (mut scratch, mut totals) = (SearchScratch::default(), [0; 6]);
             loop {
                 let first_index = next_index.fetch_add(CLAIMED_QUERY_COUNT, Relaxed);
                 if first_index >= self.queries.len() && start_time.elapsed() >= duration {
@@ -122,6 +124,7 @@ impl Workload<'_> {
                         costs.distance_count,
                         costs.expansion_count,
                         costs.vector_count,
+                        usize::from(costs.is_exact),
                     ];
                     totals
                         .iter_mut()
@@ -142,6 +145,7 @@ impl Workload<'_> {
             distance_count: sum_column(2) / search_count,
             expansion_count: sum_column(3) / search_count,
             vector_count: sum_column(4) / search_count,
+            exact_fraction: sum_column(5) / search_count,
             cpu_us: 1e6 * (get_cpu_seconds() - start_cpu_seconds) / search_count,
             searches_per_second: search_count / start_time.elapsed().as_secs_f64(),
         }

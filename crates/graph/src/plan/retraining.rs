@@ -7,6 +7,8 @@ use super::batch::Batch;
 use crate::TrainingOutcome;
 use crate::delta::QuantizerChange;
 use crate::header::Header;
+use crate::training::OUTSIDE_INSERT_WEIGHT;
+use vecgraft_distance::is_outside_basis;
 
 /// Slots encoded per batch that has inserts or deletes, and per batch that has none.
 const BUSY_RECODE_SLOT_COUNT: u32 = 64;
@@ -33,7 +35,9 @@ pub fn plan_quantizer_change(
 ) -> Option<QuantizerChange> {
     let (state, slot_count) = (&mut header.training, header.counts.slot_count);
     let insert_count = batch.inserts.len() as u32;
-    state.insert_countdown = state.insert_countdown.saturating_sub(insert_count);
+    let outside_weight = count_outside_inserts(batch).saturating_mul(OUTSIDE_INSERT_WEIGHT);
+    let weight = insert_count.saturating_add(outside_weight);
+    state.insert_countdown = state.insert_countdown.saturating_sub(weight);
     if batch.view.next_codes.is_some() {
         let step = match batch.is_idle() {
             true => IDLE_RECODE_SLOT_COUNT,
@@ -52,4 +56,13 @@ pub fn plan_quantizer_change(
     };
     *state = outcome.state;
     outcome.change.clone()
+}
+
+/// Counts the inserts that the basis of the current quantizer misses.
+fn count_outside_inserts(batch: &Batch<'_>) -> u32 {
+    let Some(codes) = &batch.view.codes else {
+        return 0;
+    };
+    let inserts = (0..batch.inserts.len() as u32).map(|index| batch.get_insert(index));
+    (inserts.filter(|&insert| is_outside_basis(batch.get_code(codes, insert)))).count() as u32
 }

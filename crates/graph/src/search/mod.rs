@@ -1,8 +1,9 @@
 //! Lock-free searches.
 //!
-//! Each search collects candidates by code and re-ranks them exactly. If the re-ranking shows that
-//! the codes could not tell the candidates apart, it collects them again by exact distance. So a
-//! coarse or outdated quantizer costs time and not recall.
+//! A search collects candidates by code, selects those whose error bounds reach the results, and
+//! measures them exactly in one round. Only if the bounds leave too many, or the exact distances
+//! refute them, does it collect candidates again by exact distance. So a coarse or outdated quantizer
+//! costs time and not recall.
 
 pub(crate) mod beam;
 pub(crate) mod filtered;
@@ -10,13 +11,14 @@ pub(crate) mod probe;
 mod ranking;
 mod scan;
 pub(crate) mod traversal;
+mod unfiltered;
+
+pub use ranking::Ranking;
 
 use crate::graph::View;
 use crate::{Graph, VectorSource};
-use beam::{BeamLimits, Candidate};
 use filtered::FilteredTraversal;
 use probe::{CodeProbe, ExactProbe, ExactScratch};
-use ranking::Ranking;
 use scan::Scan;
 use traversal::Traversal;
 use vecgraft_distance::{CodeQuery, EncodeScratch, Measure};
@@ -24,14 +26,18 @@ use vecgraft_model::NodeId;
 
 /// How far `slack` can widen a beam, as a multiple of `effort`.
 const MAX_SLACK_WIDENING: usize = 16;
-/// A query for which the widest beam is too narrow is answered by a scan of all codes, if they are at
-/// most this many times those that the traversal read. The scan then takes about 5 times as long.
-const MAX_RESCAN_RATIO: usize = 24;
-/// The slack is measured from the candidate at rank `result_count`, so dead nodes before it shorten
-/// the search. One per this many results costs about 0.01 of slack.
-const RESULTS_PER_DEAD_NODE: usize = 4;
-/// The re-ranking margin of a scan, in standard deviations.
-const SCAN_MARGIN: f32 = 4.0;
+/// The re-ranking margin of a traversal, in standard deviations: at least the first, plus the others
+/// for each unit of slack and of the logarithm of the beam width per result.
+const MIN_MARGIN: f32 = 0.7;
+const MARGIN_PER_SLACK: f32 = 2.0;
+const MARGIN_PER_LOG_WIDTH: f32 = 0.4;
+/// A scan uses this margin, at which re-ranking loses fewer than 1 in 10,000 results.
+const MAX_MARGIN: f32 = 4.0;
+/// The candidates that a scan keeps, and the factors by which it raises that count if their errors
+/// require it.
+const SCAN_WIDTH_PER_RESULT: usize = 4;
+const MIN_SCAN_WIDTH: usize = 256;
+const SCAN_WIDENINGS: [usize; 2] = [1, 16];
 
 #[derive(Clone, Copy, Default)]
 pub struct SearchQuery<'a> {
@@ -56,7 +62,8 @@ impl SearchQuery<'_> {
     /// The margin grows with the effort, so that effort alone can raise recall to any target.
     fn get_ranking_margin(&self) -> f32 {
         let relative_width = self.get_beam_width() as f32 / self.result_count.max(10) as f32;
-        0.7 + 0.55 * relative_width.ln().max(0.0) + 4.0 * self.slack
+        let width_margin = MARGIN_PER_LOG_WIDTH * ranking::approximate_logarithm(relative_width);
+        (MIN_MARGIN + width_margin + MARGIN_PER_SLACK * self.slack).min(MAX_MARGIN)
     }
 }
 
@@ -75,6 +82,8 @@ pub struct SearchCosts {
     pub expansion_count: usize,
     /// Full-precision vectors read.
     pub vector_count: usize,
+    /// Whether it had to collect its candidates by exact distance.
+    pub is_exact: bool,
 }
 
 /// Per-thread buffers, usable with any graph.
@@ -88,6 +97,7 @@ pub struct SearchScratch {
     scan: Scan,
     scanned_nodes: Vec<NodeId>,
     ranking: Ranking,
+    is_exact: bool,
 }
 
 impl SearchScratch {
@@ -96,129 +106,12 @@ impl SearchScratch {
             distance_count: self.traversal.distance_count,
             expansion_count: self.traversal.expanded_nodes.len(),
             vector_count: self.exact.read_count,
+            is_exact: self.is_exact,
         }
     }
 }
 
 impl Graph {
-    /// Returns up to `result_count` distinct live nodes, nearest first, already re-ranked with exact
-    /// distances. It returns fewer only if fewer are live, or if a concurrent `apply` interferes.
-    pub fn search<'s>(
-        &self,
-        query: SearchQuery<'_>,
-        vectors: &dyn VectorSource,
-        scratch: &'s mut SearchScratch,
-    ) -> &'s [Neighbor] {
-        if self.config.is_flat()
-            || query.result_count == 0
-            || !self.search_beam(query, vectors, scratch)
-        {
-            let filter = &mut |node: NodeId| Some(node) != query.excluded;
-            self.search_filtered(query, filter, usize::MAX, vectors, scratch);
-        } else if scratch.traversal.beam.is_saturated()
-            && let slot_count = self.get_counts().slot_count
-            && slot_count as usize <= MAX_RESCAN_RATIO * scratch.traversal.distance_count
-        {
-            let mut nodes = std::mem::take(&mut scratch.scanned_nodes);
-            let is_eligible =
-                |&node: &NodeId| self.rows.is_live(node.0) && Some(node) != query.excluded;
-            nodes.clear();
-            nodes.extend((0..slot_count).map(NodeId).filter(is_eligible));
-            self.scan(query, &nodes, vectors, scratch);
-            scratch.scanned_nodes = nodes;
-        }
-        &scratch.ranking.neighbors
-    }
-
-    /// Returns whether dead nodes among the nearest `candidates` have made the slack too small.
-    fn is_slack_shortened(&self, query: SearchQuery<'_>, candidates: &[Candidate]) -> bool {
-        let max_dead_count = query.result_count / RESULTS_PER_DEAD_NODE;
-        let nearest = (candidates.iter()).take(query.result_count.saturating_add(max_dead_count));
-        let dead_nodes = nearest.filter(|candidate| !self.rows.is_live(candidate.get_node()));
-        query.slack > 0.0 && dead_nodes.count() > max_dead_count
-    }
-
-    /// Returns `false` if dead nodes took up too much of the beam.
-    fn search_beam(
-        &self,
-        query: SearchQuery<'_>,
-        vectors: &dyn VectorSource,
-        scratch: &mut SearchScratch,
-    ) -> bool {
-        let (view, rows) = (self.view.load(), &self.rows);
-        self.prepare_query(&view, query.vector, self.config.metric, scratch);
-        let SearchScratch {
-            code_query,
-            exact,
-            traversal,
-            ranking,
-            ..
-        } = scratch;
-        let mut exact_probe = ExactProbe {
-            rows,
-            vectors,
-            scratch: exact,
-        };
-        let width = query.get_beam_width();
-        let mut limits = BeamLimits {
-            width,
-            max_width: width.saturating_mul(if query.slack > 0.0 {
-                MAX_SLACK_WIDENING
-            } else {
-                1
-            }),
-            result_count: query.result_count,
-            slack: query.slack,
-            least_distance: 0.0,
-        };
-        let excluded = query.excluded.map(|node| node.0);
-        let mut is_resolved = false;
-        if let Some(codes) = &view.codes {
-            let mut probe = CodeProbe {
-                rows,
-                codes,
-                query: code_query,
-            };
-            traversal.seed_from_entry_points(&mut probe, view.get_sampled_points());
-            if let Some(seed) = traversal.beam.get_candidates().first() {
-                limits.least_distance =
-                    code_query.compute_least_distance(codes.get_code(seed.get_node()));
-            }
-            traversal.traverse_links(&mut probe, rows, limits, excluded);
-            traversal.resume_from_entry_points(&mut probe, rows, view.get_long_points(), excluded);
-            let (candidates, margin) =
-                (traversal.beam.get_candidates(), query.get_ranking_margin());
-            is_resolved = ranking.rank_candidates(
-                candidates,
-                query.result_count,
-                margin,
-                &probe,
-                &mut exact_probe,
-            ) || traversal.beam.is_complete();
-        } else {
-            traversal.seed_from_entry_points(&mut exact_probe, view.get_sampled_points());
-        }
-        if !is_resolved {
-            traversal.traverse_links(&mut exact_probe, rows, limits, excluded);
-            if view.codes.is_none() {
-                let long_points = view.get_long_points();
-                traversal.resume_from_entry_points(&mut exact_probe, rows, long_points, excluded);
-            }
-            ranking.take_candidates(
-                traversal.beam.get_candidates(),
-                query.result_count,
-                &mut exact_probe,
-            );
-        }
-        ranking.remove_duplicates();
-        let expected_count = query
-            .result_count
-            .min(view.header.counts.live_count as usize);
-        ranking.neighbors.len() >= expected_count
-            && ranking.skipped_count <= width / 3
-            && !self.is_slack_shortened(query, traversal.beam.get_candidates())
-    }
-
     /// Returns the nearest live nodes among the distinct `nodes`, with exact distances. It ranks
     /// them by code and re-ranks those within the error margin, so recall is close to 1 but not
     /// guaranteed. Without codes, as in a flat graph, it is exact. `effort` is ignored.
@@ -229,47 +122,61 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> &'s [Neighbor] {
+        if query.result_count == 0 {
+            scratch.ranking.neighbors.clear();
+        } else if !self.select_scanned(query, nodes, scratch)
+            || !self.measure_selected(vectors, scratch)
+        {
+            scratch.is_exact = true;
+            let (rows, scan) = (&self.rows, &mut scratch.scan);
+            let probe = &mut ExactProbe {
+                rows,
+                vectors,
+                scratch: &mut scratch.exact,
+            };
+            let nodes = nodes.iter().map(|node| node.0);
+            scan.scan_nodes(probe, rows, nodes, query.result_count);
+            (scratch.ranking).take_candidates(&scan.candidates, query.result_count, probe);
+        }
+        &scratch.ranking.neighbors
+    }
+
+    /// Does the part of `scan` that needs no full vector. Returns `false` if the codes cannot select
+    /// the candidates.
+    fn select_scanned(
+        &self,
+        query: SearchQuery<'_>,
+        nodes: &[NodeId],
+        scratch: &mut SearchScratch,
+    ) -> bool {
         let (view, rows) = (self.view.load(), &self.rows);
         self.prepare_query(&view, query.vector, self.config.metric, scratch);
-        let SearchScratch {
-            code_query,
-            exact,
-            scan,
-            ranking,
-            ..
-        } = scratch;
-        let mut exact_probe = ExactProbe {
-            rows,
-            vectors,
-            scratch: exact,
+        let Some(codes) = &view.codes else {
+            return false;
         };
-        if query.result_count == 0 {
-            ranking.neighbors.clear();
-            return &ranking.neighbors;
-        }
-        let nodes = nodes.iter().map(|node| node.0);
-        let width = query.result_count.saturating_mul(4).saturating_add(256);
-        if let Some(codes) = &view.codes {
-            let mut probe = CodeProbe {
-                rows,
-                codes,
-                query: code_query,
-            };
-            scan.scan_nodes(&mut probe, rows, nodes.clone(), width);
-            if ranking.rank_candidates(
-                &scan.candidates,
-                query.result_count,
-                SCAN_MARGIN,
-                &probe,
-                &mut exact_probe,
-            ) || scan.candidates.len() < width
-            {
-                return &ranking.neighbors;
-            }
-        }
-        scan.scan_nodes(&mut exact_probe, rows, nodes, query.result_count);
-        ranking.take_candidates(&scan.candidates, query.result_count, &mut exact_probe);
-        &ranking.neighbors
+        let probe = &mut CodeProbe {
+            rows,
+            codes,
+            query: &scratch.code_query,
+        };
+        let (scan, ranking) = (&mut scratch.scan, &mut scratch.ranking);
+        let width = (query.result_count.saturating_mul(SCAN_WIDTH_PER_RESULT))
+            .saturating_add(MIN_SCAN_WIDTH);
+        SCAN_WIDENINGS.into_iter().any(|widening| {
+            let width = width.saturating_mul(widening);
+            scan.scan_nodes(probe, rows, nodes.iter().map(|node| node.0), width);
+            ranking.select_candidates(&scan.candidates, query.result_count, MAX_MARGIN, probe)
+                || scan.candidates.len() < width
+        })
+    }
+
+    /// Returns `false` if the exact distances of the selected candidates refute the selection.
+    fn measure_selected(&self, vectors: &dyn VectorSource, scratch: &mut SearchScratch) -> bool {
+        scratch.ranking.measure_selected(&mut ExactProbe {
+            rows: &self.rows,
+            vectors,
+            scratch: &mut scratch.exact,
+        })
     }
 
     pub(crate) fn prepare_query(
@@ -281,6 +188,7 @@ impl Graph {
     ) {
         let measure = measure.into();
         (scratch.exact.read_count, scratch.traversal.distance_count) = (0, 0);
+        scratch.is_exact = false;
         scratch
             .exact
             .query

@@ -1,34 +1,211 @@
-//! Re-ranks candidates with exact distances.
+//! Turns candidates with estimated distances into results, with one round of exact distances.
 //!
-//! The errors seen on the first candidates decide how many more to read, so the depth adapts to the
-//! query.
+//! The first step selects, from the codes alone, each candidate whose lower bound is below the upper
+//! bound of the last result. The second takes their exact distances, and checks the bounds against
+//! them. Margins are in standard deviations of a candidate's predicted distance;
+//! `journal/code-error-bounds.md` has the measurements behind them.
 
 use super::Neighbor;
 use super::beam::Candidate;
 use super::probe::{CodeProbe, ExactProbe, Probe};
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use vecgraft_distance::DistancePredictions;
 use vecgraft_model::NodeId;
 
-/// The fewest candidates from which the error is estimated.
-const MIN_SAMPLE_COUNT: usize = 8;
+/// The margin of the last result's upper bound. It is small because the errors of several
+/// candidates average out in it.
+const RESULT_MARGIN: f32 = 0.5;
+/// The last candidates stand for the nodes that are not in the list. The list is too short if half
+/// of them are within `TAIL_MARGIN` of the last result.
+const TAIL_LENGTH: usize = 8;
+const TAIL_MARGIN: f32 = 1.0;
+/// Usually this many candidates for each result, or this many in all, are within `DENSITY_MARGIN` of
+/// the last result.
+const USUAL_COUNT_PER_RESULT: f32 = 2.5;
+const MIN_USUAL_COUNT: f32 = 25.0;
+const DENSITY_MARGIN: f32 = 2.0;
+/// The fewest exact distances against which the predictions are checked.
+const MIN_SELECTED_COUNT: usize = 8;
+/// An excluded candidate is doubtful if, by the observed errors, less than this fraction of the
+/// margins separates it from the last result.
+const MIN_CONFIRMED_MARGIN_FRACTION: f32 = 0.25;
+/// One doubtful candidate for this many results is chance. More refute the predictions.
+const RESULTS_PER_DOUBTFUL_CANDIDATE: usize = 5;
 
+/// A search between its traversal and its exact distances. It is reusable without allocation.
 #[derive(Default)]
 pub struct Ranking {
     /// Live nodes, nearest first.
-    pub neighbors: Vec<Neighbor>,
+    pub(crate) neighbors: Vec<Neighbor>,
     /// Candidates that the last call skipped because they were not live.
-    pub skipped_count: usize,
+    pub(crate) skipped_count: usize,
+    result_count: usize,
+    margin: f32,
+    /// One for each candidate.
+    predictions: DistancePredictions,
+    /// The lowest upper bounds of live candidates, in the order of their distances.
+    upper_bounds: BinaryHeap<Candidate>,
+    /// The selected nodes, with their indexes among the candidates and their exact distances.
     nodes: Vec<u32>,
-    estimates: Vec<f32>,
+    selected_indexes: Vec<usize>,
     distances: Vec<f32>,
+    excluded_indexes: Vec<usize>,
 }
 
 impl Ranking {
-    /// Keeps the nearest `result_count` live nodes among `candidates`, which are sorted by estimate.
-    /// It reads those within `margin` standard deviations of the error from the last result.
+    /// Returns the nodes whose exact distances `rank_selected` needs.
+    pub fn get_selected_nodes(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.nodes.iter().copied().map(NodeId)
+    }
+
+    /// Returns the results, nearest first, or `None` if `distances` refute the codes' predictions, so
+    /// that a result may be among the other nodes. Panics unless there is one distance for each
+    /// selected node.
+    pub fn rank_selected(&mut self, distances: &[f32]) -> Option<&[Neighbor]> {
+        assert_eq!(
+            distances.len(),
+            self.nodes.len(),
+            "distances.len() must equal the selected count"
+        );
+        self.distances.clear();
+        self.distances.extend(distances);
+        self.rank_measured().then_some(&self.neighbors)
+    }
+
+    /// Like `rank_selected` with the distances of `probe`. It fills `neighbors` in either case.
+    pub(crate) fn measure_selected(&mut self, probe: &mut ExactProbe<'_>) -> bool {
+        probe.measure_nodes(&self.nodes, &mut self.distances);
+        self.rank_measured()
+    }
+
+    /// Selects the live `candidates` that can be among the nearest `result_count`, which is not 0.
+    /// `candidates` are sorted by estimate.
     ///
-    /// Returns `false` if even the last candidate was that close, so that a nearer node may have been
-    /// left out of `candidates`.
-    pub fn rank_candidates(
+    /// Returns `false` if the last candidates can be too, so that a result may be missing from the
+    /// list.
+    pub(crate) fn select_candidates(
+        &mut self,
+        candidates: &[Candidate],
+        result_count: usize,
+        margin: f32,
+        probe: &CodeProbe<'_>,
+    ) -> bool {
+        (self.result_count, self.margin, self.skipped_count) = (result_count, margin, 0);
+        // About this many states are read below.
+        for candidate in candidates.iter().take(result_count.saturating_mul(3)) {
+            probe.rows.prefetch_state(candidate.get_node());
+        }
+        let get_code = probe.codes.create_code_getter();
+        let estimates = (candidates.iter())
+            .map(|candidate| (get_code(candidate.get_node()), candidate.get_distance()));
+        (probe.query).predict_distances(estimates, &mut self.predictions);
+        let result_bound = self.compute_result_bound(candidates, probe);
+        let noise_margin = self.compute_noise_margin(result_bound);
+        let predictions = &self.predictions;
+        // A bound that is NaN excludes nothing.
+        let is_beyond_result = |index: usize, margin: f32| {
+            predictions.compute_bound(index, -margin)
+                > result_bound + noise_margin * predictions.noise_deviations[index]
+        };
+
+        self.nodes.clear();
+        self.selected_indexes.clear();
+        self.excluded_indexes.clear();
+        // The residuals of a group with a mean of its own are parallel, as the estimates assume. So
+        // a candidate must be beyond the last result by its estimate too.
+        let mut estimate_bound = f32::INFINITY;
+        for (index, candidate) in candidates.iter().enumerate() {
+            let (estimate, noise) = (
+                candidate.get_distance(),
+                predictions.noise_deviations[index],
+            );
+            if is_beyond_result(index, margin)
+                && estimate - margin * noise > estimate_bound
+                && self.nodes.len() >= MIN_SELECTED_COUNT
+            {
+                self.excluded_indexes.push(index);
+            } else if probe.rows.is_live(candidate.get_node()) {
+                self.nodes.push(candidate.get_node());
+                self.selected_indexes.push(index);
+                if self.nodes.len() == result_count {
+                    estimate_bound = estimate;
+                }
+            } else {
+                self.skipped_count += 1;
+            }
+        }
+        let tail = candidates.len().saturating_sub(TAIL_LENGTH)..candidates.len();
+        let tail_length = tail.len();
+        2 * tail
+            .filter(|&index| is_beyond_result(index, TAIL_MARGIN))
+            .count()
+            > tail_length
+    }
+
+    /// Returns an upper bound for the distance of the last result.
+    fn compute_result_bound(&mut self, candidates: &[Candidate], probe: &CodeProbe<'_>) -> f32 {
+        self.upper_bounds.clear();
+        let mut result_bound = f32::INFINITY;
+        for (index, candidate) in candidates.iter().enumerate() {
+            let bound = self.predictions.compute_bound(index, RESULT_MARGIN);
+            if bound < result_bound && probe.rows.is_live(candidate.get_node()) {
+                self.upper_bounds.push(Candidate::new(0, bound));
+                if self.upper_bounds.len() > self.result_count {
+                    self.upper_bounds.pop();
+                }
+                if self.upper_bounds.len() == self.result_count
+                    && let Some(last) = self.upper_bounds.peek()
+                {
+                    result_bound = last.get_distance();
+                }
+            }
+        }
+        result_bound
+    }
+
+    /// Returns a further margin, in noise deviations, for candidates that are denser than usual. The
+    /// first of many near-duplicates are those with the most negative noise, which makes
+    /// `result_bound` too low.
+    fn compute_noise_margin(&self, result_bound: f32) -> f32 {
+        let close_count = (0..self.predictions.means.len())
+            .filter(|&index| self.predictions.compute_bound(index, -DENSITY_MARGIN) <= result_bound)
+            .count();
+        let usual_count = (USUAL_COUNT_PER_RESULT * self.result_count as f32).max(MIN_USUAL_COUNT);
+        approximate_logarithm(close_count as f32 / usual_count)
+    }
+
+    /// Fills `neighbors`. Returns whether the errors of the predictions leave the excluded candidates
+    /// beyond the last result.
+    fn rank_measured(&mut self) -> bool {
+        self.collect_neighbors(self.result_count);
+        let Some(last) = self.neighbors.get(self.result_count - 1) else {
+            return true;
+        };
+        let DistancePredictions {
+            means, deviations, ..
+        } = &self.predictions;
+        let (mut error_sum, mut error_square_sum) = (0.0, 0.0);
+        for (&index, distance) in self.selected_indexes.iter().zip(&self.distances) {
+            let error = (distance - means[index]) / deviations[index].max(f32::MIN_POSITIVE);
+            error_sum += error;
+            error_square_sum += error * error;
+        }
+        let error_count = self.distances.len() as f32;
+        let mean = error_sum / error_count;
+        let deviation = (error_square_sum / error_count - mean * mean).abs().sqrt();
+        let least_margin = MIN_CONFIRMED_MARGIN_FRACTION * (self.margin + RESULT_MARGIN);
+        let least_error = mean - least_margin * deviation;
+        let confirmed_count = (self.excluded_indexes.iter())
+            .filter(|&&index| self.predictions.compute_bound(index, least_error) >= last.distance)
+            .count();
+        self.excluded_indexes.len() - confirmed_count
+            <= self.result_count / RESULTS_PER_DOUBTFUL_CANDIDATE
+    }
+
+    /// Runs both steps. Returns `false` if a nearer node may be missing from `candidates`; the
+    /// results are the nearest of the list all the same.
+    pub(crate) fn rank_candidates(
         &mut self,
         candidates: &[Candidate],
         result_count: usize,
@@ -36,108 +213,64 @@ impl Ranking {
         code_probe: &CodeProbe<'_>,
         probe: &mut ExactProbe<'_>,
     ) -> bool {
-        self.neighbors.clear();
-        self.skipped_count = 0;
-        let (mut error_sum, mut error_square_sum, mut sample_count) = (0.0, 0.0, 0.0);
-        let (mut rest, mut estimate_bound) = (candidates, f32::INFINITY);
-        // About this many are read, in steps that would each wait for their states.
-        for candidate in candidates.iter().take(result_count.saturating_mul(3)) {
-            probe.prefetch_node(candidate.get_node());
+        let is_list_sufficient =
+            self.select_candidates(candidates, result_count, margin, code_probe);
+        if self.measure_selected(probe) {
+            return is_list_sufficient;
         }
-        loop {
-            let step_count = if self.neighbors.len() < result_count {
-                result_count.max(MIN_SAMPLE_COUNT) - self.neighbors.len()
-            } else {
-                // Half at a time, because each result can tighten the bound.
-                let close_count =
-                    rest.partition_point(|candidate| candidate.get_distance() <= estimate_bound);
-                close_count.min(close_count.div_ceil(2).max(4))
-            };
-            if step_count == 0 || rest.is_empty() {
-                return candidates
-                    .last()
-                    .is_some_and(|last| last.get_distance() > estimate_bound);
-            }
-            let step_candidates;
-            (step_candidates, rest) = rest.split_at(step_count.min(rest.len()));
-            self.measure_live_nodes(step_candidates, probe);
-            for (&distance, &estimate) in self.distances.iter().zip(&self.estimates) {
-                let error = f64::from(estimate) - f64::from(distance);
-                error_sum += error;
-                error_square_sum += error * error;
-                sample_count += 1.0;
-            }
-            self.keep_nearest(result_count);
-            if let Some(last) = self.neighbors.get(result_count - 1) {
-                let mean = error_sum / sample_count;
-                let deviation = (error_square_sum / sample_count - mean * mean).abs().sqrt();
-                let code = code_probe.codes.get_code(last.node.0);
-                // Near-duplicates share one error, so the sample alone can understate the deviation.
-                let bound = code_probe.query.compute_estimate_bound(
-                    code,
-                    last.distance + mean as f32,
-                    deviation as f32,
-                    margin,
-                );
-                estimate_bound = if bound.is_nan() { f32::INFINITY } else { bound };
-            }
-        }
+        self.take_candidates(candidates, candidates.len(), probe);
+        self.neighbors.truncate(result_count);
+        false
     }
 
     /// Keeps the nearest `result_count` live nodes among `candidates`, which are sorted by exact
     /// distance. They are measured again because a candidate lacks the distance's lowest bit.
-    pub fn take_candidates(
+    pub(crate) fn take_candidates(
         &mut self,
         candidates: &[Candidate],
         result_count: usize,
         probe: &mut ExactProbe<'_>,
     ) {
-        self.neighbors.clear();
-        self.skipped_count = 0;
-        let mut rest = candidates;
-        while self.neighbors.len() < result_count && !rest.is_empty() {
-            let step_candidates;
-            (step_candidates, rest) =
-                rest.split_at((result_count - self.neighbors.len()).min(rest.len()));
-            self.measure_live_nodes(step_candidates, probe);
-        }
-        self.keep_nearest(result_count);
-    }
-
-    fn measure_live_nodes(&mut self, candidates: &[Candidate], probe: &mut ExactProbe<'_>) {
         self.nodes.clear();
-        self.estimates.clear();
-        for candidate in candidates
-            .iter()
-            .filter(|candidate| probe.rows.is_live(candidate.get_node()))
-        {
-            self.nodes.push(candidate.get_node());
-            self.estimates.push(candidate.get_distance());
+        self.skipped_count = 0;
+        for candidate in candidates {
+            if self.nodes.len() == result_count {
+                break;
+            }
+            match probe.rows.is_live(candidate.get_node()) {
+                true => self.nodes.push(candidate.get_node()),
+                false => self.skipped_count += 1,
+            }
         }
-        self.skipped_count += candidates.len() - self.nodes.len();
         probe.measure_nodes(&self.nodes, &mut self.distances);
-        let measured = self.nodes.iter().zip(&self.distances);
-        self.neighbors
-            .extend(measured.map(|(&node, &distance)| Neighbor {
-                node: NodeId(node),
-                distance,
-            }));
+        self.collect_neighbors(result_count);
     }
 
-    fn keep_nearest(&mut self, result_count: usize) {
-        self.neighbors.sort_unstable_by(|left, right| {
-            left.distance
-                .total_cmp(&right.distance)
-                .then(left.node.cmp(&right.node))
-        });
-        self.neighbors.truncate(result_count);
+    /// Makes `neighbors` of the nearest `result_count` of `nodes`.
+    fn collect_neighbors(&mut self, result_count: usize) {
+        let create_neighbor = |(&node, &distance)| Neighbor {
+            node: NodeId(node),
+            distance,
+        };
+        let neighbors = &mut self.neighbors;
+        neighbors.clear();
+        neighbors.extend(self.nodes.iter().zip(&self.distances).map(create_neighbor));
+        neighbors.sort_unstable_by(compare_neighbors);
+        neighbors.truncate(result_count);
+        // A node can be admitted twice if its slot is reused during a search.
+        neighbors.sort_unstable_by_key(|neighbor| neighbor.node);
+        neighbors.dedup_by_key(|neighbor| neighbor.node);
+        neighbors.sort_unstable_by(compare_neighbors);
     }
+}
 
-    /// Removes repeated nodes. A node can be admitted twice if its slot is reused during a search.
-    pub fn remove_duplicates(&mut self) {
-        self.neighbors
-            .sort_unstable_by_key(|neighbor| neighbor.node);
-        self.neighbors.dedup_by_key(|neighbor| neighbor.node);
-        self.keep_nearest(usize::MAX);
-    }
+fn compare_neighbors(left: &Neighbor, right: &Neighbor) -> Ordering {
+    (left.distance.total_cmp(&right.distance)).then(left.node.cmp(&right.node))
+}
+
+/// Returns the natural logarithm of `value` within 0.06, or 0 if `value` is below 1. Unlike `ln`, it
+/// gives the same bits on every platform.
+pub(super) fn approximate_logarithm(value: f32) -> f32 {
+    let bits = value.max(1.0).to_bits() - 1.0_f32.to_bits();
+    bits as f32 * (std::f32::consts::LN_2 / (1 << (f32::MANTISSA_DIGITS - 1)) as f32)
 }

@@ -1,0 +1,157 @@
+//! The error of an estimate, from the factors of the query and of the code alone.
+//!
+//! An estimate errs by the quantization of the components, by the rounding of the factors, and by the
+//! unknown angle between the two residuals. `journal/code-error-bounds.md` has the measurements behind
+//! the constants.
+
+use super::factors::Factors;
+use super::query::get_distance_scale;
+use super::{CodeLine, CodeQuery, RESIDUAL_TOLERANCE, count_components};
+use crate::{Measure, run_vectorized};
+
+/// The mean squared error of the 16 levels of a component, in squared steps.
+const ERROR_PER_COMPONENT: f32 = 0.103;
+/// Among near neighbors in text embeddings, the cosine of the residuals is the squared cosine of the
+/// projections, with this standard deviation.
+const RESIDUAL_COSINE_DEVIATION: f32 = 0.13;
+/// The relative standard deviations that rounding gives to a step, a squared norm and a residual.
+const STEP_ROUNDING_DEVIATION: f32 = 0.002;
+const NORM_ROUNDING_DEVIATION: f32 = 0.002;
+const RESIDUAL_ROUNDING_DEVIATION: f32 = 0.01;
+/// At these multiples of a code's squared quantization error and of its squared residual, estimates
+/// are wrong by about 10%.
+const QUANTIZATION_FLOOR_MULTIPLE: f32 = 6.0;
+const RESIDUAL_FLOOR_MULTIPLE: f32 = 2.0;
+/// Shares of a vector's squared norm in its residual. Up to the first, `RESIDUAL_COSINE_DEVIATION`
+/// holds: it covers 98% of text embeddings. From the second on the vector is outside the basis, and
+/// the cosine can have any value from 0 to 1.
+const TYPICAL_RESIDUAL_SHARE: f32 = 0.2;
+const OUTSIDE_RESIDUAL_SHARE: f32 = 0.35;
+/// The mean and the deviation of a cosine that can have any value from 0 to 1.
+const UNKNOWN_COSINE: f32 = 0.5;
+
+/// Returns whether the quantizer's basis misses much of the vector of `code`.
+pub fn is_outside_basis(code: &[CodeLine]) -> bool {
+    compute_residual_share(Factors::from_code(code)) > OUTSIDE_RESIDUAL_SHARE
+}
+
+#[inline(always)]
+fn compute_residual_share(factors: Factors) -> f32 {
+    factors.residual * factors.residual / factors.get_total_squared_norm().max(f32::MIN_POSITIVE)
+}
+
+/// What the codes predict for the exact distances of a list of nodes. It is reusable without
+/// allocation.
+#[derive(Default)]
+pub struct DistancePredictions {
+    pub means: Vec<f32>,
+    /// Standard deviations.
+    pub deviations: Vec<f32>,
+    /// The parts of `deviations` that quantization and rounding cause.
+    pub noise_deviations: Vec<f32>,
+    factor_bits: Vec<u32>,
+}
+
+impl DistancePredictions {
+    /// Returns the distance that is `deviation_count` standard deviations above the mean at `index`.
+    #[inline(always)]
+    pub fn compute_bound(&self, index: usize, deviation_count: f32) -> f32 {
+        self.means[index] + deviation_count * self.deviations[index]
+    }
+}
+
+impl CodeQuery {
+    /// Replaces `predictions` by one for each pair of a code and its estimate. The measure must be
+    /// that of a metric.
+    #[inline]
+    pub fn predict_distances<'a>(
+        &self,
+        estimates: impl Iterator<Item = (&'a [CodeLine], f32)>,
+        predictions: &mut DistancePredictions,
+    ) {
+        let DistancePredictions {
+            means,
+            deviations,
+            noise_deviations,
+            factor_bits,
+        } = predictions;
+        means.clear();
+        factor_bits.clear();
+        for (code, estimate) in estimates {
+            means.push(estimate);
+            factor_bits.push(code[0].load_factors());
+        }
+        deviations.resize(means.len(), 0.0);
+        noise_deviations.resize(means.len(), 0.0);
+        run_vectorized(
+            #[inline(always)]
+            || {
+                let line_count = self.weights.len();
+                let outputs = means.iter_mut().zip(deviations).zip(noise_deviations);
+                for (((mean, deviation), noise_deviation), &bits) in outputs.zip(&*factor_bits) {
+                    (*mean, *deviation, *noise_deviation) =
+                        self.predict_distance(Factors::from_bits(bits, line_count), *mean);
+                }
+            },
+        );
+    }
+
+    /// Returns the mean, the deviation and the noise deviation of the distance whose estimate is
+    /// `estimate`.
+    #[inline(always)]
+    fn predict_distance(&self, factors: Factors, estimate: f32) -> (f32, f32, f32) {
+        // The query's terms are in units of the distance for each unit of the vector's norm.
+        let query_norm = self.dot_scale * self.factors.squared_norm.sqrt();
+        let projection_range = query_norm * factors.squared_norm.sqrt();
+        let dot = self.estimate_orthogonal_distance(factors) - estimate;
+        let cosine = (dot / projection_range.max(f32::MIN_POSITIVE)).clamp(-1.0, 1.0);
+
+        let share = (compute_residual_share(self.factors) * compute_residual_share(factors)).sqrt();
+        let outside_weight = ((share - TYPICAL_RESIDUAL_SHARE)
+            / (OUTSIDE_RESIDUAL_SHARE - TYPICAL_RESIDUAL_SHARE))
+            .clamp(0.0, 1.0);
+        let blend = |typical: f32| typical + outside_weight * (UNKNOWN_COSINE - typical);
+        let residual_range = self.dot_scale * self.factors.residual * factors.residual;
+        let mean = estimate + residual_range * (1.0 - blend(cosine * cosine.max(0.0)));
+
+        // The quantization error is orthogonal to the vector.
+        let quantization_deviation =
+            query_norm * factors.step * (ERROR_PER_COMPONENT * (1.0 - cosine * cosine)).sqrt();
+        let residual_deviation = blend(RESIDUAL_COSINE_DEVIATION)
+            * self.dot_scale
+            * compute_max_residual(self.factors)
+            * compute_max_residual(factors);
+        let residual_slope =
+            2.0 * self.norm_weight * factors.residual - self.dot_scale * self.factors.residual;
+        let rounding_deviation = STEP_ROUNDING_DEVIATION * projection_range
+            + NORM_ROUNDING_DEVIATION * self.norm_weight * factors.squared_norm
+            + RESIDUAL_ROUNDING_DEVIATION * factors.residual * residual_slope.abs()
+            + f32::EPSILON * estimate.abs();
+        // The squares of these terms can overflow or underflow an `f32`.
+        let square = |deviation: f32| f64::from(deviation) * f64::from(deviation);
+        let noise_variance = square(quantization_deviation) + square(rounding_deviation);
+        let variance = noise_variance + square(residual_deviation);
+        (mean, variance.sqrt() as f32, noise_variance.sqrt() as f32)
+    }
+
+    /// Returns the estimated distance from the vector of `code` below which estimates are mostly
+    /// noise, under any measure but the inner product.
+    pub fn compute_noise_floor(code: &[CodeLine], measure: Measure) -> f32 {
+        let factors = Factors::from_code(code);
+        let component_error = ERROR_PER_COMPONENT * factors.step * factors.step;
+        let floor =
+            QUANTIZATION_FLOOR_MULTIPLE * component_error * count_components(code.len()) as f32
+                + RESIDUAL_FLOOR_MULTIPLE * factors.residual * factors.residual;
+        let scale = get_distance_scale(measure, factors.get_total_squared_norm());
+        match measure {
+            Measure::InvertedL2 => floor * scale * scale,
+            _ => floor * scale,
+        }
+    }
+}
+
+/// Returns the residual including the part that the encoding cannot detect.
+#[inline(always)]
+fn compute_max_residual(factors: Factors) -> f32 {
+    (factors.residual * factors.residual + RESIDUAL_TOLERANCE * factors.squared_norm).sqrt()
+}

@@ -1,0 +1,230 @@
+//! Searches among all live nodes.
+//!
+//! Invariant: `traverse_codes` reads no full vector, and all that it decides depends on links, states
+//! and codes alone. So a node that gets the exact distances from elsewhere gives the same answer.
+
+use super::beam::{BeamLimits, Candidate};
+use super::probe::{CodeProbe, ExactProbe};
+use super::{MAX_SLACK_WIDENING, Neighbor, Ranking, SearchQuery, SearchScratch};
+use crate::graph::View;
+use crate::{Graph, VectorSource};
+use vecgraft_model::NodeId;
+
+/// A query for which the widest beam is too narrow is answered by a scan of all codes, if they are at
+/// most this many times those that the traversal read. The scan then takes about 5 times as long.
+const MAX_RESCAN_RATIO: usize = 24;
+/// The slack is measured from the candidate at rank `result_count`, so dead nodes before it shorten
+/// the search. One per this many results costs about 0.01 of slack.
+const RESULTS_PER_DEAD_NODE: usize = 4;
+/// A beam is not used if one in this many of its nodes is a dead candidate for the results.
+const WIDTH_PER_DEAD_NODE: usize = 3;
+
+/// What remains to be done after a traversal.
+#[derive(Clone, Copy, PartialEq)]
+enum NextStep {
+    /// The ranking has the candidates.
+    Finish,
+    /// The codes cannot tell more nodes apart than the widest beam holds, or there are none.
+    TraverseVectors,
+    /// Dead nodes took up too much of the beam.
+    TraverseLiveNodes,
+    ScanAllNodes,
+}
+
+impl Graph {
+    /// Returns up to `result_count` distinct live nodes, nearest first, already re-ranked with exact
+    /// distances. It returns fewer only if fewer are live, or if a concurrent `apply` interferes.
+    pub fn search<'s>(
+        &self,
+        query: SearchQuery<'_>,
+        vectors: &dyn VectorSource,
+        scratch: &'s mut SearchScratch,
+    ) -> &'s [Neighbor] {
+        let view = self.view.load();
+        let mut search = BeamSearch::new(self, &view, query);
+        let mut step = search.traverse_codes(scratch);
+        if step == NextStep::Finish && !self.measure_selected(vectors, scratch)
+            || step == NextStep::TraverseVectors
+        {
+            step = search.traverse_vectors(vectors, scratch);
+        }
+        match step {
+            NextStep::TraverseLiveNodes => {
+                let filter = &mut |node: NodeId| Some(node) != query.excluded;
+                self.search_filtered(query, filter, usize::MAX, vectors, scratch);
+            }
+            NextStep::ScanAllNodes => search.scan_live_nodes(scratch, |nodes, scratch| {
+                self.scan(query, nodes, vectors, scratch);
+            }),
+            _ => {}
+        }
+        &scratch.ranking.neighbors
+    }
+
+    /// Does the part of `search` that needs no full vector. The result lists the nodes whose exact
+    /// distances complete it. Returns `None` if one round of exact distances is not enough.
+    pub fn select_candidates<'s>(
+        &self,
+        query: SearchQuery<'_>,
+        scratch: &'s mut SearchScratch,
+    ) -> Option<&'s mut Ranking> {
+        let view = self.view.load();
+        let mut search = BeamSearch::new(self, &view, query);
+        let is_selected = match search.traverse_codes(scratch) {
+            NextStep::ScanAllNodes => search.scan_live_nodes(scratch, |nodes, scratch| {
+                self.select_scanned(query, nodes, scratch)
+            }),
+            step => step == NextStep::Finish,
+        };
+        is_selected.then_some(&mut scratch.ranking)
+    }
+}
+
+struct BeamSearch<'a> {
+    graph: &'a Graph,
+    view: &'a View,
+    query: SearchQuery<'a>,
+    limits: BeamLimits,
+}
+
+impl<'a> BeamSearch<'a> {
+    fn new(graph: &'a Graph, view: &'a View, query: SearchQuery<'a>) -> Self {
+        let width = query.get_beam_width();
+        let widening = if query.slack > 0.0 {
+            MAX_SLACK_WIDENING
+        } else {
+            1
+        };
+        let limits = BeamLimits {
+            width,
+            max_width: width.saturating_mul(widening),
+            result_count: query.result_count,
+            slack: query.slack,
+            least_distance: 0.0,
+        };
+        Self {
+            graph,
+            view,
+            query,
+            limits,
+        }
+    }
+
+    /// Doubles the beam until its last nodes are beyond the results by more than their errors.
+    fn traverse_codes(&mut self, scratch: &mut SearchScratch) -> NextStep {
+        let (graph, view, query) = (self.graph, self.view, self.query);
+        if graph.config.is_flat() || query.result_count == 0 {
+            return NextStep::TraverseLiveNodes;
+        }
+        graph.prepare_query(view, query.vector, graph.config.metric, scratch);
+        let Some(codes) = &view.codes else {
+            return NextStep::TraverseVectors;
+        };
+        let (rows, excluded) = (&graph.rows, query.excluded.map(|node| node.0));
+        let probe = &mut CodeProbe {
+            rows,
+            codes,
+            query: &scratch.code_query,
+        };
+        (scratch.traversal).seed_from_entry_points(probe, view.get_sampled_points());
+        if let Some(seed) = scratch.traversal.beam.get_candidates().first() {
+            let code = codes.get_code(seed.get_node());
+            self.limits.least_distance = probe.query.compute_least_distance(code);
+        }
+        let (mut limits, margin) = (self.limits, query.get_ranking_margin());
+        let max_width = limits.width.saturating_mul(MAX_SLACK_WIDENING);
+        loop {
+            let traversal = &mut scratch.traversal;
+            traversal.traverse_links(probe, rows, limits, excluded);
+            traversal.resume_from_entry_points(probe, rows, view.get_long_points(), excluded);
+            let candidates = traversal.beam.get_candidates();
+            let is_wide_enough =
+                (scratch.ranking).select_candidates(candidates, query.result_count, margin, probe)
+                    || traversal.beam.is_complete();
+            let candidate_count = candidates.len();
+            let step = self.check_beam(scratch);
+            if is_wide_enough || step == NextStep::TraverseLiveNodes {
+                return step;
+            }
+            if limits.width.max(candidate_count) >= max_width {
+                return NextStep::TraverseVectors;
+            }
+            limits.width = (2 * limits.width.max(candidate_count)).min(max_width);
+            limits.max_width = limits.max_width.max(limits.width);
+        }
+    }
+
+    /// Continues from the beam of `traverse_codes`, and leaves the results in the ranking.
+    fn traverse_vectors(
+        &self,
+        vectors: &dyn VectorSource,
+        scratch: &mut SearchScratch,
+    ) -> NextStep {
+        scratch.is_exact = true;
+        let (view, traversal) = (self.view, &mut scratch.traversal);
+        let (rows, excluded) = (&self.graph.rows, self.query.excluded.map(|node| node.0));
+        let probe = &mut ExactProbe {
+            rows,
+            vectors,
+            scratch: &mut scratch.exact,
+        };
+        if view.codes.is_none() {
+            traversal.seed_from_entry_points(probe, view.get_sampled_points());
+        }
+        traversal.traverse_links(probe, rows, self.limits, excluded);
+        if view.codes.is_none() {
+            traversal.resume_from_entry_points(probe, rows, view.get_long_points(), excluded);
+        }
+        let candidates = traversal.beam.get_candidates();
+        (scratch.ranking).take_candidates(candidates, self.query.result_count, probe);
+        self.check_beam(scratch)
+    }
+
+    /// Decides whether the nodes that the ranking took from the beam can make the results.
+    fn check_beam(&self, scratch: &SearchScratch) -> NextStep {
+        let (traversal, counts) = (&scratch.traversal, self.view.header.counts);
+        let selected_count = scratch.ranking.get_selected_nodes().len();
+        let max_skipped_count = self.limits.width.max(selected_count) / WIDTH_PER_DEAD_NODE;
+        if selected_count < self.query.result_count.min(counts.live_count as usize)
+            || scratch.ranking.skipped_count > max_skipped_count
+            || self.is_slack_shortened(traversal.beam.get_candidates())
+        {
+            NextStep::TraverseLiveNodes
+        } else if traversal.beam.is_saturated()
+            && counts.slot_count as usize <= MAX_RESCAN_RATIO * traversal.distance_count
+        {
+            NextStep::ScanAllNodes
+        } else {
+            NextStep::Finish
+        }
+    }
+
+    /// Returns whether dead nodes among the nearest `candidates` have made the slack too small.
+    fn is_slack_shortened(&self, candidates: &[Candidate]) -> bool {
+        let (query, rows) = (self.query, &self.graph.rows);
+        let max_dead_count = query.result_count / RESULTS_PER_DEAD_NODE;
+        let nearest = (candidates.iter()).take(query.result_count.saturating_add(max_dead_count));
+        let dead_nodes = nearest.filter(|candidate| !rows.is_live(candidate.get_node()));
+        query.slack > 0.0 && dead_nodes.count() > max_dead_count
+    }
+
+    /// Calls `scan` with the live nodes that the query does not exclude.
+    fn scan_live_nodes<Output>(
+        &self,
+        scratch: &mut SearchScratch,
+        scan: impl FnOnce(&[NodeId], &mut SearchScratch) -> Output,
+    ) -> Output {
+        let mut nodes = std::mem::take(&mut scratch.scanned_nodes);
+        let is_eligible =
+            |&node: &NodeId| self.graph.rows.is_live(node.0) && Some(node) != self.query.excluded;
+        nodes.clear();
+        nodes.extend(
+            (0..self.view.header.counts.slot_count)
+                .map(NodeId)
+                .filter(is_eligible),
+        );
+        let output = scan(&nodes, scratch);
+        scratch.scanned_nodes = nodes;
+        output
+    }
+}
