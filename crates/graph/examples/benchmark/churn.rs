@@ -108,7 +108,7 @@ pub fn run_churn(
         &queries,
         search_options.result_count,
     );
-    let fresh_graph = Graph::build(&setup.options, &nodes, vectors, &mut |_| {});
+    let fresh_graph = Graph::build(&setup.options, &nodes, vectors);
     for (label, graph) in [("churned", graph), ("fresh", &fresh_graph)].repeat(2) {
         Workload {
             graph,

@@ -20,8 +20,10 @@ use hashbrown::HashSet;
 use rayon::prelude::*;
 use vecgraft_model::NodeId;
 
-/// Half of the narrowest beam of a search, so that similar queries find the node too.
-const AUDIT_BEAM_WIDTH: usize = 16;
+/// A quarter of the narrowest beam of a search, so that similar queries find the node too.
+const NARROW_BEAM_WIDTH: usize = 8;
+/// A link displaces another pinned link only if a beam of this width misses the node too.
+const WIDE_BEAM_WIDTH: usize = 32;
 /// Nodes whose vectors one task reads together.
 const TASK_NODE_COUNT: usize = 32;
 
@@ -93,7 +95,17 @@ impl Graph {
             let mut findings = Vec::new();
             for (node, vector) in (nodes.iter()).zip(bytes.chunks(bytes.len() / nodes.len())) {
                 let scratch = &mut workspace.finder.search;
-                findings.extend(self.audit_node(&view, node.0, vector, vectors, scratch));
+                let target = node.0;
+                let mut list_sources = |width| {
+                    let limits = BeamLimits::from_width(width);
+                    self.list_sources(&view, target, vector, limits, vectors, scratch)
+                };
+                let is_pinned = |&source: &u32| self.rows.get_pinned_link(source).is_some();
+                let sources = match list_sources(NARROW_BEAM_WIDTH) {
+                    Some(sources) if sources.iter().all(is_pinned) => list_sources(WIDE_BEAM_WIDTH),
+                    sources => sources,
+                };
+                findings.extend(sources.map(|sources| Finding::MissingLink { target, sources }));
                 if long_vector_test.is_long(vector) && !view.entry_points.contains(&node.0) {
                     findings.push(Finding::LongVector(node.0));
                 }
@@ -107,14 +119,16 @@ impl Graph {
             .collect()
     }
 
-    fn audit_node(
+    /// Returns the nodes that a search for `vector` expands, or `None` if it finds `target`.
+    fn list_sources(
         &self,
         view: &View,
         target: u32,
         vector: &[u8],
+        limits: BeamLimits,
         vectors: &dyn VectorSource,
         scratch: &mut SearchScratch,
-    ) -> Option<Finding> {
+    ) -> Option<Vec<u32>> {
         let rows = &self.rows;
         self.prepare_query(view, vector, self.config.metric, scratch);
         let SearchScratch {
@@ -141,7 +155,7 @@ impl Graph {
         let mut is_resolved = false;
         if let Some(codes) = &view.codes {
             let mut probe = CodeProbe { rows, codes, query };
-            if self.search_target(traversal, &mut probe, Some(view), target)
+            if self.search_target(traversal, &mut probe, Some(view), limits, target)
                 || is_answered(traversal, &mut exact_probe)
             {
                 return None;
@@ -154,15 +168,14 @@ impl Graph {
         // As in a search, exact distances continue where the codes do not separate the nodes.
         let entry_view = view.codes.is_none().then_some(view);
         if !is_resolved
-            && (self.search_target(traversal, &mut exact_probe, entry_view, target)
+            && (self.search_target(traversal, &mut exact_probe, entry_view, limits, target)
                 || is_answered(traversal, &mut exact_probe))
         {
             return None;
         }
         let beam_nodes = (traversal.beam.get_candidates().iter()).map(|node| node.get_node());
         let path_nodes = traversal.expanded_nodes.iter().rev().copied();
-        let sources = beam_nodes.chain(path_nodes).collect();
-        Some(Finding::MissingLink { target, sources })
+        Some(beam_nodes.chain(path_nodes).collect())
     }
 
     /// Returns whether a traversal reaches `target`. It starts from the entry points of
@@ -172,6 +185,7 @@ impl Graph {
         traversal: &mut Traversal,
         probe: &mut impl Probe,
         entry_view: Option<&View>,
+        limits: BeamLimits,
         target: u32,
     ) -> bool {
         let probe = &mut TargetProbe {
@@ -183,7 +197,6 @@ impl Graph {
             traversal.seed_from_entry_points(probe, view.get_sampled_points());
         }
         if !probe.has_reached_target {
-            let limits = BeamLimits::from_width(AUDIT_BEAM_WIDTH);
             let long_points = entry_view.map_or(&[][..], View::get_long_points);
             traversal.traverse_links(probe, &self.rows, limits, None);
             traversal.resume_from_entry_points(probe, &self.rows, long_points, None);

@@ -34,7 +34,10 @@ use rayon::prelude::*;
 use row_updates::RowChanges;
 use vecgraft_model::{NodeId, VectorOptions};
 
-const BUILD_BATCH_SIZE: usize = 4096;
+/// Enough inserts to keep all cores busy. Each is compared with the earlier ones of its batch.
+pub const BUILD_BATCH_SIZE: usize = 4096;
+/// Vectors that one task reads or encodes.
+const READ_TASK_NODE_COUNT: usize = 32;
 /// Waking the pool costs up to 400 µs, so less work than this stays on the calling thread.
 const MIN_CONCURRENT_SWEPT_SLOT_COUNT: usize = 256;
 
@@ -64,46 +67,44 @@ pub struct PlannedDelta {
 }
 
 impl Graph {
-    /// Builds links over the distinct `nodes`. `report_progress` receives the number of nodes linked
-    /// so far.
-    pub fn build(
-        options: &VectorOptions,
-        nodes: &[NodeId],
-        vectors: &dyn VectorSource,
-        report_progress: &mut dyn FnMut(usize),
-    ) -> Self {
+    /// Builds links over the distinct `nodes`.
+    pub fn build(options: &VectorOptions, nodes: &[NodeId], vectors: &dyn VectorSource) -> Self {
         let graph = Self::new(options);
-        let plan_and_apply = |inserts: &[(NodeId, &[u8])]| {
-            let request = PlanRequest {
-                inserts,
-                ..PlanRequest::default()
-            };
-            if let Some(delta) = graph
-                .plan(request, vectors)
-                .expect("nodes must be distinct")
-            {
-                inserts
-                    .par_iter()
-                    .for_each(|&(node, vector)| graph.set_code(node, vector));
-                graph
-                    .apply(&delta.bytes, vectors)
-                    .expect("a graph must accept its own delta");
-            }
+        let insert_nodes = |nodes| {
+            (graph.update_nodes(nodes, &[], vectors)).expect("nodes must be distinct");
         };
-        for batch_nodes in nodes.chunks(BUILD_BATCH_SIZE) {
-            let bytes = collect_vectors(vectors, batch_nodes);
-            let inserts: Vec<_> = batch_nodes
-                .iter()
-                .copied()
-                .zip(bytes.chunks(options.format.get_byte_count()))
-                .collect();
-            plan_and_apply(&inserts);
-            report_progress(graph.get_counts().live_count as usize);
-        }
+        nodes.chunks(BUILD_BATCH_SIZE).for_each(insert_nodes);
         while graph.has_pending_work() {
-            plan_and_apply(&[]);
+            insert_nodes(&[]);
         }
         graph
+    }
+
+    /// Plans and applies one batch on a graph that no other node follows. `vectors` holds those of
+    /// `inserts` already. An empty batch is a step of background work.
+    pub fn update_nodes(
+        &self,
+        inserts: &[NodeId],
+        deletes: &[NodeId],
+        vectors: &dyn VectorSource,
+    ) -> Result<(), GraphError> {
+        let vector_bytes = self.config.format.get_byte_count();
+        let parts: Vec<_> = (inserts.par_chunks(READ_TASK_NODE_COUNT))
+            .map(|nodes| collect_vectors(vectors, nodes))
+            .collect();
+        let new_vectors = parts.iter().flat_map(|bytes| bytes.chunks(vector_bytes));
+        let inserts: Vec<_> = inserts.iter().copied().zip(new_vectors).collect();
+        let request = PlanRequest {
+            inserts: &inserts,
+            deletes,
+            ..PlanRequest::default()
+        };
+        let Some(delta) = self.plan(request, vectors)? else {
+            return Ok(());
+        };
+        (inserts.par_iter().with_min_len(READ_TASK_NODE_COUNT))
+            .for_each(|&(node, vector)| self.set_code(node, vector));
+        self.apply(&delta.bytes, vectors)
     }
 
     /// Returns whether `plan` has work for an empty request. An audit may yield no delta.

@@ -1,5 +1,6 @@
 //! Tests of the graph through its public interface.
 
+mod audit;
 mod filtered;
 mod harness;
 mod hints;

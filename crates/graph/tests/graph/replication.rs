@@ -115,7 +115,6 @@ fn keep_the_invariants_with_own_links_over_slots_of_another_node() {
             &primary.options,
             &primary.list_live_nodes(),
             &replica.vectors,
-            &mut |_| {},
         );
         for round in 0..300 {
             let record = write_random_batch(&primary, &mut generator, max_count, max_count + 1);
