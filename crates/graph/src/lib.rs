@@ -27,7 +27,10 @@ mod verify;
 pub use error::GraphError;
 pub use graph::Graph;
 pub use header::SlotCounts;
-pub use plan::{BUILD_BATCH_SIZE, NeighborHint, PlanRequest, PlannedDelta, PreparedRepairs, RepairStep, Training};
+pub use plan::{
+    BUILD_BATCH_SIZE, NeighborHint, PlanRequest, PlannedDelta, PreparedRepairs, RepairStep,
+    Training,
+};
 pub use rows::SlotState;
 pub use search::filtered::NodeFilter;
 pub use search::{Neighbor, SearchCosts, SearchQuery, SearchScratch};

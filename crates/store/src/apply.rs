@@ -11,17 +11,16 @@
 use crate::catalog::Catalog;
 use crate::document::Document;
 use crate::keyspace::{DocumentId, KeyLocation, Keyspace};
-use crate::local_links::BacklogHints;
+use crate::local_links::PendingLinks;
 use crate::record::{Record, TableChange, compute_record_hash};
 use crate::record_check::{check_effects, check_header, check_slot_counts, preview_changes};
 use crate::store::{GraphMode, State, Store, drop_in_background};
 use crate::table::{Table, find_table};
 use rayon::prelude::*;
-use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use vecgraft_graph::GraphError;
-use vecgraft_model::{Cursor, LogIndex};
+use vecgraft_model::LogIndex;
 use vecgraft_vectors::{StorageConfig, VectorError};
 
 /// Vectors of fewer bytes are written on the calling thread, where they cost less than a handoff.
@@ -62,26 +61,40 @@ pub enum ApplyError {
 impl Store {
     /// Applies the committed log entry `log_index`. An empty `record` only advances the cursor.
     pub fn apply(&self, log_index: LogIndex, record: &[u8]) -> Result<ApplyOutcome, ApplyError> {
-        self.apply_with_hints(log_index, record, &BacklogHints::default())
-    }
-
-    /// Like `apply`, with the result of `find_backlog_hints` for entries that include this one.
-    pub fn apply_with_hints(
-        &self,
-        log_index: LogIndex,
-        record: &[u8],
-        hints: &BacklogHints,
-    ) -> Result<ApplyOutcome, ApplyError> {
         let _gate = self.apply_gate.write();
-        self.apply_entry(log_index, record, hints)
+        let mut pending_links = PendingLinks::default();
+        let outcome = self.apply_entry(log_index, record, &mut pending_links)?;
+        self.link_pending_nodes(&mut pending_links)?;
+        Ok(outcome)
     }
 
-    /// The caller holds the apply gate exclusively.
+    /// Applies the next of `entries`. A store that plans its own links applies several, and links
+    /// their nodes together. `report_skipped` receives each entry that has a record and is skipped.
+    pub fn apply_group<'a>(
+        &self,
+        entries: &mut impl Iterator<Item = (LogIndex, &'a [u8])>,
+        mut report_skipped: impl FnMut(LogIndex),
+    ) -> Result<(), ApplyError> {
+        let _gate = self.apply_gate.write();
+        let mut pending_links = PendingLinks::default();
+        for (log_index, record) in entries {
+            let outcome = self.apply_entry(log_index, record, &mut pending_links)?;
+            if outcome == ApplyOutcome::Skipped && !record.is_empty() {
+                report_skipped(log_index);
+            }
+            if pending_links.is_empty() || pending_links.is_full() {
+                break;
+            }
+        }
+        self.link_pending_nodes(&mut pending_links)
+    }
+
+    /// The caller holds the apply gate exclusively until it has called `link_pending_nodes`.
     pub(crate) fn apply_entry(
         &self,
         log_index: LogIndex,
         bytes: &[u8],
-        hints: &BacklogHints,
+        pending_links: &mut PendingLinks,
     ) -> Result<ApplyOutcome, ApplyError> {
         let malformed = |reason| ApplyError::Malformed { log_index, reason };
         let state = self.state.read();
@@ -97,6 +110,12 @@ impl Store {
             self.state.write().cursor.log_index = log_index;
             return Ok(ApplyOutcome::Skipped);
         };
+        if record.epoch_links_digest.is_some() && !pending_links.is_empty() {
+            // The record's graph mode depends on the digest of the complete graphs.
+            drop(state);
+            self.link_pending_nodes(pending_links)?;
+            return self.apply_entry(log_index, bytes, pending_links);
+        }
         check_header(&record, &state.cursor, &state.catalog).map_err(malformed)?;
         let catalog = record.catalog.as_ref().unwrap_or(&state.catalog);
         let tables = state.list_tables(catalog, &self.options.vector_storage);
@@ -125,7 +144,6 @@ impl Store {
             .save_vectors(|index| get_checked_table(&tables, &record.table_changes[index]))?;
         self.started_index.store(log_index, Ordering::SeqCst);
         std::sync::atomic::fence(Ordering::SeqCst);
-        let graph_deltas = list_graph_deltas(log_index, &record, &tables, graph_mode, hints);
         for change in &record.table_changes {
             write_vectors(get_checked_table(&tables, change), change)?;
         }
@@ -142,29 +160,26 @@ impl Store {
             state.begin_record(&record, tables.clone());
             state.publish_changes(&record, &locations);
             state.cursor = cursor;
+            state.graph_mode = graph_mode;
             state.sweep_percent = record.sweep_percent;
         }
-        let graph_result = graph_deltas.and_then(|deltas| {
-            deltas
-                .iter()
-                .try_for_each(|(table, delta)| match &*table.graph.load() {
-                    Some(graph) => graph.apply(delta, *table),
-                    None => Ok(()),
-                })
-        });
-        self.finish_record(&cursor, graph_mode, graph_result)?;
+        match graph_mode {
+            GraphMode::Shared => self.finish_graphs(apply_graph_deltas(&record, &tables))?,
+            GraphMode::Local => pending_links.add_record(&record),
+            GraphMode::Stale => self.finish_graphs(Ok(()))?,
+        }
         Ok(ApplyOutcome::Applied)
     }
 
-    /// Compares the link digest with the stream's, and settles the graph mode.
-    fn finish_record(
+    /// Ends a change of the graphs: compares the link digest with the stream's, and settles the
+    /// graph mode.
+    pub(crate) fn finish_graphs(
         &self,
-        cursor: &Cursor,
-        graph_mode: GraphMode,
         mut graph_result: Result<(), GraphError>,
     ) -> Result<(), ApplyError> {
         let state = self.state.read();
-        let (log_index, expected) = (cursor.log_index, cursor.digests.links);
+        let (log_index, expected) = (state.cursor.log_index, state.cursor.digests.links);
+        let graph_mode = state.graph_mode;
         let actual = state.sum_link_digests();
         if graph_mode == GraphMode::Shared && actual != expected {
             graph_result = graph_result.and(Err(GraphError::Diverged { expected, actual }));
@@ -310,31 +325,12 @@ fn write_vectors(table: &Table, change: &TableChange) -> Result<(), VectorError>
         .try_for_each(|inserts| table.write_vectors(graph.as_deref(), inserts))
 }
 
-type GraphDelta<'a> = (&'a Table, Cow<'a, [u8]>);
-
-/// Returns the shipped deltas, or on a local graph plans its own for the same nodes.
-fn list_graph_deltas<'a>(
-    log_index: LogIndex,
-    record: &Record<'a>,
-    tables: &'a [Arc<Table>],
-    graph_mode: GraphMode,
-    hints: &BacklogHints,
-) -> Result<Vec<GraphDelta<'a>>, GraphError> {
-    let mut deltas = Vec::new();
-    for change in record
-        .table_changes
-        .iter()
-        .filter(|change| !change.graph_delta.is_empty())
-    {
+fn apply_graph_deltas(record: &Record, tables: &[Arc<Table>]) -> Result<(), GraphError> {
+    for change in (record.table_changes.iter()).filter(|change| !change.graph_delta.is_empty()) {
         let table = get_checked_table(tables, change);
-        match (graph_mode, table.graph.load_full()) {
-            (GraphMode::Shared, _) => deltas.push((table, Cow::Borrowed(change.graph_delta))),
-            (GraphMode::Local, Some(graph)) => {
-                let delta = hints.plan_delta(log_index, change, table, &graph)?;
-                deltas.extend(delta.map(|delta| (table, Cow::Owned(delta.bytes))));
-            }
-            _ => {}
+        if let Some(graph) = &*table.graph.load() {
+            graph.apply(change.graph_delta, table)?;
         }
     }
-    Ok(deltas)
+    Ok(())
 }

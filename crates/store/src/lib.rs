@@ -37,11 +37,11 @@ mod version_1;
 pub use apply::{ApplyError, ApplyOutcome};
 pub use calibration::*;
 pub use keyspace::MAX_SHARD_COUNT;
-pub use local_links::BacklogHints;
 pub use plan::{
     Maintenance, NeighborFinder, NeighborHints, PlannedBatch, Planner, RepairSteps, TableRepairs,
 };
 pub use read::get_unix_ms;
+pub use rebuild::Rebuild;
 pub use reply_budget::set_reply_budget;
 pub use search::SearchContext;
 pub use snapshot::*;

@@ -1,101 +1,149 @@
-//! Plans link edits on a node that has rebuilt its graphs and cannot use the shipped ones.
+//! Links nodes on a store that has rebuilt its graphs, or is rebuilding them, and so cannot use the
+//! shipped link edits.
 //!
-//! Records are applied one at a time, and a small one cannot keep all cores busy. So a node with a
-//! backlog first searches the neighbors for many records at once.
+//! One record has too few vectors to keep all cores busy. So documents and vectors are written
+//! first, and the graphs follow in large batches.
+//!
+//! Invariant: a graph differs from the labels of its table only in slots that are pending here.
 
-use crate::Store;
-use crate::record::{Record, TableChange};
-use crate::store::GraphMode;
+use crate::apply::ApplyError;
+use crate::record::Record;
+use crate::store::{GraphMode, Store};
 use crate::table::{Table, find_table};
-use hashbrown::HashMap;
-use rayon::prelude::*;
-use std::ops::Range;
-use vecgraft_graph::{Graph, GraphError, NeighborHint, PlanRequest, PlannedDelta};
-use vecgraft_model::{LogIndex, NodeId, TableId};
+use hashbrown::{HashMap, HashSet};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use vecgraft_graph::{BUILD_BATCH_SIZE, Graph, GraphError, SlotState, VectorSource};
+use vecgraft_model::{NodeId, TableId};
 
-/// Input of [`Store::apply_with_hints`].
 #[derive(Default)]
-pub struct BacklogHints {
-    tables: HashMap<TableId, TableHints>,
+pub(crate) struct PendingLinks {
+    tables: HashMap<TableId, PendingSlots>,
+    /// The records since the last batch, and the documents that they changed.
+    change_count: usize,
 }
 
 #[derive(Default)]
-struct TableHints {
-    /// The inserts of all records in order, and a hint for each.
-    nodes: Vec<NodeId>,
-    hints: Vec<Option<NeighborHint>>,
-    record_ranges: HashMap<LogIndex, Range<usize>>,
+struct PendingSlots {
+    /// The slots that were written, and those that were released, since the last batch.
+    written: Vec<NodeId>,
+    released: Vec<NodeId>,
+    /// The slots to insert if they have a label by then. A slot can occur twice.
+    queue: VecDeque<NodeId>,
 }
 
 impl Store {
-    /// Searches the neighbors of the inserts of `records`, which are the next ones to apply. Does
-    /// nothing on a node that holds the shared graph.
-    pub fn find_backlog_hints<'a>(
-        &self,
-        records: impl ExactSizeIterator<Item = (LogIndex, &'a [u8])>,
-    ) -> BacklogHints {
-        let mut backlog = BacklogHints::default();
-        if records.len() < 2 || self.state.read().graph_mode != GraphMode::Local {
-            return backlog;
+    /// Does one step of the repair, training or audit of graphs that this node plans itself.
+    /// Returns false if there is none to do.
+    pub fn maintain_local_graphs(&self) -> Result<bool, ApplyError> {
+        let _gate = self.apply_gate.write();
+        if self.state.read().graph_mode != GraphMode::Local {
+            return Ok(false);
         }
-        let mut vectors: HashMap<TableId, Vec<&[u8]>> = HashMap::new();
-        for (log_index, bytes) in records {
-            // `apply` reports a malformed record.
-            for change in Record::decode_record(bytes)
-                .unwrap_or_default()
-                .table_changes
-            {
-                let table_hints = backlog.tables.entry(change.table_id).or_default();
-                let nodes = &mut table_hints.nodes;
-                let start = nodes.len();
-                nodes.extend(change.inserts.iter().map(|insert| insert.0));
-                (table_hints.record_ranges).insert(log_index, start..nodes.len());
-                let table_vectors = vectors.entry(change.table_id).or_default();
-                table_vectors.extend(change.inserts.iter().map(|insert| insert.1));
-            }
+        let Some(result) = run_background_step(&self.state.read().tables) else {
+            return Ok(false);
+        };
+        self.finish_graphs(result).map(|()| true)
+    }
+
+    /// The caller holds the apply gate exclusively.
+    pub(crate) fn link_pending_nodes(&self, links: &mut PendingLinks) -> Result<(), ApplyError> {
+        if links.is_empty() {
+            return Ok(());
         }
-        let tables = self.state.read().tables.clone();
-        backlog.tables.retain(|table_id, table_hints| {
-            let Some(table) = find_table(&tables, *table_id) else {
-                return false;
-            };
-            let graph = table.graph.load_full();
-            let insert_count = table_hints.nodes.len();
-            let find_hint = |vector: &&[u8]| {
-                graph
-                    .as_ref()?
-                    .find_neighbor_hint(vector, insert_count, &**table)
-            };
-            table_hints.hints = vectors[table_id].par_iter().map(find_hint).collect();
-            true
-        });
-        backlog
+        let (tables, mut result) = (self.state.read().tables.clone(), Ok(()));
+        while result.is_ok() && !links.is_empty() {
+            result = links.link_batch(&tables);
+        }
+        self.finish_graphs(result)
     }
 }
 
-impl BacklogHints {
-    /// Plans the nodes that `change` of record `log_index` inserts and releases.
-    pub(crate) fn plan_delta(
-        &self,
-        log_index: LogIndex,
-        change: &TableChange,
-        table: &Table,
-        graph: &Graph,
-    ) -> Result<Option<PlannedDelta>, GraphError> {
-        let (mut hints, mut recent_nodes) = (Vec::new(), &[][..]);
-        if let Some(table_hints) = self.tables.get(&table.id)
-            && let Some(range) = table_hints.record_ranges.get(&log_index)
-        {
-            hints.extend(table_hints.hints[range.clone()].iter().map(Option::as_ref));
-            recent_nodes = &table_hints.nodes[..range.start];
+/// Returns `None` if no graph has background work.
+pub(crate) fn run_background_step(tables: &[Arc<Table>]) -> Option<Result<(), GraphError>> {
+    tables.iter().find_map(|table| {
+        let graph = table.graph.load_full()?;
+        (graph.has_pending_work()).then(|| graph.update_nodes(&[], &[], &**table))
+    })
+}
+
+impl PendingLinks {
+    /// Notes the slots of `record`. That is harmless if the record is skipped.
+    pub fn add_record(&mut self, record: &Record) {
+        self.change_count += 1 + record.changes.len();
+        for change in &record.table_changes {
+            let slots = self.tables.entry(change.table_id).or_default();
+            (slots.written).extend(change.inserts.iter().map(|insert| insert.0));
+            slots.released.extend(&change.releases);
         }
-        let request = PlanRequest {
-            inserts: &change.inserts,
-            hints: &hints,
-            recent_nodes,
-            deletes: &change.releases,
-            ..PlanRequest::default()
-        };
-        graph.plan(request, table)
+    }
+
+    pub fn add_nodes(&mut self, table_id: TableId, nodes: Vec<NodeId>) {
+        self.tables.entry(table_id).or_default().queue.extend(nodes);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.change_count == 0 && self.tables.is_empty()
+    }
+
+    /// Returns whether a serving store must link now: each search measures the unlinked documents.
+    pub fn is_full(&self) -> bool {
+        self.change_count >= BUILD_BATCH_SIZE
+    }
+
+    pub fn count_inserts(&self) -> usize {
+        (self.tables.values())
+            .map(|slots| slots.written.len() + slots.queue.len())
+            .sum()
+    }
+
+    /// Gives each graph all of its pending deletes and one batch of its inserts. The caller holds
+    /// the apply gate exclusively.
+    pub fn link_batch(&mut self, tables: &[Arc<Table>]) -> Result<(), GraphError> {
+        for (table_id, slots) in &mut self.tables {
+            let table = find_table(tables, *table_id);
+            match table.and_then(|table| Some((table, table.graph.load_full()?))) {
+                Some((table, graph)) => slots.link_batch(table, &graph)?,
+                None => slots.queue.clear(),
+            }
+        }
+        self.change_count = 0;
+        self.tables.retain(|_, slots| !slots.queue.is_empty());
+        Ok(())
+    }
+}
+
+impl PendingSlots {
+    fn link_batch(&mut self, table: &Table, graph: &Graph) -> Result<(), GraphError> {
+        let is_live = |node: &NodeId| graph.get_state(*node) == SlotState::Live;
+        let mut deletes: Vec<_> = (self.written.iter().copied())
+            .chain(self.released.drain(..))
+            .filter(is_live)
+            .collect();
+        deletes.sort_unstable();
+        deletes.dedup();
+        // The primary has reused these slots before this graph has freed them.
+        let mut reused_nodes = self.written.clone();
+        reused_nodes.retain(|&node| graph.get_state(node) != SlotState::Free);
+        table.visit_vectors(&reused_nodes, &mut Vec::new(), &mut |index, vector| {
+            graph.set_code(reused_nodes[index], vector);
+        });
+        self.queue.extend(self.written.drain(..));
+
+        let mut batch_nodes = HashSet::new();
+        let inserts: Vec<_> = (self.queue.drain(..self.queue.len().min(BUILD_BATCH_SIZE)))
+            .filter(|&node| table.get_label(node).is_some() && batch_nodes.insert(node))
+            .filter(|node| !is_live(node))
+            .collect();
+        // One plan cannot both delete and insert a slot.
+        (self.queue).extend(
+            deletes
+                .iter()
+                .filter(|&&node| table.get_label(node).is_some()),
+        );
+        match inserts.is_empty() && deletes.is_empty() {
+            true => Ok(()),
+            false => graph.update_nodes(&inserts, &deletes, table),
+        }
     }
 }

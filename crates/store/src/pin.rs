@@ -161,13 +161,13 @@ impl UndoReader {
         step.old_documents.get_document(change_index)
     }
 
-    /// Returns the documents of the pinned record if the graphs do not have their nodes yet. A
-    /// search that starts afterwards finds every other document of the position in the graphs.
-    pub fn list_unlinked_ids(&self) -> &[DocumentId] {
-        match self.pinned_version.awaits_links.load(Ordering::Acquire) {
-            true => &self.pinned_version.changed_ids,
-            false => &[],
-        }
+    /// Lists the documents of the position whose nodes the graphs do not have yet. A search that
+    /// starts afterwards finds every other document of the position in the graphs.
+    pub fn list_unlinked_ids(&self) -> impl Iterator<Item = &DocumentId> {
+        self.pinned_version
+            .list_unlinked_ids()
+            .into_iter()
+            .flatten()
     }
 
     #[inline]

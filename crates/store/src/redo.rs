@@ -7,6 +7,7 @@
 
 use crate::apply::{ApplyError, get_checked_table, set_labels};
 use crate::keyspace::{KeyLocation, PREFETCH_GROUP_SIZE, SlotAddress, Stripe, StripeChanges};
+use crate::local_links::PendingLinks;
 use crate::record::{DocumentChange, Record, compute_record_hash};
 use crate::record_check::{check_effects, check_header, check_slot_counts};
 use crate::store::{GraphMode, State, Store};
@@ -84,12 +85,15 @@ impl Store {
             state.cursor.log_index = last_index;
             return Ok(());
         };
-        // A local graph needs a neighbor search on the exact state before each record.
         drop(state);
+        let mut pending_links = PendingLinks::default();
         for (log_index, bytes) in entries.iter().filter(|(index, _)| *index >= resume_index) {
-            self.apply_entry(*log_index, bytes, &Default::default())?;
+            self.apply_entry(*log_index, bytes, &mut pending_links)?;
+            if pending_links.is_full() {
+                self.link_pending_nodes(&mut pending_links)?;
+            }
         }
-        Ok(())
+        self.link_pending_nodes(&mut pending_links)
     }
 }
 

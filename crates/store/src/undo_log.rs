@@ -32,12 +32,24 @@ const CHANGE_OVERHEAD_BYTES: usize = 64;
 pub struct Version {
     /// The documents that the record wrote or deleted. An id can occur twice, if it was reused.
     pub changed_ids: Vec<DocumentId>,
+    /// The `changed_ids` of the earlier records whose nodes are linked together with this one's.
+    pub earlier_unlinked_ids: Vec<DocumentId>,
     /// True from the publication of the record until the graphs have its nodes.
     pub awaits_links: AtomicBool,
     /// The vectors that the next record overwrites. Set before it writes them.
     pub overwritten_vectors: OnceLock<Vec<(VectorReference, Bytes)>>,
     /// Set when the next record is published. `None` if the list ends here.
     pub next_step: OnceLock<Option<Step>>,
+}
+
+impl Version {
+    /// Returns the documents whose nodes the graphs may not have yet, in two parts.
+    pub fn list_unlinked_ids(&self) -> [&[DocumentId]; 2] {
+        match self.awaits_links.load(Ordering::Acquire) {
+            true => [&self.earlier_unlinked_ids, &self.changed_ids],
+            false => Default::default(),
+        }
+    }
 }
 
 /// What one record replaced.
@@ -207,6 +219,7 @@ impl UndoLog {
     pub fn finish_step(&mut self, builder: StepBuilder, table_changes: &[TableChange]) {
         let next_version = Arc::new(Version {
             changed_ids: builder.changed_ids,
+            earlier_unlinked_ids: self.newest_version.list_unlinked_ids().concat(),
             awaits_links: AtomicBool::new(true),
             overwritten_vectors: OnceLock::new(),
             next_step: OnceLock::new(),
@@ -254,7 +267,7 @@ impl UndoLog {
         *self.retention.get_mut() = Retention::default();
     }
 
-    /// Notes that the graphs have the nodes of the newest record.
+    /// Notes that the graphs have the nodes of all records.
     pub fn mark_linked(&self) {
         (self.newest_version.awaits_links).store(false, Ordering::Release);
     }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use vecgraft_consensus::Role;
 use vecgraft_log::{LogBounds, LogEntry};
 use vecgraft_model::{HistoryRelation, LogIndex, Position, SyncMode};
-use vecgraft_store::{ApplyError, ApplyOutcome, LoadedStore, Store};
+use vecgraft_store::{ApplyError, LoadedStore, Store};
 
 const APPLY_BATCH_BYTES: usize = 4 << 20;
 /// How often a store that is not serving rechecks its conditions while no entry arrives.
@@ -113,32 +113,26 @@ impl Applier {
             tracing::info!(%position, "serving reads");
             is_serving = true;
         }
-        let timeout = if is_serving {
-            SERVING_POLL_INTERVAL
-        } else {
-            LOADING_POLL_INTERVAL
+        let is_maintaining = match self.maintain_local_graphs(store) {
+            Ok(is_maintaining) => is_maintaining,
+            Err(error) => return self.handle_apply_error(store, error),
+        };
+        let timeout = match (is_maintaining, is_serving) {
+            (true, _) => Duration::ZERO,
+            (false, true) => SERVING_POLL_INTERVAL,
+            (false, false) => LOADING_POLL_INTERVAL,
         };
         let entries = self.read_entries(store, APPLY_BATCH_BYTES, timeout)?;
         let record_bytes = entries.iter().map(|entry| entry.record.len()).sum();
-        let hints =
-            store.find_backlog_hints(entries.iter().map(|entry| (entry.index, &entry.record[..])));
-        for entry in entries {
-            let result = store.apply_with_hints(entry.index, &entry.record, &hints);
+        let mut records = entries.iter().map(|entry| (entry.index, &entry.record[..]));
+        while records.len() > 0 {
+            let report_skipped = |log_index| self.context.writes.note_skipped_record(log_index);
+            let result = store.apply_group(&mut records, report_skipped);
             if is_serving {
                 self.served_position = store.get_cursor().position;
             }
-            match result {
-                Ok(ApplyOutcome::Applied) => {}
-                // Entries that belong to consensus carry no record.
-                Ok(ApplyOutcome::Skipped) if entry.record.is_empty() => {}
-                Ok(ApplyOutcome::Skipped) => self.context.writes.note_skipped_record(entry.index),
-                Err(error @ ApplyError::GraphDiverged { .. }) => {
-                    self.replace_graphs(store, error.to_string())?;
-                    // Entries were applied meanwhile.
-                    local.publish_store(store);
-                    break;
-                }
-                Err(error) => return Err(describe_apply_error(error)),
+            if let Err(error) = result {
+                return self.handle_apply_error(store, error);
             }
             local.publish_store(store);
         }

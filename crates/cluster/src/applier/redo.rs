@@ -8,7 +8,7 @@ use vecgraft_log::LogEntry;
 use vecgraft_model::{LogIndex, SyncMode};
 use vecgraft_store::{Damage, Store};
 
-const REDO_BATCH_BYTES: usize = 32 << 20;
+pub(super) const REDO_BATCH_BYTES: usize = 32 << 20;
 
 impl Applier {
     /// Redoes the log on a torn copy, verifies the result, and rebuilds a damaged graph.
@@ -45,7 +45,7 @@ impl Applier {
             Ok(()) => {}
             // A graph that just came from another node would probably be damaged again.
             Err(Damage::Graph(reason)) if sync_mode == SyncMode::Graph => {
-                self.rebuild_graphs(store, reason);
+                self.rebuild_graphs(store, reason)?;
             }
             Err(Damage::Graph(reason)) => self.replace_graphs(store, reason)?,
             Err(damage @ Damage::Data(_)) => return Err(Stop::Damaged(damage.to_string())),

@@ -41,7 +41,8 @@ fn check_own_searches(label: &str, table: &Table) {
 
 #[test]
 fn find_small_groups_and_outliers_in_any_order_and_after_a_build() {
-    for (group_count, size, is_corpus_first) in [(100, 12, false), (600, 1, false), (600, 1, true)] {
+    for (group_count, size, is_corpus_first) in [(100, 12, false), (600, 1, false), (600, 1, true)]
+    {
         let mut generator = Generator::new(DIMENSION, 6);
         let mut parts = [
             generate_groups(&mut generator, group_count, size),

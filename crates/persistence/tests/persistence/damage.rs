@@ -51,7 +51,7 @@ fn rebuild_the_graph_after_damage_to_links_or_labels() {
         check_damaged_copies(suffix, |directory, mode, workload| {
             let node = Node::load(directory, 6, mode).unwrap();
             assert!(matches!(node.store.verify(), Err(Damage::Graph(_))));
-            node.store.rebuild_graphs(|_, _| {});
+            node.store.rebuild_graphs();
             node.store.verify().unwrap();
             workload.check_store(&node.store);
         });

@@ -49,12 +49,12 @@ fn restore_an_empty_store() {
 fn never_restore_local_links_as_the_shared_graph() {
     let directory = TempDir::new().unwrap();
     let (node, workload) = Node::create(directory.path(), Mode::Memory, 2);
-    node.store.rebuild_graphs(|_, _| {});
+    node.store.rebuild_graphs();
     node.write_checkpoint();
     drop(node);
     let node = Node::load(directory.path(), 4, Mode::Memory).unwrap();
     assert!(matches!(node.store.verify(), Err(Damage::Graph(_))));
-    node.store.rebuild_graphs(|_, _| {});
+    node.store.rebuild_graphs();
     assert!(!node.store.holds_shared_graph());
     workload.check_store(&node.store);
 }

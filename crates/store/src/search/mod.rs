@@ -166,7 +166,7 @@ impl Search<'_> {
     fn run_attempt(&mut self, response: &mut SearchResponse) -> Result<(), Interruption> {
         self.context.changed_ids.clear();
         if !self.plan.clauses.is_empty() {
-            (self.context.changed_ids).extend_from_slice(self.undo.list_unlinked_ids());
+            (self.context.changed_ids).extend(self.undo.list_unlinked_ids());
         }
         let shards = self.store.state.read().keyspace.layout;
         let layout = RowLayout::new(self.plan, self.index, shards);

@@ -113,14 +113,9 @@ impl Primary {
 
     pub fn feed_follower(&self, follower: &Store) {
         let backlog = &self.log[follower.get_cursor().log_index as usize..];
-        let records = backlog
-            .iter()
-            .map(|(log_index, record)| (*log_index, &record[..]));
-        let hints = follower.find_backlog_hints(records.clone());
-        for (log_index, record) in records {
-            follower
-                .apply_with_hints(log_index, record, &hints)
-                .unwrap();
+        let mut records = (backlog.iter()).map(|(log_index, record)| (*log_index, &record[..]));
+        while records.len() > 0 {
+            follower.apply_group(&mut records, |_| {}).unwrap();
         }
     }
 }

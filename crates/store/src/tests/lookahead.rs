@@ -114,7 +114,7 @@ fn accept_writes_during_a_training_and_then_ship_its_quantizer() {
 }
 
 #[test]
-fn keep_a_rebuilt_graph_valid_when_it_searches_its_backlog_ahead() {
+fn keep_a_rebuilt_graph_valid_when_it_links_many_records_together() {
     let mut random = StdRng::seed_from_u64(3);
     let (mut primary, follower) = (Primary::new(4), create_store(7));
     primary.write_one(create_index("products", "p:"));
@@ -124,7 +124,7 @@ fn keep_a_rebuilt_graph_valid_when_it_searches_its_backlog_ahead() {
         }
         primary.feed_follower(&follower);
         if round == 0 {
-            follower.rebuild_graphs(|_, _| {});
+            follower.rebuild_graphs();
         }
         assert!(!follower.holds_shared_graph());
         check_derived_state(&follower);

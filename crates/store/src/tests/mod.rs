@@ -7,6 +7,7 @@ mod limits;
 mod lookahead;
 mod pinned_reads;
 mod random_history;
+mod rebuild;
 mod records;
 mod reference_model;
 mod scan;

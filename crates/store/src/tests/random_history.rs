@@ -62,7 +62,7 @@ fn run_history(seed: u64) {
     for _ in 0..BATCH_COUNT {
         match history.random.random_range(0..40) {
             0 => history.fail_over(),
-            1 => history.followers[0].rebuild_graphs(|_, _| {}),
+            1 => history.followers[0].rebuild_graphs(),
             2..=4 => history.finish_background_work(),
             5..=6 => history.advance_clock(),
             7..=8 => history.abandon_batch(),

@@ -130,7 +130,7 @@ fn apply_documents_despite_a_diverged_graph_and_recover_by_rebuilding() {
         "{result:?}"
     );
     assert!(!follower.holds_shared_graph());
-    follower.rebuild_graphs(|_, _| {});
+    follower.rebuild_graphs();
     assert_eq!(
         get_field(&follower, "p:20", "v"),
         Reply::Bulk(encode_vector(&[20.0, 1.0]))
@@ -143,7 +143,7 @@ fn make_a_rebuilt_graph_the_shared_one_when_its_node_accepts_writes() {
     let mut primary = create_primary_with_history();
     let mut other_node = create_store(5);
     primary.feed_follower(&other_node);
-    other_node.rebuild_graphs(|_, _| {});
+    other_node.rebuild_graphs();
     primary.write_all((30..60).map(set_point));
     primary.feed_follower(&other_node);
     assert!(!other_node.holds_shared_graph());

@@ -33,7 +33,7 @@ fn assert_rebuild_recovers(damage: impl FnMut(ChunkId, &mut Vec<u8>) -> bool) {
         "{verification:?}"
     );
     assert!(!store.holds_shared_graph());
-    store.rebuild_graphs(|_, _| {});
+    store.rebuild_graphs();
     for _ in 0..30 {
         source.write_documents(40);
         source.update_replica(&store);

@@ -54,6 +54,6 @@ fn create_rebuilt_store(source: &Source) -> Store {
         store.verify(),
         Err(vecgraft_store::Damage::Graph(_))
     ));
-    store.rebuild_graphs(|_, _| {});
+    store.rebuild_graphs();
     store
 }

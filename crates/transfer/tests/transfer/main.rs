@@ -222,7 +222,7 @@ async fn adopt_the_shared_graph_by_fetching_links_only() {
     );
     let store = Arc::new(fetch.await.unwrap().run().await.unwrap().store);
     assert!(matches!(store.verify(), Err(Damage::Graph(_))));
-    store.rebuild_graphs(|_, _| {});
+    store.rebuild_graphs();
     cluster.write_documents();
     cluster.source.update_replica(&store);
     assert!(!store.holds_shared_graph());
