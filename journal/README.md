@@ -60,6 +60,7 @@ product as it is.
 
 - [Event loops: thread per core, with a balancer](event-loops.md)
 - [Client connections: what real clients and fuzzing changed](client-compatibility.md)
+- [Text and query semantics](text-and-query-semantics.md)
 
 ## Testing and measuring
 

@@ -150,7 +150,15 @@ impl Compiler<'_> {
     ) -> Result<Predicate, CommandError> {
         Ok(match filter {
             Filter::All => Predicate::And(Vec::new()),
-            Filter::And(operands) => Predicate::And(self.compile_operands(operands, is_negated)?),
+            Filter::And(operands) => {
+                let mut predicates = self.compile_operands(operands, is_negated)?;
+                // The dash of `jeans — blue` is no condition.
+                if !operands.iter().all(is_punctuation_term) {
+                    let mut operands = operands.iter();
+                    predicates.retain(|_| !operands.next().is_some_and(is_punctuation_term));
+                }
+                Predicate::And(predicates)
+            }
             Filter::Or(operands) => Predicate::Or(self.compile_operands(operands, is_negated)?),
             Filter::Not(operand) => {
                 Predicate::Not(Box::new(self.compile_predicate(operand, !is_negated)?))
@@ -255,6 +263,15 @@ impl Compiler<'_> {
             self.column_fields.push(field_index);
         }
         Ok(field_index)
+    }
+}
+
+/// Returns whether `filter` is a text term that has characters but no word.
+fn is_punctuation_term(filter: &Filter) -> bool {
+    match filter {
+        Filter::Text { phrase, .. } => !phrase.is_empty() && split_words(phrase).next().is_none(),
+        Filter::Or(operands) => !operands.is_empty() && operands.iter().all(is_punctuation_term),
+        _ => false,
     }
 }
 

@@ -2,6 +2,32 @@
 //! document and a query always agree on what a term is.
 
 use std::borrow::Cow;
+use unicode_normalization::UnicodeNormalization;
+use unicode_properties::{GeneralCategory, GeneralCategoryGroup, UnicodeGeneralCategory};
+use unicode_segmentation::UnicodeSegmentation;
+use vecgraft_model::{is_escapable, remove_escapes};
+
+/// The classes of a TEXT value's bytes, as bits that a run of bytes accumulates.
+const SEPARATOR: u8 = 0;
+const PLAIN: u8 = 1;
+const UPPER_CASE: u8 = 2;
+/// A non-ASCII byte or an escape.
+const COMPLEX: u8 = 4;
+
+const BYTE_CLASSES: [u8; 256] = {
+    let mut classes = [SEPARATOR; 256];
+    let mut index = 0;
+    while index < classes.len() {
+        classes[index] = match index as u8 {
+            b'a'..=b'z' | b'0'..=b'9' | b'_' => PLAIN,
+            b'A'..=b'Z' => UPPER_CASE,
+            0x80.. => COMPLEX,
+            _ => SEPARATOR,
+        };
+        index += 1;
+    }
+    classes
+};
 
 /// Splits a TAG value at `separator` and drops the tags that are blank.
 pub(crate) fn split_tags(
@@ -24,13 +50,111 @@ pub(crate) fn normalize_tag(tag: &[u8], is_case_sensitive: bool) -> Cow<'_, [u8]
     }
 }
 
-/// Splits a TEXT value into case-folded words. ASCII letters, digits, `_` and all non-ASCII
-/// characters form words. There is no stemming and there are no stop words.
+/// Splits a TEXT value into case-folded words. There is no stemming and there are no stop words.
+///
+/// Space and punctuation other than `_` separate words, unless they are ASCII and follow a
+/// backslash. Between them, non-ASCII text is split at Unicode's word boundaries (UAX 29).
 pub(crate) fn split_words(value: &[u8]) -> impl Iterator<Item = Cow<'_, [u8]>> {
-    value
-        .split(|&byte| byte.is_ascii() && !byte.is_ascii_alphanumeric() && byte != b'_')
-        .filter(|word| !word.is_empty())
-        .map(fold_case)
+    let mut rest = value;
+    let mut pending_words = Vec::new().into_iter();
+    std::iter::from_fn(move || {
+        loop {
+            if let Some(word) = pending_words.next() {
+                return Some(Cow::Owned(word));
+            }
+            match take_run(&mut rest)? {
+                (run, PLAIN) => return Some(Cow::Borrowed(run)),
+                (run, ..COMPLEX) => return Some(Cow::Owned(run.to_ascii_lowercase())),
+                (run, _) => pending_words = segment_run(run).into_iter(),
+            }
+        }
+    })
+}
+
+/// Removes the next run of bytes without an ASCII separator, and returns it with its classes.
+#[inline]
+fn take_run<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], u8)> {
+    let (mut length, mut classes) = (0, SEPARATOR);
+    while let Some(&byte) = rest.get(length) {
+        let class = BYTE_CLASSES[usize::from(byte)];
+        if class != SEPARATOR {
+            (length, classes) = (length + 1, classes | class);
+        } else if byte == b'\\' && rest.get(length + 1).copied().is_some_and(is_escapable) {
+            (length, classes) = (length + 2, classes | COMPLEX);
+        } else if length == 0 {
+            *rest = &rest[1..];
+        } else {
+            break;
+        }
+    }
+    let run = rest.split_off(..length)?;
+    (length > 0).then_some((run, classes))
+}
+
+/// Splits a run that has escapes or non-ASCII bytes. A run that is not UTF-8 is one word.
+#[cold]
+fn segment_run(run: &[u8]) -> Vec<Vec<u8>> {
+    let run = remove_escapes(run);
+    let Ok(text) = str::from_utf8(&run) else {
+        return vec![run.to_ascii_lowercase()];
+    };
+    if text.chars().all(is_simple_letter) {
+        return vec![String::from_iter(text.chars().map(fold_character)).into_bytes()];
+    }
+    let is_escaped =
+        |character: char| character.is_ascii() && BYTE_CLASSES[character as usize] == SEPARATOR;
+    let mut words = Vec::<Vec<u8>>::new();
+    // UAX 29 alone would keep `Levi’s` together, whereas `Levi's` is two words.
+    for part in text.split(is_unicode_separator) {
+        let mut follows_escape = None;
+        for segment in part.split_word_bounds() {
+            let visible_characters = segment.chars().filter(|&next| !is_invisible(next));
+            let word: String = visible_characters.nfc().map(fold_character).collect();
+            if word.is_empty() {
+                continue;
+            }
+            let is_continuation = follows_escape
+                .replace(word.ends_with(is_escaped))
+                .is_some_and(|follows_escape| follows_escape || word.starts_with(is_escaped));
+            match words.last_mut().filter(|_| is_continuation) {
+                Some(last_word) => last_word.extend(word.bytes()),
+                None => words.push(word.into_bytes()),
+            }
+        }
+    }
+    words
+}
+
+/// Returns true for the Latin and Cyrillic letters, which need no segmentation or composition.
+fn is_simple_letter(character: char) -> bool {
+    matches!(character, 'a'..='z' | 'A'..='Z' | 'À'..='Ö' | 'Ø'..='ö' | 'ø'..='ɏ' | 'Ѐ'..='ҁ')
+}
+
+fn is_unicode_separator(character: char) -> bool {
+    const ZERO_WIDTH_SPACE: char = '\u{200b}';
+    !character.is_ascii()
+        && !character.is_alphabetic()
+        && (character.is_whitespace()
+            || character.is_control()
+            || character == ZERO_WIDTH_SPACE
+            || character.general_category_group() == GeneralCategoryGroup::Punctuation)
+}
+
+/// Returns true for variation selectors, soft hyphens, joiners and direction marks.
+fn is_invisible(character: char) -> bool {
+    !character.is_alphabetic()
+        && (matches!(character, '\u{fe00}'..='\u{fe0f}' | '\u{e0100}'..='\u{e01ef}')
+            || character.general_category() == GeneralCategory::Format)
+}
+
+/// Maps a character of a word to lower case. `İ` becomes `i`, without a combining dot.
+fn fold_character(character: char) -> char {
+    unify_sigma(character.to_lowercase().next().unwrap_or(character))
+}
+
+/// The Greek final sigma has the same upper case as the ordinary sigma.
+fn unify_sigma(character: char) -> char {
+    if character == 'ς' { 'σ' } else { character }
 }
 
 /// Maps each character to lower case, independently of its context. In a term that is not UTF-8,
@@ -46,8 +170,7 @@ fn fold_case(term: &[u8]) -> Cow<'_, [u8]> {
         Ok(text) if !text.is_ascii() => text
             .chars()
             .flat_map(char::to_lowercase)
-            // The Greek final sigma has the same upper case as the ordinary sigma.
-            .map(|character| if character == 'ς' { 'σ' } else { character })
+            .map(unify_sigma)
             .collect::<String>()
             .into_bytes(),
         _ => term.to_ascii_lowercase(),
@@ -76,6 +199,35 @@ mod tests {
     fn split_words_at_punctuation_but_not_at_underscores() {
         let value = r#"{"My_Index": "Café-2"}"#.as_bytes();
         assert_eq!(join_terms(split_words(value)), "my_index/café/2");
+    }
+
+    #[test]
+    fn split_words_of_typographic_and_non_latin_text() {
+        let cases = [
+            ("Levi’s jeans—blue", "levi/s/jeans/blue"),
+            ("Levi's 3.5 1,000", "levi/s/3/5/1/000"),
+            ("“Wait…” «oui» ¿Qué?", "wait/oui/qué"),
+            ("10\u{a0}kg 1\u{202f}000 a\u{200b}b", "10/kg/1/000/a/b"),
+            ("CAFE\u{301} café İzmir ΟΔΟΣ", "café/café/izmir/οδοσ"),
+            ("\u{feff}hy\u{ad}phen \u{200e}", "hyphen"),
+            (
+                "東京タワー、iPhone手机。한국어",
+                "東/京/タワー/iphone/手/机/한국어",
+            ),
+            ("हिन्दी।भाषा", "हिन्दी/भाषा"),
+            ("nice👍🏽❤\u{fe0f} 5€ Acme™", "nice/👍🏽/❤/5/€/acme/™"),
+            (r"A\!b \-5 x\ y é\-è—z", "a!b/-5/x y/é-è/z"),
+            (r"dir\file a\\,b c\", r"dir/file/a\/b/c"),
+        ];
+        for (value, expected_words) in cases {
+            assert_eq!(join_terms(split_words(value.as_bytes())), expected_words);
+        }
+    }
+
+    #[test]
+    fn keep_a_run_that_is_not_utf_8_as_one_word() {
+        let words: Vec<_> = split_words(b"Caf\xe9 a\xe2\x80\x94b").collect();
+        assert_eq!(words, [&b"caf\xe9"[..], b"a", b"b"]);
     }
 
     #[test]

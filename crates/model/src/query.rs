@@ -7,6 +7,25 @@ use std::ops::{Bound, Range};
 /// Name of the last field of every hit that has fields. Schemas and documents cannot use it.
 pub const POSITION_FIELD: &[u8] = b"__position";
 
+/// The name under which `RETURN` yields a hit's key, unless the document has such a field.
+pub const KEY_FIELD: &[u8] = b"__key";
+
+/// Returns whether a backslash before `byte` is an escape, in queries and in TEXT values.
+pub fn is_escapable(byte: u8) -> bool {
+    byte.is_ascii_punctuation() || byte.is_ascii_whitespace()
+}
+
+/// Removes the backslash of each escape, and keeps every other backslash.
+pub fn remove_escapes(escaped: &[u8]) -> Vec<u8> {
+    let mut bytes = escaped.iter().copied().peekable();
+    std::iter::from_fn(|| {
+        let byte = bytes.next()?;
+        let escaped_byte = bytes.next_if(|&next| byte == b'\\' && is_escapable(next));
+        Some(escaped_byte.unwrap_or(byte))
+    })
+    .collect()
+}
+
 /// Predicate over the documents of an index. `attribute` names a field of its schema.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Filter {
@@ -25,6 +44,7 @@ pub enum Filter {
         upper: Bound<f64>,
     },
     /// Matches the consecutive words of `phrase`, in any TEXT field if `attribute` is `None`.
+    /// `phrase` keeps its backslash escapes, as a TEXT value does.
     Text {
         attribute: Option<Bytes>,
         phrase: Bytes,

@@ -113,6 +113,9 @@ impl Benchmark {
     fn new(arguments: Arguments) -> std::io::Result<Self> {
         let mut random = SmallRng::seed_from_u64(1);
         let vectors = match &arguments.vectors {
+            Some(path) if path.extension().is_none_or(|name| name != "fbin") => {
+                return Err(std::io::Error::other("--vectors is not a .fbin file"));
+            }
             Some(path) => Bytes::from(std::fs::read(path)?).slice(8..),
             None => (0..arguments.dimension * 200_003)
                 .flat_map(|_| random.random::<f32>().to_le_bytes())

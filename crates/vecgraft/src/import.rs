@@ -1,12 +1,13 @@
 //! `vecgraft import`: one `HSET` for each row of a matrix file.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use std::path::PathBuf;
-use vecgraft_bench::client::resp::encode_command;
+use vecgraft_bench::client::resp::{Reply, encode_command};
 use vecgraft_bench::client::{Connection, ConnectionOptions};
 use vecgraft_bench::dataset::Metric;
 use vecgraft_bench::dataset::files::MatrixFile;
 use vecgraft_bench::{LoadOptions, write_rows};
+use vecgraft_model::CommandError;
 
 #[derive(Debug, clap::Args)]
 pub struct ImportOptions {
@@ -23,12 +24,18 @@ pub struct ImportOptions {
     /// Hash field that receives the vector, as FLOAT32
     #[arg(long, env = "VECGRAFT_FIELD", default_value = "v")]
     field: String,
-    /// Creates an index of this name over the prefix and field, unless it exists
+    /// Creates an index of this name over the prefix and field, or checks that the existing one covers them
     #[arg(long, env = "VECGRAFT_INDEX")]
     index: Option<String>,
-    /// Metric of a new index
-    #[arg(long, env = "VECGRAFT_METRIC", value_enum, ignore_case = true, default_value_t = Metric::L2, requires = "index")]
-    metric: Metric,
+    /// Metric of the index [default: that of the existing index, or l2]
+    #[arg(
+        long,
+        env = "VECGRAFT_METRIC",
+        value_enum,
+        ignore_case = true,
+        requires = "index"
+    )]
+    metric: Option<Metric>,
 }
 
 pub fn run_import(options: ImportOptions) -> Result<()> {
@@ -41,10 +48,10 @@ pub fn run_import(options: ImportOptions) -> Result<()> {
     );
     let cluster = options.connection.discover_cluster()?;
     if let Some(index_name) = &options.index {
-        create_index(
+        prepare_index(
             &mut cluster.connect_node(cluster.get_primary())?,
             index_name,
-            dimension,
+            &matrix,
             &options,
         )?;
     }
@@ -64,7 +71,7 @@ pub fn run_import(options: ImportOptions) -> Result<()> {
             matrix.append_rows(rows.start, rows.len(), &mut elements)?;
             for (row, vector) in rows.zip(elements.chunks(dimension)) {
                 if let Some(column) = vector.iter().position(|element| !element.is_finite()) {
-                    anyhow::bail!(
+                    bail!(
                         "row {row}, column {column} is {} as FLOAT32: expected a finite value",
                         vector[column]
                     );
@@ -92,20 +99,101 @@ pub fn run_import(options: ImportOptions) -> Result<()> {
     Ok(())
 }
 
+/// Returns the value of `name` in a flat list of names and values.
+fn find_entry<'a>(entries: &'a Reply, name: &str) -> Result<&'a Reply> {
+    let pairs = entries.get_elements()?.as_chunks().0;
+    let pair =
+        (pairs.iter()).find(|[key, _]| key.get_bytes().is_ok_and(|key| key == name.as_bytes()));
+    Ok(&pair.with_context(|| format!("FT.INFO lacks {name}"))?[1])
+}
+
+/// Checks that the index with the `FT.INFO` reply `info` will index every imported vector.
+fn check_index(info: &Reply, matrix: &MatrixFile, options: &ImportOptions) -> Result<()> {
+    let prefixes = find_entry(find_entry(info, "index_definition")?, "prefixes")?.get_elements()?;
+    let prefixes: Vec<_> = prefixes
+        .iter()
+        .map(Reply::get_bytes)
+        .collect::<Result<_>>()?;
+    let is_covered = |key: &String| {
+        prefixes
+            .iter()
+            .any(|prefix| key.as_bytes().starts_with(prefix))
+    };
+    // An index's prefix may extend into the number of a key.
+    let mut keys = (0..u64::from(matrix.row_count))
+        .map(|row| format!("{}{}", options.prefix, options.first_id + row));
+    if !is_covered(&options.prefix)
+        && let Some(key) = keys.find(|key| !is_covered(key))
+    {
+        let prefixes: Vec<_> = prefixes.into_iter().map(String::from_utf8_lossy).collect();
+        bail!(
+            "its prefixes {prefixes:?} do not cover the key {key:?} of --prefix {:?}",
+            options.prefix
+        );
+    }
+    let has_text = |field, name, expected: &str| {
+        find_entry(field, name)
+            .and_then(Reply::get_text)
+            .is_ok_and(|text| text == expected)
+    };
+    let fields: Vec<_> = (find_entry(info, "attributes")?.get_elements()?.iter())
+        .filter(|field| {
+            has_text(field, "identifier", &options.field) && has_text(field, "type", "VECTOR")
+        })
+        .collect();
+    ensure!(
+        !fields.is_empty(),
+        "it has no VECTOR field on the hash field {:?} of --field",
+        options.field
+    );
+    for field in &fields {
+        let element_type = find_entry(field, "data_type")?.get_text()?;
+        ensure!(
+            element_type == "FLOAT32",
+            "its TYPE is {element_type}: expected FLOAT32"
+        );
+        let dimension = find_entry(field, "dim")?.get_integer()?;
+        ensure!(
+            dimension == matrix.column_count as i64,
+            "its DIM is {dimension}, but the file has {} columns",
+            matrix.column_count
+        );
+    }
+    if let Some(metric) = options.metric.map(Metric::get_name) {
+        ensure!(
+            fields
+                .iter()
+                .any(|field| has_text(field, "distance_metric", metric)),
+            "its DISTANCE_METRIC is {}, but --metric is {metric}",
+            find_entry(fields[0], "distance_metric")?.get_text()?
+        );
+    }
+    Ok(())
+}
+
+/// Creates the index, or checks the existing index or alias of that name.
+fn prepare_index(
+    connection: &mut Connection,
+    index_name: &str,
+    matrix: &MatrixFile,
+    options: &ImportOptions,
+) -> Result<()> {
+    match connection.call_command(&["FT.INFO", index_name]) {
+        Ok(info) => check_index(&info, matrix, options)
+            .with_context(|| format!("the existing index {index_name:?} does not fit the import")),
+        Err(error) if format!("{error:#}").contains(&CommandError::UnknownIndex.to_string()) => {
+            create_index(connection, index_name, matrix.column_count, options)
+        }
+        Err(error) => Err(error),
+    }
+}
+
 fn create_index(
     connection: &mut Connection,
     index_name: &str,
     dimension: usize,
     options: &ImportOptions,
 ) -> Result<()> {
-    let names = connection.call_command(&["FT._LIST"])?;
-    if names
-        .get_elements()?
-        .iter()
-        .any(|name| name.get_text().is_ok_and(|name| name == index_name))
-    {
-        return Ok(());
-    }
     let dimension = dimension.to_string();
     let command = [
         "FT.CREATE",
@@ -125,7 +213,7 @@ fn create_index(
         "DIM",
         &dimension,
         "DISTANCE_METRIC",
-        options.metric.get_name(),
+        options.metric.unwrap_or_default().get_name(),
     ];
     connection.call_command(&command).map(drop)
 }

@@ -173,7 +173,10 @@ fn read_truth(
     search: SearchOptions,
     query_count: u32,
 ) -> Result<Vec<Vec<Neighbor>>> {
-    let (file, neighbor_count) = (MatrixFile::open(path)?, search.neighbor_count as usize);
+    let (file, neighbor_count) = (
+        MatrixFile::open_integers(path)?,
+        search.neighbor_count as usize,
+    );
     ensure!(
         file.column_count >= neighbor_count,
         "{} has {} neighbors a row: expected {neighbor_count}",

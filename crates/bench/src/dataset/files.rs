@@ -10,6 +10,15 @@ use std::path::Path;
 const BIN_HEADER_BYTES: u64 = 8;
 const NPY_MAGIC: &[u8] = b"\x93NUMPY";
 
+/// Extensions of other element types or layouts. No header tells them from .fbin and .ibin.
+const FOREIGN_EXTENSIONS: [&str; 8] = [
+    "u8bin", "i8bin", "f16bin", "hbin", "ivecs", "fvecs", "bvecs", "hdf5",
+];
+/// The number of leading elements that reveal the type of a file with a misleading name.
+const SAMPLE_ELEMENT_COUNT: usize = 4096;
+/// The bits of 2^-63. Vector elements are seldom smaller, and row indexes seldom larger.
+const MIN_FLOAT_BITS: u32 = 1 << 29;
+
 pub struct MatrixFile {
     file: File,
     pub row_count: u32,
@@ -20,11 +29,57 @@ pub struct MatrixFile {
 }
 
 impl MatrixFile {
-    /// Opens a .npy file, recognized by its magic bytes, or else a .fbin or .ibin file.
+    /// Opens vectors: a .npy file, recognized by its magic bytes, or else a .fbin file.
     pub fn open(path: &Path) -> Result<Self> {
+        let matrix = Self::open_matrix(path, "ibin").and_then(|matrix| {
+            // A small integer has the bits of a subnormal float.
+            let is_integer = |bits| f32::from_bits(bits).is_subnormal();
+            ensure!(
+                matrix.is_npy() || !matrix.matches_sample(is_integer)?,
+                "the elements are integers: expected float32"
+            );
+            Ok(matrix)
+        });
+        matrix.with_context(|| format!("{} is not a valid .fbin or .npy matrix", path.display()))
+    }
+
+    /// Opens the row indexes of an .ibin file.
+    pub fn open_integers(path: &Path) -> Result<Self> {
+        let matrix = Self::open_matrix(path, "fbin").and_then(|matrix| {
+            ensure!(
+                !matrix.is_npy() && !matrix.matches_sample(|bits| bits >= MIN_FLOAT_BITS)?,
+                "the elements are floating-point numbers: expected uint32"
+            );
+            Ok(matrix)
+        });
+        matrix.with_context(|| format!("{} is not a valid .ibin matrix", path.display()))
+    }
+
+    fn is_npy(&self) -> bool {
+        self.data_offset != BIN_HEADER_BYTES
+    }
+
+    /// Returns whether the leading elements other than 0 and -1 exist and all satisfy `is_match`.
+    fn matches_sample(&self, is_match: impl Fn(u32) -> bool) -> Result<bool> {
+        let element_count = self.row_count as usize * self.column_count;
+        let mut sample = vec![0u32; element_count.min(SAMPLE_ELEMENT_COUNT)];
+        self.file
+            .read_exact_at(bytemuck::cast_slice_mut(&mut sample), self.data_offset)?;
+        sample.retain(|&bits| bits != 0 && bits != u32::MAX);
+        Ok(!sample.is_empty() && sample.into_iter().all(is_match))
+    }
+
+    fn open_matrix(path: &Path, refused_extension: &str) -> Result<Self> {
+        let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
+        ensure!(
+            extension != refused_extension
+                && FOREIGN_EXTENSIONS.iter().all(|&name| extension != name),
+            "the extension .{} denotes another element type or layout",
+            extension.display()
+        );
         let file = File::open(path)?;
         let file_bytes = file.metadata()?.len();
-        let matrix = Self::parse_header(file).and_then(|matrix| {
+        Self::parse_header(file).and_then(|matrix| {
             let (row_count, column_count) = (matrix.row_count, matrix.column_count);
             ensure!(column_count > 0, "column count is 0");
             let expected_bytes = u128::from(matrix.data_offset)
@@ -35,8 +90,7 @@ impl MatrixFile {
                  {expected_bytes} bytes, found {file_bytes}"
             );
             Ok(matrix)
-        });
-        matrix.with_context(|| format!("{} is not a valid .fbin or .npy matrix", path.display()))
+        })
     }
 
     fn parse_header(file: File) -> Result<Self> {
@@ -186,6 +240,31 @@ mod tests {
             read_all_rows(&fs_err::read(file.path())?)?,
             [1.0, 2.0, 3.0, 4.0]
         );
+        Ok(())
+    }
+
+    #[test]
+    fn refuse_files_of_another_element_type() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let (integers, floats) = ([7, 0], [1.5f32, 0.0].map(f32::to_bits));
+        for (name, elements, expected_results) in [
+            ("a.fbin", floats, (true, false)),
+            ("a.bin", floats, (true, false)),
+            ("b.bin", integers, (false, true)),
+            ("a.ibin", integers, (false, true)),
+            ("b.fbin", integers, (false, false)),
+            ("b.IBIN", floats, (false, false)),
+            ("a.u8bin", floats, (false, false)),
+            ("a.ivecs", integers, (false, false)),
+        ] {
+            let path = directory.path().join(name);
+            MatrixWriter::create(&path, 1, 2)?.write_rows(0, &elements)?;
+            let results = (
+                MatrixFile::open(&path).is_ok(),
+                MatrixFile::open_integers(&path).is_ok(),
+            );
+            assert_eq!(results, expected_results, "{name}");
+        }
         Ok(())
     }
 

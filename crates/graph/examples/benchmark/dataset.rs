@@ -22,6 +22,16 @@ pub struct MatrixFile {
 
 impl MatrixFile {
     pub fn open(path: &Path) -> Result<Self> {
+        Self::open_with_extension(path, "fbin")
+    }
+
+    /// The header has no element type, so the extension must state it.
+    pub fn open_with_extension(path: &Path, extension: &str) -> Result<Self> {
+        anyhow::ensure!(
+            path.extension().is_some_and(|actual| actual == extension),
+            "{} is not a .{extension} file",
+            path.display()
+        );
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         let mut header = [0_u32; 2];
         file.read_exact_at(bytemuck::cast_slice_mut(&mut header), 0)?;

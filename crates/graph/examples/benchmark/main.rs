@@ -113,7 +113,9 @@ fn run_benchmark(arguments: &Arguments) -> Result<()> {
         ..
     } = &setup;
     let truth = match &arguments.truth {
-        Some(path) if path.exists() => MatrixFile::open(path)?.read_rows(0, queries.len())?,
+        Some(path) if path.exists() => {
+            MatrixFile::open_with_extension(path, "ibin")?.read_rows(0, queries.len())?
+        }
         truth_path => {
             let truth =
                 vectors.compute_truth(options, &nodes, queries, arguments.search.result_count);

@@ -1,7 +1,7 @@
 //! Parses the options of `FT.SEARCH`. The query string is parsed by `crate::query`.
 
 use super::arguments::{Arguments, check_unreserved, create_unsupported_error};
-use crate::query::parse_query;
+use crate::query::{Dialect, parse_query};
 use bytes::Bytes;
 use vecgraft_model::{
     CommandError, Filter, POSITION_FIELD, Projection, ReturnField, SearchRequest, SortOrder,
@@ -33,7 +33,7 @@ impl SearchParser {
         let query = arguments.take_borrowed("query")?;
         let parsed_query = self
             .parse_options(arguments, &mut request)
-            .and_then(|()| parse_query(query, &self.parameters));
+            .and_then(|dialect| parse_query(query, &self.parameters, dialect));
         self.parameters.clear();
         let parsed_query = parsed_query?;
         (request.filter, request.knn) = (parsed_query.filter, parsed_query.knn);
@@ -58,8 +58,8 @@ impl SearchParser {
         &mut self,
         arguments: &mut Arguments,
         request: &mut SearchRequest,
-    ) -> Result<(), CommandError> {
-        let mut omits_content = false;
+    ) -> Result<Dialect, CommandError> {
+        let (mut omits_content, mut dialect) = (false, Dialect::Version2);
         while !arguments.is_empty() {
             let option = arguments.take_keyword("option")?;
             match &*option {
@@ -72,7 +72,12 @@ impl SearchParser {
                     request.limit = arguments
                         .take_number("LIMIT count", 0..=MAX_RESULT_COUNT - request.offset)?;
                 }
-                "DIALECT" => drop(arguments.take_number("DIALECT", 1..=4)?),
+                "DIALECT" => {
+                    dialect = match arguments.take_number("DIALECT", 1..=4)? {
+                        1 => Dialect::Version1,
+                        _ => Dialect::Version2,
+                    }
+                }
                 // A search always runs to completion, without stemming or stop words, and counts.
                 "TIMEOUT" => drop(arguments.take_number("TIMEOUT", 0..=u64::MAX)?),
                 "VERBATIM" | "NOSTOPWORDS" | "WITHCOUNT" | "WITHOUTCOUNT" => {}
@@ -90,7 +95,7 @@ impl SearchParser {
         if omits_content {
             request.projection = Projection::KeysOnly;
         }
-        Ok(())
+        Ok(dialect)
     }
 
     fn parse_parameters(&mut self, arguments: &mut Arguments) -> Result<(), CommandError> {

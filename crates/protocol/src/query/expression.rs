@@ -5,6 +5,7 @@
 use super::field_terms::{accept_comparison, parse_bracket_term, parse_tag_list};
 use super::lexer::*;
 use bytes::Bytes;
+use std::cell::Cell;
 use vecgraft_model::Filter;
 use winnow::stream::Stream;
 
@@ -12,18 +13,26 @@ use winnow::stream::Stream;
 const MAX_NESTING_DEPTH: usize = 64;
 
 pub(super) fn parse_alternation(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter> {
-    parse_list(
-        input,
-        Filter::Or,
-        |input| accept_symbol(input, "|"),
-        |input| {
-            let has_next =
-                |input: &mut Input| !matches!(peek_byte(input), None | Some(b'|' | b')' | b'='));
-            parse_list(input, Filter::And, has_next, |input| {
-                parse_operand(input, text_fields)
-            })
-        },
-    )
+    let (has_alternation, has_conjunction) = (Cell::new(false), Cell::new(false));
+    let accept_alternative = |input: &mut Input| {
+        let has_next = accept_symbol(input, "|");
+        has_alternation.update(|has_any| has_any || has_next);
+        has_next
+    };
+    let has_operand = |input: &mut Input| {
+        let has_next = !matches!(skip_separators(input), None | Some(b'|' | b')' | b'='));
+        has_conjunction.update(|has_any| has_any || has_next);
+        has_next
+    };
+    let filter = parse_list(input, Filter::Or, accept_alternative, |input| {
+        parse_list(input, Filter::And, has_operand, |input| {
+            parse_operand(input, text_fields)
+        })
+    })?;
+    if has_alternation.get() && has_conjunction.get() {
+        require_dialect_2(input, "AND and '|' without parentheses")?;
+    }
+    Ok(filter)
 }
 
 /// Parses one or more items, and combines them if there are several.
@@ -53,8 +62,14 @@ fn parse_operand(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter
     }
     count_terms(input, text_fields.len().max(1))?;
     input.state.nesting_depth += 1;
+    skip_separators(input);
+    check_number_term(input)?;
     let operand = if accept_symbol(input, "-") {
-        Filter::Not(Box::new(parse_operand(input, text_fields)?))
+        let negated = parse_operand(input, text_fields)?;
+        if !matches!(skip_separators(input), None | Some(b')' | b'=' | b'-')) {
+            require_dialect_2(input, "a term after a negation without parentheses")?;
+        }
+        Filter::Not(Box::new(negated))
     } else {
         let mut atom = parse_atom(input, text_fields)?;
         accept_attributes(input, |input, name, start| {
@@ -64,6 +79,30 @@ fn parse_operand(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter
     };
     input.state.nesting_depth -= 1;
     Ok(operand)
+}
+
+/// Refuses a number with a sign or a decimal point. Redis reads it as one word, which matches only
+/// a value that escapes the punctuation, whereas it looks like a negation or a phrase.
+fn check_number_term(input: &Input) -> ParseResult<()> {
+    let digit_count = input
+        .iter()
+        .take_while(|byte| byte.is_ascii_digit())
+        .count();
+    let word_length = |text: &[u8]| text.iter().take_while(|&&byte| is_word_byte(byte)).count();
+    let is_number = match &input[digit_count..] {
+        [b'.', ..] => true,
+        _ if digit_count > 0 => false,
+        [b'-', b'0'..=b'9', ..] | [b'-', b'.', b'0'..=b'9', ..] => true,
+        [b'-', rest @ ..] => rest[..word_length(rest)].eq_ignore_ascii_case(b"inf"),
+        _ => false,
+    };
+    if is_number {
+        return Err(create_error(
+            input,
+            r#"a number with '-' or '.' is ambiguous as a text term: write -(5) for a negation, "3.5" for a phrase, or \-5 for one word"#,
+        ));
+    }
+    Ok(())
 }
 
 fn parse_atom(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter> {
@@ -120,8 +159,18 @@ fn parse_field_term(input: &mut Input) -> ParseResult<Filter> {
     match (peek_byte(input), &attributes[..]) {
         (Some(b'{'), [attribute]) => parse_tag_list(input, attribute),
         (Some(b'['), [attribute]) => parse_bracket_term(input, attribute),
-        _ => parse_operand(input, &attributes),
+        _ => parse_scoped_operand(input, &attributes),
     }
+}
+
+fn parse_scoped_operand(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter> {
+    let is_word_start = |byte| is_word_byte(byte) || byte == b'\\';
+    let is_word = skip_separators(input).is_some_and(is_word_start);
+    let operand = parse_operand(input, text_fields)?;
+    if skip_separators(input).is_some_and(|byte| byte == b'|' || is_word && is_word_start(byte)) {
+        require_dialect_2(input, "a term after @field:term without parentheses")?;
+    }
+    Ok(operand)
 }
 
 fn parse_text_term(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter> {
@@ -130,11 +179,11 @@ fn parse_text_term(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filt
     } else if let Some(phrase) = accept_quoted(input)? {
         phrase
     } else {
-        let word = take_escaped(input, |byte| is_word_byte(byte) || b".,'".contains(&byte));
+        let word = take_escaped(input, is_word_byte);
         if word.is_empty() {
             return fail_expecting(input, "a term, '*' or '('");
         }
-        unescape_bytes(input, word)
+        share_bytes(input, word)
     };
     if input.starts_with(b"*") {
         return fail_unsupported(input, "prefix matching");

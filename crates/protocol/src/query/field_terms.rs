@@ -8,6 +8,9 @@ use vecgraft_model::Filter;
 /// Each range is a vector search of its own.
 const MAX_RANGE_COUNT: usize = 16;
 
+/// The punctuation that Redis reads as a space in an unquoted tag.
+const IGNORED_PUNCTUATION: &[u8] = b"!#&'+,./<=>?^`";
+
 /// Parses `{a | b c | "d" | $e}`.
 pub(super) fn parse_tag_list(input: &mut Input, attribute: &Bytes) -> ParseResult<Filter> {
     expect_symbol(input, "{")?;
@@ -24,24 +27,52 @@ pub(super) fn parse_tag_list(input: &mut Input, attribute: &Bytes) -> ParseResul
 }
 
 fn parse_tag(input: &mut Input) -> ParseResult<Bytes> {
-    let tag = if peek_byte(input) == Some(b'$') {
-        parse_parameter(input)?.clone()
-    } else if let Some(tag) = accept_quoted(input)? {
-        tag
-    } else if input.starts_with(b"w'") {
-        return fail_unsupported(input, "wildcard matching");
-    } else {
-        let escaped_tag = take_escaped(input, |byte| !b"|{}*".contains(&byte));
-        if escaped_tag.is_empty() && !input.starts_with(b"*") {
-            return fail_expecting(input, "a tag");
+    let tag = match accept_quoted(input)? {
+        Some(tag) => unescape_bytes(tag),
+        None if input.starts_with(b"w'") => return fail_unsupported(input, "wildcard matching"),
+        None => {
+            let mut words = vec![parse_tag_word(input)?];
+            while peek_byte(input).is_some_and(|byte| !b"|{}*".contains(&byte)) {
+                count_terms(input, 1)?;
+                words.push(parse_tag_word(input)?);
+            }
+            match &words[..] {
+                [word] => word.clone(),
+                _ => words.join(&b' ').into(),
+            }
         }
-        let tag = unescape_bytes(input, escaped_tag);
-        tag.slice_ref(tag.trim_ascii_end())
     };
     if input.starts_with(b"*") {
         return fail_unsupported(input, "prefix, suffix and infix matching");
     }
     Ok(tag)
+}
+
+/// Parses a parameter, a number or a word, and removes its escapes.
+fn parse_tag_word(input: &mut Input) -> ParseResult<Bytes> {
+    if input.starts_with(b"$") {
+        return parse_parameter(input).cloned().map(unescape_bytes);
+    }
+    let is_tag_byte = |byte: u8| !byte.is_ascii_whitespace() && !b"|{}*$".contains(&byte);
+    let start = input.input;
+    let mut word = take_escaped(input, is_tag_byte);
+    if !str::from_utf8(word).is_ok_and(|text| text.parse::<f64>().is_ok()) {
+        input.input = start;
+        word = take_escaped(input, |byte| {
+            is_tag_byte(byte) && !IGNORED_PUNCTUATION.contains(&byte)
+        });
+    }
+    match input.first() {
+        Some(&byte) if is_tag_byte(byte) => fail_expecting(
+            input,
+            &format!(
+                "a backslash before '{}' in a tag, or quotes around the tag",
+                char::from(byte)
+            ),
+        ),
+        next_byte if word.is_empty() && next_byte != Some(&b'*') => fail_expecting(input, "a tag"),
+        _ => Ok(unescape_bytes(share_bytes(input, word))),
+    }
 }
 
 /// Parses `[lower upper]`, `[value]` or `[VECTOR_RANGE radius $vector]`.

@@ -1,17 +1,18 @@
 //! Tokens, parameters, size limits and errors of the query language. Every token parser skips
 //! leading space.
 
+use super::Dialect;
 use crate::RequestLimits;
 use bytes::Bytes;
 use std::borrow::Cow;
 use std::str::FromStr;
-use vecgraft_model::quote_bytes;
+use vecgraft_model::{is_escapable, quote_bytes, remove_escapes};
 use winnow::Parser;
 use winnow::ascii::Caseless;
 use winnow::combinator::{alt, not, opt, preceded, repeat, terminated};
 use winnow::error::ParserError;
 use winnow::stream::{Stateful, Stream};
-use winnow::token::{any, literal, one_of, take_while};
+use winnow::token::{literal, one_of, take_while};
 
 /// Attributes, options and the fields of a scope count as terms too.
 const MAX_TERM_COUNT: usize = 65_536;
@@ -25,6 +26,7 @@ pub(super) type ParseResult<T> = Result<T, SyntaxError>;
 pub(super) struct Context<'a> {
     query: &'a Bytes,
     parameters: &'a [(Bytes, Bytes)],
+    pub dialect: Dialect,
     pub nesting_depth: usize,
     term_count: usize,
     expanded_bytes: usize,
@@ -32,10 +34,11 @@ pub(super) struct Context<'a> {
 }
 
 impl<'a> Context<'a> {
-    pub fn new(query: &'a Bytes, parameters: &'a [(Bytes, Bytes)]) -> Self {
+    pub fn new(query: &'a Bytes, parameters: &'a [(Bytes, Bytes)], dialect: Dialect) -> Self {
         Self {
             query,
             parameters,
+            dialect,
             nesting_depth: 0,
             term_count: 0,
             expanded_bytes: 0,
@@ -81,6 +84,17 @@ pub(super) fn fail_unsupported<T>(remaining: &[u8], feature: &str) -> ParseResul
     ))
 }
 
+/// Fails under `DIALECT 1`, which would give `construct` another meaning.
+pub(super) fn require_dialect_2(input: &Input, construct: &str) -> ParseResult<()> {
+    match input.state.dialect {
+        Dialect::Version2 => Ok(()),
+        Dialect::Version1 => Err(create_error(
+            input,
+            format!("DIALECT 1 is not supported for {construct}: use DIALECT 2"),
+        )),
+    }
+}
+
 pub(super) fn count_terms(input: &mut Input, added_count: usize) -> ParseResult<()> {
     input.state.term_count += added_count;
     if input.state.term_count > MAX_TERM_COUNT {
@@ -121,6 +135,20 @@ pub(super) fn skip_space(input: &mut Input) {
     input.input = input.input.trim_ascii_start();
 }
 
+/// Skips space, and the punctuation that separates words as space does: a comma, a period that
+/// starts no number, and an apostrophe that starts no quoted string. Returns the next byte.
+pub(super) fn skip_separators(input: &mut Input) -> Option<u8> {
+    loop {
+        skip_space(input);
+        input.input = match input.input {
+            [b',', rest @ ..] => rest,
+            [b'.', rest @ ..] if !rest.first().is_some_and(u8::is_ascii_digit) => rest,
+            [b'\'', rest @ ..] if !rest.contains(&b'\'') => rest,
+            rest => return rest.first().copied(),
+        };
+    }
+}
+
 pub(super) fn peek_byte(input: &mut Input) -> Option<u8> {
     skip_space(input);
     input.peek_token()
@@ -152,27 +180,22 @@ pub(super) fn accept_keyword(input: &mut Input, keyword: &str) -> bool {
 /// Consumes bytes that satisfy `is_plain` and backslash escapes. Returns them still escaped.
 pub(super) fn take_escaped<'a>(input: &mut Input<'a>, is_plain: impl Fn(u8) -> bool) -> &'a [u8] {
     let plain_run = take_while(1.., |byte| byte != b'\\' && is_plain(byte));
-    let pieces =
-        repeat::<_, _, (), _, _>(0.., alt((plain_run.void(), preceded(b'\\', any).void())));
+    let escape = preceded(b'\\', one_of(is_escapable));
+    let pieces = repeat::<_, _, (), _, _>(0.., alt((plain_run.void(), escape.void())));
     try_parse(input, pieces.take()).unwrap_or_default()
 }
 
-/// Removes the backslashes of a slice of the query. Shares the query's buffer if there are none.
-pub(super) fn unescape_bytes(input: &Input, escaped: &[u8]) -> Bytes {
-    if !escaped.contains(&b'\\') {
-        return input.state.query.slice_ref(escaped);
+/// Returns a slice of the query without copying it.
+pub(super) fn share_bytes(input: &Input, slice: &[u8]) -> Bytes {
+    input.state.query.slice_ref(slice)
+}
+
+/// Shares the buffer of `escaped` if it has no backslash.
+pub(super) fn unescape_bytes(escaped: Bytes) -> Bytes {
+    match escaped.contains(&b'\\') {
+        true => remove_escapes(&escaped).into(),
+        false => escaped,
     }
-    let mut bytes = escaped.iter().copied();
-    std::iter::from_fn(|| {
-        bytes.next().and_then(|byte| {
-            if byte == b'\\' {
-                bytes.next()
-            } else {
-                Some(byte)
-            }
-        })
-    })
-    .collect()
 }
 
 /// Parses a name without a sigil. `description` names it in the error.
@@ -183,7 +206,7 @@ pub(super) fn parse_name(input: &mut Input, description: &str) -> ParseResult<By
     if name.is_empty() {
         return fail_expecting(input, description);
     }
-    Ok(unescape_bytes(input, name))
+    Ok(unescape_bytes(share_bytes(input, name)))
 }
 
 pub(super) fn parse_field_name(input: &mut Input) -> ParseResult<Bytes> {
@@ -207,16 +230,23 @@ pub(super) fn parse_parameter<'a>(input: &mut Input<'a>) -> ParseResult<&'a Byte
     Ok(value)
 }
 
-/// Parses a string in double or single quotes, if one starts here.
+/// Parses a string in double or single quotes, if one starts here. Returns it still escaped.
 pub(super) fn accept_quoted(input: &mut Input) -> ParseResult<Option<Bytes>> {
-    skip_space(input);
+    if peek_byte(input) == Some(b'\'') {
+        require_dialect_2(input, "single quotes")?;
+    }
     let Some(quote) = try_parse(input, one_of(*b"\"'")) else {
         return Ok(None);
     };
-    let content = take_escaped(input, |byte| byte != quote);
-    match try_parse(input, quote) {
-        Some(_) => Ok(Some(unescape_bytes(input, content))),
-        None => fail_expecting(input, "a closing quote"),
+    let start = input.input;
+    loop {
+        take_escaped(input, |byte| byte != quote);
+        let content = &start[..start.len() - input.len()];
+        match input.next_token() {
+            Some(b'\\') => {}
+            Some(_) => return Ok(Some(share_bytes(input, content))),
+            None => return fail_expecting(input, "a closing quote"),
+        }
     }
 }
 
@@ -225,7 +255,7 @@ pub(super) fn parse_string_value(input: &mut Input, description: &str) -> ParseR
     if peek_byte(input) == Some(b'$') {
         return parse_parameter(input).cloned();
     }
-    accept_quoted(input)?.map_or_else(|| parse_name(input, description), Ok)
+    (accept_quoted(input)?.map(unescape_bytes)).map_or_else(|| parse_name(input, description), Ok)
 }
 
 /// Parses a parameter or an unquoted literal such as `-1.5e+3`, which may be empty.

@@ -12,7 +12,8 @@
 //! ```
 //!
 //! `$name` stands for a parameter wherever a value is allowed. The parser knows no schema: the
-//! store checks field names and types.
+//! store checks field names and types. Under `DIALECT 1` it refuses each construct to which that
+//! dialect gives another meaning.
 
 mod expression;
 mod field_terms;
@@ -28,6 +29,13 @@ use vecgraft_model::{CommandError, Filter, KnnClause};
 /// Bytes of the query that an error message quotes.
 const ERROR_EXCERPT_BYTES: usize = 24;
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Dialect {
+    Version1,
+    /// The default. Dialects 3 and 4 have the same grammar.
+    Version2,
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct ParsedQuery {
     pub filter: Filter,
@@ -39,10 +47,11 @@ pub(crate) struct ParsedQuery {
 pub(crate) fn parse_query(
     query: &Bytes,
     parameters: &[(Bytes, Bytes)],
+    dialect: Dialect,
 ) -> Result<ParsedQuery, CommandError> {
     let mut input = Input {
         input: query,
-        state: Context::new(query, parameters),
+        state: Context::new(query, parameters, dialect),
     };
     parse_whole_query(&mut input).map_err(|error| {
         let offset = query.len() - error.remaining_byte_count;

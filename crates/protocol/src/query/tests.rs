@@ -4,6 +4,10 @@ use super::*;
 use std::ops::Bound;
 
 fn parse_text(query: &str) -> Result<ParsedQuery, CommandError> {
+    parse_in_dialect(query, Dialect::Version2)
+}
+
+fn parse_in_dialect(query: &str, dialect: Dialect) -> Result<ParsedQuery, CommandError> {
     let parameters = [
         ("q", "blob"),
         ("K", "7"),
@@ -12,7 +16,11 @@ fn parse_text(query: &str) -> Result<ParsedQuery, CommandError> {
         ("tag", r"a\-b|c"),
     ];
     let parameters = parameters.map(|(name, value)| (Bytes::from(name), Bytes::from(value)));
-    parse_query(&Bytes::copy_from_slice(query.as_bytes()), &parameters)
+    parse_query(
+        &Bytes::copy_from_slice(query.as_bytes()),
+        &parameters,
+        dialect,
+    )
 }
 
 fn render_filter(filter: &Filter) -> String {
@@ -83,7 +91,7 @@ fn parse_filters() {
         (r"@t:{a\-b\ c|x\.y}", "t{a-b c/x.y}"),
         (
             r#"@t : { new york | "a|b" | $tag }"#,
-            r"t{new york/a|b/a\-b|c}",
+            "t{new york/a|b/a-b|c}",
         ),
         ("@t:{été}", "t{été}"),
         ("@n:[(3 +inf]", "n[(3 inf]"),
@@ -98,7 +106,18 @@ fn parse_filters() {
             "and(not(missing(t)) <ismissing>)",
         ),
         (r#"(@_index_name:("name"))"#, "_index_name<name>"),
-        (r#"@x:"say \"a b\"""#, r#"x<say "a b">"#),
+        (r#"@x:"say \"a b\"""#, r#"x<say \"a b\">"#),
+        (
+            r#"@t:{a  $K | $K b$K | 1.5 | t-shirt | "c\d"}"#,
+            r"t{a 7/7 b 7/1.5/t-shirt/c\d}",
+        ),
+        (
+            r"@x:(a\!b \-5 -(5) -info)",
+            r"and(x<a\!b> x<\-5> not(x<5>) not(x<info>))",
+        ),
+        ("@x:a,b. -c,d", "and(x<a> <b> not(<c>) <d>)"),
+        ("levi's, 'a b'", "and(<levi> <s, > <a> <b>)"),
+        ("levi's jeans.", "and(<levi> <s> <jeans>)"),
         ("@x:(a -b|c) d", "and(or(and(x<a> not(x<b>)) x<c>) <d>)"),
         ("@x:a b", "and(x<a> <b>)"),
         ("@x|y:a", "or(x<a> y<a>)"),
@@ -185,6 +204,13 @@ fn report_the_offset_and_cause_of_errors() {
         ("(a", 2, "expected ')'"),
         ("a)", 1, "expected the end of the query"),
         ("@t:{}", 4, "expected a tag"),
+        ("@t:{a.b}", 5, "expected a backslash before '.'"),
+        (r"@t:{a\b}", 5, "expected a backslash before"),
+        ("-5", 0, "ambiguous"),
+        ("covid-19", 5, "ambiguous"),
+        ("@x:3.5", 3, "ambiguous"),
+        ("v1.2", 2, "ambiguous"),
+        ("-INF", 0, "ambiguous"),
         ("@t:{a", 5, "expected '}'"),
         (
             "@t:{ab*}",
@@ -240,6 +266,47 @@ fn report_the_offset_and_cause_of_errors() {
 }
 
 #[test]
+fn refuse_dialect_1_where_its_meaning_differs() {
+    for query in [
+        "-a b",
+        "-a | b",
+        "-@t:{a} @n:[1 2]",
+        "@x:a b",
+        "@x:a,b",
+        "@x:(a) | b",
+        "@x:a | @y:b",
+        "@t:{a} @t:{b} | @t:{c}",
+        "a | \"b\" c",
+        "'a b'",
+        "@t:{'a'}",
+    ] {
+        assert!(parse_text(query).is_ok(), "query {query:?}");
+        let message = parse_in_dialect(query, Dialect::Version1)
+            .unwrap_err()
+            .to_string();
+        assert!(message.contains("use DIALECT 2"), "{message}");
+    }
+    for query in [
+        "*",
+        "a b -c",
+        "-a -b",
+        "(-a) b",
+        "a | b | -c",
+        "(a b) | c",
+        "@x:(a b) c",
+        "@x:a @y:b",
+        "@t:{a|b} | @n:[1 2]",
+        "-@t:{a}=>[KNN 1 @v $q]",
+    ] {
+        let expected_query = parse_text(query).unwrap();
+        assert_eq!(
+            parse_in_dialect(query, Dialect::Version1),
+            Ok(expected_query)
+        );
+    }
+}
+
+#[test]
 fn limit_nesting_and_term_count() {
     for prefix in ["(", "-", "@x:"] {
         let message = parse_text(&prefix.repeat(100_000)).unwrap_err().to_string();
@@ -274,7 +341,7 @@ fn limit_the_bytes_that_repeated_values_expand_to() {
     ] {
         let parse_items = |count| {
             let query = format!("{start}{}{end}", item.repeat(count));
-            parse_query(&query.into(), &parameters).map(drop)
+            parse_query(&query.into(), &parameters, Dialect::Version2).map(drop)
         };
         assert_eq!(parse_items(60), Ok(()), "item {item:?}");
         let message = parse_items(70).unwrap_err().to_string();

@@ -11,7 +11,8 @@ use smallvec::SmallVec;
 use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_model::{
-    CommandError, IndexDefinition, NodeId, POSITION_FIELD, Projection, ReturnField, SearchResponse,
+    CommandError, IndexDefinition, KEY_FIELD, NodeId, POSITION_FIELD, Projection, ReturnField,
+    SearchResponse,
 };
 
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
@@ -75,6 +76,8 @@ impl Search<'_> {
                     ColumnSource::HashField { identifier } => {
                         if let Some(value) = document.find_field(identifier) {
                             writer.write_field(state, name, value)?;
+                        } else if identifier == KEY_FIELD {
+                            writer.response.push_field(name, document.get_key());
                         }
                     }
                 }

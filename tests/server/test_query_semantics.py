@@ -1,0 +1,71 @@
+"""Text and queries mean what they mean in Redis, or get an error."""
+
+import pytest
+from redis import ResponseError
+
+DOCUMENTS = {
+    "typographic": {"text": "Levi\u2019s jeans\u2014blue", "tags": "t shirt"},
+    "decomposed": {"text": "CAFE\u0301\u00a0東京都", "tags": "a-b"},
+    "spaced": {"text": "a b 5 foo bar", "tags": "t $p"},
+    "escaped": {"text": r"a\!b \-5", "tags": r"a\-b"},
+}
+
+
+@pytest.fixture
+def node(primary):
+    primary.execute("FT.CREATE", "i", "SCHEMA", "text", "TEXT", "tags", "TAG")
+    for key, fields in DOCUMENTS.items():
+        primary.execute("HSET", key, *[word for pair in fields.items() for word in pair])
+    return primary
+
+
+def search_keys(node, query, *options):
+    reply = node.execute("FT.SEARCH", "i", query, "NOCONTENT", *options)
+    return sorted(key.decode() for key in reply[1:])
+
+
+def test_match_words_next_to_non_ascii_punctuation(node):
+    for query in [
+        "levi",
+        "jeans",
+        "blue",
+        "jeans \u2014 blue",
+        "levi's",
+        "Levi\u2019s",
+        '"jeans blue"',
+    ]:
+        assert search_keys(node, query) == ["typographic"], query
+    for query in ["café", "東京"]:
+        assert search_keys(node, query) == ["decomposed"], query
+    assert search_keys(node, "京東") == []
+
+
+def test_read_escapes_and_punctuation_in_text_terms(node):
+    assert search_keys(node, r"@text:(a\!b)") == ["escaped"]
+    assert search_keys(node, r"\-5") == ["escaped"]
+    assert search_keys(node, "bar,foo") == ["spaced"]
+    assert search_keys(node, "-(5)") == ["decomposed", "escaped", "typographic"]
+    with pytest.raises(ResponseError, match="ambiguous"):
+        search_keys(node, "-5")
+
+
+def test_substitute_and_unescape_parameters_in_tags(node):
+    assert search_keys(node, "@tags:{t $p}", "PARAMS", 2, "p", "shirt") == ["typographic"]
+    for value, expected_key in [
+        ("a-b", "decomposed"),
+        (r"a\-b", "decomposed"),
+        (r"a\\-b", "escaped"),
+    ]:
+        assert search_keys(node, "@tags:{$p}", "PARAMS", 2, "p", value) == [expected_key]
+
+
+def test_refuse_dialect_1_only_where_it_differs(node):
+    assert search_keys(node, "-foo levi") == ["typographic"]
+    assert search_keys(node, "levi -foo", "DIALECT", 1) == ["typographic"]
+    with pytest.raises(ResponseError, match="use DIALECT 2"):
+        search_keys(node, "-foo levi", "DIALECT", 1)
+
+
+def test_return_the_key_as_a_field(node):
+    reply = node.execute("FT.SEARCH", "i", "foo", "RETURN", 4, "__key", "@__key", "AS", "k")
+    assert reply[2][:4] == [b"__key", b"spaced", b"k", b"spaced"]

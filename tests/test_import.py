@@ -1,0 +1,56 @@
+"""`vecgraft import` writes nothing unless the file and the existing index fit."""
+
+import numpy as np
+
+from test_command_line import run_vecgraft
+
+
+def write_matrix(path, matrix):
+    path.write_bytes(np.array(matrix.shape, "<u4").tobytes() + matrix.tobytes())
+    return path
+
+
+def create_index(node, name, element_type, dimension):
+    attributes = f"TYPE {element_type} DIM {dimension} DISTANCE_METRIC COSINE"
+    node.execute(*f"FT.CREATE {name} PREFIX 1 doc: SCHEMA v VECTOR FLAT 6 {attributes}".split())
+
+
+def test_refuse_an_index_that_does_not_cover_the_import(primary, tmp_path):
+    path = write_matrix(tmp_path / "a.fbin", np.ones((3, 4), "<f4"))
+    create_index(primary, "fitting", "FLOAT32", 4)
+    create_index(primary, "wider", "FLOAT32", 8)
+    create_index(primary, "half", "FLOAT16", 4)
+    primary.execute("FT.ALIASADD", "alias", "fitting")
+    command = f"import {path} --address {primary.address} --index"
+    for options, expected_message in [
+        ("fitting --prefix item:", '"item:0" of --prefix'),
+        ("alias --prefix do", '"do0" of --prefix'),
+        ("fitting --field w", "--field"),
+        ("fitting --metric l2", "DISTANCE_METRIC is COSINE"),
+        ("wider", "DIM is 8"),
+        ("half", "TYPE is FLOAT16"),
+    ]:
+        result = run_vecgraft(f"{command} {options}", tmp_path)
+        assert result.returncode == 1
+        assert expected_message in result.stderr
+    assert primary.execute("DBSIZE") == 0
+
+    primary.execute("FT.DROPINDEX", "wider")
+    primary.execute("FT.DROPINDEX", "half")
+    for options in ["fitting", "alias --prefix doc:new: --metric cosine"]:
+        result = run_vecgraft(f"{command} {options}", tmp_path)
+        assert result.returncode == 0, result.stderr
+    assert primary.execute("FT.SEARCH", "fitting", "*", "LIMIT", 0, 0) == [6]
+
+
+def test_refuse_integer_matrices_as_vectors(primary, tmp_path):
+    for name in ["a.ibin", "renamed.fbin"]:
+        path = write_matrix(tmp_path / name, np.arange(12, dtype="<u4").reshape(3, 4))
+        for command in [
+            f"import {path} --address {primary.address}",
+            f"bench load --base-file {path} --query-file {path} --address {primary.address}",
+        ]:
+            result = run_vecgraft(command, tmp_path)
+            assert result.returncode == 1
+            assert "not a valid .fbin" in result.stderr
+    assert primary.execute("DBSIZE") == 0
