@@ -28,6 +28,7 @@ product as it is.
 
 - [Small write batches: thread wake-ups cost more than the commit wait](write-batch-latency.md)
 - [Resource limits: whole transactions and bounded records](transaction-limits.md)
+- [Expiry: a watermark hides keys, small steps delete them](logical-expiry.md)
 - [Delete repair](graph-delete-repair.md)
 - [Reachability, equal vectors and inner products](graph-reachability.md)
 - [Backfill and drops: logical at one position, physical in the background](catalog-versions-and-sweep.md)

@@ -32,3 +32,31 @@ vector is copied. If the encoded record is still too large, the planner halves t
 
 Neighbor hints assume that they miss at most two batches. The records of a divided batch therefore count
 as one batch in the list of recent nodes, which for each table is as long as it would have been undivided.
+
+## Slow links
+
+A Raft append had 3 s plus 1 µs for each byte, so on a link of 150 KB/s a 1 MiB record timed out and was
+sent again forever. Counting the bytes that the sender has written does not work, because the kernel
+buffers megabytes. The receiver now reports every 250 ms that bytes are arriving, which restarts the timeout.
+
+The stream's timeout already counted bytes, but the sender was silent while it read a large record from
+disk and copied it into a frame. It now sends a message during the read, and the record follows its frame
+as raw bytes, as in Raft. That also lifts the 1 GiB limit for records in older logs. A 254 MiB record
+commits on three voters in 2.6 s without a change of primary.
+
+## Checking a record before it is proposed
+
+The planner decodes its own record and runs the checks of `apply`, with a dry run of each graph delta and
+its digest. A failure refuses the batch as not applied. Running the check beside the commit would hide its
+cost, but a proposal cannot be withdrawn.
+
+Time of the check on one thread, as a share of plan and apply (`measure_store --count 200000`, 6 threads, no
+log or sockets):
+
+| Writes | Graph index | `FLAT` index |
+|---|---|---|
+| Load in batches of 4,096 | 2.7% | 9% |
+| Mixed, batches of 1 to 256 | 3 to 6% | 11 to 18% |
+| One field, batches of 256 | 24% (0.7 µs) | 22% (0.7 µs) |
+
+Since that measurement, a record of 256 KiB or more has its documents and its graphs checked in parallel.

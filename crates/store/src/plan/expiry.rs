@@ -10,9 +10,11 @@ use std::ops::RangeInclusive;
 use vecgraft_model::*;
 
 /// Deleting a graph node costs as much as deleting this many keys, because it advances the repair.
-const NODE_COST: usize = 32;
+const NODE_COST: usize = 64;
 /// A step is this many times shorter when clients wait for its batch.
 const BUSY_STEP_DIVISOR: usize = 4;
+/// A step is this many times longer at the memory limit, where writes need the space that it frees.
+const URGENT_STEP_FACTOR: usize = 16;
 /// Keys that a step deletes in addition for each `EXPIRE` of its batch, so that it outpaces any load.
 const KEYS_PER_EXPIRE_COMMAND: usize = 2;
 
@@ -57,16 +59,16 @@ impl<'a> Batch<'a> {
         let state = self.overlay.state;
         let old_unix_ms = state.catalog.expired_through_unix_ms;
         let due_times = old_unix_ms + 1..=self.now_unix_ms;
-        let divisor = if transactions.is_empty() {
-            1
-        } else {
-            BUSY_STEP_DIVISOR
+        let step_cost = match self.limits.expired_key_count {
+            cost if self.memory.is_exhausted() => cost * URGENT_STEP_FACTOR,
+            cost if transactions.is_empty() => cost,
+            cost => cost.div_ceil(BUSY_STEP_DIVISOR),
         };
         let expire_commands = (transactions.iter().flatten())
             .filter(|command| matches!(command, DataCommand::Write(WriteCommand::Expire { .. })));
         let mut budget = StepBudget {
             key_count: KEYS_PER_EXPIRE_COMMAND * expire_commands.count(),
-            cost: self.limits.expired_key_count.div_ceil(divisor),
+            cost: step_cost,
         };
         let mut remaining_budget = budget;
         if list_documents(state, due_times.clone()).all(|due| remaining_budget.charge_document(due))
@@ -158,3 +160,6 @@ impl<'a> Batch<'a> {
         self.mark_written(entry_index);
     }
 }
+
+#[cfg(test)]
+mod tests;
