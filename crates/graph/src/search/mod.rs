@@ -6,6 +6,7 @@
 //! costs time and not recall.
 
 pub(crate) mod beam;
+mod dead_frontier;
 pub(crate) mod filtered;
 pub(crate) mod probe;
 mod ranking;

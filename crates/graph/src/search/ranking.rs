@@ -38,8 +38,6 @@ const RESULTS_PER_DOUBTFUL_CANDIDATE: usize = 5;
 pub struct Ranking {
     /// Live nodes, nearest first.
     pub(crate) neighbors: Vec<Neighbor>,
-    /// Candidates that the last call skipped because they were not live.
-    pub(crate) skipped_count: usize,
     result_count: usize,
     margin: f32,
     /// One for each candidate.
@@ -91,7 +89,7 @@ impl Ranking {
         margin: f32,
         probe: &CodeProbe<'_>,
     ) -> bool {
-        (self.result_count, self.margin, self.skipped_count) = (result_count, margin, 0);
+        (self.result_count, self.margin) = (result_count, margin);
         // About this many states are read below.
         for candidate in candidates.iter().take(result_count.saturating_mul(3)) {
             probe.rows.prefetch_state(candidate.get_node());
@@ -131,8 +129,6 @@ impl Ranking {
                 if self.nodes.len() == result_count {
                     estimate_bound = estimate;
                 }
-            } else {
-                self.skipped_count += 1;
             }
         }
         let tail = candidates.len().saturating_sub(TAIL_LENGTH)..candidates.len();
@@ -232,16 +228,9 @@ impl Ranking {
         probe: &mut ExactProbe<'_>,
     ) {
         self.nodes.clear();
-        self.skipped_count = 0;
-        for candidate in candidates {
-            if self.nodes.len() == result_count {
-                break;
-            }
-            match probe.rows.is_live(candidate.get_node()) {
-                true => self.nodes.push(candidate.get_node()),
-                false => self.skipped_count += 1,
-            }
-        }
+        let nodes = candidates.iter().map(|candidate| candidate.get_node());
+        let live_nodes = nodes.filter(|&node| probe.rows.is_live(node));
+        self.nodes.extend(live_nodes.take(result_count));
         probe.measure_nodes(&self.nodes, &mut self.distances);
         self.collect_neighbors(result_count);
     }

@@ -6,8 +6,8 @@
 //! more reads.
 
 use super::beam::{Beam, BeamLimits, Candidate};
+use super::dead_frontier::DeadFrontier;
 use super::probe::Probe;
-
 use crate::config::LINE_WORD_COUNT;
 use crate::rows::Rows;
 use std::sync::atomic::Ordering::Relaxed;
@@ -43,6 +43,7 @@ impl VisitedCache<'_> {
 #[derive(Default)]
 pub struct Traversal {
     pub beam: Beam,
+    pub dead_frontier: DeadFrontier,
     /// The nodes whose links the last run followed.
     pub expanded_nodes: Vec<u32>,
     /// Nodes measured since the owner last reset it.
@@ -63,15 +64,15 @@ impl Traversal {
             #[inline(always)]
             || {
                 for nodes in [first_points].into_iter().chain(later_points.chunks(64)) {
-                    self.admit_nodes(probe, nodes, |_| true);
+                    self.admit_nodes(probe, None, nodes, |_| true);
                 }
             },
         );
         self.distance_count -= entry_points.len();
     }
 
-    /// Starts from the nodes in the beam and leaves the nearest nodes there, dead ones included.
-    /// `excluded` is never admitted.
+    /// Starts from the nodes in the beam and leaves the nearest nodes there, dead ones included
+    /// unless `dead_frontier` takes them. `excluded` is never admitted.
     pub fn traverse_links(
         &mut self,
         probe: &mut impl Probe,
@@ -92,6 +93,7 @@ impl Traversal {
         );
         self.beam.reset_limits(limits);
         self.expanded_nodes.clear();
+        self.dead_frontier.clear_nodes();
         let cell_count = limits.width.saturating_mul(VISITED_CELLS_PER_CANDIDATE);
         cells.clear();
         cells.resize(
@@ -113,7 +115,7 @@ impl Traversal {
                 for &seed in &seeds {
                     visited.insert_word(seed + 1);
                 }
-                self.admit_nodes(probe, &seeds, |node| node != excluded);
+                self.admit_nodes(probe, Some(rows), &seeds, |node| node != excluded);
                 self.expand_nodes(probe, rows, visited, excluded);
             },
         );
@@ -138,7 +140,7 @@ impl Traversal {
             #[inline(always)]
             || {
                 let mut visited = VisitedCache(&mut cells);
-                self.admit_nodes(probe, entry_points, |node| {
+                self.admit_nodes(probe, None, entry_points, |node| {
                     visited.insert_word(node + 1) & (node != excluded)
                 });
                 self.expand_nodes(probe, rows, visited, excluded);
@@ -183,7 +185,8 @@ impl Traversal {
                 max_node_count
             };
             while self.expanded_nodes.len() < followed_count + node_count
-                && let Some(node) = self.beam.take_next_node()
+                && let Some(node) = (self.beam.take_next_node())
+                    .or_else(|| self.dead_frontier.take_next_node(&self.beam))
             {
                 self.expanded_nodes.push(node);
             }
@@ -194,7 +197,7 @@ impl Traversal {
                 rows.prefetch_links(node);
             }
             probe.prefetch_nodes(&requested[..requested_count]);
-            self.admit_nodes(probe, &arrived[..arrived_count], |node| {
+            self.admit_nodes(probe, Some(rows), &arrived[..arrived_count], |node| {
                 (!is_cheap || visited.insert_word(node + 1)) & (node != excluded)
             });
             (requested, arrived, arrived_count) = (arrived, requested, requested_count);
@@ -202,10 +205,12 @@ impl Traversal {
     }
 
     /// Measures `nodes`, and adds to the beam those that are near enough and that `is_eligible`.
+    /// `rows` is needed if some may be dead, which entry points never are.
     #[inline(always)]
     fn admit_nodes(
         &mut self,
         probe: &mut impl Probe,
+        rows: Option<&Rows>,
         nodes: &[u32],
         mut is_eligible: impl FnMut(u32) -> bool,
     ) {
@@ -220,6 +225,10 @@ impl Traversal {
                 bits &= bits - 1;
                 self.admitted[admitted_count] = Candidate::new(nodes[index], self.distances[index]);
                 admitted_count += usize::from(is_eligible(nodes[index]));
+            }
+            if let Some(rows) = rows.filter(|_| self.dead_frontier.max_expansion_count > 0) {
+                let admitted = &mut self.admitted[..admitted_count];
+                admitted_count = self.dead_frontier.divert_dead_nodes(rows, admitted);
             }
             self.beam
                 .insert_candidates(&self.admitted[..admitted_count]);

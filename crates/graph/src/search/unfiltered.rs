@@ -4,7 +4,8 @@
 //! and codes alone. So a node that gets the exact distances from elsewhere gives the same answer.
 
 use super::beam::{BeamLimits, Candidate};
-use super::probe::{CodeProbe, ExactProbe};
+use super::probe::{CodeProbe, ExactProbe, Probe};
+use super::traversal::Traversal;
 use super::{MAX_SLACK_WIDENING, Neighbor, Ranking, SearchQuery, SearchScratch};
 use crate::graph::View;
 use crate::{Graph, VectorSource};
@@ -16,8 +17,10 @@ const MAX_RESCAN_RATIO: usize = 24;
 /// The slack is measured from the candidate at rank `result_count`, so dead nodes before it shorten
 /// the search. One per this many results costs about 0.01 of slack.
 const RESULTS_PER_DEAD_NODE: usize = 4;
-/// A beam is not used if one in this many of its nodes is a dead candidate for the results.
-const WIDTH_PER_DEAD_NODE: usize = 3;
+/// A scan measures about this many live nodes in the time of one expansion, and passes this many
+/// slots in the time of one live node.
+const SCANNED_NODES_PER_EXPANSION: usize = 100;
+const SCANNED_SLOTS_PER_NODE: usize = 4;
 
 /// What remains to be done after a traversal.
 #[derive(Clone, Copy, PartialEq)]
@@ -26,8 +29,7 @@ enum NextStep {
     Finish,
     /// The codes cannot tell more nodes apart than the widest beam holds, or there are none.
     TraverseVectors,
-    /// Dead nodes took up too much of the beam.
-    TraverseLiveNodes,
+    /// The traversal is incomplete, and finishing it would cost about as much.
     ScanAllNodes,
 }
 
@@ -48,15 +50,10 @@ impl Graph {
         {
             step = search.traverse_vectors(vectors, scratch);
         }
-        match step {
-            NextStep::TraverseLiveNodes => {
-                let filter = &mut |node: NodeId| Some(node) != query.excluded;
-                self.search_filtered(query, filter, usize::MAX, vectors, scratch);
-            }
-            NextStep::ScanAllNodes => search.scan_live_nodes(scratch, |nodes, scratch| {
+        if step == NextStep::ScanAllNodes {
+            search.scan_live_nodes(scratch, |nodes, scratch| {
                 self.scan(query, nodes, vectors, scratch);
-            }),
-            _ => {}
+            });
         }
         &scratch.ranking.neighbors
     }
@@ -72,7 +69,7 @@ impl Graph {
         let mut search = BeamSearch::new(self, &view, query);
         let is_selected = match search.traverse_codes(scratch) {
             NextStep::ScanAllNodes => search.scan_live_nodes(scratch, |nodes, scratch| {
-                self.select_scanned(query, nodes, scratch)
+                query.result_count > 0 && self.select_scanned(query, nodes, scratch)
             }),
             step => step == NextStep::Finish,
         };
@@ -114,15 +111,14 @@ impl<'a> BeamSearch<'a> {
     fn traverse_codes(&mut self, scratch: &mut SearchScratch) -> NextStep {
         let (graph, view, query) = (self.graph, self.view, self.query);
         if graph.config.is_flat() || query.result_count == 0 {
-            return NextStep::TraverseLiveNodes;
+            return NextStep::ScanAllNodes;
         }
         graph.prepare_query(view, query.vector, graph.config.metric, scratch);
         let Some(codes) = &view.codes else {
             return NextStep::TraverseVectors;
         };
-        let (rows, excluded) = (&graph.rows, query.excluded.map(|node| node.0));
         let probe = &mut CodeProbe {
-            rows,
+            rows: &graph.rows,
             codes,
             query: &scratch.code_query,
         };
@@ -135,15 +131,14 @@ impl<'a> BeamSearch<'a> {
         let max_width = limits.width.saturating_mul(MAX_SLACK_WIDENING);
         loop {
             let traversal = &mut scratch.traversal;
-            traversal.traverse_links(probe, rows, limits, excluded);
-            traversal.resume_from_entry_points(probe, rows, view.get_long_points(), excluded);
+            self.traverse_graph(traversal, probe, limits, view.get_long_points());
             let candidates = traversal.beam.get_candidates();
             let is_wide_enough =
                 (scratch.ranking).select_candidates(candidates, query.result_count, margin, probe)
                     || traversal.beam.is_complete();
             let candidate_count = candidates.len();
             let step = self.check_beam(scratch);
-            if is_wide_enough || step == NextStep::TraverseLiveNodes {
+            if is_wide_enough || step == NextStep::ScanAllNodes {
                 return step;
             }
             if limits.width.max(candidate_count) >= max_width {
@@ -162,36 +157,54 @@ impl<'a> BeamSearch<'a> {
     ) -> NextStep {
         scratch.is_exact = true;
         let (view, traversal) = (self.view, &mut scratch.traversal);
-        let (rows, excluded) = (&self.graph.rows, self.query.excluded.map(|node| node.0));
         let probe = &mut ExactProbe {
-            rows,
+            rows: &self.graph.rows,
             vectors,
             scratch: &mut scratch.exact,
         };
+        let mut later_points = &[][..];
         if view.codes.is_none() {
             traversal.seed_from_entry_points(probe, view.get_sampled_points());
+            later_points = view.get_long_points();
         }
-        traversal.traverse_links(probe, rows, self.limits, excluded);
-        if view.codes.is_none() {
-            traversal.resume_from_entry_points(probe, rows, view.get_long_points(), excluded);
-        }
+        self.traverse_graph(traversal, probe, self.limits, later_points);
         let candidates = traversal.beam.get_candidates();
         (scratch.ranking).take_candidates(candidates, self.query.result_count, probe);
         self.check_beam(scratch)
+    }
+
+    /// Continues from the nodes in the beam, and then from `later_points`. If dead nodes lead the
+    /// resulting beam, it does so again with a beam of live nodes only.
+    fn traverse_graph(
+        &self,
+        traversal: &mut Traversal,
+        probe: &mut impl Probe,
+        limits: BeamLimits,
+        later_points: &[u32],
+    ) {
+        let (rows, excluded) = (&self.graph.rows, self.query.excluded.map(|node| node.0));
+        let counts = self.view.header.counts;
+        let scan_cost =
+            counts.live_count as usize + counts.slot_count as usize / SCANNED_SLOTS_PER_NODE;
+        for max_dead_count in [0, 1 + scan_cost / SCANNED_NODES_PER_EXPANSION] {
+            traversal.dead_frontier.max_expansion_count = max_dead_count;
+            traversal.traverse_links(probe, rows, limits, excluded);
+            traversal.resume_from_entry_points(probe, rows, later_points, excluded);
+            if !self.is_slack_shortened(traversal.beam.get_candidates()) {
+                break;
+            }
+        }
+        traversal.dead_frontier.max_expansion_count = 0;
     }
 
     /// Decides whether the nodes that the ranking took from the beam can make the results.
     fn check_beam(&self, scratch: &SearchScratch) -> NextStep {
         let (traversal, counts) = (&scratch.traversal, self.view.header.counts);
         let selected_count = scratch.ranking.get_selected_nodes().len();
-        let max_skipped_count = self.limits.width.max(selected_count) / WIDTH_PER_DEAD_NODE;
         if selected_count < self.query.result_count.min(counts.live_count as usize)
-            || scratch.ranking.skipped_count > max_skipped_count
-            || self.is_slack_shortened(traversal.beam.get_candidates())
-        {
-            NextStep::TraverseLiveNodes
-        } else if traversal.beam.is_saturated()
-            && counts.slot_count as usize <= MAX_RESCAN_RATIO * traversal.distance_count
+            || traversal.dead_frontier.is_exhausted
+            || traversal.beam.is_saturated()
+                && counts.slot_count as usize <= MAX_RESCAN_RATIO * traversal.distance_count
         {
             NextStep::ScanAllNodes
         } else {
@@ -199,13 +212,13 @@ impl<'a> BeamSearch<'a> {
         }
     }
 
-    /// Returns whether dead nodes among the nearest `candidates` have made the slack too small.
+    /// Returns whether dead nodes among the nearest `candidates` have made the search too short.
     fn is_slack_shortened(&self, candidates: &[Candidate]) -> bool {
         let (query, rows) = (self.query, &self.graph.rows);
         let max_dead_count = query.result_count / RESULTS_PER_DEAD_NODE;
         let nearest = (candidates.iter()).take(query.result_count.saturating_add(max_dead_count));
         let dead_nodes = nearest.filter(|candidate| !rows.is_live(candidate.get_node()));
-        query.slack > 0.0 && dead_nodes.count() > max_dead_count
+        dead_nodes.count() > max_dead_count
     }
 
     /// Calls `scan` with the live nodes that the query does not exclude.

@@ -1,8 +1,9 @@
 //! Recall on awkward data and under churn.
 
-use crate::harness::{Generator, Table, Vector, create_options};
+use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
+use vecgraft_graph::SearchScratch;
 use vecgraft_model::{Metric, NodeId};
 
 const VECTOR_COUNT: usize = 6000;
@@ -176,4 +177,34 @@ fn keep_the_recall_and_the_size_under_churn_with_drift() {
         }
     }
     assert!(table.graph.get_counts().slot_count as usize <= VECTOR_COUNT * 115 / 100);
+}
+
+/// The deleted nodes stay in the graph, because no later batch sweeps them.
+#[test]
+fn search_past_a_region_of_dead_nodes_without_a_scan() {
+    let mut generator = Generator::new(32, 9);
+    let table = Table::new(create_options(32, Metric::L2));
+    table.insert_vectors(&generator.generate_vectors(40_000), 2000);
+    let queries = generator.generate_vectors(20);
+    let live_nodes = table.list_live_nodes();
+    let nearest =
+        (queries.iter()).flat_map(|query| table.rank_exactly(query, &live_nodes)[..150].to_vec());
+    let mut dead_nodes: Vec<_> = nearest.map(|neighbor| neighbor.node).collect();
+    dead_nodes.sort_unstable();
+    dead_nodes.dedup();
+    table.write_batch(&[], &dead_nodes);
+    assert!(table.measure_recall(&queries, EFFORT) >= 0.95);
+    let mut scratch = SearchScratch::default();
+    for vector in &queries {
+        (table.graph).search(
+            create_query(vector, 10, EFFORT),
+            &table.vectors,
+            &mut scratch,
+        );
+        let costs = scratch.get_costs();
+        assert!(
+            costs.expansion_count >= 150 && costs.distance_count > 0,
+            "{costs:?}"
+        );
+    }
 }

@@ -3,7 +3,7 @@
 use super::effort::{Calibration, EffortModel, get_min_level, is_traversal_useful};
 use super::probe::{Measurement, Prober};
 use super::sampler::push_bounded;
-use super::selection::{Evidence, START_LEVEL_MARGIN};
+use super::selection::{Evidence, MIN_MEASUREMENT_COUNT, START_LEVEL_MARGIN};
 use crate::Store;
 use crate::table::Table;
 use crate::value_check::check_vector;
@@ -166,7 +166,11 @@ impl Calibrator {
         let (end_cpu_time, mut buffer) = (get_thread_cpu_time() + STEP_DURATION, Vec::new());
         while get_thread_cpu_time() < end_cpu_time {
             let query = state.take_due_query(version);
-            let needs_stored_probe = state.needs_stored_probe(version);
+            // The first queries say more than further stored vectors.
+            let defers_stored_probe = query.is_some()
+                && priority != Priority::First
+                && state.query_probes.len() < MIN_MEASUREMENT_COUNT;
+            let needs_stored_probe = !defers_stored_probe && state.needs_stored_probe(version);
             if query.is_none() && !needs_stored_probe {
                 break;
             }

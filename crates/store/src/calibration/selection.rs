@@ -41,7 +41,7 @@ impl Evidence {
         let current_level = model.get_level(self.target_recall);
         let current_query_count = current.map_or(0, |current| current.query_count.into());
         let query_count = self.queries.len().max(current_query_count);
-        // A rebuilt graph keeps the primary's level until its own measurements contradict it.
+        // A rebuilt graph follows the primary's level until its own measurements contradict it.
         let is_starting = query_count < MIN_MEASUREMENT_COUNT && !model.is_from_other_graph;
         let decisive = if is_starting {
             &self.stored
@@ -73,6 +73,9 @@ impl Evidence {
             Some(level) if may_lower => find_level(min_level).min(level),
             Some(level) => level,
         };
+        if model.is_from_other_graph && current_level == Some(level) {
+            return None;
+        }
         let measured_recall = (mean_recall(level).map(|(mean, _)| mean as f32))
             .or(current.map(|current| current.measured_recall))?;
         let is_unchanged = current.is_some_and(|current| {
