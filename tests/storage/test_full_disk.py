@@ -1,6 +1,7 @@
 """A data directory on a small file system that fills up."""
 
 import errno
+import itertools
 import os
 import subprocess
 from collections.abc import Iterator
@@ -9,6 +10,7 @@ from pathlib import Path
 import pytest
 import redis
 from stored_keys import StoredKeys
+from vector_load import create_index, delete_keys, write_vectors
 
 from harness import Cluster, Node, require_program, skip_test, wait_for_convergence, wait_until
 
@@ -93,6 +95,73 @@ def test_free_space_by_deleting_data(small_disk: Path, cluster: Cluster, command
     wait_until(lambda: primary.get_info("persistence")["disk_available_bytes"] != "0", "space")
     primary.execute("HSET", "new", "field", "value")
     assert primary.restart().wait_until_serving().execute("KEYS", "*") == [b"new"]
+
+
+def write_across_checkpoints(node: Node, prefix: str, min_count: int) -> list[str]:
+    """Retries after OOM, which lasts while the log waits for a checkpoint."""
+    keys: list[str] = []
+    attempts = itertools.count()
+
+    def write_more() -> bool:
+        keys.extend(write_vectors(node, f"{prefix}:{next(attempts)}", min_count - len(keys)))
+        return len(keys) == min_count
+
+    wait_until(write_more, f"{min_count} accepted writes")
+    return keys
+
+
+def fill_with_vectors(node: Node, prefix: str) -> list[str]:
+    """Writes until not even a checkpoint makes room."""
+    keys: list[str] = []
+    while new_keys := write_vectors(node, f"{prefix}:full{len(keys)}", 1_000_000):
+        keys += new_keys
+        node.execute("SAVE")
+        node.execute("SAVE")
+    return keys
+
+
+@pytest.mark.parametrize("vector_storage", ["memory", "disk"])
+@pytest.mark.parametrize("removal", ["alternate keys", "all keys", "index"])
+def test_write_again_after_vectors_filled_the_disk(
+    small_disk: Path, cluster: Cluster, vector_storage: str, removal: str
+) -> None:
+    primary = cluster.start_primary(data_dir=small_disk / "data", vector_storage=vector_storage)
+    create_index(primary, "old")
+    create_index(primary, "new")
+    keys = fill_with_vectors(primary, "old")
+    # Whatever the log gave back meanwhile must not count as freed by the removal.
+    fill_disk(small_disk, free_bytes=120 << 20)
+    if removal == "index":
+        primary.execute("FT.DROPINDEX", "old", "DD")
+    else:
+        delete_keys(primary, keys[:: 2 if removal == "alternate keys" else 1])
+    primary.restart()
+    prefix = "old" if removal == "alternate keys" else "new"
+    write_across_checkpoints(cluster.wait_for_primary(), prefix, len(keys) // 3)
+    key_count = primary.execute("DBSIZE")
+    assert primary.restart().wait_until_serving().execute("DBSIZE") == key_count
+
+
+def test_keep_the_data_of_a_full_replica_when_an_index_is_created(
+    small_disk: Path, cluster: Cluster, primary: Node
+) -> None:
+    primary.execute("HSET", "kept", "field", "value")
+    replica = cluster.start_replica(primary, data_dir=small_disk / "data", vector_storage="disk")
+    replica.wait_until_serving().execute("SAVE")
+    # This write makes the log allocate the space for the next ones.
+    primary.execute("HSET", "kept", "field", "new")
+    replica.wait_until_serving(primary.get_position()).execute("SAVE")
+    filler_path = fill_disk(small_disk)
+    create_index(primary, "items")
+    keys = write_vectors(primary, "items", 10)
+    wait_until(lambda: "No space left" in replica.get_info().get("detail", ""), "a full disk")
+    assert replica.execute("HGET", "kept", "field") == b"new"
+    assert replica.execute("HGET", keys[9], "v") == primary.execute("HGET", keys[9], "v")
+
+    filler_path.unlink()
+    wait_until(lambda: not replica.get_info().get("detail"), "flushed vectors")
+    wait_for_convergence([primary, replica.restart().wait_until_serving()])
+    assert replica.read_log().count("fetching a snapshot") == 1
 
 
 def test_restart_and_serve_reads_on_an_almost_full_disk(small_disk: Path, cluster: Cluster) -> None:

@@ -13,6 +13,7 @@ use crate::segment_writer::SegmentWriter;
 use crate::state::{SegmentInfo, State};
 use crate::status::{Status, StatusFile};
 use crate::{LogBounds, LogEntry, LogError, LogOptions};
+use bytes::Bytes;
 use std::collections::VecDeque;
 use std::path::Path;
 use vecgraft_disk::sync_directory;
@@ -57,7 +58,12 @@ pub(crate) fn recover_log(
         Some(id) => {
             let end = find_end(directory, id, status, &mut offsets, |entry| {
                 // Consensus reads the last entries while a restore saturates the disk.
-                cache.push_entry(entry);
+                // A slice would keep the read buffer, and all spare ones, until the cache turns over.
+                cache.push_entry(LogEntry {
+                    index: entry.index,
+                    header: Bytes::copy_from_slice(&entry.header),
+                    record: Bytes::copy_from_slice(&entry.record),
+                });
                 cache.evict_entries(LogIndex::MAX, options.cache_bytes);
             })?;
             (

@@ -137,7 +137,14 @@ impl Store {
             ));
         }
         let graph_mode = state.get_graph_mode_for(&record);
-        let overwritten_slots = state.undo_log.list_overwritten_slots(&record.table_changes);
+        let overwritten_slots =
+            state
+                .undo_log
+                .list_overwritten_slots(&record.table_changes, |index| {
+                    get_checked_table(&tables, &record.table_changes[index])
+                        .vectors
+                        .get_vector_bytes()
+                });
         drop(state);
 
         overwritten_slots
@@ -314,6 +321,7 @@ pub(crate) fn get_checked_table<'a>(tables: &'a [Arc<Table>], change: &TableChan
 
 fn write_vectors(table: &Table, change: &TableChange) -> Result<(), VectorError> {
     table.reserve_slots(change.slot_count);
+    table.clear_slots(&change.cleared_slots)?;
     // These labels are clear already. Writing them takes their page faults outside the publish lock.
     (change.inserts.iter()).for_each(|(node_id, _)| table.set_label(*node_id, None));
     (change.releases.iter()).for_each(|node_id| table.prefetch_label(*node_id));

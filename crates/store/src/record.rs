@@ -8,6 +8,7 @@
 //! change       = varint(byte_count << 1 | is_delete) (document | key)
 //! table_change = varint(table_id) varint(slot_count) string(u32 inserted_node*) string(vector*)
 //!                string(u32 released_node*) string(graph_delta)
+//!                string((u32 first_cleared_slot, u32 end_slot)*)     (absent in version 1)
 //! ```
 //!
 //! Integers are little-endian. Every effect overwrites, and none names a shard. A stored document
@@ -17,6 +18,7 @@
 use crate::catalog::Catalog;
 use crate::document::Document;
 use crate::varint::*;
+use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_model::{Cursor, Digests, LogIndex, NodeId, Position, TableId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -62,6 +64,8 @@ pub struct TableChange<'a> {
     pub releases: Vec<NodeId>,
     /// Empty if the graph does not change.
     pub graph_delta: &'a [u8],
+    /// Free slots whose vectors become zero, in whole groups.
+    pub cleared_slots: Vec<Range<u32>>,
 }
 
 impl<'a> DocumentChange<'a> {
@@ -133,6 +137,11 @@ impl<'a> Record<'a> {
             }
             push_node_ids(&mut output, change.releases.iter().copied());
             push_string(&mut output, change.graph_delta);
+            let bounds = change
+                .cleared_slots
+                .iter()
+                .flat_map(|slots| [slots.start, slots.end]);
+            push_node_ids(&mut output, Vec::from_iter(bounds.map(NodeId)).into_iter());
         }
         output
     }
@@ -180,8 +189,8 @@ impl<'a> Record<'a> {
         let invalid_at =
             |input: &[u8]| format!("invalid data before offset {}", bytes.len() - input.len());
         record.changes = take_list(input, take_document_change).ok_or_else(|| invalid_at(input))?;
-        record.table_changes =
-            take_list(input, take_table_change).ok_or_else(|| invalid_at(input))?;
+        record.table_changes = take_list(input, |input| take_table_change(input, format_version))
+            .ok_or_else(|| invalid_at(input))?;
         match input.len() {
             0 => Ok(record),
             byte_count => Err(format!("{byte_count} bytes follow the end of the record")),
@@ -218,6 +227,10 @@ impl<'a> Record<'a> {
 }
 
 impl TableChange<'_> {
+    pub fn iterate_cleared_slots(&self) -> impl Iterator<Item = NodeId> {
+        self.cleared_slots.iter().cloned().flatten().map(NodeId)
+    }
+
     pub fn count_vector_bytes(&self) -> usize {
         self.inserts
             .first()
@@ -257,7 +270,7 @@ fn take_document_change<'a>(input: &mut &'a [u8]) -> Option<DocumentChange<'a>> 
     })
 }
 
-fn take_table_change<'a>(input: &mut &'a [u8]) -> Option<TableChange<'a>> {
+fn take_table_change<'a>(input: &mut &'a [u8], format_version: u8) -> Option<TableChange<'a>> {
     let table_id = TableId(take_varint_u32(input)?);
     let slot_count = take_varint_u32(input)?;
     let inserted_ids = take_node_ids(input)?;
@@ -277,5 +290,16 @@ fn take_table_change<'a>(input: &mut &'a [u8]) -> Option<TableChange<'a>> {
             .collect(),
         releases: take_node_ids(input)?,
         graph_delta: take_string(input)?,
+        cleared_slots: match format_version {
+            1 => Vec::new(),
+            _ => take_slot_ranges(input)?,
+        },
     })
+}
+
+fn take_slot_ranges(input: &mut &[u8]) -> Option<Vec<Range<u32>>> {
+    let bounds = take_node_ids(input)?;
+    let (pairs, remainder) = bounds.as_chunks();
+    let ranges = pairs.iter().map(|[start, end]| start.0..end.0);
+    remainder.is_empty().then(|| ranges.collect())
 }

@@ -55,6 +55,14 @@ pub fn check_documents(
         let reason = "its inserted and released nodes do not match its documents".to_owned();
         return Err(ApplyError::Malformed { log_index, reason });
     }
+    for change in &record.table_changes {
+        let table = state.find_table(change.table_id);
+        let is_used = |slot: &NodeId| table.is_none_or(|table| table.get_label(*slot).is_some());
+        if let Some(NodeId(slot)) = change.iterate_cleared_slots().find(is_used) {
+            let reason = format!("it clears slot {slot}, to which a document refers");
+            return Err(ApplyError::Malformed { log_index, reason });
+        }
+    }
     Ok(locations)
 }
 
@@ -108,8 +116,11 @@ pub fn compare_digest(
 fn preview_vector_digest(record: &Record, tables: &[Arc<Table>]) -> u64 {
     let changes = record.table_changes.iter().flat_map(|change| {
         let vectors = &get_checked_table(tables, change).vectors;
+        let clearing_deltas =
+            (change.iterate_cleared_slots()).map(|slot| vectors.compute_clearing_delta(slot));
         (change.inserts.iter())
             .map(|&(node_id, vector)| vectors.compute_digest_delta(node_id, vector))
+            .chain(clearing_deltas)
     });
     let old_digests = tables.iter().map(|table| table.get_vector_digest());
     old_digests.chain(changes).fold(0, u64::wrapping_add)
@@ -185,6 +196,17 @@ pub fn check_slot_counts(record: &Record, tables: &[Arc<Table>]) -> Result<(), S
         if change.slot_count as usize > max_slot_count {
             return Err(format!(
                 "slot_count {} of table {table_id} exceeds {max_slot_count}",
+                change.slot_count
+            ));
+        }
+        let group_length = table.vectors.get_group_slot_count();
+        if let Some(slots) = change.cleared_slots.iter().find(|slots| {
+            slots.is_empty()
+                || slots.end > change.slot_count
+                || !(slots.start | slots.end).is_multiple_of(group_length)
+        }) {
+            return Err(format!(
+                "cleared slots {slots:?} of table {table_id} are not whole groups of {group_length} below slot_count {}",
                 change.slot_count
             ));
         }

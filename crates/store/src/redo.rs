@@ -1,6 +1,6 @@
 //! Replays many records in parallel on a store that is not serving and may be a torn copy.
 //!
-//! Records are grouped into runs that share one catalog. Within a run only the order of effects on
+//! Records are grouped into runs that share one catalog, and clear slots only at their start. Within a run only the order of effects on
 //! the same key, slot or link matters, so documents are partitioned by stripe and vectors by slot.
 //! Labels need no order: all released ones are cleared, then the final documents set theirs.
 //! The node filters get the net effect of the run, partitioned by segment.
@@ -55,6 +55,7 @@ impl Store {
             check_header(record, &state.cursor, &state.catalog).map_err(malformed)?;
             if record.catalog.is_some()
                 || record.clears_keyspace
+                || (record.table_changes.iter()).any(|change| !change.cleared_slots.is_empty())
                 || record.epoch_links_digest.is_some()
             {
                 state.redo_run(&std::mem::take(&mut run))?;
@@ -74,7 +75,9 @@ impl Store {
             }
             check_slot_counts(record, &state.tables).map_err(malformed)?;
             for change in &record.table_changes {
-                get_checked_table(&state.tables, change).reserve_slots(change.slot_count);
+                let table = get_checked_table(&state.tables, change);
+                table.reserve_slots(change.slot_count);
+                table.clear_slots(&change.cleared_slots)?;
             }
             state.cursor = record.get_cursor(log_index, entry.record_hash);
             state.sweep_percent = record.sweep_percent;

@@ -143,6 +143,11 @@ impl Table {
             (self.get_memory_bytes() + released_bytes) / u64::from(self.get_slot_count().max(1));
         (u64::from(self.count_free_slots()) * slot_bytes).saturating_sub(released_bytes)
     }
+
+    /// Zeroes the vectors of free slots, and returns their space.
+    pub fn clear_slots(&self, ranges: &[Range<u32>]) -> Result<(), VectorError> {
+        (ranges.iter()).try_for_each(|slots| self.vectors.release_slots(slots.clone()))
+    }
 }
 
 /// A failed read is recorded by the vector table; see `VectorTable::get_damage`.

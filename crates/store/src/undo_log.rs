@@ -178,7 +178,11 @@ impl UndoLog {
 
     /// Lists the slots that `changes` overwrite although a read may still need their vectors. Pass
     /// the result to [`OverwrittenSlots::save_vectors`] before writing them.
-    pub fn list_overwritten_slots(&self, changes: &[TableChange]) -> OverwrittenSlots {
+    pub fn list_overwritten_slots(
+        &self,
+        changes: &[TableChange],
+        get_vector_bytes: impl Fn(usize) -> usize,
+    ) -> OverwrittenSlots {
         let mut retention = self.retention.lock();
         retention.forget_freed_versions();
         let mut tables = Vec::new();
@@ -187,13 +191,15 @@ impl UndoLog {
                 let table_id = change.table_id;
                 let node_ids: Vec<_> = (change.inserts.iter())
                     .map(|&(node_id, _)| node_id)
+                    .chain(change.iterate_cleared_slots())
                     .filter(|&node_id| {
                         (retention.released_slots)
                             .contains_key(&VectorReference { table_id, node_id })
                     })
                     .collect();
                 if !node_ids.is_empty() {
-                    retention.newest_vector_bytes += node_ids.len() * change.inserts[0].1.len();
+                    retention.newest_vector_bytes +=
+                        node_ids.len() * get_vector_bytes(change_index);
                     tables.push((change_index, node_ids));
                 }
             }

@@ -7,6 +7,7 @@ mod status;
 
 use clap::Parser;
 use std::process::ExitCode;
+use std::time::Duration;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -37,10 +38,29 @@ fn allow_huge_pages() {
     let _ = rustix::thread::disable_transparent_huge_pages(false);
 }
 
+/// The allocator returns freed memory to the kernel only during later calls, so an idle node would
+/// keep the peak of its last load or restart.
+fn start_allocator_purges() {
+    const PURGE_INTERVAL: Duration = Duration::from_secs(1);
+    let run_purges = || {
+        loop {
+            std::thread::sleep(PURGE_INTERVAL);
+            mimalloc::collect(true);
+        }
+    };
+    // Without the thread, memory is only returned later.
+    let _ = std::thread::Builder::new()
+        .name("allocator".into())
+        .spawn(run_purges);
+}
+
 fn main() -> ExitCode {
     allow_huge_pages();
     let result = match Command::parse() {
-        Command::Server(options) => vecgraft_server::run_server(*options),
+        Command::Server(options) => {
+            start_allocator_purges();
+            vecgraft_server::run_server(*options)
+        }
         Command::Cluster(options) => cluster::run_cluster(options),
         Command::Demo(options) => demo::run_demo(options),
         Command::Import(options) => import::run_import(options),

@@ -125,6 +125,11 @@ impl VectorTable {
             .compute_digest_delta(slot, self.checksums.compute_checksum(vector))
     }
 
+    /// Like [`Self::compute_digest_delta`] for a vector of zeros.
+    pub fn compute_clearing_delta(&self, slot: NodeId) -> u64 {
+        self.checksums.compute_digest_delta(slot, 0)
+    }
+
     /// Overwrites `slot`, growing the table if needed. Different slots may be written concurrently.
     /// Panics if `vector` has the wrong length.
     pub fn write_vector(&self, slot: NodeId, vector: &[u8]) -> Result<(), VectorError> {

@@ -1,6 +1,5 @@
 //! Replaces damaged graphs, by another node's or by a rebuild. The node does not serve meanwhile.
 
-use super::redo::REDO_BATCH_BYTES;
 use super::{APPLY_BATCH_BYTES, Applier, LOADING_POLL_INTERVAL, Stop, describe_apply_error};
 use crate::graph_adoption::fetch_shared_graph;
 use crate::local_state::Stage;
@@ -87,7 +86,8 @@ impl Applier {
             let commit_index = context.log.get_bounds().commit_index;
             self.check_store(store)?;
             while store.get_cursor().log_index < commit_index {
-                let entries = self.read_entries(store, REDO_BATCH_BYTES, Duration::ZERO)?;
+                let entries =
+                    self.read_entries(store, self.get_redo_batch_bytes(), Duration::ZERO)?;
                 let record_bytes = entries.iter().map(|entry| entry.record.len()).sum();
                 let records: Vec<_> = entries.into_iter().map(|e| (e.index, e.record)).collect();
                 rebuild.redo(&records).map_err(describe_apply_error)?;

@@ -1,6 +1,6 @@
 //! Makes a store that came from a snapshot or a checkpoint exact, and verifies it.
 
-use super::{Applier, LOADING_POLL_INTERVAL, Stop, describe_apply_error};
+use super::{APPLY_BATCH_BYTES, Applier, LOADING_POLL_INTERVAL, Stop, describe_apply_error};
 use crate::local_state::Stage;
 use std::sync::Arc;
 use std::time::Instant;
@@ -8,9 +8,16 @@ use vecgraft_log::LogEntry;
 use vecgraft_model::{LogIndex, SyncMode};
 use vecgraft_store::{Damage, Store};
 
-pub(super) const REDO_BATCH_BYTES: usize = 32 << 20;
+/// A redo holds several times its batch, so a batch is the memory limit divided by this.
+const MEMORY_LIMIT_DIVISOR: u64 = 64;
+const MAX_REDO_BATCH_BYTES: u64 = 32 << 20;
 
 impl Applier {
+    pub(super) fn get_redo_batch_bytes(&self) -> usize {
+        let byte_count = self.context.config.memory_limit_bytes / MEMORY_LIMIT_DIVISOR;
+        (byte_count.min(MAX_REDO_BATCH_BYTES) as usize).max(APPLY_BATCH_BYTES)
+    }
+
     /// Redoes the log on a torn copy, verifies the result, and rebuilds a damaged graph.
     ///
     /// A checkpoint's vectors can be newer than `redo_until`, but never newer than the cluster's
@@ -63,14 +70,15 @@ impl Applier {
     /// Redoes `entries` and returns the next ones, which it reads from the disk meanwhile.
     fn redo_entries(&self, store: &Store, entries: Vec<LogEntry>) -> Result<Vec<LogEntry>, Stop> {
         let Some(last_index) = entries.last().map(|entry| entry.index) else {
-            return self.read_entries(store, REDO_BATCH_BYTES, LOADING_POLL_INTERVAL);
+            return self.read_entries(store, self.get_redo_batch_bytes(), LOADING_POLL_INTERVAL);
         };
         self.check_store(store)?;
         self.wait_for_disk(store)?;
         let records: Vec<_> = entries.into_iter().map(|e| (e.index, e.record)).collect();
         let commit_index = self.context.log.get_bounds().commit_index;
         std::thread::scope(|scope| {
-            let reader = scope.spawn(|| self.read_log(last_index, commit_index, REDO_BATCH_BYTES));
+            let reader = scope
+                .spawn(|| self.read_log(last_index, commit_index, self.get_redo_batch_bytes()));
             store.redo(&records).map_err(describe_apply_error)?;
             self.context.local.publish_store(store);
             reader.join().expect("a panic ends the process")

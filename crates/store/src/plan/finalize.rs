@@ -3,6 +3,7 @@
 //!
 //! Only the last version of each key is recorded, so rewriting a hot key costs one graph insert.
 
+use super::clearing::SlotClearer;
 use super::lookahead::RecentNodes;
 use super::record_size::MAX_BATCH_BYTES;
 use super::training::Trainer;
@@ -25,6 +26,7 @@ pub(super) struct GraphInputs<'a> {
     pub hints: &'a NeighborHints,
     pub repairs: &'a TableRepairs,
     pub trainer: &'a Trainer,
+    pub clearer: &'a mut SlotClearer,
     pub recent_nodes: &'a mut RecentNodes,
 }
 
@@ -37,6 +39,7 @@ struct TablePlan<'a> {
     free_slots: Option<Box<dyn Iterator<Item = NodeId> + 'a>>,
     inserts: Vec<(NodeId, &'a [u8])>,
     releases: Vec<NodeId>,
+    cleared_slots: Vec<Range<u32>>,
     graph_delta: Vec<u8>,
     next_repair_step: Option<RepairStep>,
 }
@@ -81,6 +84,9 @@ impl Batch<'_> {
         );
         let mut delta_bytes = 0;
         for plan in &mut plans {
+            if self.may_change_graphs() {
+                plan.cleared_slots = inputs.clearer.plan_step(state, plan.table, &plan.inserts);
+            }
             digests.vectors = digests.vectors.wrapping_add(plan.compute_vector_digest());
             if self.may_change_graphs() {
                 let link_digest = plan.plan_graph(inputs, delta_bytes < MAX_BATCH_BYTES)?;
@@ -231,6 +237,7 @@ impl<'a> TablePlan<'a> {
             free_slots: None,
             inserts: Vec::new(),
             releases: Vec::new(),
+            cleared_slots: Vec::new(),
             graph_delta: Vec::new(),
             next_repair_step: None,
         }
@@ -253,7 +260,10 @@ impl<'a> TablePlan<'a> {
 
     fn compute_vector_digest(&self) -> u64 {
         let vectors = &self.table.vectors;
-        (self.inserts.iter()).fold(vectors.get_digest(), |digest, &(node_id, vector)| {
+        let cleared_digest = (self.cleared_slots.iter().cloned().flatten())
+            .map(|slot| vectors.compute_clearing_delta(NodeId(slot)))
+            .fold(vectors.get_digest(), u64::wrapping_add);
+        (self.inserts.iter()).fold(cleared_digest, |digest, &(node_id, vector)| {
             digest.wrapping_add(vectors.compute_digest_delta(node_id, vector))
         })
     }
@@ -295,8 +305,10 @@ impl<'a> TablePlan<'a> {
             inserts: std::mem::take(&mut self.inserts),
             releases: std::mem::take(&mut self.releases),
             graph_delta: &self.graph_delta,
+            cleared_slots: std::mem::take(&mut self.cleared_slots),
         };
-        (change.inserts.len() + change.releases.len() + change.graph_delta.len() > 0)
-            .then_some(change)
+        (change.inserts.len() + change.releases.len() + change.graph_delta.len() > 0
+            || !change.cleared_slots.is_empty())
+        .then_some(change)
     }
 }

@@ -77,10 +77,6 @@ impl Planner {
 }
 
 impl MemoryUse {
-    pub fn measure_store(store: &Store, state: &State) -> Self {
-        MemoryEstimator::default().measure_store(store, state)
-    }
-
     pub fn is_exhausted(self) -> bool {
         self.used_bytes >= self.limit_bytes
     }

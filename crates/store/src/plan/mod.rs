@@ -7,6 +7,7 @@
 //! the transactions before it are planned again; it is refused once it fails as the first of a batch.
 
 mod catalog_commands;
+mod clearing;
 mod conform;
 mod expiry;
 mod finalize;
@@ -72,6 +73,7 @@ pub struct Planner {
     /// Used and cleared by the next plan.
     pub repairs: TableRepairs,
     trainer: training::Trainer,
+    clearer: clearing::SlotClearer,
     memory: MemoryEstimator,
     last_failure_time: Option<Instant>,
     pub(crate) limits: StepLimits,
@@ -232,6 +234,7 @@ impl Planner {
             hints: &self.hints,
             repairs: &self.repairs,
             trainer: &self.trainer,
+            clearer: &mut self.clearer,
             recent_nodes: &mut self.recent_nodes,
         };
         let record = batch.build_record(&store.options.vector_storage, sweep_percent, &mut inputs);
@@ -277,7 +280,8 @@ impl Planner {
             && (self.last_failure_time).is_none_or(|time| time.elapsed() >= FAILURE_BACKOFF)
             && (expiry::has_expired_keys(&state, now_unix_ms)
                 || needs_repair()
-                || sweep::has_pending_work(&state, || MemoryUse::measure_store(store, &state)))
+                || self.clearer.has_pending_work(&state)
+                || sweep::has_pending_work(&state, || self.memory.measure_store(store, &state)))
     }
 }
 
