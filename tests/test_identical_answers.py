@@ -1,5 +1,7 @@
 """Pages that a client fetches from two replicas in turn fit together."""
 
+from functools import partial
+
 import numpy as np
 
 from harness.cluster import wait_for_convergence
@@ -79,4 +81,4 @@ def test_page_across_replicas_with_different_histories(cluster):
         return True
 
     for search in SEARCHES:
-        wait_until(lambda search=search: check_at_one_position(search), "pages at one position")
+        wait_until(partial(check_at_one_position, search), "pages at one position")

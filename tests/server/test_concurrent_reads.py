@@ -1,6 +1,7 @@
 """Reads that overlap writes: each reflects one position, and none delays the writes."""
 
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -88,3 +89,39 @@ def test_apply_writes_while_a_read_transaction_runs(cluster, slow_read, read_cou
     assert replies[0] == replies[-1]
     # The replica reached these writes after the transaction's position and before its reply.
     assert max(values_before_reply, default=0) - int(replies[0]) >= 30
+
+
+SLOW_FILTERS = {
+    "phrase": '@text:"w1 w0"',
+    "ranges": "|".join(f"@n:[{number} 9e9]" for number in range(3000)),
+}
+
+
+@pytest.mark.parametrize("filter_name", SLOW_FILTERS)
+@pytest.mark.parametrize("knn_clause", ["", "=>[KNN 1 @v $q]"])
+def test_apply_writes_while_one_segment_is_filtered(cluster, filter_name, knn_clause):
+    primary = cluster.start_primary()
+    schema = "text TEXT n NUMERIC v VECTOR FLAT 6 TYPE FLOAT32 DIM 2 DISTANCE_METRIC L2"
+    primary.execute(*f"FT.CREATE a PREFIX 1 a: SCHEMA {schema}".split())
+    document_count, text = (
+        (20, "w0 w0 x w1 " * 200_000) if filter_name == "phrase" else (60_000, "")
+    )
+    fields = ("text", text, "v", encode_vector([0, 0]))
+    execute_commands(primary, (("HSET", f"a:{n}", "n", n, *fields) for n in range(document_count)))
+    client, write_times = primary.connect(), []
+
+    def increment_counter():
+        client.hincrby("counter", "value")
+        write_times.append(time.monotonic())
+
+    middle_write_count = 0
+    with repeat_in_background(increment_counter):
+        for _ in range(3):
+            start_time = time.monotonic()
+            primary.execute(
+                *("FT.SEARCH", "a", f"({SLOW_FILTERS[filter_name]}){knn_clause}", "NOCONTENT"),
+                *("PARAMS", 2, "q", encode_vector([0, 0]), "DIALECT", 2),
+            )
+            progress = (np.array(write_times) - start_time) / (time.monotonic() - start_time)
+            middle_write_count += np.count_nonzero((progress > 0.3) & (progress < 0.8))
+    assert middle_write_count >= 3

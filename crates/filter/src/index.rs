@@ -1,26 +1,21 @@
 //! The filter index of one set of rows: a list of segments.
 
-use crate::evaluation::{DocumentSource, Evaluator};
 use crate::numeric_index::LEAST_KEY;
-use crate::predicate::{CompiledFilter, encode_expired_keys};
+use crate::predicate::encode_expired_keys;
 use crate::segment::{
-    DocumentFields, FieldIndex, RowUpdate, SEGMENT_ROW_COUNT, Segment, get_segment_index,
+    DocumentFields, RowUpdate, SEGMENT_ROW_COUNT, Segment, get_segment_index, get_segment_rows,
 };
 use rayon::prelude::*;
 use roaring::RoaringBitmap;
-use std::borrow::Cow;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use vecgraft_model::IndexDefinition;
 
-/// An estimate reads at most this many segments, at about 1 µs for each term and segment.
-const MAX_ESTIMATE_SEGMENT_COUNT: usize = 16;
-
 /// Holds one bit per row if the schema has only the required vector field.
 pub struct FilterIndex {
-    definition: Arc<IndexDefinition>,
+    pub(crate) definition: Arc<IndexDefinition>,
     required_field_index: Option<usize>,
-    segments: Vec<Segment>,
+    pub(crate) segments: Vec<Segment>,
     document_count: u64,
 }
 
@@ -67,7 +62,7 @@ impl FilterIndex {
     }
 
     /// Applies `list_updates(segment_index)` to each of the first `segment_count` segments, on the
-    /// current rayon pool.
+    /// current rayon pool. The removals from a row must precede its insertions.
     pub fn update_segments<Document: DocumentFields>(
         &mut self,
         segment_count: usize,
@@ -129,83 +124,6 @@ impl FilterIndex {
             + (self.segments.iter().map(Segment::get_memory_bytes)).sum::<usize>()
     }
 
-    /// Returns whether `row` is a member that matches `filter`.
-    #[inline]
-    pub fn matches_row(
-        &self,
-        filter: &CompiledFilter,
-        row: u32,
-        source: &impl DocumentSource,
-    ) -> bool {
-        self.find_segment(row).is_some_and(|segment| {
-            Evaluator { segment, source }.matches_row(&filter.root, row)
-                && (filter.implies_membership || segment.members.contains(row))
-        })
-    }
-
-    /// Calls `visit` with the address of each column entry that `matches_row` reads, for prefetching.
-    #[inline]
-    pub fn visit_check_addresses(
-        &self,
-        filter: &CompiledFilter,
-        row: u32,
-        mut visit: impl FnMut(*const u8),
-    ) {
-        let Some(segment) = self.find_segment(row) else {
-            return;
-        };
-        let offset = row % SEGMENT_ROW_COUNT;
-        for &field_index in &filter.column_fields {
-            match &segment.fields[field_index] {
-                FieldIndex::Numeric(numbers) => visit(numbers.get_key_address(offset)),
-                FieldIndex::Terms(terms, _) => visit(terms.get_fingerprint_address(offset)),
-                FieldIndex::Vector(_) | FieldIndex::RequiredVector => {}
-            }
-        }
-    }
-
-    /// Returns the rows in one segment that match `filter`.
-    pub fn select_matches<'a>(
-        &'a self,
-        filter: &CompiledFilter,
-        segment_index: usize,
-        source: &'a impl DocumentSource,
-    ) -> Cow<'a, RoaringBitmap> {
-        let segment = &self.segments[segment_index];
-        Evaluator { segment, source }.select_matches(&filter.root)
-    }
-
-    /// Estimates the number of members that match `filter` from evenly spaced segments, the last
-    /// among them, without reading posting lists.
-    pub fn estimate_match_count(
-        &self,
-        filter: &CompiledFilter,
-        source: &impl DocumentSource,
-    ) -> f64 {
-        let segments = &self.segments[..self.get_segment_count()];
-        let stride = segments.len().div_ceil(MAX_ESTIMATE_SEGMENT_COUNT).max(1);
-        let (mut match_count, mut member_count) = (0.0, 0);
-        for segment in segments.iter().rev().step_by(stride) {
-            match_count += Evaluator { segment, source }.estimate_count(&filter.root);
-            member_count += segment.members.len();
-        }
-        match_count * (self.document_count as f64 / member_count.max(1) as f64)
-    }
-
-    /// Appends `convert_row(row)` for each match in one segment, in ascending order of the rows.
-    pub fn append_matches<Output>(
-        &self,
-        filter: &CompiledFilter,
-        segment_index: usize,
-        source: &impl DocumentSource,
-        convert_row: impl Fn(u32) -> Output,
-        outputs: &mut Vec<Output>,
-    ) {
-        let segment = &self.segments[segment_index];
-        let offsets = Evaluator { segment, source }.list_offsets(&filter.root);
-        outputs.extend((offsets.iter()).map(|offset| convert_row(segment.first_row + offset)));
-    }
-
     /// Returns an integer that is ordered like the value of a row's NUMERIC field.
     pub fn get_numeric_key(&self, row: u32, field_index: usize) -> Option<u64> {
         (self.find_segment(row)?.get_numbers(field_index)).get_key(row % SEGMENT_ROW_COUNT)
@@ -229,7 +147,7 @@ impl FilterIndex {
         let later_indexes = last_index.saturating_sub(1).max(first_index + 1)..=last_index;
         let last_keys = (later_indexes.chain([first_index])).filter_map(|segment_index| {
             let segment = self.segments.get(segment_index)?;
-            let segment_rows = segment.first_row..=segment.first_row + (SEGMENT_ROW_COUNT - 1);
+            let segment_rows = get_segment_rows(segment_index);
             (rows.range_cardinality(segment_rows) >= count as u64).then_some(())?;
             let is_counted = |offset| rows.contains(segment.first_row + offset);
             (segment.get_numbers(field_index)).find_key_at_rank(count, is_descending, is_counted)

@@ -7,16 +7,21 @@
 
 mod column;
 mod document_match;
+mod estimate;
 mod evaluation;
 mod index;
 mod numeric_index;
+mod postings;
 mod predicate;
+mod reader;
+mod row_check;
 mod segment;
+mod term_batch;
 mod term_index;
 mod tokenizer;
 
-pub use evaluation::DocumentSource;
 pub use index::FilterIndex;
 pub use numeric_index::{parse_numeric, parse_numeric_key};
 pub use predicate::{CompiledFilter, RangeClause, find_field_index};
+pub use reader::IndexReader;
 pub use segment::{DocumentFields, RowUpdate, SEGMENT_ROW_COUNT, Segment, get_segment_index};

@@ -18,6 +18,8 @@ const OFFSET_BITS: u32 = SEGMENT_ROW_COUNT.ilog2();
 const MAX_SORTED_SELECTION_LENGTH: usize = 256;
 /// A range that covers more than this fraction of the buckets is read from the column.
 const COLUMN_SCAN_DIVISOR: usize = 5;
+/// A search for a rank gives up after this many buckets, which take about 0.3 ms.
+const MAX_RANKED_BUCKET_COUNT: usize = 128;
 /// The key of a NaN, which is never stored.
 const ABSENT_KEY: u64 = 0;
 pub(crate) const LEAST_KEY: u64 = ABSENT_KEY + 1;
@@ -336,7 +338,7 @@ impl NumericIndex {
     }
 
     /// Returns the key of the document at `rank`, counted from 1 at the least or the greatest key,
-    /// among those for which `is_counted` holds.
+    /// among those for which `is_counted` holds. Returns `None` unless it lies near that end.
     pub fn find_key_at_rank(
         &self,
         rank: usize,
@@ -344,7 +346,7 @@ impl NumericIndex {
         is_counted: impl Fn(u32) -> bool,
     ) -> Option<u64> {
         let (mut buckets, mut remaining_count) = (self.buckets.iter(), rank);
-        loop {
+        for _ in 0..MAX_RANKED_BUCKET_COUNT {
             let bucket = if is_descending {
                 buckets.next_back()
             } else {
@@ -364,6 +366,7 @@ impl NumericIndex {
             }
             remaining_count -= keys.len();
         }
+        None
     }
 
     pub fn get_memory_bytes(&self) -> usize {

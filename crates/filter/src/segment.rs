@@ -8,19 +8,28 @@
 //! of its current claimants, but may lack some. Every other row is exact.
 
 use crate::numeric_index::{NumericIndex, parse_numeric};
+use crate::term_batch::TermBatch;
 use crate::term_index::TermIndex;
 use crate::tokenizer::{split_tags, split_words};
 use roaring::RoaringBitmap;
+use std::ops::RangeInclusive;
 use vecgraft_model::{FieldDefinition, FieldKind};
 
 /// Rows that share `row / SEGMENT_ROW_COUNT` are in one segment.
 pub const SEGMENT_ROW_COUNT: u32 = 1 << 18;
 /// A loop over documents prefetches this many ahead, which covers the latency of memory.
 const PREFETCH_DISTANCE: usize = 8;
+/// Fewer updates share too few terms to repay grouping them by term.
+const MIN_BATCH_UPDATE_COUNT: usize = 1024;
 
 #[inline]
 pub fn get_segment_index(row: u32) -> usize {
     (row / SEGMENT_ROW_COUNT) as usize
+}
+
+pub(crate) fn get_segment_rows(segment_index: usize) -> RangeInclusive<u32> {
+    let first_row = segment_index as u32 * SEGMENT_ROW_COUNT;
+    first_row..=first_row + (SEGMENT_ROW_COUNT - 1)
 }
 
 /// One version of a document.
@@ -58,45 +67,63 @@ pub(crate) enum FieldIndex {
 }
 
 impl FieldIndex {
+    /// With `uses_batches`, the removals from a row must precede its insertions.
     #[inline]
-    fn update_row<Document: DocumentFields>(
+    fn update_rows<'a, Document: DocumentFields + 'a>(
         &mut self,
         definition: &FieldDefinition,
-        row: u32,
-        old_document: Option<&Document>,
-        new_document: Option<&Document>,
+        updates: impl Iterator<Item = RowUpdate<&'a Document>>,
+        uses_batches: bool,
     ) {
         let identifier = &definition.identifier;
-        let old_value = || old_document?.get_value(identifier);
-        let new_value = || new_document?.get_value(identifier);
+        let get_value = |document: Option<&'a Document>| document?.get_value(identifier);
         match self {
             Self::Terms(terms, present) => {
-                let (old_value, new_value) = (old_value(), new_value());
-                if old_value == new_value {
-                    return;
+                let mut batch = TermBatch::default();
+                for RowUpdate {
+                    row,
+                    old_document,
+                    new_document,
+                } in updates
+                {
+                    let (old_value, new_value) = (get_value(old_document), get_value(new_document));
+                    if old_value == new_value {
+                        continue;
+                    }
+                    if let Some(value) = old_value {
+                        present.remove(row);
+                        visit_terms(&definition.kind, value, |term| {
+                            terms.remove_posting(term, row)
+                        });
+                    }
+                    if let Some(value) = new_value {
+                        present.insert(row);
+                        visit_terms(&definition.kind, value, |term| match uses_batches {
+                            true => batch.push_posting(term, row),
+                            false => terms.insert_postings(term, &[row]),
+                        });
+                    }
+                    if batch.is_full() {
+                        terms.insert_batch(std::mem::take(&mut batch));
+                    }
                 }
-                if let Some(value) = old_value {
-                    present.remove(row);
-                    visit_terms(&definition.kind, value, |term| {
-                        terms.remove_posting(term, row)
-                    });
-                }
-                if let Some(value) = new_value {
-                    present.insert(row);
-                    visit_terms(&definition.kind, value, |term| {
-                        terms.insert_posting(term, row)
-                    });
+                if uses_batches {
+                    terms.insert_batch(batch);
                 }
             }
-            Self::Numeric(numbers) => {
-                numbers.set_value(row % SEGMENT_ROW_COUNT, new_value().and_then(parse_numeric))
-            }
-            Self::Vector(present) => {
-                match new_document.is_some_and(|document| document.has_vector(identifier)) {
-                    true => present.insert(row),
-                    false => present.remove(row),
+            Self::Numeric(numbers) => updates.for_each(|update| {
+                let number = get_value(update.new_document).and_then(parse_numeric);
+                numbers.set_value(update.row % SEGMENT_ROW_COUNT, number);
+            }),
+            Self::Vector(present) => updates.for_each(|update| {
+                match update
+                    .new_document
+                    .is_some_and(|document| document.has_vector(identifier))
+                {
+                    true => present.insert(update.row),
+                    false => present.remove(update.row),
                 };
-            }
+            }),
             Self::RequiredVector => {}
         }
     }
@@ -172,9 +199,12 @@ impl Segment {
                 *numbers = NumericIndex::from_values(values);
                 continue;
             }
-            for (row, document) in prefetched_documents {
-                field.update_row(definition, *row, None, Some(document));
-            }
+            let updates = prefetched_documents.map(|(row, document)| RowUpdate {
+                row: *row,
+                old_document: None,
+                new_document: Some(document),
+            });
+            field.update_rows(definition, updates, true);
         }
         let mut expiries = Vec::new();
         for (index, (row, document)) in documents.iter().enumerate() {
@@ -195,7 +225,7 @@ impl Segment {
         }
     }
 
-    /// Applies `updates` in order, one field at a time.
+    /// Applies `updates` one field at a time. The removals from a row must precede its insertions.
     #[inline]
     pub(crate) fn update_rows<Document: DocumentFields>(
         &mut self,
@@ -210,14 +240,22 @@ impl Segment {
             }
         }
         for (field, definition) in self.fields.iter_mut().zip(definitions) {
-            for (index, update) in updates.iter().enumerate() {
+            let prefetched_updates = updates.iter().enumerate().map(|(index, update)| {
                 if let Some(later) = updates.get(index + PREFETCH_DISTANCE) {
                     (later.old_document.iter().chain(&later.new_document))
                         .for_each(Document::prefetch_fields);
                 }
-                let (old, new) = (update.old_document.as_ref(), update.new_document.as_ref());
-                field.update_row(definition, update.row, old, new);
-            }
+                RowUpdate {
+                    row: update.row,
+                    old_document: update.old_document.as_ref(),
+                    new_document: update.new_document.as_ref(),
+                }
+            });
+            field.update_rows(
+                definition,
+                prefetched_updates,
+                updates.len() >= MIN_BATCH_UPDATE_COUNT,
+            );
         }
         let expiries = self.get_expiries_mut();
         for update in updates {

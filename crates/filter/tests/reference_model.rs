@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 use vecgraft_filter::{
-    CompiledFilter, DocumentFields, DocumentSource, FilterIndex, RowUpdate, SEGMENT_ROW_COUNT,
+    CompiledFilter, DocumentFields, FilterIndex, IndexReader, RowUpdate, SEGMENT_ROW_COUNT,
     get_segment_index,
 };
 use vecgraft_model::{
@@ -42,13 +42,25 @@ struct Source {
     range_matches: RoaringBitmap,
 }
 
-impl DocumentSource for Source {
-    fn get_value(&self, row: u32, field_index: usize) -> Option<&[u8]> {
-        self.documents[&row].get_value(ATTRIBUTES[field_index].as_bytes())
+struct Reader<'a>(&'a FilterIndex, &'a Source);
+
+impl IndexReader for Reader<'_> {
+    fn get_index(&self) -> Option<&FilterIndex> {
+        Some(self.0)
+    }
+
+    fn get_value(&self, row: u32, identifier: &[u8]) -> Option<&[u8]> {
+        self.1.documents[&row].get_value(identifier)
     }
 
     fn get_range_matches(&self, _: usize) -> Option<&RoaringBitmap> {
-        Some(&self.range_matches)
+        Some(&self.1.range_matches)
+    }
+
+    fn yield_lock(&mut self) {}
+
+    fn run_unlocked(&mut self, task: impl FnOnce()) {
+        task();
     }
 }
 
@@ -214,11 +226,6 @@ fn check_filter(
     let mut expected_matches = RoaringBitmap::new();
     for (&row, document) in &source.documents {
         let is_expected = evaluate_directly(filter, source, row, document);
-        assert_eq!(
-            index.matches_row(&compiled, row, source),
-            is_expected,
-            "{filter:?}"
-        );
         let is_in_range = |_| source.range_matches.contains(row);
         assert_eq!(
             compiled.matches_fields(definition, document, is_in_range),
@@ -229,30 +236,21 @@ fn check_filter(
             expected_matches.insert(row);
         }
     }
+    let reader = &mut Reader(index, source);
     let mut actual_matches = RoaringBitmap::new();
     for segment_index in 0..index.get_segment_count() {
-        actual_matches |= &*index.select_matches(&compiled, segment_index, source);
+        actual_matches |= compiled.select_matches(reader, segment_index);
     }
     assert_eq!(actual_matches, expected_matches, "{filter:?}");
     let mut listed_rows = Vec::new();
     for segment_index in 0..index.get_segment_count() {
-        index.append_matches(
-            &compiled,
-            segment_index,
-            source,
-            |row| row,
-            &mut listed_rows,
-        );
+        compiled.append_matches(reader, segment_index, |row| row, &mut listed_rows);
     }
     assert!(expected_matches.iter().eq(listed_rows), "{filter:?}");
-    let mut free_rows = ROWS
-        .step_by(5)
-        .filter(|row| !source.documents.contains_key(row));
-    assert!(
-        !free_rows.any(|row| index.matches_row(&compiled, row, source)),
-        "{filter:?}"
-    );
-    let estimate = index.estimate_match_count(&compiled, source);
+    let mut checked_rows = Vec::from_iter(ROWS.rev());
+    compiled.retain_matches(reader, &mut checked_rows, |row| row);
+    assert!(expected_matches.iter().rev().eq(checked_rows), "{filter:?}");
+    let estimate = compiled.estimate_match_count(reader);
     if matches!(filter, Filter::Numeric { .. }) {
         assert_eq!(estimate, expected_matches.len() as f64, "{filter:?}");
     }

@@ -5,7 +5,7 @@ use super::exact::NearestCollector;
 use super::nearest::NearestQuery;
 use super::plan::SearchPlan;
 use super::range::RangeMatches;
-use super::view::MatchScan;
+use super::view::{MatchScan, PartitionReader};
 use super::{Interruption, Search};
 use crate::Store;
 use std::ops::ControlFlow;
@@ -15,23 +15,24 @@ use vecgraft_model::NodeId;
 /// A scan ranks its nodes in batches of about this many, which bounds its memory.
 const SCAN_BATCH_NODE_COUNT: usize = 1 << 17;
 
-/// Checks a batch of nodes under one acquisition of the publish lock.
 struct MatchFilter<'a> {
     store: &'a Store,
     plan: &'a SearchPlan,
     ranges: &'a [RangeMatches],
+    /// Set if the index was dropped during the traversal.
+    interruption: Option<Interruption>,
 }
 
 impl NodeFilter for MatchFilter<'_> {
     fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
-        let state = self.store.state.read();
-        // If the index is gone, any answer ends the traversal, and the resolve step reports it.
-        let Ok(view) = self.plan.open_view(&state) else {
-            return;
+        let check_nodes = |mut reader: PartitionReader| {
+            (self.plan.filter).retain_matches(&mut reader, nodes, |node| node.0);
+            self.plan.find_index(&reader.state).map(drop)
         };
-        let partition = view.open_nodes(self.ranges);
-        partition.prefetch_checks(nodes.iter().map(|node| node.0));
-        nodes.retain(|node| partition.matches_row(node.0));
+        // After an error, the nodes stay accepted, which ends the traversal soon.
+        let result =
+            PartitionReader::open_reader(self.store, self.plan, self.ranges).and_then(check_nodes);
+        self.interruption = self.interruption.take().or(result.err());
     }
 }
 
@@ -49,15 +50,14 @@ impl Search<'_> {
                 &self.ranges[..],
                 &*query.clause.table,
             );
-            let match_count = plan
-                .open_view(&store.state.read())?
-                .open_nodes(ranges)
-                .estimate_match_count();
+            let match_count = (plan.filter)
+                .estimate_match_count(&mut PartitionReader::open_reader(store, plan, ranges)?);
             if let Some(max_distance_count) = compute_traversal_budget(&traversal, match_count) {
                 let mut filter = MatchFilter {
                     store,
                     plan,
                     ranges,
+                    interruption: None,
                 };
                 let scratch = &mut self.context.graph_scratch;
                 let found = graph.search_filtered(
@@ -67,6 +67,7 @@ impl Search<'_> {
                     table,
                     scratch,
                 );
+                filter.interruption.map_or(Ok(()), Err)?;
                 if let Some(found) = found.filter(|found| found.len() >= query.result_count) {
                     neighbors.extend_from_slice(found);
                     return Ok(());
@@ -99,7 +100,7 @@ impl Search<'_> {
                 self.plan,
                 &self.ranges,
                 |partition, segment_index| {
-                    partition.append_nodes(segment_index, node_ids);
+                    (self.plan.filter).append_matches(partition, segment_index, NodeId, node_ids);
                     if node_ids.len() < SCAN_BATCH_NODE_COUNT {
                         ControlFlow::Continue(())
                     } else {

@@ -1,7 +1,7 @@
 //! The order of hits: by a column, with documents that lack it last, and then by key.
 
 use super::range::RangeMatches;
-use super::view::PartitionView;
+use super::view::PartitionReader;
 use super::{Hit, Search};
 use crate::catalog::IndexEntry;
 use crate::document::Document;
@@ -9,7 +9,7 @@ use crate::pin::ReadError;
 use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::ops::Range;
-use vecgraft_filter::parse_numeric_key;
+use vecgraft_filter::{IndexReader, parse_numeric_key};
 
 #[derive(Clone, Copy)]
 pub(super) enum SortColumn {
@@ -169,7 +169,7 @@ pub(super) fn compute_sort_key<'a>(
     }
 }
 
-impl PartitionView<'_> {
+impl PartitionReader<'_> {
     /// Returns the value of `row` if it can be read without the document.
     pub fn find_sort_value(
         &self,
@@ -179,7 +179,7 @@ impl PartitionView<'_> {
     ) -> Option<SortValue<'static>> {
         let integer = match sort_plan.column {
             SortColumn::Number { field_index } => {
-                self.filter_index.get_numeric_key(row, field_index)
+                self.get_index()?.get_numeric_key(row, field_index)
             }
             SortColumn::RangeDistance { range_index } => {
                 let distance = ranges[range_index]

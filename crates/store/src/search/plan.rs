@@ -2,7 +2,6 @@
 
 use super::Interruption;
 use super::order::{SortColumn, SortPlan};
-use super::view::IndexView;
 use crate::calibration::EffortModel;
 use crate::catalog::{Catalog, IndexEntry, IndexId};
 use crate::pin::{ReadError, UndoReader};
@@ -99,13 +98,8 @@ impl SearchPlan {
     }
 
     /// Finds the plan's index in a later state.
-    pub fn open_view<'a>(&'a self, state: &'a State) -> Result<IndexView<'a>, Interruption> {
-        let index_number = locate_index(state, self.index_id)?;
-        Ok(IndexView {
-            state,
-            plan: self,
-            index: &state.catalog.indexes[index_number],
-        })
+    pub fn find_index<'a>(&self, state: &'a State) -> Result<&'a IndexEntry, Interruption> {
+        Ok(&state.catalog.indexes[locate_index(state, self.index_id)?])
     }
 
     /// Returns the index in `clauses` of the distance that `name` refers to. The KNN clause wins.

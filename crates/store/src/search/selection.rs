@@ -2,17 +2,14 @@
 
 use super::order::{SortColumn, SortKey, SortPlan, SortValue, compute_sort_key};
 use super::resolve::Proposal;
-use super::view::{MatchScan, PartitionView, RowLayout, RowSets};
+use super::view::{MatchScan, PartitionReader, RowLayout, RowSets};
 use super::{Hit, Interruption, Search};
 use crate::keyspace::{DocumentId, PREFETCH_GROUP_SIZE};
-use parking_lot::RwLockReadGuard;
 use roaring::RoaringBitmap;
 use smallvec::SmallVec;
 use std::collections::BinaryHeap;
 use std::ops::{ControlFlow, RangeInclusive};
-
-/// Documents examined per acquisition of the publish lock.
-const SLICE_DOCUMENT_COUNT: usize = 2048;
+use vecgraft_filter::IndexReader;
 
 /// Which matches `context.hits` holds.
 pub(super) enum Shortlist {
@@ -30,7 +27,7 @@ impl Search<'_> {
         layout: RowLayout,
     ) -> Result<Proposal, Interruption> {
         let matches = self.select_rows(layout, |partition, segment_index| {
-            partition.select_matches(segment_index).into_owned()
+            self.plan.filter.select_matches(partition, segment_index)
         })?;
         self.context.hits.clear();
         let shortlist = match self.plan.sort_plan.filter(|_| self.request.limit > 0) {
@@ -43,10 +40,10 @@ impl Search<'_> {
     fn select_rows(
         &self,
         layout: RowLayout,
-        select_segment: impl Fn(&PartitionView, usize) -> RoaringBitmap,
+        select_segment: impl Fn(&mut PartitionReader, usize) -> RoaringBitmap,
     ) -> Result<RowSets, Interruption> {
         let mut rows = layout.create_sets();
-        let visit_segment = |partition: &PartitionView, segment_index| {
+        let visit_segment = |partition: &mut PartitionReader, segment_index| {
             rows[partition.partition_index] |= select_segment(partition, segment_index);
             ControlFlow::Continue(())
         };
@@ -79,7 +76,10 @@ impl Search<'_> {
             return self.collect_first_matches(sort_plan, matches, hit_count);
         };
         let leading_matches = self.select_rows(layout, |partition, segment_index| {
-            (partition.filter_index).select_keys(field_index, &keys, segment_index)
+            let index = partition
+                .get_index()
+                .expect("a visited partition must have a filter index");
+            index.select_keys(field_index, &keys, segment_index)
                 & &matches[partition.partition_index]
         })?;
         let last_value = SortValue::from_integer(
@@ -104,12 +104,11 @@ impl Search<'_> {
         matches: &[RoaringBitmap],
         hit_count: usize,
     ) -> Result<Option<RangeInclusive<u64>>, Interruption> {
+        let mut reader = PartitionReader::open_reader(self.store, self.plan, &[])?;
         let largest_index = (0..matches.len()).max_by_key(|&index| matches[index].len());
-        let state = self.store.state.read();
-        let view = self.plan.open_view(&state)?;
-        let partition = largest_index.and_then(|index| view.open_partition(index, &[]));
-        Ok(partition.and_then(|partition| {
-            let (index, rows) = (partition.filter_index, &matches[partition.partition_index]);
+        reader.partition_index = largest_index.expect("a search must have a partition");
+        let rows = &matches[reader.partition_index];
+        Ok(reader.get_index().and_then(|index| {
             let match_fraction = rows.len() as f64 / index.get_document_count() as f64;
             let visited_count = hit_count as f64 / match_fraction;
             (visited_count < rows.len() as f64)
@@ -124,65 +123,54 @@ impl Search<'_> {
         hit_count: usize,
     ) -> Result<Shortlist, Interruption> {
         let mut first_matches: BinaryHeap<(SortKey, DocumentId)> = BinaryHeap::new();
-        let (mut state, mut slice) = (self.store.state.read(), Vec::new());
+        let mut reader = PartitionReader::open_reader(self.store, self.plan, &[])?;
         for (partition_index, rows) in matches.iter().enumerate() {
+            reader.partition_index = partition_index;
             let mut rows = rows.iter().peekable();
-            while rows.peek().is_some()
-                && let Some(partition) = self
-                    .plan
-                    .open_view(&state)?
-                    .open_partition(partition_index, &[])
-            {
-                slice.clear();
-                slice.extend(rows.by_ref().take(SLICE_DOCUMENT_COUNT));
-                for group in slice.chunks(PREFETCH_GROUP_SIZE) {
-                    let last_key = first_matches
-                        .peek()
-                        .filter(|_| first_matches.len() == hit_count);
-                    let is_late = |row: u32| {
-                        last_key.is_some_and(|(last_key, _)| {
-                            (partition.find_sort_value(sort_plan, row, &self.ranges))
-                                .is_some_and(|value| value > last_key.value)
-                        })
-                    };
-                    let document_ids: SmallVec<[_; PREFETCH_GROUP_SIZE]> = (group.iter())
-                        .filter(|&&row| !is_late(row))
-                        .filter_map(|&row| partition.find_document_id(row))
+            while rows.peek().is_some() {
+                reader.yield_lock();
+                let last_key = first_matches
+                    .peek()
+                    .filter(|_| first_matches.len() == hit_count);
+                let is_late = |row: u32| {
+                    last_key.is_some_and(|(last_key, _)| {
+                        (reader.find_sort_value(sort_plan, row, &self.ranges))
+                            .is_some_and(|value| value > last_key.value)
+                    })
+                };
+                let document_ids: SmallVec<[_; PREFETCH_GROUP_SIZE]> =
+                    (rows.by_ref().take(PREFETCH_GROUP_SIZE))
+                        .filter(|&row| !is_late(row))
+                        .filter_map(|row| reader.find_document_id(row))
                         .collect();
-                    state
-                        .keyspace
-                        .prefetch_documents(document_ids.iter().copied());
-                    for document_id in document_ids {
-                        let Some(document) = state.keyspace.get_document(document_id) else {
+                let keyspace = &reader.state.keyspace;
+                keyspace.prefetch_documents(document_ids.iter().copied());
+                for document_id in document_ids {
+                    let Some(document) = keyspace.get_document(document_id) else {
+                        continue;
+                    };
+                    let hit = Hit {
+                        document_id,
+                        distance: 0.0,
+                    };
+                    let key =
+                        compute_sort_key(Some(sort_plan), self.index, hit, &self.ranges, document);
+                    if first_matches.len() == hit_count {
+                        if first_matches
+                            .peek()
+                            .is_some_and(|(last_key, _)| key >= *last_key)
+                        {
                             continue;
-                        };
-                        let hit = Hit {
-                            document_id,
-                            distance: 0.0,
-                        };
-                        let key = compute_sort_key(
-                            Some(sort_plan),
-                            self.index,
-                            hit,
-                            &self.ranges,
-                            document,
-                        );
-                        if first_matches.len() == hit_count {
-                            if first_matches
-                                .peek()
-                                .is_some_and(|(last_key, _)| key >= *last_key)
-                            {
-                                continue;
-                            }
-                            first_matches.pop();
                         }
-                        first_matches.push((key.into_owned(), document_id));
+                        first_matches.pop();
                     }
+                    first_matches.push((key.into_owned(), document_id));
                 }
-                RwLockReadGuard::bump(&mut state);
             }
         }
-        drop(state);
+        // An index that was dropped meanwhile reads as empty.
+        self.plan.find_index(&reader.state)?;
+        drop(reader);
         let hits = first_matches.iter().map(|&(_, document_id)| Hit {
             document_id,
             distance: 0.0,

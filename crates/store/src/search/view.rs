@@ -8,18 +8,14 @@
 use super::plan::SearchPlan;
 use super::range::RangeMatches;
 use super::{Interruption, Store};
-use crate::catalog::IndexEntry;
+use crate::catalog::{IndexEntry, IndexId};
 use crate::document::Document;
 use crate::keyspace::{DocumentId, ShardLayout, SlotAddress};
 use crate::store::State;
-use crate::table::Table;
 use parking_lot::RwLockReadGuard;
 use roaring::RoaringBitmap;
-use smallvec::SmallVec;
-use std::borrow::Cow;
 use std::ops::ControlFlow;
-use vecgraft_filter::{CompiledFilter, DocumentSource, FilterIndex};
-use vecgraft_memory::prefetch_cache_line;
+use vecgraft_filter::{FilterIndex, IndexReader};
 use vecgraft_model::{NodeId, TableId};
 
 pub(super) const NODE_PARTITION_INDEX: usize = 0;
@@ -85,126 +81,75 @@ impl RowLayout {
     }
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct IndexView<'a> {
-    pub state: &'a State,
-    pub plan: &'a SearchPlan,
-    pub index: &'a IndexEntry,
-}
-
-pub(super) struct PartitionView<'a> {
+/// Holds the publish lock. An evaluation yields it to a waiting `apply` after each term.
+pub(super) struct PartitionReader<'a> {
+    pub state: RwLockReadGuard<'a, State>,
     pub partition_index: usize,
-    pub filter_index: &'a FilterIndex,
-    view: IndexView<'a>,
     layout: RowLayout,
-    /// Set in the partition of the nodes.
-    table: Option<&'a Table>,
-    filter: &'a CompiledFilter,
+    index_id: IndexId,
     ranges: &'a [RangeMatches],
 }
 
-impl<'a> IndexView<'a> {
-    pub fn get_row_layout(&self) -> RowLayout {
-        RowLayout::new(self.plan, self.index, self.state.keyspace.layout)
-    }
-
-    /// Returns `None` if the partition has no filter index, and so no documents.
+impl<'a> PartitionReader<'a> {
+    /// Starts at the partition of the nodes.
     #[inline]
-    pub fn open_partition(
-        &self,
-        partition_index: usize,
+    pub fn open_reader(
+        store: &'a Store,
+        plan: &SearchPlan,
         ranges: &'a [RangeMatches],
-    ) -> Option<PartitionView<'a>> {
-        let (keyspace, layout) = (&self.state.keyspace, self.get_row_layout());
-        let (filter_index, table) = match partition_index.checked_sub(1) {
-            Some(stripe_index) => (
-                keyspace.stripes[stripe_index].find_slot_filter(self.index.id)?,
-                None,
-            ),
-            None => {
-                let table = self.state.find_table(layout.table_id?)?;
-                (keyspace.node_filters.find_filter(table.id)?, Some(&**table))
-            }
-        };
-        Some(PartitionView {
-            partition_index,
-            filter_index,
-            view: *self,
-            layout,
-            table,
-            filter: &self.plan.filter,
+    ) -> Result<Self, Interruption> {
+        let state = store.state.read();
+        let index = plan.find_index(&state)?;
+        Ok(Self {
+            partition_index: NODE_PARTITION_INDEX,
+            layout: RowLayout::new(plan, index, state.keyspace.layout),
+            index_id: index.id,
+            state,
             ranges,
         })
     }
 
-    /// Opens the only partition of a search with a KNN clause.
-    #[inline]
-    pub fn open_nodes(&self, ranges: &'a [RangeMatches]) -> PartitionView<'a> {
-        (self.open_partition(NODE_PARTITION_INDEX, ranges))
-            .expect("a vector field must have a filter index")
-    }
-}
-
-impl<'a> PartitionView<'a> {
     /// Returns the document that now has `row`. A slot may hold one that is not a member any more.
     #[inline]
     pub fn find_document_id(&self, row: u32) -> Option<DocumentId> {
-        match self.table {
-            Some(table) => table.get_label(NodeId(row)),
-            None => Some(self.layout.get_slot_id(self.partition_index, row)),
+        match self.partition_index {
+            NODE_PARTITION_INDEX => {
+                (self.state.find_table(self.layout.table_id?)?).get_label(NodeId(row))
+            }
+            partition_index => Some(self.layout.get_slot_id(partition_index, row)),
         }
-    }
-
-    #[inline]
-    pub fn find_document(&self, row: u32) -> Option<(DocumentId, Document<'a>)> {
-        let document_id = self.find_document_id(row)?;
-        Some((
-            document_id,
-            self.view.state.keyspace.get_document(document_id)?,
-        ))
-    }
-
-    /// Returns false for a row that is not a member.
-    #[inline]
-    pub fn matches_row(&self, row: u32) -> bool {
-        self.filter_index.matches_row(self.filter, row, self)
-    }
-
-    /// Issues the prefetches for `matches_row` together, so that their page walks overlap.
-    #[inline]
-    pub fn prefetch_checks(&self, rows: impl Iterator<Item = u32>) {
-        let mut addresses = SmallVec::<[_; 128]>::new();
-        for row in rows {
-            (self.filter_index)
-                .visit_check_addresses(self.filter, row, |address| addresses.push(address));
-        }
-        addresses.into_iter().for_each(prefetch_cache_line);
-    }
-
-    /// In the partition of the nodes, the result is equal on every node.
-    pub fn estimate_match_count(&self) -> f64 {
-        self.filter_index.estimate_match_count(self.filter, self)
-    }
-
-    pub fn select_matches(&self, segment_index: usize) -> Cow<'_, RoaringBitmap> {
-        self.filter_index
-            .select_matches(self.filter, segment_index, self)
-    }
-
-    /// Appends the matches in one segment of the partition of the nodes, in ascending order.
-    pub fn append_nodes(&self, segment_index: usize, node_ids: &mut Vec<NodeId>) {
-        (self.filter_index).append_matches(self.filter, segment_index, self, NodeId, node_ids);
     }
 }
 
-impl DocumentSource for PartitionView<'_> {
-    fn get_value(&self, row: u32, field_index: usize) -> Option<&[u8]> {
-        let identifier = &self.view.index.definition.fields[field_index].identifier;
-        self.find_document(row)?.1.find_inline_value(identifier)
+impl IndexReader for PartitionReader<'_> {
+    #[inline]
+    fn get_index(&self) -> Option<&FilterIndex> {
+        let keyspace = &self.state.keyspace;
+        match self.partition_index.checked_sub(1) {
+            Some(stripe_index) => keyspace.stripes[stripe_index].find_slot_filter(self.index_id),
+            None => keyspace.node_filters.find_filter(self.layout.table_id?),
+        }
+    }
+
+    fn get_value(&self, row: u32, identifier: &[u8]) -> Option<&[u8]> {
+        let document = self
+            .state
+            .keyspace
+            .get_document(self.find_document_id(row)?)?;
+        document.find_inline_value(identifier)
     }
 
     fn get_range_matches(&self, range_index: usize) -> Option<&RoaringBitmap> {
         self.ranges.get(range_index)?.rows.get(self.partition_index)
+    }
+
+    #[inline]
+    fn yield_lock(&mut self) {
+        RwLockReadGuard::bump(&mut self.state);
+    }
+
+    fn run_unlocked(&mut self, task: impl FnOnce()) {
+        RwLockReadGuard::unlocked(&mut self.state, task);
     }
 }
 
@@ -216,36 +161,30 @@ pub(super) struct MatchScan {
 }
 
 impl MatchScan {
-    /// Calls `visit` with the partition and index of each further segment, and lets a waiting `apply`
-    /// run between segments. Returns `Break` if `visit` does; the scan can then be continued.
+    /// Calls `visit` with the reader and index of each further segment. Returns `Break` if `visit`
+    /// does; the scan can then be continued.
     pub fn visit_segments(
         &mut self,
         store: &Store,
         plan: &SearchPlan,
         ranges: &[RangeMatches],
-        mut visit: impl FnMut(&PartitionView, usize) -> ControlFlow<()>,
+        mut visit: impl FnMut(&mut PartitionReader, usize) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, Interruption> {
-        let mut state = store.state.read();
-        loop {
-            let view = plan.open_view(&state)?;
-            let partition = loop {
-                if self.partition_index >= view.get_row_layout().partition_count {
-                    return Ok(ControlFlow::Continue(()));
-                }
-                match view.open_partition(self.partition_index, ranges) {
-                    Some(partition)
-                        if self.segment_index < partition.filter_index.get_segment_count() =>
-                    {
-                        break partition;
-                    }
-                    _ => (self.partition_index, self.segment_index) = (self.partition_index + 1, 0),
-                }
-            };
+        let mut reader = PartitionReader::open_reader(store, plan, ranges)?;
+        while self.partition_index < reader.layout.partition_count {
+            reader.partition_index = self.partition_index;
+            if self.segment_index >= reader.get_index().map_or(0, FilterIndex::get_segment_count) {
+                (self.partition_index, self.segment_index) = (self.partition_index + 1, 0);
+                continue;
+            }
             self.segment_index += 1;
-            if visit(&partition, self.segment_index - 1).is_break() {
+            if visit(&mut reader, self.segment_index - 1).is_break() {
                 return Ok(ControlFlow::Break(()));
             }
-            RwLockReadGuard::bump(&mut state);
+            reader.yield_lock();
         }
+        // An index that was dropped meanwhile reads as empty.
+        plan.find_index(&reader.state)?;
+        Ok(ControlFlow::Continue(()))
     }
 }

@@ -1,0 +1,119 @@
+//! The rows of one segment that have one term.
+
+use roaring::RoaringBitmap;
+use std::borrow::Cow;
+
+/// A longer list becomes a bitmap, which needs five allocations but only 2 bytes for each row.
+const MAX_LIST_LENGTH: usize = 256;
+/// A shorter bitmap becomes a list. The gap keeps a term from changing its form with every write.
+const MIN_BITMAP_LENGTH: u64 = 64;
+/// Approximate heap bytes of a bitmap with four containers, without its values.
+const BITMAP_OVERHEAD_BYTES: usize = 256;
+
+/// Most terms are rare, and unique ones, such as ids, need no allocation.
+pub(crate) enum Postings {
+    Single(u32),
+    /// Ascending.
+    List(Vec<u32>),
+    Bitmap(Box<RoaringBitmap>),
+}
+
+impl Default for Postings {
+    fn default() -> Self {
+        Self::List(Vec::new())
+    }
+}
+
+impl Postings {
+    #[inline]
+    pub fn contains_row(&self, row: u32) -> bool {
+        match self {
+            Self::Single(only_row) => *only_row == row,
+            Self::List(rows) => rows.binary_search(&row).is_ok(),
+            Self::Bitmap(rows) => rows.contains(row),
+        }
+    }
+
+    pub fn get_document_count(&self) -> u64 {
+        match self {
+            Self::Single(_) => 1,
+            Self::List(rows) => rows.len() as u64,
+            Self::Bitmap(rows) => rows.len(),
+        }
+    }
+
+    pub fn to_bitmap(&self) -> Cow<'_, RoaringBitmap> {
+        match self {
+            Self::Single(only_row) => Cow::Owned(RoaringBitmap::from([*only_row])),
+            Self::List(rows) => Cow::Owned(create_bitmap(rows)),
+            Self::Bitmap(rows) => Cow::Borrowed(rows),
+        }
+    }
+
+    /// `new_rows` must be ascending and distinct.
+    pub fn insert_rows(&mut self, new_rows: &[u32]) {
+        match (&mut *self, new_rows) {
+            (Self::List(rows), &[only_row]) if rows.is_empty() => *self = Self::Single(only_row),
+            (Self::Single(only_row), _) => {
+                let mut rows = Vec::with_capacity(new_rows.len() + 1);
+                rows.push(*only_row);
+                *self = Self::List(rows);
+                self.insert_rows(new_rows);
+            }
+            (Self::List(rows), _) if rows.len() + new_rows.len() > MAX_LIST_LENGTH => {
+                *self = Self::Bitmap(Box::new(create_bitmap(new_rows) | create_bitmap(rows)));
+            }
+            (Self::List(rows), _) if rows.last() < new_rows.first() => rows.extend(new_rows),
+            (Self::List(rows), _) => {
+                for &row in new_rows {
+                    if let Err(index) = rows.binary_search(&row) {
+                        rows.insert(index, row);
+                    }
+                }
+            }
+            (Self::Bitmap(rows), _) if new_rows.len() > MAX_LIST_LENGTH => {
+                **rows |= create_bitmap(new_rows)
+            }
+            (Self::Bitmap(rows), _) => {
+                // New rows are mostly the highest, where `try_push` avoids the search.
+                (new_rows.iter())
+                    .for_each(|&row| _ = rows.try_push(row).is_ok() || rows.insert(row));
+            }
+        }
+    }
+
+    /// Returns false if `row` is absent.
+    pub fn remove_row(&mut self, row: u32) -> bool {
+        match self {
+            Self::Single(only_row) if *only_row != row => return false,
+            Self::Single(_) => *self = Self::default(),
+            Self::List(rows) => match rows.binary_search(&row) {
+                Ok(index) => _ = rows.remove(index),
+                Err(_) => return false,
+            },
+            Self::Bitmap(rows) => {
+                if !rows.remove(row) {
+                    return false;
+                }
+                if rows.len() < MIN_BITMAP_LENGTH {
+                    *self = Self::List(rows.iter().collect());
+                }
+            }
+        }
+        true
+    }
+
+    /// Returns an estimate of the heap bytes.
+    pub fn get_memory_bytes(&self) -> usize {
+        match self {
+            Self::Single(_) => 0,
+            Self::List(rows) => rows.capacity() * size_of::<u32>(),
+            Self::Bitmap(rows) => BITMAP_OVERHEAD_BYTES + rows.serialized_size(),
+        }
+    }
+}
+
+fn create_bitmap(rows: &[u32]) -> RoaringBitmap {
+    RoaringBitmap::from_sorted_iter(rows.iter().copied())
+        .expect("rows must be ascending and distinct")
+}
