@@ -56,11 +56,13 @@ product as it is.
 - [Vectors on disk](disk-mode-vectors.md)
 - [Redo and following in disk mode](disk-mode-writes.md)
 - [Resident memory under mixed writes](resident-memory.md)
+- [Memory and disk limits, and giving space back](resource-limits.md)
 
 ## Clients
 
 - [Event loops: thread per core, with a balancer](event-loops.md)
 - [Client connections: what real clients and fuzzing changed](client-compatibility.md)
+- [One budget for all client buffers](client-budget.md)
 - [Text and query semantics](text-and-query-semantics.md)
 
 ## Testing and measuring
