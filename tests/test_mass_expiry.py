@@ -5,7 +5,7 @@ import time
 import numpy as np
 
 from harness import encode_vector, wait_for_convergence, wait_until
-from harness.search import execute_commands, get_vector_info, search_knn
+from harness.search import execute_commands, search_knn, wait_for_background_work
 
 KEY_COUNT = 20_000
 LIVE_STRIDE = 100
@@ -75,6 +75,6 @@ def test_hide_expired_keys_at_once_across_sync_restart_and_failover(cluster):
     assert successor.execute("HGETALL", "d:1") == [b"t", b"new"]
     assert successor.execute("TTL", "d:1") == -1
     assert successor.execute("DEL", "d:1", "d:2") == 1
-    wait_until(lambda: get_vector_info(successor)["dead_count"] < 100, "deletion", timeout_s=120)
+    wait_for_background_work(successor)
     wait_for_convergence(cluster.nodes)
     check_only_live_keys_exist(replica)

@@ -22,6 +22,7 @@ from harness.search import (
     execute_commands,
     parse_answer,
     search_knn,
+    wait_for_background_work,
 )
 
 EXACT_LINE_LENGTH = 1000
@@ -273,11 +274,6 @@ def test_apply_the_deletes_that_a_restarted_replica_missed(
 def test_leave_vectors_and_links_alone_when_another_field_changes(
     index: ReplicatedIndex, row_count: int
 ) -> None:
-    """The link digest also covers the quantizer, whose training can outlast the load.
-
-    So with a quantizer, rounds of field writes are repeated until one leaves that digest alone.
-    Without one the first round must, and no round may change the vector digest.
-    """
     model = EmbeddingModel(768, seed=17)
     index.create_index(768)
     index.write_vectors(enumerate(model.generate_vectors(row_count)))
@@ -292,25 +288,14 @@ def test_leave_vectors_and_links_alone_when_another_field_changes(
         digest = index.primary.get_digest()[1]
         return digest[16:32], digest[32:]
 
-    def run_field_writes() -> bool:
-        """Returns False if the link digest changed meanwhile."""
-        expected_digests = get_digests()
-        expected_neighbors = list_neighbors(index.primary)
-        digests, neighbor_lists = [], []
-        for name, *arguments in [("HSET", "n", 6), ("HDEL", "n"), ("HSET", "n", 7)]:
-            execute_commands(index.primary, ((name, key, *arguments) for key in keys))
-            neighbor_lists += [list_neighbors(node) for node in index.get_nodes()]
-            digests.append(get_digests())
-        assert {vector_digest for vector_digest, _ in digests} == {expected_digests[0]}
-        if set(digests) != {expected_digests}:
-            return False
-        assert all(neighbors == expected_neighbors for neighbors in neighbor_lists)
-        return True
-
-    if row_count < MIN_TRAINING_ROW_COUNT:
-        assert run_field_writes()
-    else:
-        wait_until(run_field_writes, "field writes that leave the link digest unchanged")
+    # The link digest also covers the quantizer, whose training can outlast the load.
+    wait_for_background_work(index.primary)
+    expected_digests, expected_neighbors = get_digests(), list_neighbors(index.primary)
+    for name, *arguments in [("HSET", "n", 6), ("HDEL", "n"), ("HSET", "n", 7)]:
+        execute_commands(index.primary, ((name, key, *arguments) for key in keys))
+        assert get_digests() == expected_digests
+        for node in index.get_nodes():
+            assert list_neighbors(node) == expected_neighbors
     for node in index.get_nodes():
         assert node.execute("FT.SEARCH", "i", "@n:[7 7]", "LIMIT", 0, 0) == [row_count]
     wait_for_convergence(index.get_nodes())

@@ -71,6 +71,11 @@ def get_vector_info(node: Node) -> dict[str, Any]:
     return {name.decode(): value for name, value in zip(pairs[::2], pairs[1::2], strict=True)}
 
 
+def wait_for_background_work(node: Node) -> None:
+    """Waits until training, delete repair and expiry have ended in the index `i`."""
+    wait_until(lambda: get_vector_info(node)["background_work"] == 0, "an idle graph", 120)
+
+
 class ReplicatedIndex:
     """Without `attaches_first`, the replica starts when `get_nodes` is first called."""
 

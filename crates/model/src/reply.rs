@@ -46,6 +46,8 @@ pub struct VectorFieldInfo {
     /// Deleted nodes whose slots are not free yet.
     pub dead_count: u64,
     pub slot_count: u64,
+    /// Whether quantizer training, delete repair or expiry will change the graph without a write.
+    pub has_background_work: bool,
     /// Calibrated search effort, or `None` while searches are exact.
     pub search_effort: Option<u32>,
     pub measured_recall: Option<f32>,

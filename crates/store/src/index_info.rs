@@ -18,6 +18,7 @@ pub(crate) fn describe_index(
             Some(_) => state.describe_calibration(table_id),
             None => (None, None),
         };
+        let has_graph_work = graph.as_ref().is_some_and(|graph| graph.has_pending_work());
         let slot_counts = graph.map(|graph| graph.get_counts()).unwrap_or_default();
         let expired_count = (state.keyspace.node_filters.find_filter(table_id))
             .filter(|_| catalog.has_expired_documents())
@@ -29,6 +30,7 @@ pub(crate) fn describe_index(
             live_count: u64::from(state.keyspace.count_references(table_id)) - expired_count,
             dead_count: u64::from(slot_counts.dead_count) + expired_count,
             slot_count: slot_counts.slot_count.into(),
+            has_background_work: has_graph_work || expired_count > 0,
             search_effort,
             measured_recall,
         })

@@ -131,6 +131,10 @@ fn build_vector_statistics(field: &VectorFieldInfo) -> Reply {
         ("dead_count", build_count(field.dead_count)),
         ("slot_count", build_count(field.slot_count)),
         (
+            "background_work",
+            build_count(u64::from(field.has_background_work)),
+        ),
+        (
             "search_effort",
             field.search_effort.map_or(Reply::Nil, build_count),
         ),

@@ -64,10 +64,10 @@ fn run_history(seed: u64) {
             0 => history.fail_over(),
             1 => history.followers[0].rebuild_graphs(),
             2..=4 => history.finish_background_work(),
-            5..=6 => history.advance_clock(),
+            5..=6 | 15..=17 => history.advance_clock(),
             7..=8 => history.abandon_batch(),
             9..=14 => history.feed_follower(),
-            _ => history.run_batch(false),
+            _ => history.run_batch(),
         }
         history.check_store(&history.primary.store);
     }
@@ -81,15 +81,14 @@ fn run_history(seed: u64) {
 }
 
 impl History {
-    fn run_batch(&mut self, writes_keys_only: bool) {
+    fn run_batch(&mut self) {
         let mut expected_results = Vec::new();
         let transactions: Vec<Transaction> = (0..self.random.random_range(0..12))
             .map(|_| {
                 let old_model = self.model.clone();
                 let command_count = *[1, 1, 1, 2, 6].choose(&mut self.random).unwrap();
-                let (transaction, replies): (_, Vec<_>) = (0..command_count)
-                    .map(|_| self.generate_step(writes_keys_only))
-                    .unzip();
+                let (transaction, replies): (_, Vec<_>) =
+                    (0..command_count).map(|_| self.generate_step()).unzip();
                 expected_results.push((replies, self.model.hashes != old_model.hashes));
                 transaction
             })
@@ -109,11 +108,9 @@ impl History {
     }
 
     /// Returns a command and the model's reply to it.
-    fn generate_step(&mut self, writes_keys_only: bool) -> (DataCommand, Reply) {
+    fn generate_step(&mut self) -> (DataCommand, Reply) {
         let (key, field) = (self.generate_key(), self.generate_field());
-        let choice = self
-            .random
-            .random_range(0..if writes_keys_only { 160 } else { 200 });
+        let choice = self.random.random_range(0..200);
         let command = match choice {
             0..100 => {
                 let extra_fields =
@@ -250,13 +247,11 @@ impl History {
         }
     }
 
-    /// Writes must treat all expired keys as absent, although a batch deletes only a few others.
+    /// All expired keys must be absent after one batch, although it deletes only a few.
     fn advance_clock(&mut self) {
         self.primary.now_unix_ms += 10;
         self.model.expire_keys(self.primary.now_unix_ms as i64);
-        self.run_batch(true);
-        (0..4 * 20 / SMALL_LIMITS.expired_key_count + 1)
-            .for_each(|_| _ = self.primary.run_batch(&[], &[]));
+        self.run_batch();
     }
 
     /// Plans a batch that is not committed, or is committed only after another one.
