@@ -13,7 +13,7 @@ use crate::document::Document;
 use crate::keyspace::{DocumentId, KeyLocation, Keyspace};
 use crate::local_links::PendingLinks;
 use crate::record::{Record, TableChange, compute_record_hash};
-use crate::record_check::{check_effects, check_header, check_slot_counts, preview_changes};
+use crate::record_check::{check_documents, check_structure, compare_digest};
 use crate::store::{GraphMode, State, Store, drop_in_background};
 use crate::table::{Table, find_table};
 use rayon::prelude::*;
@@ -116,26 +116,8 @@ impl Store {
             self.link_pending_nodes(pending_links)?;
             return self.apply_entry(log_index, bytes, pending_links);
         }
-        check_header(&record, &state.cursor, &state.catalog).map_err(malformed)?;
-        let catalog = record.catalog.as_ref().unwrap_or(&state.catalog);
-        let tables = state.list_tables(catalog, &self.options.vector_storage);
-        check_slot_counts(&record, &tables).map_err(malformed)?;
-        check_effects(&record, catalog, &tables).map_err(malformed)?;
-        let locations: Vec<_> = (record.changes.iter())
-            .map(|change| state.keyspace.layout.locate_key(change.get_key()))
-            .collect();
-        let preview = preview_changes(&record, &locations, &state.keyspace);
-        compare_digest(
-            log_index,
-            "document",
-            record.digests.documents,
-            preview.document_digest,
-        )?;
-        if !preview.has_matching_nodes {
-            return Err(malformed(
-                "its inserted and released nodes do not match its documents".to_owned(),
-            ));
-        }
+        let tables = check_structure(log_index, &record, &state, &self.options.vector_storage)?;
+        let locations = check_documents(log_index, &record, &state)?;
         let graph_mode = state.get_graph_mode_for(&record);
         let overwritten_slots =
             state
@@ -285,23 +267,6 @@ impl State {
             undo_step.finish_change(document_id);
         }
         self.undo_log.finish_step(undo_step, &record.table_changes);
-    }
-}
-
-fn compare_digest(
-    log_index: LogIndex,
-    section: &'static str,
-    expected: u64,
-    actual: u64,
-) -> Result<(), ApplyError> {
-    match actual == expected {
-        true => Ok(()),
-        false => Err(ApplyError::DataDiverged {
-            log_index,
-            section,
-            expected,
-            actual,
-        }),
     }
 }
 

@@ -266,15 +266,15 @@ pub fn check_effects(
 }
 
 /// What a record would do to an exact copy of the documents.
-pub struct Preview {
-    pub document_digest: u64,
+struct Preview {
+    document_digest: u64,
     /// Whether it inserts the nodes that documents gain and releases those that they lose.
-    pub has_matching_nodes: bool,
+    has_matching_nodes: bool,
 }
 
 /// Looks up the documents that `record` replaces. That also brings them into the CPU cache, which
 /// shortens the time under the publish lock. `locations` has the location of each changed key.
-pub fn preview_changes(record: &Record, locations: &[KeyLocation], keyspace: &Keyspace) -> Preview {
+fn preview_changes(record: &Record, locations: &[KeyLocation], keyspace: &Keyspace) -> Preview {
     let hash_reference = |VectorReference { table_id, node_id }| {
         Wrapping(xxh3_64(
             &(u64::from(table_id.0) << 32 | u64::from(node_id.0)).to_le_bytes(),
