@@ -69,12 +69,17 @@ pub struct Beam {
     /// A node at this distance or beyond is not admitted. NaN admits every node.
     bound: f32,
     is_full: bool,
+    /// The distance up to which the slack asks for nodes.
+    slack_bound: f32,
+    /// The least distance beyond which `max_width` has dropped nodes.
+    truncation_distance: f32,
 }
 
 impl Beam {
     pub fn reset_limits(&mut self, limits: BeamLimits) {
         self.keys.truncate_keys(0);
         (self.limits, self.cursor, self.bound, self.is_full) = (limits, 0, f32::NAN, false);
+        (self.slack_bound, self.truncation_distance) = (f32::NEG_INFINITY, f32::INFINITY);
     }
 
     #[inline(always)]
@@ -87,9 +92,10 @@ impl Beam {
         !self.is_full
     }
 
-    /// Returns whether the slack has filled the beam to `max_width`.
+    /// Returns whether `max_width` has dropped nodes that are within the slack. The beam can be
+    /// shorter than that by now, because it removes duplicates.
     pub fn is_saturated(&self) -> bool {
-        self.limits.slack > 0.0 && self.get_candidates().len() >= self.limits.max_width
+        self.limits.slack > 0.0 && self.truncation_distance <= self.slack_bound
     }
 
     /// Returns a bit for each of `distances` that is near enough. There must be from 1 to
@@ -132,9 +138,10 @@ impl Beam {
         self.bound = if kept_count < max_width {
             last_distance.max(slack_bound)
         } else {
+            self.truncation_distance = self.truncation_distance.min(last_distance);
             last_distance
         };
-        self.is_full = true;
+        (self.is_full, self.slack_bound) = (true, slack_bound);
         self.keys.truncate_keys(kept_count);
         self.cursor = self.cursor.min(kept_count);
     }
@@ -168,6 +175,23 @@ impl Beam {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stay_saturated_after_removing_a_duplicate() {
+        let mut beam = Beam::default();
+        beam.reset_limits(BeamLimits {
+            max_width: 4,
+            slack: 0.5,
+            ..BeamLimits::from_width(2)
+        });
+        let create_candidate = |node| Candidate::new(node, 100.0 + node as f32);
+        beam.insert_candidates(&[1, 2, 3].map(create_candidate));
+        assert!(!beam.is_saturated());
+        beam.insert_candidates(&[1, 4].map(create_candidate));
+        while beam.take_next_node().is_some() {}
+        assert_eq!(beam.get_candidates().len(), 3);
+        assert!(beam.is_saturated());
+    }
 
     #[test]
     fn order_candidates_by_distance_and_keep_their_fields() {
