@@ -33,6 +33,6 @@ pub use plan::{
 };
 pub use rows::SlotState;
 pub use search::filtered::NodeFilter;
-pub use search::{Neighbor, SearchCosts, SearchQuery, SearchScratch};
+pub use search::{Neighbor, Ranking, SearchCosts, SearchQuery, SearchScratch};
 pub use source::VectorSource;
 pub use training::TrainingOutcome;

@@ -4,6 +4,7 @@ mod audit;
 mod filtered;
 mod harness;
 mod hints;
+mod minorities;
 mod recall;
 mod replication;
 mod small_cases;
