@@ -123,5 +123,5 @@ def test_apply_writes_while_one_segment_is_filtered(cluster, filter_name, knn_cl
                 *("PARAMS", 2, "q", encode_vector([0, 0]), "DIALECT", 2),
             )
             progress = (np.array(write_times) - start_time) / (time.monotonic() - start_time)
-            middle_write_count += np.count_nonzero((progress > 0.3) & (progress < 0.8))
+            middle_write_count += sum(0.3 < fraction < 0.8 for fraction in progress)
     assert middle_write_count >= 3
