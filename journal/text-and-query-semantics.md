@@ -37,3 +37,8 @@ only Latin and Cyrillic letters gave 69 MB/s, against 101 for the old code in th
 Four differences remain on purpose, because in each Redis finds nothing useful and programs rely on the result here:
 a text parameter of several words is a phrase, `{2024-01-15}` is that tag, `-info` is a negation (Redis reads `-inf` first),
 and a line break or a backslash before a letter separates words in a value (Redis joins them).
+
+## Schema options
+
+redisvl compares `FT.INFO` with its schema, so an option without an effect must still be stored. `FieldOptions` and
+`IndexOptions` hold them and have defaults, so a new option changes no test fixture.

@@ -92,13 +92,14 @@ fn create_definition() -> IndexDefinition {
             identifier: name.into(),
             attribute: name.into(),
             kind,
-            is_sortable: false,
+            options: Default::default(),
         });
     IndexDefinition {
         name: "index".into(),
         prefixes: Vec::new(),
         fields: fields.collect(),
         skips_initial_scan: false,
+        options: Default::default(),
     }
 }
 

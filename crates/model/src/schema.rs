@@ -77,6 +77,40 @@ pub enum FieldKind {
     Vector(VectorOptions),
 }
 
+/// The options of a field that change no result. Clients compare `FT.INFO` with their schema.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FieldOptions {
+    /// `SORTABLE`.
+    pub is_sortable: bool,
+    /// `NOSTEM`.
+    pub skips_stemming: bool,
+    /// `WITHSUFFIXTRIE`.
+    pub has_suffix_trie: bool,
+    /// `INDEXMISSING`.
+    pub indexes_missing: bool,
+    /// `WEIGHT`, if given.
+    pub weight: Option<f64>,
+}
+
+/// Like [`FieldOptions`], for an index.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct IndexOptions {
+    /// `STOPWORDS`, if given.
+    pub stop_words: Option<Vec<Bytes>>,
+    /// `SCORE`, if given.
+    pub default_score: Option<f64>,
+    /// `NOFREQS`.
+    pub omits_frequencies: bool,
+    /// `NOFIELDS`.
+    pub omits_field_flags: bool,
+    /// `NOOFFSETS`.
+    pub omits_offsets: bool,
+    /// `NOHL`.
+    pub omits_highlighting: bool,
+    /// `MAXTEXTFIELDS`.
+    pub has_max_text_fields: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FieldDefinition {
     /// Name of the hash field.
@@ -84,7 +118,7 @@ pub struct FieldDefinition {
     /// Name used in queries: the `AS` alias, or else `identifier`.
     pub attribute: Bytes,
     pub kind: FieldKind,
-    pub is_sortable: bool,
+    pub options: FieldOptions,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -94,4 +128,5 @@ pub struct IndexDefinition {
     pub prefixes: Vec<Bytes>,
     pub fields: Vec<FieldDefinition>,
     pub skips_initial_scan: bool,
+    pub options: IndexOptions,
 }

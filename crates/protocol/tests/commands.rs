@@ -51,7 +51,7 @@ fn parse_schema_with_every_field_type() {
             is_case_sensitive: true
         }
     );
-    assert!(definition.fields[0].is_sortable);
+    assert!(definition.fields[0].options.is_sortable);
     let FieldKind::Vector(options) = &definition.fields[4].kind else {
         panic!("expected a vector field");
     };

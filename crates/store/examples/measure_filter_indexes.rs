@@ -214,13 +214,14 @@ fn create_index(arguments: &Arguments) -> WriteCommand {
         identifier: name.clone(),
         attribute: name,
         kind,
-        is_sortable: false,
+        options: Default::default(),
     });
     WriteCommand::CreateIndex(Box::new(IndexDefinition {
         name: "index".into(),
         prefixes: Vec::new(),
         fields: fields.collect(),
         skips_initial_scan: false,
+        options: Default::default(),
     }))
 }
 

@@ -282,7 +282,7 @@ impl Benchmark {
             identifier: name.into(),
             attribute: name.into(),
             kind,
-            is_sortable: false,
+            options: Default::default(),
         };
         WriteCommand::CreateIndex(Box::new(IndexDefinition {
             name: "products".into(),
@@ -292,6 +292,7 @@ impl Benchmark {
                 .map(define_field)
                 .collect(),
             skips_initial_scan: false,
+            options: Default::default(),
         }))
     }
 

@@ -106,6 +106,7 @@ impl From<IndexEntry> for catalog::IndexEntry {
                 prefixes: old.prefixes,
                 fields: old.fields.into_iter().map(Into::into).collect(),
                 skips_initial_scan: old.skips_initial_scan,
+                options: Default::default(),
             }),
             table_ids: old.table_ids,
         }
@@ -129,7 +130,10 @@ impl From<FieldDefinition> for model::FieldDefinition {
                 FieldKind::Text => model::FieldKind::Text,
                 FieldKind::Vector(options) => model::FieldKind::Vector(options.into()),
             },
-            is_sortable: old.is_sortable,
+            options: model::FieldOptions {
+                is_sortable: old.is_sortable,
+                ..Default::default()
+            },
         }
     }
 }

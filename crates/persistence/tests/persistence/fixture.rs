@@ -145,9 +145,10 @@ pub fn create_index_command() -> WriteCommand {
             identifier: "vector".into(),
             attribute: "vector".into(),
             kind: FieldKind::Vector(options),
-            is_sortable: false,
+            options: Default::default(),
         }],
         skips_initial_scan: false,
+        options: Default::default(),
     }))
 }
 

@@ -18,6 +18,7 @@ pub(super) fn parse_index_definition(
         prefixes: Vec::new(),
         fields: Vec::new(),
         skips_initial_scan: false,
+        options: Default::default(),
     };
     parse_index_options(arguments, &mut definition)?;
     while definition.fields.is_empty() || !arguments.is_empty() {
@@ -47,6 +48,7 @@ fn parse_index_options(
     arguments: &mut Arguments,
     definition: &mut IndexDefinition,
 ) -> Result<(), CommandError> {
+    let options = &mut definition.options;
     loop {
         let option = arguments.take_keyword("SCHEMA")?;
         match &*option {
@@ -80,10 +82,15 @@ fn parse_index_options(
                 {
                     return Err(create_unsupported_error("a STOPWORDS list"));
                 }
+                options.stop_words = Some(Vec::new());
             }
             // These affect only relevance ranking, or the memory that Redis spends on it.
-            "SCORE" => drop(arguments.take_number("SCORE", 0.0..=1.0)?),
-            "MAXTEXTFIELDS" | "NOFREQS" | "NOHL" | "NOOFFSETS" | "NOFIELDS" => {}
+            "SCORE" => options.default_score = Some(arguments.take_number("SCORE", 0.0..=1.0)?),
+            "MAXTEXTFIELDS" => options.has_max_text_fields = true,
+            "NOFREQS" => options.omits_frequencies = true,
+            "NOHL" => options.omits_highlighting = true,
+            "NOOFFSETS" => options.omits_offsets = true,
+            "NOFIELDS" => options.omits_field_flags = true,
             "FILTER" | "LANGUAGE" | "LANGUAGE_FIELD" | "SCORE_FIELD" | "PAYLOAD_FIELD"
             | "TEMPORARY" | "INDEXALL" => {
                 return Err(create_unsupported_error(format_args!(
@@ -129,7 +136,7 @@ fn parse_field(arguments: &mut Arguments) -> Result<FieldDefinition, CommandErro
         identifier,
         attribute,
         kind,
-        is_sortable: false,
+        options: Default::default(),
     };
     while parse_field_option(arguments, &mut field)? {}
     Ok(field)
@@ -161,7 +168,7 @@ fn parse_field_option(
         }
         ("WEIGHT", FieldKind::Text) => {
             arguments.take_optional();
-            arguments.take_number("WEIGHT", 0.0..=1e9)?;
+            field.options.weight = Some(arguments.take_number("WEIGHT", 0.0..=1e9)?);
             return Ok(true);
         }
         (
@@ -170,10 +177,11 @@ fn parse_field_option(
                 is_case_sensitive, ..
             },
         ) => *is_case_sensitive = true,
-        ("SORTABLE", _) => field.is_sortable = true,
-        ("INDEXMISSING" | "WITHSUFFIXTRIE", _)
-        | ("NOSTEM", FieldKind::Text)
-        | ("UNF", FieldKind::Numeric) => {}
+        ("SORTABLE", _) => field.options.is_sortable = true,
+        ("INDEXMISSING", _) => field.options.indexes_missing = true,
+        ("WITHSUFFIXTRIE", _) => field.options.has_suffix_trie = true,
+        ("NOSTEM", FieldKind::Text) => field.options.skips_stemming = true,
+        ("UNF", FieldKind::Numeric) => {}
         (name @ ("NOINDEX" | "INDEXEMPTY" | "PHONETIC" | "UNF"), _) => {
             return Err(create_unsupported_error(format_args!(
                 "field option {name}"

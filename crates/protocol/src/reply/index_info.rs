@@ -2,8 +2,8 @@
 
 use super::{RespVersion, build_map, build_text};
 use vecgraft_model::{
-    ElementType, FieldDefinition, FieldKind, IndexInfo, Metric, Reply, VectorAlgorithm,
-    VectorFieldInfo, VectorOptions,
+    ElementType, FieldDefinition, FieldKind, IndexInfo, IndexOptions, Metric, Reply,
+    VectorAlgorithm, VectorFieldInfo, VectorOptions,
 };
 
 /// What Redis reports for an HNSW field created without `M` or `EF_CONSTRUCTION`.
@@ -14,6 +14,7 @@ type Entries = Vec<(&'static str, Reply)>;
 
 pub(super) fn build_reply(info: &IndexInfo, version: RespVersion) -> Reply {
     let definition = &info.definition;
+    let options = &definition.options;
     let mut prefixes: Vec<_> = definition
         .prefixes
         .iter()
@@ -26,16 +27,19 @@ pub(super) fn build_reply(info: &IndexInfo, version: RespVersion) -> Reply {
     let index_definition = build_map([
         ("key_type", build_text("HASH")),
         ("prefixes", Reply::Array(prefixes)),
-        ("default_score", build_text(1)),
+        (
+            "default_score",
+            build_text(options.default_score.unwrap_or(1.0)),
+        ),
     ]);
     let attributes = definition
         .fields
         .iter()
         .map(|field| build_attribute(field, version));
     let vector_fields = info.vector_fields.iter().map(build_vector_statistics);
-    build_map([
+    let entries = [
         ("index_name", Reply::Bulk(definition.name.clone())),
-        ("index_options", Reply::Array(Vec::new())),
+        ("index_options", build_index_flags(options)),
         ("index_definition", index_definition),
         ("attributes", Reply::Array(attributes.collect())),
         ("num_docs", build_count(info.document_count)),
@@ -49,7 +53,31 @@ pub(super) fn build_reply(info: &IndexInfo, version: RespVersion) -> Reply {
             build_count(info.indexing_failure_count),
         ),
         ("vector_fields", Reply::Array(vector_fields.collect())),
-    ])
+    ];
+    let stop_words = options.stop_words.as_ref().map(|words| {
+        let words = words.iter().cloned().map(Reply::Bulk);
+        ("stopwords_list", Reply::Array(words.collect()))
+    });
+    build_map(entries.into_iter().chain(stop_words))
+}
+
+/// Returns the names of the flags that are set.
+fn list_flags<const N: usize>(flags: [(&str, bool); N]) -> impl Iterator<Item = Reply> {
+    (flags.into_iter())
+        .filter(|&(_, is_set)| is_set)
+        .map(|(name, _)| build_text(name))
+}
+
+fn build_index_flags(options: &IndexOptions) -> Reply {
+    let flags = list_flags([
+        ("NOFREQS", options.omits_frequencies),
+        ("NOFIELDS", options.omits_field_flags),
+        ("NOOFFSETS", options.omits_offsets),
+        // Highlighting needs offsets.
+        ("NOHL", options.omits_highlighting || options.omits_offsets),
+        ("MAXTEXTFIELDS", options.has_max_text_fields),
+    ]);
+    Reply::Array(flags.collect())
 }
 
 fn build_count(count: impl Into<u64>) -> Reply {
@@ -70,10 +98,22 @@ fn build_attribute(field: &FieldDefinition, version: RespVersion) -> Reply {
             )
         }
         FieldKind::Numeric => ("NUMERIC", Vec::new()),
-        FieldKind::Text => ("TEXT", vec![("WEIGHT", build_text(1))]),
+        FieldKind::Text => (
+            "TEXT",
+            vec![("WEIGHT", build_text(field.options.weight.unwrap_or(1.0)))],
+        ),
         FieldKind::Vector(options) => ("VECTOR", list_vector_options(options)),
     };
-    flags.extend(field.is_sortable.then(|| build_text("SORTABLE")));
+    flags.extend(list_flags([
+        ("SORTABLE", field.options.is_sortable),
+        (
+            "UNF",
+            field.options.is_sortable && field.kind == FieldKind::Numeric,
+        ),
+        ("NOSTEM", field.options.skips_stemming),
+        ("WITHSUFFIXTRIE", field.options.has_suffix_trie),
+        ("INDEXMISSING", field.options.indexes_missing),
+    ]));
     let mut entries = vec![
         ("identifier", Reply::Bulk(field.identifier.clone())),
         ("attribute", Reply::Bulk(field.attribute.clone())),

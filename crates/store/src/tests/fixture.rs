@@ -211,13 +211,14 @@ pub fn create_definition(
         identifier: to_bytes(name),
         attribute: to_bytes(name),
         kind,
-        is_sortable: false,
+        options: Default::default(),
     };
     IndexDefinition {
         name: to_bytes(name),
         prefixes: vec![to_bytes(prefix)],
         fields: fields.into_iter().map(define_field).collect(),
         skips_initial_scan: false,
+        options: Default::default(),
     }
 }
 

@@ -243,6 +243,7 @@ impl History {
         IndexDefinition {
             name,
             skips_initial_scan: random.random_bool(0.15),
+            options: Default::default(),
             ..create_definition("", PREFIXES.choose(random).unwrap(), fields)
         }
     }

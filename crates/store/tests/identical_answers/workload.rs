@@ -49,13 +49,14 @@ pub fn create_index(name: &'static str, vector_fields: &[&'static str]) -> Write
         identifier: name.into(),
         attribute: name.into(),
         kind,
-        is_sortable: false,
+        options: Default::default(),
     });
     WriteCommand::CreateIndex(Box::new(IndexDefinition {
         name: name.into(),
         prefixes: vec!["d:".into()],
         fields: fields.collect(),
         skips_initial_scan: false,
+        options: Default::default(),
     }))
 }
 

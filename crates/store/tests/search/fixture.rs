@@ -57,13 +57,14 @@ impl Fixture {
             identifier: identifier.into(),
             attribute: attribute.into(),
             kind,
-            is_sortable: false,
+            options: Default::default(),
         });
         let definition = IndexDefinition {
             name: "index".into(),
             prefixes: vec!["d:".into()],
             fields: fields.into(),
             skips_initial_scan: false,
+            options: Default::default(),
         };
         fixture.commit_batch(vec![WriteCommand::CreateIndex(definition.into())], &[]);
         fixture.finish_background_work();

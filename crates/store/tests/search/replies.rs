@@ -249,9 +249,10 @@ fn filter_by_a_range_in_a_schema_of_vectors_only() {
             identifier: "v".into(),
             attribute: "v".into(),
             kind: FieldKind::Vector(create_vector_options(VectorAlgorithm::Graph, 2)),
-            is_sortable: false,
+            options: Default::default(),
         }],
         skips_initial_scan: false,
+        options: Default::default(),
     };
     fixture.commit_writes([WriteCommand::CreateIndex(definition.into())]);
     fixture.finish_background_work();

@@ -271,13 +271,14 @@ fn create_index(
         identifier: name.into(),
         attribute: name.into(),
         kind,
-        is_sortable: false,
+        options: Default::default(),
     };
     WriteCommand::CreateIndex(Box::new(IndexDefinition {
         name: name.into(),
         prefixes: Vec::from_iter((!prefix.is_empty()).then(|| prefix.into())),
         fields: kinds.map(create_field).into(),
         skips_initial_scan: false,
+        options: Default::default(),
     }))
 }
 
