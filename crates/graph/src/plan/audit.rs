@@ -25,7 +25,7 @@ const NARROW_BEAM_WIDTH: usize = 8;
 /// A link displaces another pinned link only if a beam of this width misses the node too.
 const WIDE_BEAM_WIDTH: usize = 32;
 /// Nodes whose vectors one task reads together.
-const TASK_NODE_COUNT: usize = 32;
+const TASK_NODE_COUNT: usize = 8;
 
 pub enum Finding {
     /// A search for `target` expanded `sources`, nearest first, and none of them links to it.
