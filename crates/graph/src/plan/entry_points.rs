@@ -13,6 +13,11 @@ use vecgraft_distance::decode_vector;
 use vecgraft_model::{Metric, NodeId, VectorFormat};
 
 const LONG_POINT_COUNT: usize = 256;
+/// A long vector's squared norm is at least this multiple of the typical one. So normalized vectors,
+/// also rounded ones, have no long points, and their searches do not pay for them.
+const MIN_SQUARED_NORM_RATIO: f32 = 1.1;
+/// Vectors from which the typical norm is estimated. Each plan reads them.
+const NORM_SAMPLE_COUNT: usize = 3;
 /// Random slots that are tried for each entry point that deletes have removed from the sample.
 const ATTEMPTS_PER_MISSING_POINT: usize = 16;
 
@@ -85,20 +90,24 @@ fn choose_long_points(batch: &Batch<'_>, findings: &[Finding], sampled_points: &
     for node in (view.get_long_points().iter()).filter(|&node| batch.deleted_nodes.contains(node)) {
         stored_nodes.extend(batch.graph.rows.list_neighbors(*node));
     }
-    let is_sample_unchanged = sampled_points == view.get_sampled_points();
-    let are_points_kept = || (view.get_long_points().iter()).all(|&node| batch.is_linkable(node));
-    if candidates.len() + stored_nodes.len() == 0 && is_sample_unchanged && are_points_kept() {
-        return view.get_long_points().to_vec();
+    if sampled_points != view.get_sampled_points() {
+        stored_nodes.extend(view.get_sampled_points());
     }
-    stored_nodes.extend(view.entry_points.iter());
+    let is_candidate = |node: &u32| batch.is_linkable(*node) && !sampled_points.contains(node);
+    stored_nodes.retain(is_candidate);
+    if candidates.len() + stored_nodes.len() == 0 {
+        return (view.get_long_points().iter().copied()).filter(is_candidate).collect();
+    }
+    stored_nodes.extend(view.get_long_points().iter().copied().filter(is_candidate));
     stored_nodes.sort_unstable();
     stored_nodes.dedup();
-    stored_nodes.retain(|node| batch.is_linkable(*node) && !sampled_points.contains(node));
     let stored_nodes: Vec<NodeId> = stored_nodes.into_iter().map(NodeId).collect();
     candidates.retain(|(_, node)| !sampled_points.contains(node));
     (batch.vectors).visit_vectors(&stored_nodes, &mut Vec::new(), &mut |index, vector| {
         candidates.push((compute_squared_norm(format, vector), stored_nodes[index].0));
     });
+    let min_norm = MIN_SQUARED_NORM_RATIO * find_typical_norm(format, view, batch.vectors);
+    candidates.retain(|candidate| candidate.0 > min_norm);
     candidates.sort_by(|left, right| left.0.total_cmp(&right.0));
     let first_index = candidates.len().saturating_sub(LONG_POINT_COUNT);
     (candidates[first_index..].iter())
@@ -117,7 +126,7 @@ impl LongVectorTest {
     pub fn new(graph: &Graph, view: &View, vectors: &dyn VectorSource) -> Self {
         let (format, points) = (graph.config.format, view.get_long_points());
         let find_min_norm = || match points.len() < LONG_POINT_COUNT {
-            true => 0.0,
+            true => MIN_SQUARED_NORM_RATIO * find_typical_norm(format, view, vectors),
             false => compute_squared_norm(
                 format,
                 vectors.read_vector(NodeId(points[0]), &mut Vec::new()),
@@ -132,6 +141,18 @@ impl LongVectorTest {
     pub fn is_long(&self, vector: &[u8]) -> bool {
         (self.min_squared_norm).is_some_and(|norm| compute_squared_norm(self.format, vector) > norm)
     }
+}
+
+/// Returns the median squared norm of a few sampled points, or 0 without any.
+fn find_typical_norm(format: VectorFormat, view: &View, vectors: &dyn VectorSource) -> f32 {
+    let points = view.get_sampled_points().iter().take(NORM_SAMPLE_COUNT);
+    let nodes: Vec<NodeId> = points.copied().map(NodeId).collect();
+    let mut norms = Vec::new();
+    vectors.visit_vectors(&nodes, &mut Vec::new(), &mut |_, vector| {
+        norms.push(compute_squared_norm(format, vector));
+    });
+    norms.sort_by(f32::total_cmp);
+    norms.get(norms.len() / 2).copied().unwrap_or(0.0)
 }
 
 fn compute_squared_norm(format: VectorFormat, vector: &[u8]) -> f32 {
