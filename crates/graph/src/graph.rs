@@ -14,6 +14,8 @@ use vecgraft_model::{NodeId, VectorOptions};
 const MAX_MEAN_FREE_GAP: u32 = 256;
 /// The entry points that are a uniform sample.
 pub(crate) const SAMPLED_POINT_COUNT: usize = 256;
+/// The first this many of them give the typical norm. Each plan reads their vectors.
+pub(crate) const NORM_SAMPLE_COUNT: usize = 3;
 
 /// All methods take `&self`. Searches, hints, `prepare_repairs` and `export_rows` may run at any
 /// time; the caller serializes `plan`, `apply`, `redo`, `verify` and `export_header` with each other

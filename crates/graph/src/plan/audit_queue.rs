@@ -30,6 +30,7 @@ const IDLE_NODES_PER_THREAD: usize = 64;
 /// that one member of a cluster in adjacent slots is visited early.
 const SLOT_STRIDE: u64 = 4_294_967_311;
 
+#[derive(Default)]
 pub struct AuditQueue {
     /// The inserts of the last plan, which may not be applied yet.
     planned_nodes: Vec<u32>,
@@ -41,19 +42,8 @@ pub struct AuditQueue {
     /// The audits that the writes have paid for.
     due_count: usize,
     findings: Vec<Finding>,
-}
-
-impl Default for AuditQueue {
-    fn default() -> Self {
-        Self {
-            planned_nodes: Vec::new(),
-            priority_nodes: VecDeque::new(),
-            cursor: None,
-            backlog_slot_count: INITIAL_BACKLOG_SLOT_COUNT,
-            due_count: 0,
-            findings: Vec::new(),
-        }
-    }
+    /// The digests before and after the last plan. At any other, another node has planned since.
+    known_digests: [u64; 2],
 }
 
 impl Graph {
@@ -69,7 +59,9 @@ impl Graph {
         let queue = self.lock_audit_queue();
         let node_count = queue.planned_nodes.len() + queue.priority_nodes.len();
         self.is_audited(header)
-            && (node_count + queue.findings.len() > 0 || queue.backlog_slot_count > 0)
+            && (!queue.known_digests.contains(&self.get_digest())
+                || node_count + queue.findings.len() > 0
+                || queue.backlog_slot_count > 0)
     }
 
     /// Runs the audits that the writes have paid for, and keeps the findings for the next plan.
@@ -92,6 +84,10 @@ impl Graph {
             return Vec::new();
         }
         queue.priority_nodes.extend(planned_nodes);
+        let digest = self.get_digest();
+        if !std::mem::replace(&mut queue.known_digests, [digest; 2]).contains(&digest) {
+            queue.backlog_slot_count = queue.backlog_slot_count.max(INITIAL_BACKLOG_SLOT_COUNT);
+        }
         drop(queue);
         // A sweep or new codes would change the results.
         if batch.is_idle() && header.sweep == Sweep::Idle && batch.view.next_codes.is_none() {
@@ -103,13 +99,19 @@ impl Graph {
         std::mem::take(&mut self.lock_audit_queue().findings)
     }
 
-    /// Queues the audits for `batch`, which frees `released_nodes`. Returns whether
-    /// `run_due_audits` has work.
-    pub(super) fn queue_audits(&self, batch: &Batch<'_>, released_nodes: &[u32]) -> bool {
+    /// Queues the audits for `batch`, which frees `released_nodes` and results in `digest`. Returns
+    /// whether `run_due_audits` has work.
+    pub(super) fn queue_audits(
+        &self,
+        batch: &Batch<'_>,
+        released_nodes: &[u32],
+        digest: u64,
+    ) -> bool {
         if !self.is_audited(&batch.view.header) {
             return false;
         }
         let mut queue = self.lock_audit_queue();
+        queue.known_digests[1] = digest;
         let inserted_nodes = batch.inserts.iter().map(|(node, _)| node.0);
         let unpinned_nodes =
             (released_nodes.iter()).filter_map(|&node| self.rows.get_pinned_link(node));

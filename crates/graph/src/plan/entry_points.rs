@@ -6,7 +6,7 @@
 
 use super::audit::Finding;
 use super::batch::Batch;
-use crate::graph::{SAMPLED_POINT_COUNT, View};
+use crate::graph::{NORM_SAMPLE_COUNT, SAMPLED_POINT_COUNT, View};
 use crate::rows::mix_bits;
 use crate::{Graph, VectorSource};
 use vecgraft_distance::decode_vector;
@@ -16,8 +16,6 @@ const LONG_POINT_COUNT: usize = 256;
 /// A long vector's squared norm is at least this multiple of the typical one. So normalized vectors,
 /// also rounded ones, have no long points, and their searches do not pay for them.
 const MIN_SQUARED_NORM_RATIO: f32 = 1.1;
-/// Vectors from which the typical norm is estimated. Each plan reads them.
-const NORM_SAMPLE_COUNT: usize = 3;
 /// Random slots that are tried for each entry point that deletes have removed from the sample.
 const ATTEMPTS_PER_MISSING_POINT: usize = 16;
 
@@ -96,7 +94,9 @@ fn choose_long_points(batch: &Batch<'_>, findings: &[Finding], sampled_points: &
     let is_candidate = |node: &u32| batch.is_linkable(*node) && !sampled_points.contains(node);
     stored_nodes.retain(is_candidate);
     if candidates.len() + stored_nodes.len() == 0 {
-        return (view.get_long_points().iter().copied()).filter(is_candidate).collect();
+        return (view.get_long_points().iter().copied())
+            .filter(is_candidate)
+            .collect();
     }
     stored_nodes.extend(view.get_long_points().iter().copied().filter(is_candidate));
     stored_nodes.sort_unstable();

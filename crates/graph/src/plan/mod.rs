@@ -175,9 +175,6 @@ impl Graph {
             (header.sweep, next_swept_slots) = (step.next_sweep, step.next_slots);
             step.released_nodes
         };
-        if self.queue_audits(&batch, &released_nodes) {
-            next_swept_slots.get_or_insert_default();
-        }
         self.plan_state_edits(&batch, &released_nodes, &mut header, &mut changes.edits);
         if let Some((node, _)) = request
             .inserts
@@ -200,6 +197,9 @@ impl Graph {
         let digest = (self.rows.get_digest())
             .wrapping_add(digest_change)
             .wrapping_add(next_view.compute_digest());
+        if self.queue_audits(&batch, &released_nodes, digest) {
+            next_swept_slots.get_or_insert_default();
+        }
         Ok(Some(PlannedDelta {
             bytes: encode_delta(&preamble, digest, &rows),
             digest,

@@ -8,6 +8,7 @@
 pub(crate) mod beam;
 mod dead_frontier;
 pub(crate) mod filtered;
+mod long_vectors;
 pub(crate) mod probe;
 mod ranking;
 mod scan;
@@ -19,6 +20,7 @@ pub use ranking::Ranking;
 use crate::graph::View;
 use crate::{Graph, VectorSource};
 use filtered::FilteredTraversal;
+use long_vectors::LongVectorSearch;
 use probe::{CodeProbe, ExactProbe, ExactScratch};
 use scan::Scan;
 use traversal::Traversal;
@@ -95,6 +97,7 @@ pub struct SearchScratch {
     pub(crate) exact: ExactScratch,
     pub(crate) traversal: Traversal,
     pub(crate) filtered: FilteredTraversal,
+    long_vectors: LongVectorSearch,
     scan: Scan,
     scanned_nodes: Vec<NodeId>,
     ranking: Ranking,

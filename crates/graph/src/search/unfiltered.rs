@@ -131,7 +131,8 @@ impl<'a> BeamSearch<'a> {
         let max_width = limits.width.saturating_mul(MAX_SLACK_WIDENING);
         loop {
             let traversal = &mut scratch.traversal;
-            self.traverse_graph(traversal, probe, limits, view.get_long_points());
+            let long_nodes = (scratch.long_vectors).find_nodes(probe, view, limits.width);
+            self.traverse_graph(traversal, probe, limits, long_nodes);
             let candidates = traversal.beam.get_candidates();
             let is_wide_enough =
                 (scratch.ranking).select_candidates(candidates, query.result_count, margin, probe)

@@ -95,6 +95,28 @@ fn plan_no_delta_for_an_audit_that_finds_nothing() {
 }
 
 #[test]
+fn audit_what_another_node_has_planned() {
+    let mut generator = Generator::new(DIMENSION, 11);
+    let [first, second] = [(); 2].map(|()| Table::new(create_options(DIMENSION, Metric::L2)));
+    let write_batch = |planner: &Table, follower: &Table, vectors: &[Vector]| {
+        let record = planner.write_batch(vectors, &[]);
+        follower.write_vectors(&record);
+        if !record.delta.is_empty() {
+            (follower.graph.apply(&record.delta, &follower.vectors)).unwrap();
+        }
+    };
+    write_batch(&first, &second, &generate_groups(&mut generator, 100, 12));
+    while first.graph.has_pending_work() {
+        write_batch(&first, &second, &[]);
+    }
+    for vectors in generator.generate_vectors(CORPUS_COUNT).chunks(BATCH_SIZE) {
+        write_batch(&second, &first, vectors);
+    }
+    first.finish_pending_work();
+    check_own_searches("after two failovers", &first);
+}
+
+#[test]
 fn find_long_vectors_at_once_and_after_longer_ones_are_deleted() {
     let mut generator = Generator::new(DIMENSION, 9);
     let mut generate_vectors = |count: usize, norm: f32| -> Vec<Vector> {
@@ -111,7 +133,7 @@ fn find_long_vectors_at_once_and_after_longer_ones_are_deleted() {
     let queries = generate_vectors(100, 1.0);
     let check_recall = |label: &str| {
         table.check_invariants();
-        let recall = table.measure_recall(&queries, 32);
+        let recall = table.measure_recall(&queries, 64);
         assert!(recall >= 0.95, "{label}: recall {recall}");
     };
     table.insert_vectors(&generate_vectors(40, 3.0), BATCH_SIZE);
@@ -121,4 +143,11 @@ fn find_long_vectors_at_once_and_after_longer_ones_are_deleted() {
     table.finish_pending_work();
     assert_eq!(table.graph.get_state(longest_nodes[0]), SlotState::Free);
     check_recall("after the deletes");
+    // More than there are entry points, and in directions that no other vector has.
+    let mut generator = Generator::new(DIMENSION, 10);
+    let vectors: Vec<Vector> = (0..1000)
+        .map(|_| generator.generate_noise(DIMENSION as usize, 0.55))
+        .collect();
+    table.insert_vectors(&vectors, BATCH_SIZE);
+    check_recall("with many long vectors");
 }
