@@ -28,11 +28,9 @@ def load_expiring_documents(primary):
     primary.execute("HSET", "d:without_vector", "t", "all", "n", -1)
     keys = [f"d:{number}" for number in range(KEY_COUNT) if number % LIVE_STRIDE]
     deadline_ms = int(time.time() * 1000) + 3000
-    with primary.connect() as client:
-        transaction = client.pipeline(transaction=True)
-        for key in [*keys, "d:without_vector"]:
-            transaction.pexpireat(key, deadline_ms)
-        transaction.execute()
+    execute_commands(
+        primary, (("PEXPIREAT", key, deadline_ms) for key in [*keys, "d:without_vector"])
+    )
     wait_until(lambda: primary.execute("DBSIZE") <= KEY_COUNT, "the first expiry")
     return primary.execute("DBSIZE")
 
