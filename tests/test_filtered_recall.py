@@ -52,17 +52,19 @@ def test_find_isolated_matches_beside_a_large_distant_cluster(cluster):
         ]
         for count in (1, 3, 12, 60)
     }
-    tags = [[] for _ in range(first_distant_row)] + [list(isolated_rows)] * distant_count
+    tags: list[list[str]] = [[] for _ in range(first_distant_row)] + [
+        list(isolated_rows)
+    ] * distant_count
     for tag, rows in isolated_rows.items():
         for row in rows:
             tags[row].append(tag)
     index = ReplicatedIndex(cluster, attaches_first=True)
     index.create_index(DIMENSION)
-    commands = (
+    writes = (
         ("HSET", f"d:{row}", "v", encode_vector(vectors[row]), "t", ",".join(tags[row]))
         for row in random.permutation(len(vectors))
     )
-    execute_commands(index.primary, commands)
+    execute_commands(index.primary, writes)
     index.wait_for_calibration()
 
     queries = generate_cluster(30, 0)
@@ -77,9 +79,12 @@ def test_find_isolated_matches_beside_a_large_distant_cluster(cluster):
     assert min(recalls.values()) >= 0.96, recalls
 
 
-def create_foreign_queries():
-    vectors = EmbeddingModel(DIMENSION, seed=1).generate_vectors(60_000)
-    return vectors, EmbeddingModel(DIMENSION, seed=2).generate_vectors(300)
+def create_queries_between_clusters():
+    random = np.random.default_rng(2)
+    centers = random.standard_normal((300, DIMENSION)).repeat(200, axis=0)
+    vectors = random.permutation(centers + 0.5 * random.standard_normal(centers.shape))
+    queries = random.standard_normal((300, DIMENSION))
+    return normalize_rows(vectors.astype(np.float32)), normalize_rows(queries.astype(np.float32))
 
 
 def create_near_duplicates():
@@ -99,7 +104,9 @@ def create_near_duplicates():
     return vectors, model.add_noise(originals, 0.05)
 
 
-@pytest.mark.parametrize("create_workload", [create_foreign_queries, create_near_duplicates])
+@pytest.mark.parametrize(
+    "create_workload", [create_queries_between_clusters, create_near_duplicates]
+)
 def test_find_99_percent_of_the_matches_of_a_range(cluster, create_workload):
     vectors, queries = create_workload()
     index = ReplicatedIndex(cluster, attaches_first=True)
@@ -108,7 +115,7 @@ def test_find_99_percent_of_the_matches_of_a_range(cluster, create_workload):
     index.wait_for_calibration()
     sorted_distances = np.sort(compute_distances(queries, vectors))
     recalls = {}
-    for match_count in (4, 20, 90, 1500):
+    for match_count in (20, 4, 90, 1500):
         radii = sorted_distances[:, match_count - 1 : match_count + 1].mean(axis=1)
         commands = [
             (

@@ -5,36 +5,37 @@ use vecgraft_graph::{SearchQuery, SearchScratch};
 use vecgraft_model::{Metric, NodeId};
 
 const DIMENSION: u32 = 64;
-const CLUSTER_NODE_COUNT: usize = 5000;
 const QUERY_COUNT: usize = 40;
 const RESULT_COUNT: usize = 10;
 
-/// Three clusters on a line. The queries lie in the first.
+/// Clusters on a line. The queries lie in a cluster at position 0.
 struct Clusters {
     table: Table,
-    nodes: Vec<NodeId>,
+    nodes: Vec<Vec<NodeId>>,
     queries: Vec<Vec<f32>>,
 }
 
 impl Clusters {
-    fn new() -> Self {
+    /// Takes the position and the node count of each cluster, in the order of their inserts.
+    fn new(clusters: &[(f32, usize)]) -> Self {
         let mut generator = Generator::new(DIMENSION, 6);
-        let mut vectors = generator.generate_vectors(3 * CLUSTER_NODE_COUNT);
         let offset = generator.generate_noise(DIMENSION as usize, 3.0);
-        for (index, vector) in vectors.iter_mut().enumerate() {
-            let factor = (index / CLUSTER_NODE_COUNT) as f32;
-            (vector.iter_mut().zip(&offset)).for_each(|(value, offset)| *value += factor * offset);
-        }
         let table = Table::new(create_options(DIMENSION, Metric::L2));
+        let insert_cluster = |&(position, node_count): &(f32, usize)| {
+            let mut vectors = generator.generate_vectors(node_count);
+            for (value, offset) in vectors
+                .iter_mut()
+                .flat_map(|row| row.iter_mut().zip(&offset))
+            {
+                *value += position * offset;
+            }
+            table.insert_vectors(&vectors, 500)
+        };
         Self {
-            nodes: table.insert_vectors(&vectors, 1000),
+            nodes: clusters.iter().map(insert_cluster).collect(),
             queries: generator.generate_vectors(QUERY_COUNT),
             table,
         }
-    }
-
-    fn get_cluster(&self, cluster_index: usize) -> &[NodeId] {
-        &self.nodes[cluster_index * CLUSTER_NODE_COUNT..][..CLUSTER_NODE_COUNT]
     }
 
     /// Returns the recall and the distance count of each search. The recall is `None` if the search
@@ -63,10 +64,10 @@ impl Clusters {
 #[test]
 fn find_isolated_matches_beside_a_distant_cluster_or_stop_within_the_budget() {
     const SMALL_BUDGET: usize = 5000;
-    let clusters = Clusters::new();
+    let clusters = Clusters::new(&[(0.0, 4000), (1.0, 2000), (2.0, 4000)]);
     for (cluster_index, isolated_count) in [(0, 0), (0, 4), (0, 20), (1, 4), (1, 20)] {
-        let isolated_nodes = &clusters.get_cluster(cluster_index)[..isolated_count];
-        let matches = [isolated_nodes, clusters.get_cluster(2)].concat();
+        let isolated_nodes = &clusters.nodes[cluster_index][..isolated_count];
+        let matches = [isolated_nodes, &clusters.nodes[2]].concat();
         let case = format!("cluster_index {cluster_index} and isolated_count {isolated_count}");
 
         let outcomes = clusters.search_matches(&matches, usize::MAX);
@@ -80,5 +81,20 @@ fn find_isolated_matches_beside_a_distant_cluster_or_stop_within_the_budget() {
                 "recall is {recall:?} and distance_count is {distance_count} with {case}"
             );
         }
+    }
+}
+
+/// The isolated matches are nearer than the matching cluster, but have links only from the cluster
+/// that lies behind them.
+#[test]
+fn stop_without_a_result_if_matches_may_lie_in_a_gap_and_a_scan_is_affordable() {
+    let clusters = Clusters::new(&[(0.0, 1000), (1.0, 4000), (-1.4, 2000), (-0.8, 6)]);
+    let matches = [&clusters.nodes[1][..], &clusters.nodes[3]].concat();
+    // A traversal of the first two clusters computes about 5,000 distances.
+    for (recall, _) in clusters.search_matches(&matches, 20_000) {
+        assert!(
+            recall.is_none_or(|recall| recall >= 0.9),
+            "recall is {recall:?}"
+        );
     }
 }

@@ -52,7 +52,10 @@ impl Search<'_> {
             );
             let match_count = (plan.filter)
                 .estimate_match_count(&mut PartitionReader::open_reader(store, plan, ranges)?);
-            if let Some(max_distance_count) = compute_traversal_budget(&traversal, match_count) {
+            let term_count = self.request.filter.count_terms();
+            if let Some(max_distance_count) =
+                compute_traversal_budget(&traversal, match_count, term_count)
+            {
                 let mut filter = MatchFilter {
                     store,
                     plan,

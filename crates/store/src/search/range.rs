@@ -116,7 +116,7 @@ impl Search<'_> {
                 slack: query.slack * SLACK_FACTOR,
                 ..query
             };
-            if compute_traversal_budget(&query, f64::from(live_count)).is_none() {
+            if compute_traversal_budget(&query, f64::from(live_count), 0).is_none() {
                 break;
             }
             let found = graph.search(query, table, &mut context.graph_scratch);

@@ -30,9 +30,9 @@ const TAKEN_PER_RANK: f64 = 2.0;
 const ASSUMED_ACCEPTED_COUNT: usize = 3;
 /// The predicted remaining cost is at least this fraction of the cost so far.
 const MIN_REMAINING_FRACTION: f64 = 0.5;
-/// A traversal that reaches its widest beam inside the margin has an uncertain result. It counts as
-/// this many times its cost so far, so that a scan replaces it unless that costs more.
-const SATURATED_COST_FACTOR: f64 = 8.0;
+/// A traversal that is saturated or has crossed a gap gives weak evidence that no nearer node is
+/// left. A scan replaces it unless that costs more than this many times as much.
+const UNCERTAIN_COST_FACTOR: f64 = 8.0;
 /// With this factor on the slack, an independent filter has the recall of an unfiltered search.
 const SLACK_FACTOR: f32 = 1.1;
 /// A larger set of taken nodes is freed after its search.
@@ -50,6 +50,8 @@ pub struct FilteredTraversal {
     routed_distances: Vec<f32>,
     /// The rank of the last result among all nodes, once `result_count` are accepted.
     pub(super) result_rank: Option<usize>,
+    /// That rank without the nodes that are nearer by more than the slack.
+    shell_rank: usize,
     /// The origin from which the slack is measured.
     pub(super) least_distance: f32,
     step_candidates: Vec<Candidate>,
@@ -154,8 +156,8 @@ impl FilteredTraversal {
         let Some(result_rank) = self.result_rank else {
             return Routing::Unbounded;
         };
-        let unfiltered_query = task.query.scale_to_count(result_rank);
-        let width = (unfiltered_query.effort as usize).max(result_rank * 3 / 2);
+        let effort = task.query.scale_to_count(result_rank).effort;
+        let width = (effort as usize).max(result_rank * 3 / 2);
         if self.routed_distances.len() < width {
             return Routing::Unbounded;
         }
@@ -163,8 +165,19 @@ impl FilteredTraversal {
             return Routing::Saturated;
         }
         let result_distance = self.candidates[task.query.result_count - 1].get_distance();
-        let slack = SLACK_FACTOR * unfiltered_query.slack;
+        // Nodes before a gap say nothing about those around the last result, so they do not count.
+        let slack = SLACK_FACTOR * task.query.scale_to_count(self.shell_rank).slack;
         Routing::Below(result_distance + slack * (result_distance - self.least_distance).max(0.0))
+    }
+
+    /// Returns whether most nodes before the last result are nearer by more than the slack, as when
+    /// the filter rejects a whole cluster. A node within the gap may have no link from this side.
+    fn has_crossed_gap(&self, task: &Task<impl NodeFilter>) -> bool {
+        let inner_count = self
+            .result_rank
+            .unwrap_or(0)
+            .saturating_sub(self.shell_rank);
+        inner_count > self.shell_rank.max(task.query.get_beam_width())
     }
 
     fn exceeds_budget(
@@ -178,7 +191,8 @@ impl FilteredTraversal {
             Budget::Remaining(max_count) => max_count,
         };
         let remaining_factor = match (routing, self.step_candidates.last()) {
-            (Routing::Saturated, _) => SATURATED_COST_FACTOR,
+            (Routing::Saturated, _) => UNCERTAIN_COST_FACTOR,
+            (Routing::Below(_), _) if self.has_crossed_gap(task) => UNCERTAIN_COST_FACTOR,
             (Routing::Finished, _) => 0.0,
             (_, Some(last_taken)) if self.taken.len() >= MIN_PREDICTION_COUNT => {
                 // Farther nodes were accepted on the way to the query, and are no progress.
@@ -287,9 +301,15 @@ impl FilteredTraversal {
             && let Some(last_result) = self.candidates.get(task.query.result_count - 1)
         {
             let result_distance = last_result.get_distance();
-            let is_nearer = |&&distance: &&f32| distance < result_distance;
-            let nearer_count = self.routed_distances.iter().filter(is_nearer).count();
-            self.result_rank = Some((nearer_count + 1).max(task.query.result_count));
+            let count_nearer = |bound: f32| {
+                let distances = self.routed_distances.iter();
+                distances.filter(|&&distance| distance < bound).count()
+            };
+            let inner_bound = self.least_distance
+                + (result_distance - self.least_distance) / (1.0 + task.query.slack);
+            let result_rank = (count_nearer(result_distance) + 1).max(task.query.result_count);
+            self.result_rank = Some(result_rank);
+            self.shell_rank = result_rank.saturating_sub(count_nearer(inner_bound));
         }
     }
 }
