@@ -22,6 +22,7 @@ product as it is.
 - [Distributing one snapshot to many replicas](snapshot-distribution.md)
 - [Where time-to-serve goes](time-to-serve-stages.md)
 - [Making a sync yield to commits and searches](sync-yields-to-clients.md)
+- [A rebuild that follows the log](rebuild-under-load.md)
 - [A donor whose memory is damaged](damaged-donors.md)
 
 ## Writes
@@ -31,6 +32,7 @@ product as it is.
 - [Expiry: a watermark hides keys, small steps delete them](logical-expiry.md)
 - [Delete repair](graph-delete-repair.md)
 - [Reachability, equal vectors and inner products](graph-reachability.md)
+- [Finding every stored vector: an audit, pinned links and long vectors](graph-audit.md)
 - [Backfill and drops: logical at one position, physical in the background](catalog-versions-and-sweep.md)
 - [Searching a batch's neighbors ahead of its plan](write-lookahead.md)
 - [Shortening the serial path of a small batch](write-serial-path.md)

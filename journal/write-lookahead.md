@@ -68,6 +68,7 @@ It plans its own links, one record at a time, and the lookahead made records sma
 each and 14,000 writes/s it was 541 ms behind after 6 s. It now searches all inserts of its backlog
 at once, with the same hints, and was 125 ms behind. It still spends about the primary's CPU per
 write. Taking the primary's shipped links as hints would remove the search; that was not built.
+`rebuild-under-load.md` replaces this design.
 
 ## Result
 

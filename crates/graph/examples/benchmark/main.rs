@@ -12,12 +12,14 @@ mod writing;
 use anyhow::Result;
 use clap::Parser;
 use dataset::{MatrixFile, Vectors};
+use rayon::prelude::*;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
-use vecgraft_graph::Graph;
+use vecgraft_graph::{Graph, SearchQuery, SearchScratch};
 use vecgraft_model::{ElementType, Metric, NodeId, VectorAlgorithm, VectorFormat, VectorOptions};
 
 const MAX_QUERY_COUNT: usize = 5000;
+const MAX_SAMPLED_NODE_COUNT: usize = 30_000;
 
 #[derive(Parser)]
 struct Arguments {
@@ -112,6 +114,7 @@ fn run_benchmark(arguments: &Arguments) -> Result<()> {
         queries,
         ..
     } = &setup;
+    report_missed_vectors(&graph, vectors, &nodes);
     let truth = match &arguments.truth {
         Some(path) if path.exists() => {
             MatrixFile::open_with_extension(path, "ibin")?.read_rows(0, queries.len())?
@@ -137,6 +140,25 @@ fn run_benchmark(arguments: &Arguments) -> Result<()> {
     }
     .report_speed("search", &arguments.search);
     Ok(())
+}
+
+/// Prints the share of a sample of `nodes` that the narrowest search for their vectors misses.
+fn report_missed_vectors(graph: &Graph, vectors: &Vectors, nodes: &[NodeId]) {
+    let sample = (nodes.par_iter()).step_by(nodes.len().div_ceil(MAX_SAMPLED_NODE_COUNT));
+    let sample_count = sample.len();
+    let is_missed = |scratch: &mut SearchScratch, &node: &NodeId| {
+        let vector = vectors.get_vector(node);
+        let query = SearchQuery {
+            vector,
+            result_count: 10,
+            ..SearchQuery::default()
+        };
+        let neighbors = graph.search(query, vectors, scratch).iter();
+        !(neighbors.map(|neighbor| vectors.get_vector(neighbor.node))).any(|other| other == vector)
+    };
+    let outcomes = sample.map_init(SearchScratch::default, is_missed);
+    let missed_count = outcomes.filter(|&is_missed| is_missed).count();
+    println!("own vectors: missed {missed_count} of {sample_count}");
 }
 
 fn insert_nodes(setup: &mut Setup, nodes: &[NodeId], batch_size: usize) -> Result<Graph> {
