@@ -10,6 +10,7 @@ mod dead_frontier;
 pub(crate) mod filtered;
 mod long_vectors;
 pub(crate) mod probe;
+mod range;
 mod ranking;
 mod scan;
 pub(crate) mod traversal;

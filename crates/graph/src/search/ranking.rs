@@ -199,26 +199,6 @@ impl Ranking {
             <= self.result_count / RESULTS_PER_DOUBTFUL_CANDIDATE
     }
 
-    /// Runs both steps. Returns `false` if a nearer node may be missing from `candidates`; the
-    /// results are the nearest of the list all the same.
-    pub(crate) fn rank_candidates(
-        &mut self,
-        candidates: &[Candidate],
-        result_count: usize,
-        margin: f32,
-        code_probe: &CodeProbe<'_>,
-        probe: &mut ExactProbe<'_>,
-    ) -> bool {
-        let is_list_sufficient =
-            self.select_candidates(candidates, result_count, margin, code_probe);
-        if self.measure_selected(probe) {
-            return is_list_sufficient;
-        }
-        self.take_candidates(candidates, candidates.len(), probe);
-        self.neighbors.truncate(result_count);
-        false
-    }
-
     /// Keeps the nearest `result_count` live nodes among `candidates`, which are sorted by exact
     /// distance. They are measured again because a candidate lacks the distance's lowest bit.
     pub(crate) fn take_candidates(

@@ -1,4 +1,4 @@
-//! Filters that reject most or all nodes near the query.
+//! Filters that reject most or all nodes near the query, and scans for a radius.
 
 use crate::harness::{Generator, Table, create_options, create_query};
 use vecgraft_graph::{SearchQuery, SearchScratch};
@@ -96,5 +96,31 @@ fn stop_without_a_result_if_matches_may_lie_in_a_gap_and_a_scan_is_affordable() 
             recall.is_none_or(|recall| recall >= 0.9),
             "recall is {recall:?}"
         );
+    }
+}
+
+#[test]
+fn retain_every_node_within_a_radius_and_few_others_for_each_metric() {
+    const MATCH_COUNT: usize = 50;
+    for metric in [Metric::L2, Metric::InnerProduct, Metric::Cosine] {
+        let mut generator = Generator::new(DIMENSION, 7);
+        let table = Table::new(create_options(DIMENSION, metric));
+        let nodes = table.insert_vectors(&generator.generate_vectors(5000), 1000);
+        let scratch = &mut SearchScratch::default();
+        for vector in generator.generate_vectors(QUERY_COUNT) {
+            let expected = &table.rank_exactly(&vector, &nodes)[..MATCH_COUNT];
+            let (radius, mut candidates) = (expected[MATCH_COUNT - 1].distance, nodes.clone());
+            let bytes = bytemuck::cast_slice(&vector);
+            (table.graph).retain_range_candidates(bytes, radius, &mut candidates, scratch);
+            assert!(
+                expected.iter().all(|hit| candidates.contains(&hit.node)),
+                "metric is {metric:?}"
+            );
+            let candidate_count = candidates.len();
+            assert!(
+                candidate_count < nodes.len() / 5,
+                "candidate_count is {candidate_count} with metric {metric:?}"
+            );
+        }
     }
 }

@@ -14,8 +14,6 @@ use vecgraft_model::{Filter, KnnClause, SearchRequest};
 
 /// A scan of at most this many nodes skips the codes: re-ranking would read a tenth of the vectors.
 pub(super) const MAX_EXACT_NODE_COUNT: usize = 256;
-/// A scan for more than one result among this many nodes skips the codes too.
-pub(super) const MIN_NODES_PER_RESULT: usize = 32;
 /// A distance costs about 30 ns in a traversal, and 10 ns in a scan, whose reads are in order.
 const TRAVERSAL_COST_RATIO: f64 = 3.0;
 /// Each term of a filter adds this fraction to the cost of a traversal, which checks one measured

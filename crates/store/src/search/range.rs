@@ -1,6 +1,6 @@
 //! Computes the matches of each `VECTOR_RANGE` term, which the filter then treats as a bitmap.
 
-use super::cost::{MIN_NODES_PER_RESULT, compute_traversal_budget};
+use super::cost::compute_traversal_budget;
 use super::exact::list_labeled_nodes;
 use super::plan::VectorClause;
 use super::view::{NODE_PARTITION_INDEX, RowLayout, RowSets};
@@ -20,7 +20,7 @@ const GRAPH_RESULT_COUNTS: [usize; 5] = [32, 128, 512, 2048, 8192];
 /// `journal/filtered-search.md`.
 const EFFORT_FACTOR: u32 = 2;
 const SLACK_FACTOR: f32 = 1.5;
-/// A scan ranks the codes of this many slots at a time.
+/// A scan reads the codes of this many slots at a time.
 const CODE_SCAN_SLOT_COUNT: u32 = 1 << 17;
 
 pub(super) struct RangeMatches {
@@ -125,24 +125,15 @@ impl Search<'_> {
                 return Ok(());
             }
         }
-        let Some(mut query) = plan_query(GRAPH_RESULT_COUNTS[0]) else {
-            return context.measure_all_nodes(clause, visit);
-        };
         context.set_exact_query(clause);
+        let uses_codes = plan_query(GRAPH_RESULT_COUNTS[0]).is_some();
         for slots in table.split_slots(CODE_SCAN_SLOT_COUNT) {
-            list_labeled_nodes(table, slots, &mut context.node_ids);
-            loop {
-                if query.result_count * MIN_NODES_PER_RESULT > context.node_ids.len() {
-                    context.measure_nodes(table, &mut visit)?;
-                    break;
-                }
-                let found = graph.scan(query, &context.node_ids, table, &mut context.graph_scratch);
-                if is_complete(found, query.result_count) {
-                    found.iter().copied().for_each(&mut visit);
-                    break;
-                }
-                query.result_count *= 2;
+            let (node_ids, scratch) = (&mut context.node_ids, &mut context.graph_scratch);
+            list_labeled_nodes(table, slots, node_ids);
+            if uses_codes {
+                graph.retain_range_candidates(&clause.vector, range.radius, node_ids, scratch);
             }
+            context.measure_nodes(table, &mut visit)?;
         }
         Ok(())
     }

@@ -16,6 +16,8 @@ use crate::{Graph, VectorSource};
 use traversal::{Budget, Task};
 use vecgraft_model::NodeId;
 
+/// While the codes cannot tell the accepted nodes apart, their number is doubled up to this often.
+const MAX_DOUBLING_COUNT: usize = 4;
 /// Cohesion is the fraction of the links of accepted nodes that lead to accepted nodes. It is
 /// measured on this many of the nearest.
 const COHESION_NODE_COUNT: usize = 12;
@@ -120,6 +122,7 @@ impl Graph {
             code_query,
             exact,
             filtered,
+            is_exact,
             ranking,
             traversal,
             ..
@@ -155,29 +158,23 @@ impl Graph {
                 if !collect_candidates(filtered, &mut probe, &mut task, max_distance_count) {
                     return false;
                 }
-                // If the codes cannot tell the accepted nodes apart, more of them may suffice.
-                for factor in [1, 2, 4, 8] {
-                    task.accepted_width =
-                        (task.accepted_width).max(accepted_width.saturating_mul(factor));
-                    if !filtered.expand_nodes(
-                        &mut probe,
-                        &mut task,
-                        Budget::Remaining(max_distance_count),
-                    ) {
+                let budget = Budget::Remaining(max_distance_count);
+                for _ in 0..=MAX_DOUBLING_COUNT {
+                    if !filtered.expand_nodes(&mut probe, &mut task, budget) {
                         return false;
                     }
-                    if ranking.rank_candidates(
-                        &filtered.candidates,
-                        result_count,
-                        margin,
-                        &probe,
-                        &mut exact_probe,
-                    ) || filtered.frontier.is_empty()
+                    if ranking.select_candidates(&filtered.candidates, result_count, margin, &probe)
+                        || filtered.frontier.is_empty()
                     {
-                        return true;
+                        if ranking.measure_selected(&mut exact_probe) {
+                            return true;
+                        }
+                        break;
                     }
+                    task.accepted_width = task.accepted_width.saturating_mul(2);
                 }
             }
+            *is_exact = true;
             (task.accepted_width, task.expands_rejected_nodes) = (accepted_width, true);
             filtered.start_from(&mut exact_probe, &view.entry_points);
             let is_finished =
