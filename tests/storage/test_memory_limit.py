@@ -85,7 +85,8 @@ def test_refill_scattered_free_slots_also_after_a_restart(cluster: Cluster) -> N
     keys = fill_node(primary, "items")
     delete_keys(primary, keys[::2])
     primary.execute("SAVE")
-    primary.restart()
+    # A restart can shrink the keyspace, which alone must not bring the store below its limit.
+    primary.restart(max_memory="44mb")
     assert len(fill_node(cluster.wait_for_primary(), "items:more")) > len(keys) // 3
 
 
