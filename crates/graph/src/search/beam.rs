@@ -2,6 +2,10 @@
 
 use vecgraft_distance::{MAX_SELECTION_LENGTH, SortedKeys, find_values_below};
 
+/// The last result counts as at least this fraction of the slack beyond the first. Results that are
+/// closer together are near-duplicates, which say as little about unseen nodes as one result does.
+const MIN_SPREAD_PER_SLACK: f32 = 0.3;
+
 /// A node with its distance, in one integer that sorts by distance and then by node.
 ///
 /// Bits 33..64 hold the distance without its lowest bit, bits 1..33 the node, and bit 0 whether the
@@ -128,8 +132,12 @@ impl Beam {
         if candidates.len() < width {
             return;
         }
+        let add_slack =
+            |distance: f32, slack| distance + slack * (distance - least_distance).max(0.0);
+        let min_result_distance =
+            add_slack(candidates[0].get_distance(), MIN_SPREAD_PER_SLACK * slack);
         let result_distance = candidates[result_count - 1].get_distance();
-        let slack_bound = result_distance + slack * (result_distance - least_distance).max(0.0);
+        let slack_bound = add_slack(result_distance.max(min_result_distance), slack);
         let mut kept_count = candidates.len().min(max_width);
         while kept_count > width && candidates[kept_count - 1].get_distance() >= slack_bound {
             kept_count -= 1;

@@ -3,7 +3,7 @@
 use super::effort::{Calibration, EffortModel, get_min_level, is_traversal_useful};
 use super::probe::{Measurement, Prober};
 use super::sampler::push_bounded;
-use super::selection::{Evidence, MIN_MEASUREMENT_COUNT, START_LEVEL_MARGIN};
+use super::selection::{Evidence, MIN_MEASUREMENT_COUNT};
 use crate::Store;
 use crate::table::Table;
 use crate::value_check::check_vector;
@@ -14,7 +14,7 @@ use rustix::time::{ClockId, clock_gettime};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use vecgraft_graph::{Graph, SearchScratch, VectorSource};
+use vecgraft_graph::{Graph, SearchScratch, SlotCounts, VectorSource};
 use vecgraft_model::{NodeId, TableId};
 
 /// Measurements kept of each kind. The mean recall of 1,024 has a standard error of about 0.003.
@@ -22,6 +22,9 @@ const STORED_WINDOW_LENGTH: usize = 512;
 const QUERY_WINDOW_LENGTH: usize = 1024;
 /// A measurement is urgent to repeat once the table's size has changed by this factor.
 const URGENT_SIZE_RATIO: f64 = 1.25;
+/// With more than one dead node per this many live ones, the repair of a mass delete is under way. A
+/// steady stream of deletes leaves less than half as many.
+const LIVE_NODES_PER_DEAD_NODE: u32 = 8;
 /// CPU time of one step, after which the level is selected again.
 const STEP_DURATION: Duration = Duration::from_millis(20);
 /// The pause after a step, as a multiple of its CPU time: half a core, or a tenth.
@@ -49,7 +52,17 @@ struct Observation {
 #[derive(Clone, Copy, PartialEq)]
 struct GraphVersion {
     digest: u64,
-    live_count: u32,
+    counts: SlotCounts,
+}
+
+impl GraphVersion {
+    fn is_under_repair(self) -> bool {
+        self.counts.dead_count > self.counts.live_count / LIVE_NODES_PER_DEAD_NODE
+    }
+
+    fn has_more_nodes(self, other: Self) -> bool {
+        f64::from(self.counts.live_count) > URGENT_SIZE_RATIO * f64::from(other.counts.live_count)
+    }
 }
 
 struct Probe {
@@ -153,7 +166,7 @@ impl Calibrator {
         let mut prober = Prober {
             table,
             graph,
-            first_level: min_level.saturating_sub(START_LEVEL_MARGIN),
+            first_level: min_level,
             current_level: model.get_level(target_recall).unwrap_or(min_level),
             scratch: &mut self.scratch,
             // A thread that does not yield keeps a core for a whole scheduler slice, which shows in
@@ -202,6 +215,7 @@ impl Calibrator {
             target_recall,
             stored: list_measurements(&state.stored_probes),
             queries: list_measurements(&state.query_probes),
+            precedes_mass_delete: state.precedes_mass_delete(version),
         };
         evidence.select_calibration(model)
     }
@@ -228,26 +242,35 @@ impl TableState {
         self.stored_probes.len() < STORED_WINDOW_LENGTH || self.stored_probes[0].version != version
     }
 
+    /// Lists the graph versions of the oldest measurement of each kind.
+    fn list_oldest_versions(&self) -> impl Iterator<Item = GraphVersion> {
+        let probes = [&self.stored_probes, &self.query_probes].map(VecDeque::front);
+        probes.into_iter().flatten().map(|probe| probe.version)
+    }
+
+    /// Returns whether some measurements are from before the end of a mass delete and its repair.
+    fn precedes_mass_delete(&self, version: GraphVersion) -> bool {
+        version.is_under_repair()
+            || (self.list_oldest_versions())
+                .any(|old| old.is_under_repair() || old.has_more_nodes(version))
+    }
+
     /// Returns `None` if there is nothing to measure.
     fn compute_priority(&self, observation: &Observation) -> Option<Priority> {
-        let oldest_probes = self.stored_probes.front().into_iter();
-        let mut versions =
-            (oldest_probes.chain(self.query_probes.front())).map(|probe| probe.version);
-        let is_resized = |old: GraphVersion| {
-            let ratio = f64::from(old.live_count) / f64::from(observation.version.live_count);
-            ratio.max(ratio.recip()) > URGENT_SIZE_RATIO
-        };
-        let has_new_queries = !self.new_queries.is_empty();
+        let (version, has_new_queries) = (observation.version, !self.new_queries.is_empty());
+        let is_window_open = self.stored_probes.len() < STORED_WINDOW_LENGTH
+            || has_new_queries && self.query_probes.len() < QUERY_WINDOW_LENGTH;
+        let has_graph_changed = self.list_oldest_versions().any(|old| old != version);
+        let has_grown = (self.list_oldest_versions()).any(|old| version.has_more_nodes(old));
         if observation.model.calibration.is_none() {
             Some(Priority::First)
-        } else if self.stored_probes.len() < STORED_WINDOW_LENGTH
-            || has_new_queries && self.query_probes.len() < QUERY_WINDOW_LENGTH
-            || versions.clone().any(is_resized)
+        } else if is_window_open
+            || has_grown
+            || has_graph_changed && self.precedes_mass_delete(version)
         {
             Some(Priority::Urgent)
         } else {
-            (has_new_queries || versions.any(|version| version != observation.version))
-                .then_some(Priority::Routine)
+            (has_new_queries || has_graph_changed).then_some(Priority::Routine)
         }
     }
 }
@@ -268,16 +291,17 @@ fn observe_tables(store: &Store) -> BTreeMap<TableId, Observation> {
     let state = store.state.read();
     let observe_table = |table: &Arc<Table>| {
         let graph = table.graph.load_full()?;
-        let live_count = graph.get_counts().live_count;
-        let observation = is_traversal_useful(table, live_count, 0.0).then(|| Observation {
-            table: table.clone(),
-            model: state.get_effort_model(table),
-            version: GraphVersion {
-                digest: graph.get_digest(),
-                live_count,
-            },
-            graph,
-        })?;
+        let counts = graph.get_counts();
+        let observation =
+            is_traversal_useful(table, counts.live_count, 0.0).then(|| Observation {
+                table: table.clone(),
+                model: state.get_effort_model(table),
+                version: GraphVersion {
+                    digest: graph.get_digest(),
+                    counts,
+                },
+                graph,
+            })?;
         Some((table.id, observation))
     };
     state.tables.iter().filter_map(observe_table).collect()

@@ -9,10 +9,10 @@ use vecgraft_model::TableId;
 
 /// From this many measurements on, their mean must reach the target. Its standard error is then
 /// below 0.01.
-pub(super) const MIN_MEASUREMENT_COUNT: usize = 128;
-/// Until that many queries are sampled, the stored vectors must reach the target this many levels
-/// lower. Text queries miss about twice as many neighbors as the documents that they search.
-pub(super) const START_LEVEL_MARGIN: usize = 2;
+pub(super) const MIN_MEASUREMENT_COUNT: usize = 100;
+/// The levels added to the least one until that many queries are measured, and again after a mass
+/// delete. Groups of near-duplicates need them, and their stored vectors do not show it.
+const UNMEASURED_LEVEL_MARGIN: usize = 3;
 /// Groups are runs of this many measurements, ordered by time and by distance.
 const GROUP_SIZES: [usize; 2] = [32, 128];
 /// A group may miss this many times more neighbors than the mean: recall 0.95 for a target of 0.97.
@@ -32,6 +32,9 @@ pub(super) struct Evidence {
     pub target_recall: f32,
     pub stored: Vec<Measurement>,
     pub queries: Vec<Measurement>,
+    /// The queries of deleted documents become the hardest ones, and the repair then removes the
+    /// paths that they took.
+    pub precedes_mass_delete: bool,
 }
 
 impl Evidence {
@@ -48,26 +51,28 @@ impl Evidence {
         } else {
             &self.queries
         };
-        let mean_recall = |level| {
-            (decisive.len() >= MIN_MEASUREMENT_COUNT).then(|| estimate_recall(decisive, level))
-        };
-        let level_margin = if is_starting { START_LEVEL_MARGIN } else { 0 };
+        let has_mean = decisive.len() >= MIN_MEASUREMENT_COUNT;
+        let mean_recall = |level| has_mean.then(|| estimate_recall(decisive, level));
         let is_sufficient = |level: usize, strictness: f64| {
             let reaches_target = |(mean, standard_error): (f64, f64)| {
                 mean - strictness * standard_error >= self.target_recall.into()
             };
-            mean_recall(level.saturating_sub(level_margin)).is_none_or(reaches_target)
+            mean_recall(level).is_none_or(reaches_target)
                 && self.do_groups_pass(level, GROUP_TOLERANCE - strictness)
         };
-        let min_level = get_min_level(self.target_recall);
         let find_level = |first_level| {
             ((first_level..EXACT_LEVEL).find(|&level| is_sufficient(level, HYSTERESIS)))
                 .unwrap_or(EXACT_LEVEL)
         };
-        let may_lower = decisive.len() >= MIN_MEASUREMENT_COUNT
-            && (is_starting || decisive.len() == query_count);
-        let level = match current_level {
-            None if may_lower => find_level(min_level),
+        let mut min_level = get_min_level(self.target_recall);
+        if (is_starting || self.precedes_mass_delete) && min_level < EXACT_LEVEL {
+            min_level = (min_level + UNMEASURED_LEVEL_MARGIN).min(EXACT_LEVEL - 1);
+        }
+        let may_lower = has_mean
+            && (is_starting || decisive.len() == query_count)
+            && !self.precedes_mass_delete;
+        let level = match current_level.map(|level| level.max(min_level)) {
+            None if has_mean => find_level(min_level),
             None => return None,
             Some(level) if !is_sufficient(level, 0.0) => find_level(level),
             Some(level) if may_lower => find_level(min_level).min(level),
@@ -161,6 +166,7 @@ mod tests {
             target_recall: TARGET_RECALL,
             stored: stored.to_vec(),
             queries: queries.to_vec(),
+            precedes_mass_delete: false,
         };
         model.calibration = evidence.select_calibration(&model).or(model.calibration);
         assert_eq!(evidence.select_calibration(&model), None);
@@ -171,18 +177,17 @@ mod tests {
     fn keep_the_level_of_the_target_when_all_measurements_are_easy() {
         let easy = create_measurements(512, 0, 0.0);
         let min_level = Some(get_min_level(TARGET_RECALL));
-        assert_eq!(select_level(None, &easy[..100], &[]), None);
-        assert_eq!(select_level(None, &easy, &[]), min_level);
         assert_eq!(select_level(Some((10, 0)), &easy, &easy), min_level);
     }
 
     #[test]
-    fn start_above_the_need_of_stored_vectors_until_queries_are_sampled() {
-        let measurements = create_measurements(512, 8, 0.0);
-        let start_level = 8 + START_LEVEL_MARGIN;
-        assert_eq!(select_level(None, &measurements, &[]), Some(start_level));
-        let current = Some((start_level, 0));
-        assert_eq!(select_level(current, &measurements, &measurements), Some(8));
+    fn start_above_the_level_of_the_target_until_queries_are_sampled() {
+        let easy = create_measurements(512, 0, 0.0);
+        let start_level = get_min_level(TARGET_RECALL) + UNMEASURED_LEVEL_MARGIN;
+        assert_eq!(select_level(None, &easy[..99], &[]), None);
+        assert_eq!(select_level(None, &easy, &easy[..99]), Some(start_level));
+        let hard = create_measurements(512, 12, 0.0);
+        assert_eq!(select_level(None, &hard, &[]), Some(12));
     }
 
     #[test]
