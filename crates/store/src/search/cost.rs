@@ -8,7 +8,7 @@ use crate::Store;
 use crate::calibration::get_nominal_width;
 use crate::store::State;
 use crate::table::Table;
-use vecgraft_filter::find_field_index;
+use vecgraft_filter::{FilterIndex, find_field_index};
 use vecgraft_graph::SearchQuery;
 use vecgraft_model::{Filter, KnnClause, SearchRequest};
 
@@ -31,9 +31,10 @@ const EXPENSIVE_BYTE_COUNT: u64 = 8 << 20;
 const BEAM_ENTRY_BYTES: u64 = 4 << 10;
 /// Approximate bytes read and written per returned hit.
 const HIT_BYTES: u64 = 8 << 10;
-/// Approximate bytes read by any search but an unfiltered KNN: per document of the index, and per
-/// term and filter index.
+/// Approximate bytes read by any search but an unfiltered KNN, per document of the index.
 const DOCUMENT_BYTES: u64 = 512;
+/// The same per term of the filter: the bitmap of one segment.
+const TERM_BYTES: u64 = 32 << 10;
 
 /// Returns the distances of a traversal that cost as much as a scan of the codes of `match_count`
 /// nodes, or `None` if a traversal for `query` is not worth trying. Its filter has `term_count` terms.
@@ -74,9 +75,11 @@ impl Store {
             let slot_filters =
                 (keyspace.stripes.iter()).filter_map(|stripe| stripe.find_slot_filter(index.id));
             let term_count = request.filter.count_terms() as u64;
-            (node_filters.chain(slot_filters))
-                .map(|filter| (filter.get_document_count() + term_count) * DOCUMENT_BYTES)
-                .sum()
+            let document_count: u64 = node_filters
+                .chain(slot_filters)
+                .map(FilterIndex::get_document_count)
+                .sum();
+            document_count * DOCUMENT_BYTES + term_count * TERM_BYTES
         };
         byte_count > EXPENSIVE_BYTE_COUNT
     }

@@ -110,7 +110,9 @@ impl Search<'_> {
         let rows = &matches[reader.partition_index];
         Ok(reader.get_index().and_then(|index| {
             let match_fraction = rows.len() as f64 / index.get_document_count() as f64;
-            let visited_count = hit_count as f64 / match_fraction;
+            // The keys hold about `hit_count` matches in each segment, and the rows between them.
+            let visited_count =
+                hit_count as f64 * index.get_segment_count() as f64 / match_fraction;
             (visited_count < rows.len() as f64)
                 .then(|| index.find_leading_keys(field_index, is_descending, rows, hit_count))?
         }))
