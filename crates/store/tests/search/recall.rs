@@ -167,7 +167,12 @@ fn follow_the_target_and_search_exactly_if_it_is_out_of_reach() {
     let [low_effort, high_effort, unreachable_effort] = [0.8, 0.99, 1.0].map(|target_recall| {
         let mut fixture = create_fixture(15_000, target_recall);
         fixture.commit_calibration();
-        assert!(measure_recall(&fixture, &Filter::All, 10, 0.0) >= f64::from(target_recall) - 0.01);
+        // The first round runs at the starting effort, and supplies the queries for the second.
+        for _ in 0..2 {
+            let recall = measure_recall(&fixture, &Filter::All, 10, 0.0);
+            assert!(recall >= f64::from(target_recall) - 0.01);
+            fixture.commit_calibration();
+        }
         fixture.get_vector_info().search_effort
     });
     assert!(
@@ -208,7 +213,7 @@ fn serve_the_first_foreign_queries_with_a_calibration_from_an_easy_table() {
     let options = create_vector_options(VectorAlgorithm::Graph, 128);
     let mut fixture = Fixture::new(options, StorageConfig::Memory);
     let (vectors, queries) = (generate_embeddings(1, 20_000), generate_embeddings(2, 300));
-    for rows in [0..4000, 4000..8000, 8000..20_000] {
+    for rows in [0..6000, 6000..10_000, 10_000..20_000] {
         let is_first = rows.start == 0;
         fixture.commit_writes(
             rows.map(|row| {
