@@ -29,7 +29,7 @@ def test_follow_the_log_during_a_rebuild_and_find_every_vector(cluster: Cluster,
     primary.execute(*f"FT.CREATE i PREFIX 1 d: SCHEMA {schema}".split())
     write_vectors(primary, 0, vectors)
     first_keys = itertools.cycle(range(0, UPDATED_KEY_COUNT, UPDATE_BATCH_SIZE))
-    rebuild_positions = set()
+    rebuild_positions: set[str] = set()
 
     def update_vectors():
         first_key = next(first_keys)

@@ -23,6 +23,7 @@ impl Graph {
     pub fn apply(&self, delta: &[u8], vectors: &dyn VectorSource) -> Result<(), GraphError> {
         let delta = Delta::decode_bytes(delta, self.config.row_width)?;
         let expected = delta.digest;
+        self.discard_outdated_audits(expected);
         self.apply_decoded(&[delta], vectors)?;
         match self.get_digest() {
             actual if actual == expected => Ok(()),

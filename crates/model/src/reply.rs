@@ -46,7 +46,7 @@ pub struct VectorFieldInfo {
     /// Deleted nodes whose slots are not free yet.
     pub dead_count: u64,
     pub slot_count: u64,
-    /// Whether quantizer training, delete repair or expiry will change the graph without a write.
+    /// Whether training, delete repair, expiry or the audit can change the graph without a write.
     pub has_background_work: bool,
     /// Calibrated search effort, or `None` while searches are exact.
     pub search_effort: Option<u32>,

@@ -18,7 +18,9 @@ pub(crate) fn describe_index(
             Some(_) => state.describe_calibration(table_id),
             None => (None, None),
         };
-        let has_graph_work = graph.as_ref().is_some_and(|graph| graph.has_pending_work());
+        let has_graph_work = graph
+            .as_ref()
+            .is_some_and(|graph| graph.has_background_work());
         let slot_counts = graph.map(|graph| graph.get_counts()).unwrap_or_default();
         let expired_count = (state.keyspace.node_filters.find_filter(table_id))
             .filter(|_| catalog.has_expired_documents())

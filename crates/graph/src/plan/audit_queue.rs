@@ -30,8 +30,21 @@ const IDLE_NODES_PER_THREAD: usize = 64;
 /// that one member of a cluster in adjacent slots is visited early.
 const SLOT_STRIDE: u64 = 4_294_967_311;
 
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum AuditState {
+    /// This node has not planned since it loaded the graph or applied another node's delta.
+    #[default]
+    Following,
+    Active,
+    /// The last plan had no audit left to run, and returned no delta.
+    Finished,
+}
+
 #[derive(Default)]
 pub struct AuditQueue {
+    state: AuditState,
+    /// The digest after the last delta that this node planned.
+    planned_digest: u64,
     /// The inserts of the last plan, which may not be applied yet.
     planned_nodes: Vec<u32>,
     /// Audited before the pass continues.
@@ -42,8 +55,6 @@ pub struct AuditQueue {
     /// The audits that the writes have paid for.
     due_count: usize,
     findings: Vec<Finding>,
-    /// The digests before and after the last plan. At any other, another node has planned since.
-    known_digests: [u64; 2],
 }
 
 impl Graph {
@@ -55,13 +66,27 @@ impl Graph {
         header.counts.live_count >= MIN_LIVE_COUNT && !self.config.is_flat()
     }
 
-    pub(super) fn has_pending_audit(&self, header: &Header) -> bool {
-        let queue = self.lock_audit_queue();
-        let node_count = queue.planned_nodes.len() + queue.priority_nodes.len();
-        self.is_audited(header)
-            && (!queue.known_digests.contains(&self.get_digest())
-                || node_count + queue.findings.len() > 0
-                || queue.backlog_slot_count > 0)
+    pub(super) fn get_audit_state(&self, header: &Header) -> AuditState {
+        match self.is_audited(header) {
+            true => self.lock_audit_queue().state,
+            false => AuditState::Finished,
+        }
+    }
+
+    /// Ends the audit if its queue is empty. Call it for a plan that returns no delta.
+    pub(super) fn finish_audit_step(&self) {
+        let mut queue = self.lock_audit_queue();
+        if queue.priority_nodes.is_empty() && queue.backlog_slot_count == 0 {
+            queue.state = AuditState::Finished;
+        }
+    }
+
+    /// Empties the queue if the applied delta, which results in `digest`, is another node's.
+    pub(crate) fn discard_outdated_audits(&self, digest: u64) {
+        let mut queue = self.lock_audit_queue();
+        if queue.planned_digest != digest {
+            *queue = AuditQueue::default();
+        }
     }
 
     /// Runs the audits that the writes have paid for, and keeps the findings for the next plan.
@@ -78,16 +103,18 @@ impl Graph {
     pub(super) fn collect_findings(&self, batch: &Batch<'_>) -> Vec<Finding> {
         let header = &batch.view.header;
         let mut queue = self.lock_audit_queue();
-        let planned_nodes = std::mem::take(&mut queue.planned_nodes);
+        if queue.state == AuditState::Following || !self.is_audited(header) {
+            *queue = AuditQueue {
+                state: AuditState::Active,
+                backlog_slot_count: INITIAL_BACKLOG_SLOT_COUNT,
+                ..AuditQueue::default()
+            };
+        }
         if !self.is_audited(header) {
-            *queue = AuditQueue::default();
             return Vec::new();
         }
+        let planned_nodes = std::mem::take(&mut queue.planned_nodes);
         queue.priority_nodes.extend(planned_nodes);
-        let digest = self.get_digest();
-        if !std::mem::replace(&mut queue.known_digests, [digest; 2]).contains(&digest) {
-            queue.backlog_slot_count = queue.backlog_slot_count.max(INITIAL_BACKLOG_SLOT_COUNT);
-        }
         drop(queue);
         // A sweep or new codes would change the results.
         if batch.is_idle() && header.sweep == Sweep::Idle && batch.view.next_codes.is_none() {
@@ -107,11 +134,11 @@ impl Graph {
         released_nodes: &[u32],
         digest: u64,
     ) -> bool {
+        let mut queue = self.lock_audit_queue();
+        (queue.state, queue.planned_digest) = (AuditState::Active, digest);
         if !self.is_audited(&batch.view.header) {
             return false;
         }
-        let mut queue = self.lock_audit_queue();
-        queue.known_digests[1] = digest;
         let inserted_nodes = batch.inserts.iter().map(|(node, _)| node.0);
         let unpinned_nodes =
             (released_nodes.iter()).filter_map(|&node| self.rows.get_pinned_link(node));

@@ -29,6 +29,7 @@ use crate::header::{Header, Sweep};
 use crate::rows::{Edit, FREE, LIVE};
 use crate::source::collect_vectors;
 use crate::{Graph, GraphError, VectorSource};
+use audit_queue::AuditState;
 use batch::Batch;
 use rayon::prelude::*;
 use row_updates::RowChanges;
@@ -115,7 +116,16 @@ impl Graph {
     /// Like `has_pending_work`, for an empty request with `training`.
     pub fn has_pending_work_with(&self, training: Training<'_>) -> bool {
         let view = self.view.load();
-        self.has_pending_delta(&view, training) || self.has_pending_audit(&view.header)
+        self.has_pending_delta(&view, training)
+            || self.get_audit_state(&view.header) != AuditState::Finished
+    }
+
+    /// Returns whether the graph may still change without a write. Only the node that plans knows
+    /// of a running audit.
+    pub fn has_background_work(&self) -> bool {
+        let view = self.view.load();
+        self.has_pending_delta(&view, Training::Inline)
+            || self.get_audit_state(&view.header) == AuditState::Active
     }
 
     fn has_pending_delta(&self, view: &View, training: Training<'_>) -> bool {
@@ -138,6 +148,7 @@ impl Graph {
             && findings.is_empty()
             && !self.has_pending_delta(&view, request.training)
         {
+            self.finish_audit_step();
             return Ok(None);
         }
         let mut header = view.header;

@@ -112,7 +112,11 @@ fn audit_what_another_node_has_planned() {
     for vectors in generator.generate_vectors(CORPUS_COUNT).chunks(BATCH_SIZE) {
         write_batch(&second, &first, vectors);
     }
-    first.finish_pending_work();
+    assert!(second.graph.has_background_work());
+    while first.graph.has_pending_work() {
+        write_batch(&first, &second, &[]);
+    }
+    assert!(!first.graph.has_background_work() && !second.graph.has_background_work());
     check_own_searches("after two failovers", &first);
 }
 
