@@ -108,6 +108,8 @@ without being expanded. Together these took the independent 1% filter from 11 ms
 
 ### Matches in regions away from the query
 
+The sampled method of this section and the next was [removed later](#isolated-matches).
+
 A 10% filter that excludes the query's category still ended in a scan of 2M matches whenever the
 query lay in a large category. Weaviate and Lance handle this by measuring matching nodes only,
 seeded with random matches, and bridge rejected nodes with a second hop. Call the fraction of a
@@ -155,7 +157,7 @@ linked to the regions. Two guards narrow the gap.
   fired; a test found that.
 
 Scattered matches below about one in 1,000 of all matches can escape the sample. `docs/search.md`
-states that limit.
+stated that limit.
 
 ## Searches without KNN
 
@@ -187,3 +189,115 @@ results.
 | `KNN` with a broad `VECTOR_RANGE` filter, on a schema of vectors only | The process aborted: the prefetch indexed a column that such a schema lacks | Vector fields are not prefetched |
 | `KNN` with 63 nested ORs, which the parser allows | The stack overflowed: each level held a bit set of 32 KiB | The set is on the heap, and sized by the segment's members |
 | A result is deleted during a scan of the matches without codes | k − 1 hits, because a short list means that no more match | A short list is measured again |
+
+## Isolated matches
+
+The stated limit was a wrong answer under default settings. A tag with 60,000 distant matches and 30 near the
+query had a recall of 0.06, and with 100,000 it had 0.995 on one node and 0.07 on another, because the sample
+depended on the shard count. The sampled method (last in `3d7dd7d`) is deleted. A search now either passes its last
+hit by the margin, through all nodes, or scans all matches. The question was what could replace its speed.
+
+Below, R is the rank of the tenth match among all nodes. The real sets are 500,000 × 384 (all-MiniLM-L6-v2) and
+250,000 × 768 (all-mpnet-base-v2) package descriptions, with package names as queries.
+
+### Rejected: fewer expansions
+
+I expected that a traversal could expand far fewer than R nodes if it asked the filter about every measured node,
+because each node has 30 incoming links. A simulation with exact distances and the true R refuted that. Recall
+depends on the ratio of expansions to R, and hardly on R or the data. Each cell is recall without and with the
+expansion of the nearest 400 matches afterwards, for queries with R from 300 to 2,000.
+
+| Expansions | 1% independent, `catalog` 3M | The same, MiniLM | 10% distant, `catalog` 3M | The same, MiniLM |
+|---|---|---|---|---|
+| R / 4 | 0.73, 0.74 | 0.73, 0.74 | 0.56, 0.95 | 0.62, 0.94 |
+| R | 0.95, 0.95 | 0.94, 0.95 | 0.85, 0.98 | 0.89, 0.98 |
+| 2 R | 0.98, 0.99 | 0.98, 0.98 | 0.95, 0.99 | 0.95, 0.98 |
+
+Matches that link to each other can be found cheaply, but an isolated one needs 2 R. The continuation among the
+matches stays, because it only adds results: on the distant 50% filter it raises 0.953 to 0.973 for 26% more
+distances, where a wider margin needs 39% for 0.975.
+
+### Rejected: coarse cells
+
+Each node would store the number of its k-means cell, and a scan would read the codes only of matches in near
+cells. I measured in NumPy the fraction of the matches that must then be read for a recall of 0.99, with the best
+fixed fraction and no cost for a stopping rule.
+
+| Cells | 10% distant, `catalog` 3M | 1% distant | 10% distant, MiniLM | 1% distant |
+|---|---|---|---|---|
+| 256 | 0.26 | 0.64 | 0.89 | 0.98 |
+| 4,096 | 0.14 | 0.24 | 0.70; 0.65 with each cell's spread | 0.81; 0.79 |
+
+Cells would help only on the synthetic data, since a distant query is about equally far from all cells of real
+embeddings. They would also add a comparison with 4,096 centroids for each vector to every sync and restart. The
+scan got cheaper without them: filter rows are now `NodeId`s, so it reads one code for each match, in ascending
+order, at about 12 ns. The traversal's budget went from a half to a third of the matches.
+
+### Gaps
+
+The first version without the sample (`801b120`) passed the original input and still had a hole, which I found by
+constructing data against it: 1,500 rejected nodes around the query, 200,000 matches in a second cluster, and 12
+matches in the empty space between clusters. Its recall was 0.44. The margin shrinks with R, which is right if the
+number of nodes grows steadily with the distance. Here R counted a cluster that says nothing about the nodes around
+the last hit.
+
+| Rule | That input | The same if a scan cost 10 times as much | 1,000 separate clusters, own cluster excluded: recall, distances |
+|---|---|---|---|
+| Margin scaled by R | 0.44 | | 0.977, 3,400 |
+| The full margin for every R | Not run | | 0.999, 21,900; but 5 times the distances for an independent 1% filter on `catalog` |
+| Scaled by the nodes within the margin before the last hit, and a predicted cost that grows with the expansions | 1.0 | 0.82 | 0.999, 24,300, and 33% scan. On MiniLM 41% of the independent 10% searches scanned, against 7%. |
+| That margin; after a gap, scan unless that costs 8 times the traversal (chosen) | 0.999 | 0.89 | 0.999, 14,700, and 68% scan |
+
+A gap means that most nodes before the last hit, and more than a beam, are nearer by more than the margin. It
+changed the distance counts on `catalog` and MiniLM by under 5%. A scan after every gap would be exact, but a filter
+that excludes a document's own 100 near-duplicate chunks would then scan the whole index.
+
+What remains is the graph's own limit, which an unfiltered search shares: a vector in a gap whose incoming links all
+come from beyond the margin. A filtered search misses it if the scan is too expensive, as in the third column.
+
+Two smaller faults had the same kind. R was fixed when the tenth match was seen, although matches accepted on the
+way down from the entry points are far away; it is now recounted at each step. And a traversal stopped at twice its
+width even inside the margin. It now has the unfiltered limit of 16 times, and the same rule for a scan after that.
+On the real sets 3 to 7% of the searches with a broad filter reach that limit and scan, which sets their p99.
+
+### Cost
+
+Server CPU time for each search at 3M × 128, as a ratio to `3d7dd7d`, on the same graph and with
+`EF_RUNTIME 64 EPSILON 0.26` on both. The two servers answered blocks of 50 queries alternately. Cells give the
+median and the range of three runs on an overloaded machine, where the unfiltered ratio was 1.11 (0.79 to 1.50). They
+include the new filter indexes and codes.
+
+| Matches | Independent | With the query's category | Without it |
+|---|---|---|---|
+| 50% | 1.14 (1.12 to 1.60) | 0.98 (0.96 to 1.94) | 1.01 (1.00 to 1.03) |
+| 10% | 1.27 (0.84 to 1.34) | 1.27 (1.16 to 1.49) | 1.21 (1.09 to 1.24) |
+| 1% | 0.97 (0.69 to 0.98) | 1.07 (0.97 to 1.43) | 0.84 (0.76 to 1.08) |
+| 0.1%; 0.001% | 0.60 (0.43 to 0.97); 0.60 (0.60 to 0.62) | | |
+| One tag | | 0.71 (0.51 to 0.75) | 0.62 (0.35 to 1.08) |
+| 8 tags; 400 tags | | | 0.53 (0.37 to 0.54); 0.41 (0.33 to 0.45) |
+| All but the query's tag; 90% | | | 1.12 (0.94 to 1.49); 1.26 (0.81 to 1.38) |
+| A conjunction, 10%; 1% | | | 1.26 (0.99 to 1.29); 0.63 (0.56 to 0.65) |
+| 10% and a few isolated matches | | | 0.99 (0.80 to 1.16) |
+
+Distance counts are free of that noise. Against the old traversal without its sample, the new rules add 1 to 5% for
+most 50% filters and negations, 10 to 11% for independent and correlated 10% filters, and 13 to 17% for distant ones.
+The 400 tags gain because the cost model now counts terms: checking one node against them took 7 µs.
+
+I did not load 20M. Exact search there gives R = 280 at the median and 11,000 at p99 for the distant 10% filter, and
+40 and 4,600 for the distant 50% filter. At about 45 distances for each unit of R and 30 ns each, their p99 would be
+15 to 25 ms and 6 ms, against 10.9 and 8.0 ms before. That is an extrapolation.
+
+## Ranges
+
+A range ran the calibrated `KNN` search for growing counts, and so inherited its recall: 0.980 to 0.986 for 10 to 24
+matches on the real sets. Recall and distances for 10 matches, from a beam of 64 and a margin of 0.26:
+
+| Beam, margin | MiniLM | `catalog` 3M |
+|---|---|---|
+| × 1, × 1 | 0.987, 6,200 | 0.985, 5,600 |
+| × 4, × 1 | 0.989, 9,000 | 0.995, 14,200 |
+| × 1, × 2 | 0.994, 24,400 | 0.999, 25,400 |
+| × 2, × 1.5 (chosen) | 0.996, 18,900 | 0.997, 12,300 |
+
+The traversals now stop where a scan is cheaper. The scan used to rank each block again for doubling counts. It now
+makes one pass, and reads the vectors whose lower bound is within the radius.

@@ -47,10 +47,13 @@ impl SearchQuery<'_> {
     /// are fitted to measurements: see `journal/calibration.md`.
     pub fn scale_to_count(self, result_count: usize) -> Self {
         let ratio = (result_count as f32 / self.result_count as f32).max(1.0);
+        // Unlike `powf`, square roots give the same bits on every platform.
+        let compute_root = |depth| (0..depth).fold(ratio, |root: f32, _| root.sqrt());
         Self {
             result_count,
             effort: (self.effort as f32 * ratio.sqrt()) as u32,
-            slack: self.slack * ratio.powf(-0.3),
+            // The exponent is -19/64, or about -0.3.
+            slack: self.slack / (compute_root(2) * compute_root(5) * compute_root(6)),
             ..self
         }
     }
