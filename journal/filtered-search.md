@@ -249,7 +249,7 @@ the last hit.
 | That margin; after a gap, scan unless that costs 8 times the traversal (chosen) | 0.999 | 0.89 | 0.999, 14,700, and 68% scan |
 
 A gap means that most nodes before the last hit, and more than a beam, are nearer by more than the margin. It
-changed the distance counts on `catalog` and MiniLM by under 5%. A scan after every gap would be exact, but a filter
+changed the distance counts on `catalog` and MiniLM by about 5% at most. A scan after every gap would be exact, but a filter
 that excludes a document's own 100 near-duplicate chunks would then scan the whole index.
 
 What remains is the graph's own limit, which an unfiltered search shares: a vector in a gap whose incoming links all
