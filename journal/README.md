@@ -41,6 +41,7 @@ product as it is.
 ## Searches
 
 - [Codes for traversal](graph-codes.md)
+- [Error bounds of codes, and re-ranking in one round](code-error-bounds.md)
 - [Search and insert speed](graph-traversal.md)
 - [The traversal loop at 20M: page walks, and bursts of prefetches](traversal-page-walks.md)
 - [Choosing the search effort](calibration.md)

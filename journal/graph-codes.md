@@ -39,6 +39,8 @@ A fixed center or matrix cannot follow drift. Re-encoding in place would mix two
 
 ## Re-ranking and the exact fallback
 
+This design and λ = 0 were replaced: see `code-error-bounds.md`.
+
 A fixed re-ranking depth is wrong for most data. Each search instead compares estimates with exact distances on its first candidates and continues while a candidate is within a margin of the K-th result. If that consumes the whole beam, the codes did not resolve the neighborhood and the traversal continues on exact distances. One mechanism covers offsets, outliers, tight clusters and an outdated quantizer.
 
 Near-duplicates broke the first version: members of a group share one error, so the observed deviation was 0 and re-ranking stopped after ten (recall 0.88 for groups of 40). A model deviation as a floor gave 0.90. The remaining loss was inside the groups, where rounding of the `bfloat16` factors orders the members; always re-ranking below the noise floor gave over 0.99.
