@@ -64,6 +64,31 @@ codes, best of 8,000 short runs, twice: an estimate took 2.77 and 1.85 ns before
 after, which is under 0.1 µs of a search. Turning a code into a query, which only planning does, went
 from 16 and 10 ns to 21 and 14 ns. Whole searches on the busy machine varied by more than that.
 
-Exact distances are still computed in place. That read overlaps a write only if one search outlasts the
-delete, the repair and the reuse of a slot that it has already found; a `FLAT` field has no repair. `docs/architecture.md` says why
-it is harmless on the compiled code, and that it is outside the language's guarantees.
+Exact distances stayed in place behind a safe `get_row(&self) -> &[u8]`, with the race documented as harmless.
+
+## Removing the last race
+
+That was an unsound safe API, and a second one stood beside it: an import lent `&mut [u8]` of rows that any
+`&self` could read. Both are gone.
+
+- A row is now lent only as `&[AtomicU8]`. Callers that want bytes get a copy; they had all been copying, or are off the
+  search path. Only `measure_vectors` reads in place.
+- The exact kernel is written once, over a trait with two sources: plain bytes, and shared bytes loaded 64 at a time by
+  the assembly loads that the codes already had. That added no new assembly, where the prototype above had 200 lines. Tails and
+  vectors under 32 elements are copied to the stack.
+- An import copies from the caller's bytes. A sync made that copy before; a restart from a checkpoint now makes one more.
+
+Nanoseconds for each cached vector, plain and then shared, best of 3,000 alternating runs on a busy machine:
+
+| Vectors | 16-d | 128-d | 768-d | 768-d with AVX2 |
+|---|---|---|---|---|
+| `FLOAT32`, `L2` | 8.1 → 12.2 | 17.5 → 18.8 | 48.5 → 44.4 | 56.9 → 55.7 |
+| `FLOAT32`, `COSINE` | 26 → 33 | 29 → 32 | 72 → 74 | 96 → 95 |
+| `FLOAT16`, `L2` | 31 → 34 | 25 → 27 | 93 → 100 | 186 → 211 |
+| `BFLOAT16`, `L2` | 17 → 20 | 19 → 20 | 49 → 49 | 65 → 75 |
+
+For 40 vectors that is under 0.2 µs of a `FLOAT32` search. My first measurement showed a fivefold loss. It came from a build without
+link-time optimization, in which the iterator that paired the lines was a call inside the loop.
+
+Considered and not built: a sharded reader-writer lock around slot reuse. It is the only option without assembly, but a preempted
+background reader would stall `apply`.

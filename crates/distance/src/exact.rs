@@ -3,10 +3,16 @@
 use crate::element::{
     decode_bfloat16, decode_float16, decode_float32, is_safe_squared_norm, normalize_vector,
 };
-use crate::lanes::{LANE_COUNT, sum_terms};
+use crate::kernels::{KernelTask, Kernels, run_task};
+use crate::lanes::{LANE_COUNT, sum_block_terms, sum_terms};
 use crate::measure::invert_squared_norm;
 use crate::{Measure, decode_vector, run_vectorized};
+use std::sync::atomic::AtomicU8;
+use vecgraft_memory::load_shared_bytes;
 use vecgraft_model::{ElementType, VectorFormat};
+
+/// Bytes of [`LANE_COUNT`] of the widest elements.
+const MAX_BLOCK_BYTES: usize = LANE_COUNT * size_of::<f32>();
 
 /// A decoded query. It is reusable without allocation.
 pub struct ExactQuery {
@@ -71,28 +77,58 @@ impl ExactQuery {
         }
     }
 
+    /// Equals [`Self::compute_distance`], for a vector that another thread may be overwriting. The
+    /// result is then arbitrary. A copy of the vector would cost at least 40% more.
+    #[inline]
+    pub fn compute_shared_distance(&self, vector: &[AtomicU8]) -> f32 {
+        assert_eq!(
+            vector.len(),
+            self.format.get_byte_count(),
+            "vector.len() must match the query"
+        );
+        if self.values.len() < LANE_COUNT {
+            let bytes = &mut [0; MAX_BLOCK_BYTES][..vector.len()];
+            load_shared_bytes(vector, bytes);
+            return self.compute_distance(bytes);
+        }
+        let distance = run_task(SharedDistance {
+            query: self,
+            vector,
+        });
+        if distance.is_finite() {
+            return distance;
+        }
+        let mut bytes = vec![0; vector.len()];
+        load_shared_bytes(vector, &mut bytes);
+        self.measure_extreme_vector(&bytes)
+    }
+
     fn measure_with_kernel(&self, vector: &[u8]) -> f32 {
         run_vectorized(
             #[inline(always)]
-            || match self.format.element_type {
-                ElementType::Float32 => self.measure_elements(vector, decode_float32),
-                ElementType::Float16 => self.measure_elements(vector, decode_float16),
-                ElementType::BFloat16 => self.measure_elements(vector, decode_bfloat16),
-            },
+            || self.measure_vector(vector),
         )
+    }
+
+    #[inline(always)]
+    fn measure_vector(&self, vector: impl StoredVector) -> f32 {
+        match self.format.element_type {
+            ElementType::Float32 => self.measure_elements(vector, decode_float32),
+            ElementType::Float16 => self.measure_elements(vector, decode_float16),
+            ElementType::BFloat16 => self.measure_elements(vector, decode_bfloat16),
+        }
     }
 
     /// Returns a value that is not finite if `f32` arithmetic overflows or underflows.
     #[inline(always)]
     fn measure_elements<const SIZE: usize>(
         &self,
-        vector: &[u8],
+        vector: impl StoredVector,
         decode: impl Fn([u8; SIZE]) -> f32,
     ) -> f32 {
-        let elements = vector.as_chunks().0;
-        let square_element = |bytes, _| decode(bytes) * decode(bytes);
+        let square_element = |_, bytes| decode(bytes) * decode(bytes);
         if matches!(self.measure, Measure::L2 | Measure::InvertedL2) {
-            let distance = sum_terms(&self.values, elements, |value, bytes| {
+            let distance = vector.sum_terms(&self.values, |value, bytes| {
                 let difference = value - decode(bytes);
                 difference * difference
             });
@@ -101,13 +137,13 @@ impl ExactQuery {
             }
             return distance
                 * invert_squared_norm(self.squared_norm)
-                * invert_squared_norm(sum_terms(elements, elements, square_element));
+                * invert_squared_norm(vector.sum_terms(&self.values, square_element));
         }
-        let dot = sum_terms(&self.values, elements, |value, bytes| value * decode(bytes));
+        let dot = vector.sum_terms(&self.values, |value, bytes| value * decode(bytes));
         if self.measure == Measure::InnerProduct {
             return 1.0 - dot;
         }
-        let squared_norm = sum_terms(elements, elements, square_element);
+        let squared_norm = vector.sum_terms(&self.values, square_element);
         if !is_safe_squared_norm(squared_norm) || !is_safe_squared_norm(self.squared_norm) {
             return f32::NAN;
         }
@@ -133,5 +169,73 @@ impl ExactQuery {
             Measure::Cosine if !dot.is_nan() => (1.0 - dot).clamp(0.0, 2.0) as f32,
             _ => f32::INFINITY,
         }
+    }
+}
+
+/// The bytes of a vector whose elements have `SIZE` bytes each.
+trait StoredVector: Copy {
+    /// Like [`sum_terms`] over `values` and the elements.
+    fn sum_terms<const SIZE: usize>(
+        self,
+        values: &[f32],
+        compute_term: impl Fn(f32, [u8; SIZE]) -> f32,
+    ) -> f32;
+}
+
+impl StoredVector for &[u8] {
+    #[inline(always)]
+    fn sum_terms<const SIZE: usize>(
+        self,
+        values: &[f32],
+        compute_term: impl Fn(f32, [u8; SIZE]) -> f32,
+    ) -> f32 {
+        sum_terms(values, self.as_chunks().0, compute_term)
+    }
+}
+
+impl<Set: Kernels> StoredVector for (Set, &[AtomicU8]) {
+    #[inline(always)]
+    fn sum_terms<const SIZE: usize>(
+        self,
+        values: &[f32],
+        compute_term: impl Fn(f32, [u8; SIZE]) -> f32,
+    ) -> f32 {
+        let (kernels, vector) = self;
+        let (blocks, shared_tail) = vector.as_chunks::<SIZE>().0.as_chunks::<LANE_COUNT>();
+        let mut tail = [[0; SIZE]; LANE_COUNT];
+        let tail = &mut tail[..shared_tail.len()];
+        if !tail.is_empty() {
+            load_shared_bytes(shared_tail.as_flattened(), tail.as_flattened_mut());
+        }
+        sum_block_terms(
+            values,
+            blocks,
+            #[inline(always)]
+            |block| {
+                let mut elements = [[0; SIZE]; LANE_COUNT];
+                let lines = elements.as_flattened_mut().as_chunks_mut().0;
+                let shared_lines = block.as_flattened().as_chunks().0;
+                for index in 0..shared_lines.len() {
+                    lines[index] = kernels.load_shared_line(&shared_lines[index]);
+                }
+                elements
+            },
+            tail,
+            compute_term,
+        )
+    }
+}
+
+struct SharedDistance<'a> {
+    query: &'a ExactQuery,
+    vector: &'a [AtomicU8],
+}
+
+impl KernelTask for SharedDistance<'_> {
+    type Output = f32;
+
+    #[inline(always)]
+    fn run(self, kernels: impl Kernels) -> f32 {
+        self.query.measure_vector((kernels, self.vector))
     }
 }

@@ -3,6 +3,8 @@
 //! Invariant: the order of operations is fixed and none is fused, so a result does not depend on
 //! the instruction set.
 
+use std::borrow::Borrow;
+
 pub const LANE_COUNT: usize = 32;
 
 /// Keeps a stored SIMD register within one cache line. Reloading one that spans two stalls.
@@ -16,14 +18,27 @@ pub fn sum_terms<Left: Copy, Right: Copy>(
     right: &[Right],
     compute_term: impl Fn(Left, Right) -> f32,
 ) -> f32 {
+    let (right_blocks, right_tail) = right.as_chunks();
+    sum_block_terms(left, right_blocks, |block| block, right_tail, compute_term)
+}
+
+/// Like [`sum_terms`], for a right operand that `load_block` reads [`LANE_COUNT`] elements at a time.
+#[inline(always)]
+pub fn sum_block_terms<'a, Left: Copy, Right: Copy, Block, Loaded: Borrow<[Right; LANE_COUNT]>>(
+    left: &[Left],
+    right_blocks: &'a [Block],
+    load_block: impl Fn(&'a Block) -> Loaded,
+    right_tail: &[Right],
+    compute_term: impl Fn(Left, Right) -> f32,
+) -> f32 {
     let (left_blocks, left_tail) = left.as_chunks::<LANE_COUNT>();
-    let (right_blocks, right_tail) = right.as_chunks::<LANE_COUNT>();
     let mut sum = 0.0;
     if !left_blocks.is_empty() {
         let mut lanes = [0.0; LANE_COUNT];
         for (left_block, right_block) in left_blocks.iter().zip(right_blocks) {
+            let right_block = load_block(right_block);
             for lane in 0..LANE_COUNT {
-                lanes[lane] += compute_term(left_block[lane], right_block[lane]);
+                lanes[lane] += compute_term(left_block[lane], right_block.borrow()[lane]);
             }
         }
         // Without the barriers, the compiler derives each loop's vector width from the last,

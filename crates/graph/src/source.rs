@@ -1,5 +1,6 @@
 //! The interface through which a graph reads full-precision vectors.
 
+use vecgraft_distance::ExactQuery;
 use vecgraft_model::NodeId;
 
 /// Read access to the full-precision vectors of live and dead slots.
@@ -29,6 +30,19 @@ pub trait VectorSource: Sync {
             }
             visit(index, self.read_vector(node, buffer));
         }
+    }
+
+    /// Calls `visit(index, distance)` once for each `nodes[index]`, in order.
+    fn measure_vectors(
+        &self,
+        query: &ExactQuery,
+        nodes: &[NodeId],
+        buffer: &mut Vec<u8>,
+        visit: &mut dyn FnMut(usize, f32),
+    ) {
+        self.visit_vectors(nodes, buffer, &mut |index, vector| {
+            visit(index, query.compute_distance(vector));
+        });
     }
 }
 

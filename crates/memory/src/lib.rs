@@ -9,4 +9,4 @@ mod shared_copy;
 
 pub use atomic_table::{AtomicCell, AtomicTable};
 pub use row_table::{CONTIGUOUS_ROW_COUNT, RowTable, prefetch_bytes, prefetch_cache_line};
-pub use shared_copy::{append_shared_bytes, copy_shared_bytes};
+pub use shared_copy::{append_shared_bytes, copy_shared_bytes, load_shared_bytes};

@@ -8,6 +8,7 @@
 
 use std::arch::asm;
 use std::ffi::c_void;
+use std::sync::atomic::AtomicU8;
 
 unsafe extern "C" {
     fn memcpy(destination: *mut c_void, source: *const c_void, byte_count: usize) -> *mut c_void;
@@ -33,6 +34,24 @@ pub unsafe fn copy_shared_bytes(source: *const u8, destination: *mut u8, byte_co
         asm!("blr {}", in(reg) memcpy as *const (), in("x0") destination, in("x1") source,
             in("x2") byte_count, clobber_abi("C"));
     }
+}
+
+/// Copies `source` with relaxed loads. Panics unless `destination` has its length.
+#[inline]
+pub fn load_shared_bytes(source: &[AtomicU8], destination: &mut [u8]) {
+    assert_eq!(
+        source.len(),
+        destination.len(),
+        "source.len() must equal destination.len()"
+    );
+    // SAFETY: Both slices have that length, and `destination` is exclusive, so they do not overlap.
+    unsafe {
+        copy_shared_bytes(
+            source.as_ptr().cast(),
+            destination.as_mut_ptr(),
+            source.len(),
+        )
+    };
 }
 
 /// Like [`copy_shared_bytes`], but appends to `output` without initializing it first.

@@ -11,6 +11,7 @@ use arc_swap::ArcSwapOption;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use vecgraft_distance::ExactQuery;
 use vecgraft_graph::{Graph, VectorSource};
 use vecgraft_memory::AtomicTable;
 use vecgraft_model::{NodeId, TableId, VectorOptions};
@@ -169,7 +170,6 @@ impl VectorSource for Table {
         visit: &mut dyn FnMut(usize, &[u8]),
     ) {
         let mut visited_count = 0;
-        // Only disk mode allocates this buffer, and a failed read is recorded as damage.
         let _ =
             self.vectors
                 .visit_vectors(nodes, &mut AlignedBuffer::default(), |index, vector| {
@@ -179,6 +179,21 @@ impl VectorSource for Table {
         for (index, &node) in nodes.iter().enumerate().skip(visited_count) {
             visit(index, self.read_vector(node, buffer));
         }
+    }
+
+    fn measure_vectors(
+        &self,
+        query: &ExactQuery,
+        nodes: &[NodeId],
+        _buffer: &mut Vec<u8>,
+        visit: &mut dyn FnMut(usize, f32),
+    ) {
+        let (buffer, mut visited_count) = (&mut AlignedBuffer::default(), 0);
+        let _ = (self.vectors).measure_vectors(query, nodes, buffer, |index, distance| {
+            visit(index, distance);
+            visited_count = index + 1;
+        });
+        (visited_count..nodes.len()).for_each(|index| visit(index, f32::INFINITY));
     }
 }
 

@@ -8,6 +8,7 @@ mod checksums;
 mod config;
 mod disk_rows;
 mod error;
+mod import;
 mod imported_slots;
 mod lazy_file;
 mod memory_rows;
@@ -20,7 +21,8 @@ mod write_buffer;
 
 pub use config::{MIN_DISK_VECTOR_BYTES, StorageConfig, WriteBarrier};
 pub use error::VectorError;
+pub use import::ChunkImport;
 pub use save::SaveControl;
-pub use table::{ChunkImport, VectorTable};
+pub use table::VectorTable;
 pub use vecgraft_disk::AlignedBuffer;
 pub use write_buffer::WriteFailure;

@@ -1,27 +1,27 @@
 //! Vectors in memory, with one dirty bit per file block.
 //!
 //! Nothing here takes a lock, so a read of a slot that is being reused may see a mix of two vectors.
-//! Writes and bulk copies, which overlap routinely, go through [`copy_shared_bytes`]. Only
-//! [`MemoryRows::get_row`] reads in place. "Unsafe code" in `docs/architecture.md` has the argument.
+//! Every access is atomic: through [`copy_shared_bytes`], or as a slice of `AtomicU8`.
 //!
 //! Invariant: a block's dirty bit is set after its bytes were written.
 #![allow(unsafe_code)]
 
-use parking_lot::Mutex;
 use std::ops::Range;
 use std::slice;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU64};
 use vecgraft_disk::BLOCK_BYTES;
 use vecgraft_memory::{AtomicTable, RowTable, append_shared_bytes, copy_shared_bytes};
+use vecgraft_model::NodeId;
 
+/// Bytes that a batched read prefetches ahead of the vector that it visits.
+const PREFETCH_BYTES: usize = 8 << 10;
 pub(crate) const BLOCKS_PER_WORD: usize = u64::BITS as usize;
 
 pub(crate) struct MemoryRows {
     rows: RowTable,
     dirty_words: AtomicTable<AtomicU64>,
     dirty_block_count: AtomicU64,
-    borrowed_ranges: Mutex<Vec<Range<usize>>>,
 }
 
 impl MemoryRows {
@@ -30,7 +30,6 @@ impl MemoryRows {
             rows: RowTable::new(vector_bytes),
             dirty_words: AtomicTable::new(1),
             dirty_block_count: AtomicU64::new(0),
-            borrowed_ranges: Mutex::default(),
         }
     }
 
@@ -48,12 +47,25 @@ impl MemoryRows {
 
     /// If the slot is reused meanwhile, the bytes are arbitrary, and no reply may depend on them.
     #[inline(always)]
-    pub fn get_row(&self, index: usize) -> &[u8] {
+    pub fn get_row(&self, index: usize) -> &[AtomicU8] {
+        let pointer = self.rows.get_row_pointer(index).cast();
         // SAFETY: `get_row_pointer` checks `index` and returns a row that is initialized and stays
-        // mapped while `self` is borrowed. It is not established that no `write_row` overlaps the
-        // borrow; see the module header.
-        unsafe {
-            slice::from_raw_parts(self.rows.get_row_pointer(index), self.rows.get_row_bytes())
+        // mapped while `self` is borrowed. Concurrent writes to it are atomic.
+        unsafe { slice::from_raw_parts(pointer, self.rows.get_row_bytes()) }
+    }
+
+    /// Calls `visit(index, row)` for each `slots[index]` in order, and prefetches the later ones.
+    #[inline]
+    pub fn visit_rows(&self, slots: &[NodeId], mut visit: impl FnMut(usize, &[AtomicU8])) {
+        let prefetch_distance = PREFETCH_BYTES.div_ceil(self.rows.get_row_bytes().max(512));
+        for slot in slots.iter().take(prefetch_distance) {
+            self.prefetch_row(slot.to_index());
+        }
+        for (index, slot) in slots.iter().enumerate() {
+            if let Some(later_slot) = slots.get(index + prefetch_distance) {
+                self.prefetch_row(later_slot.to_index());
+            }
+            visit(index, self.get_row(slot.to_index()));
         }
     }
 
@@ -79,19 +91,26 @@ impl MemoryRows {
         start.wrapping_add(offset % row_bytes)
     }
 
+    /// Overwrites the rows from `first_index` on, and marks nothing dirty. Panics unless `vectors`
+    /// fills whole rows of one contiguous group.
+    pub fn write_rows(&self, first_index: usize, vectors: &[u8]) {
+        let row_count = vectors.len() / self.rows.get_row_bytes();
+        let rows = self
+            .rows
+            .get_rows_pointer(first_index..first_index + row_count);
+        assert_eq!(vectors.len(), rows.len(), "vectors must fill whole rows");
+        // SAFETY: `get_rows_pointer` checks the rows, and the assertion the length. This type lends
+        // no `&[u8]` of its rows, so `vectors` is elsewhere.
+        unsafe { copy_shared_bytes(vectors.as_ptr(), rows.cast(), vectors.len()) };
+    }
+
     pub fn write_row(&self, index: usize, vector: &[u8]) {
         assert_eq!(
             vector.len(),
             self.rows.get_row_bytes(),
             "vector.len() must equal vector_bytes"
         );
-        let row = self.rows.get_row_pointer(index);
-        assert!(
-            row.addr().abs_diff(vector.as_ptr().addr()) >= vector.len(),
-            "vector must not overlap row {index}"
-        );
-        // SAFETY: `get_row_pointer` checks `index`, and the assertions check length and overlap.
-        unsafe { copy_shared_bytes(vector.as_ptr(), row, vector.len()) };
+        self.write_rows(index, vector);
         self.mark_rows_dirty(index..index + 1);
     }
 
@@ -111,27 +130,6 @@ impl MemoryRows {
                 block_index / BLOCKS_PER_WORD,
                 1 << (block_index % BLOCKS_PER_WORD),
             );
-        }
-    }
-
-    /// Panics unless `rows` lie in one contiguous group and overlap no other [`BorrowedRows`].
-    pub fn borrow_rows(&self, rows: Range<usize>) -> BorrowedRows<'_> {
-        let pointer = self.rows.get_rows_pointer(rows.clone());
-        let mut borrowed_ranges = self.borrowed_ranges.lock();
-        assert!(
-            borrowed_ranges
-                .iter()
-                .all(|other| other.end <= rows.start || rows.end <= other.start),
-            "slots {rows:?} overlap an import that is in progress"
-        );
-        borrowed_ranges.push(rows.clone());
-        BorrowedRows {
-            owner: self,
-            rows,
-            // SAFETY: `get_rows_pointer` checks that the rows are mapped and contiguous, and
-            // `borrowed_ranges` excludes a second mutable slice. A loader reads slots only after
-            // their import.
-            bytes: unsafe { &mut *pointer },
         }
     }
 
@@ -158,27 +156,5 @@ impl MemoryRows {
         self.dirty_block_count
             .fetch_sub(bits.count_ones().into(), Relaxed);
         bits
-    }
-}
-
-/// Exclusive write access to consecutive rows.
-pub(crate) struct BorrowedRows<'a> {
-    owner: &'a MemoryRows,
-    rows: Range<usize>,
-    bytes: &'a mut [u8],
-}
-
-impl BorrowedRows<'_> {
-    pub fn get_bytes_mut(&mut self) -> &mut [u8] {
-        self.bytes
-    }
-}
-
-impl Drop for BorrowedRows<'_> {
-    fn drop(&mut self) {
-        self.owner
-            .borrowed_ranges
-            .lock()
-            .retain(|other| *other != self.rows);
     }
 }

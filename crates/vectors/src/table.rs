@@ -5,7 +5,7 @@
 
 use crate::checksums::Checksums;
 use crate::disk_rows::DiskRows;
-use crate::memory_rows::{BorrowedRows, MemoryRows};
+use crate::memory_rows::MemoryRows;
 use crate::released_groups::ReleasedGroups;
 use crate::vector_file::FileLayout;
 use crate::{StorageConfig, VectorError, WriteFailure};
@@ -13,11 +13,10 @@ use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{AcqRel, Acquire};
-use vecgraft_disk::{AlignedBuffer, BlockFile};
+use vecgraft_disk::AlignedBuffer;
+use vecgraft_distance::ExactQuery;
+use vecgraft_memory::load_shared_bytes;
 use vecgraft_model::{NodeId, TableId};
-
-/// Bytes that a batched read prefetches ahead of the vector that it visits.
-const PREFETCH_BYTES: usize = 8 << 10;
 
 #[expect(
     clippy::large_enum_variant,
@@ -147,7 +146,7 @@ impl VectorTable {
     }
 
     /// Calls `visit(index, vector)` for each `slots[index]` in order, with memory prefetches or
-    /// disk reads overlapped. `vector` is aligned for its element type. Only disk mode uses `buffer`.
+    /// disk reads overlapped. `vector` is aligned for its element type.
     #[inline]
     pub fn visit_vectors(
         &self,
@@ -155,25 +154,35 @@ impl VectorTable {
         buffer: &mut AlignedBuffer,
         mut visit: impl FnMut(usize, &[u8]),
     ) -> Result<(), VectorError> {
+        let vector = buffer.get_bytes_mut(self.layout.vector_bytes);
         match &self.rows {
-            Rows::Memory(rows) => {
-                let prefetch_distance = PREFETCH_BYTES.div_ceil(self.layout.vector_bytes.max(512));
-                for slot in slots.iter().take(prefetch_distance) {
-                    rows.prefetch_row(slot.to_index());
-                }
-                for (index, slot) in slots.iter().enumerate() {
-                    if let Some(later_slot) = slots.get(index + prefetch_distance) {
-                        rows.prefetch_row(later_slot.to_index());
-                    }
-                    visit(index, rows.get_row(slot.to_index()));
-                }
-                Ok(())
-            }
-            Rows::Disk(rows) => {
-                let vector = buffer.get_bytes_mut(self.layout.vector_bytes);
-                rows.visit_vectors(&self.checksums, slots, vector, &mut visit)
-            }
+            Rows::Memory(rows) => rows.visit_rows(slots, |index, row| {
+                load_shared_bytes(row, vector);
+                visit(index, vector);
+            }),
+            Rows::Disk(rows) => rows.visit_vectors(&self.checksums, slots, vector, &mut visit)?,
         }
+        Ok(())
+    }
+
+    /// Calls `visit(index, distance)` for each `slots[index]` in order. Memory mode copies nothing.
+    #[inline]
+    pub fn measure_vectors(
+        &self,
+        query: &ExactQuery,
+        slots: &[NodeId],
+        buffer: &mut AlignedBuffer,
+        mut visit: impl FnMut(usize, f32),
+    ) -> Result<(), VectorError> {
+        let Rows::Memory(rows) = &self.rows else {
+            return self.visit_vectors(slots, buffer, |index, vector| {
+                visit(index, query.compute_distance(vector));
+            });
+        };
+        rows.visit_rows(slots, |index, row| {
+            visit(index, query.compute_shared_distance(row))
+        });
+        Ok(())
     }
 
     /// Starts loading a vector in memory mode. It does nothing in disk mode.
@@ -184,38 +193,37 @@ impl VectorTable {
         }
     }
 
-    /// Returns one vector: in place in memory mode, in `buffer` in disk mode.
-    #[inline]
+    /// Copies one vector to `buffer`.
     pub fn read_vector<'a>(
-        &'a self,
+        &self,
         slot: NodeId,
         buffer: &'a mut AlignedBuffer,
     ) -> Result<&'a [u8], VectorError> {
-        match &self.rows {
-            Rows::Memory(rows) => Ok(rows.get_row(slot.to_index())),
-            Rows::Disk(rows) => {
-                let vector = buffer.get_bytes_mut(self.layout.vector_bytes);
-                rows.visit_vectors(&self.checksums, &[slot], vector, &mut |_, _| {})?;
-                Ok(vector)
-            }
-        }
+        let vector = buffer.get_bytes_mut(self.layout.vector_bytes);
+        self.copy_vector(slot, vector)?;
+        Ok(vector)
     }
 
     /// Like [`Self::read_vector`], for a caller that checks [`Self::get_damage`] afterwards. A failed
     /// read returns zeros.
     #[inline]
-    pub fn read_vector_or_zeros<'a>(&'a self, slot: NodeId, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    pub fn read_vector_or_zeros<'a>(&self, slot: NodeId, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        buffer.resize(self.layout.vector_bytes, 0);
+        if self.copy_vector(slot, buffer).is_err() {
+            buffer.fill(0);
+        }
+        buffer
+    }
+
+    #[inline]
+    fn copy_vector(&self, slot: NodeId, vector: &mut [u8]) -> Result<(), VectorError> {
         match &self.rows {
-            Rows::Memory(rows) => rows.get_row(slot.to_index()),
+            Rows::Memory(rows) => load_shared_bytes(rows.get_row(slot.to_index()), vector),
             Rows::Disk(rows) => {
-                buffer.resize(self.layout.vector_bytes, 0);
-                let result = rows.visit_vectors(&self.checksums, &[slot], buffer, &mut |_, _| {});
-                if result.is_err() {
-                    buffer.fill(0);
-                }
-                buffer
+                rows.visit_vectors(&self.checksums, &[slot], vector, &mut |_, _| {})?
             }
         }
+        Ok(())
     }
 
     /// Copies consecutive slots to `buffer`. A slot that is written meanwhile is torn. `slots` must
@@ -253,34 +261,6 @@ impl VectorTable {
         Ok(())
     }
 
-    /// Starts overwriting consecutive slots of a table that is being loaded. The bytes land in their
-    /// final memory, or in `buffer` in disk mode, which is fastest if they start at a multiple of
-    /// 4,096 bytes. `slots` must be non-empty, must not cross a multiple of 65,536, and must not
-    /// overlap an import in progress. Slots of an abandoned import must be imported again.
-    pub fn begin_import<'a>(
-        &'a self,
-        slots: Range<u32>,
-        buffer: &'a mut AlignedBuffer,
-    ) -> ChunkImport<'a> {
-        self.reserve_slots(slots.end);
-        let group_starts = (slots.clone()).step_by(self.get_group_slot_count() as usize);
-        group_starts.for_each(|slot| self.mark_used(NodeId(slot)));
-        let destination = match &self.rows {
-            Rows::Memory(rows) => {
-                Destination::Rows(rows.borrow_rows(slots.start as usize..slots.end as usize))
-            }
-            Rows::Disk(_) => {
-                Destination::Buffer(buffer.get_bytes_mut(slots.len() * self.layout.vector_bytes))
-            }
-        };
-        ChunkImport {
-            table: self,
-            first_slot: NodeId(slots.start),
-            destination,
-            is_in_file: false,
-        }
-    }
-
     /// Returns why the last flush to the file failed, as it does on a full disk.
     pub fn get_write_failure(&self) -> Option<WriteFailure> {
         match &self.rows {
@@ -295,73 +275,5 @@ impl VectorTable {
             Rows::Memory(_) => None,
             Rows::Disk(rows) => rows.get_damage(),
         }
-    }
-}
-
-enum Destination<'a> {
-    Rows(BorrowedRows<'a>),
-    Buffer(&'a mut [u8]),
-}
-
-/// Consecutive slots that are being overwritten. Fill the bytes, then call [`Self::finish`].
-pub struct ChunkImport<'a> {
-    table: &'a VectorTable,
-    first_slot: NodeId,
-    destination: Destination<'a>,
-    is_in_file: bool,
-}
-
-impl ChunkImport<'_> {
-    pub fn get_bytes_mut(&mut self) -> &mut [u8] {
-        match &mut self.destination {
-            Destination::Rows(rows) => rows.get_bytes_mut(),
-            Destination::Buffer(bytes) => bytes,
-        }
-    }
-
-    /// Fills the bytes from `file`, which [`VectorTable::adopt_file`] returned for this table.
-    pub fn read_saved_bytes(&mut self, file: &BlockFile) -> Result<(), VectorError> {
-        let offset = self.table.layout.get_slot_offset(self.first_slot.0);
-        self.is_in_file = true;
-        Ok(file.read_uncached(self.get_bytes_mut(), offset)?)
-    }
-
-    /// Stores the vectors and their checksums. It calls `visit(first_slot, vectors)` for runs of
-    /// whole vectors that are still in the CPU cache, so that the caller can compute their codes.
-    pub fn finish(mut self, mut visit: impl FnMut(NodeId, &[u8])) -> Result<(), VectorError> {
-        const RUN_BYTES: usize = 128 << 10;
-        let (table, mut slot, is_in_file) = (self.table, self.first_slot, self.is_in_file);
-        let vector_bytes = table.layout.vector_bytes;
-        let bytes = &*self.get_bytes_mut();
-        let zero_runs = table.list_zero_runs(slot, bytes);
-        if let (Rows::Disk(rows), false) = (&table.rows, is_in_file) {
-            let file = rows.buffer.file.allocate_slots(table.get_slot_count())?;
-            file.write_uncached(bytes, table.layout.get_slot_offset(slot.0))?;
-            for run in &zero_runs {
-                let offset = table.layout.get_slot_offset(run.start);
-                file.punch_hole(offset, run.len() * vector_bytes)?;
-            }
-        }
-        let run_slot_count = RUN_BYTES.div_ceil(vector_bytes);
-        for run in bytes.chunks(run_slot_count * vector_bytes) {
-            table.checksums.set_checksums(
-                slot,
-                run.chunks(vector_bytes)
-                    .map(|vector| table.checksums.compute_checksum(vector)),
-            );
-            if let Rows::Disk(rows) = &table.rows {
-                rows.imports.record_vectors(slot, run.chunks(vector_bytes));
-            }
-            visit(slot, run);
-            slot.0 += (run.len() / vector_bytes) as u32;
-        }
-        drop(self);
-        for run in zero_runs {
-            if let Rows::Memory(rows) = &table.rows {
-                rows.clear_rows(run.start as usize..run.end as usize);
-            }
-            table.mark_released(run);
-        }
-        Ok(())
     }
 }

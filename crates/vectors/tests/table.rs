@@ -173,16 +173,6 @@ fn give_an_imported_copy_the_same_digest_and_a_permutation_another() {
 }
 
 #[test]
-#[should_panic(expected = "overlap an import that is in progress")]
-fn panic_on_overlapping_imports() {
-    let table = VectorTable::new(&StorageConfig::Memory, TABLE_ID, 8);
-    let mut buffers = [AlignedBuffer::default(), AlignedBuffer::default()];
-    let [first_buffer, second_buffer] = &mut buffers;
-    let _import = table.begin_import(0..10, first_buffer);
-    table.begin_import(9..12, second_buffer);
-}
-
-#[test]
 fn restore_a_saved_file_or_a_copy_in_either_mode() {
     let directory = TempDir::new().unwrap();
     for source_config in list_configs(&directory) {

@@ -2,8 +2,8 @@
 #![allow(unsafe_code)]
 
 use super::{
-    BLOCK_CODE_COUNT, BlockLine, GROUP_SIZE, InputQuad, KernelTask, Kernels, LINE_COMPONENT_COUNT,
-    LineDots, LineWeights, MatrixBlock,
+    AtomicLine, BLOCK_CODE_COUNT, BlockLine, GROUP_SIZE, InputQuad, KernelTask, Kernels,
+    LINE_COMPONENT_COUNT, LineDots, LineWeights, MatrixBlock, SharedLine,
 };
 use crate::CodeLine;
 use std::arch::asm;
@@ -35,18 +35,24 @@ impl Avx2 {
 
 #[inline]
 #[target_feature(enable = "avx2")]
-fn load_line(line: &CodeLine) -> [__m256i; 2] {
+fn load_line(line: &impl AtomicLine) -> [__m256i; 2] {
     let (low, high);
-    // SAFETY: The instructions read the 64 aligned bytes of `line`, and act as relaxed atomic loads
-    // of its words.
+    // SAFETY: The instructions read the 64 bytes of `line`, and act as relaxed atomic loads
+    // of them.
     unsafe {
-        asm!("vmovdqa {0}, [{2}]", "vmovdqa {1}, [{2} + 32]", out(ymm_reg) low, out(ymm_reg) high,
+        asm!("vmovdqu {0}, [{2}]", "vmovdqu {1}, [{2} + 32]", out(ymm_reg) low, out(ymm_reg) high,
             in(reg) line, options(pure, readonly, nostack, preserves_flags));
     }
     [low, high]
 }
 
 impl Kernels for Avx2 {
+    #[inline(always)]
+    fn load_shared_line(self, line: &SharedLine) -> [u8; 64] {
+        // SAFETY: `self` proves CPU support.
+        bytemuck::cast(unsafe { load_line(line) })
+    }
+
     #[inline(always)]
     fn find_lanes_below(self, values: &[f32; GROUP_SIZE], bound: f32) -> u16 {
         let [low, high]: [__m256; 2] = bytemuck::cast(*values);

@@ -2,8 +2,8 @@
 #![allow(unsafe_code)]
 
 use super::{
-    BLOCK_CODE_COUNT, BlockLine, GROUP_SIZE, InputQuad, KernelTask, Kernels, KeyBlock,
-    LINE_COMPONENT_COUNT, LineDots, LineWeights, MatrixBlock,
+    AtomicLine, BLOCK_CODE_COUNT, BlockLine, GROUP_SIZE, InputQuad, KernelTask, Kernels, KeyBlock,
+    LINE_COMPONENT_COUNT, LineDots, LineWeights, MatrixBlock, SharedLine,
 };
 use crate::CodeLine;
 use std::arch::asm;
@@ -38,18 +38,24 @@ impl Avx512 {
 
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn load_line(line: &CodeLine) -> __m512i {
+fn load_line(line: &impl AtomicLine) -> __m512i {
     let bytes;
-    // SAFETY: The instruction reads the 64 aligned bytes of `line`, and acts as relaxed atomic loads
-    // of its words.
+    // SAFETY: The instruction reads the 64 bytes of `line`, and acts as relaxed atomic loads
+    // of them.
     unsafe {
-        asm!("vmovdqa64 {}, [{}]", out(zmm_reg) bytes, in(reg) line,
+        asm!("vmovdqu64 {}, [{}]", out(zmm_reg) bytes, in(reg) line,
             options(pure, readonly, nostack, preserves_flags));
     }
     bytes
 }
 
 impl Kernels for Avx512 {
+    #[inline(always)]
+    fn load_shared_line(self, line: &SharedLine) -> [u8; 64] {
+        // SAFETY: `self` proves CPU support.
+        bytemuck::cast(unsafe { load_line(line) })
+    }
+
     #[inline(always)]
     fn insert_keys(self, blocks: &mut [KeyBlock], key_count: usize, new_keys: &[u64]) {
         /// Beyond this, rewriting every block is slower than a binary search and a move.

@@ -12,6 +12,7 @@ mod scalar;
 
 use crate::CodeLine;
 use std::sync::LazyLock;
+use std::sync::atomic::AtomicU8;
 
 /// Names the best instruction set to use: `avx512`, `avx2`, `neon` or `scalar`. For measurements.
 const LIMIT_VARIABLE: &str = "VECGRAFT_INSTRUCTION_SET";
@@ -63,7 +64,23 @@ pub struct MatrixBlock(pub [[i8; 4]; LINE_COMPONENT_COUNT]);
 #[repr(C, align(64))]
 pub struct KeyBlock(pub [u64; 8]);
 
+/// 64 bytes, of any alignment, that another thread may be writing.
+pub type SharedLine = [AtomicU8; 64];
+
+/// A type that consists of 64 atomic bytes or of atomic words with as many.
+trait AtomicLine {}
+impl AtomicLine for CodeLine {}
+impl AtomicLine for SharedLine {}
+
 pub trait Kernels: Copy {
+    /// Has the effect of a relaxed load of each byte.
+    #[inline(always)]
+    fn load_shared_line(self, line: &SharedLine) -> [u8; 64] {
+        let mut bytes = [0; 64];
+        vecgraft_memory::load_shared_bytes(line, &mut bytes);
+        bytes
+    }
+
     /// Inserts `new_keys` among the first `key_count` keys of `blocks`, which are sorted. Panics if
     /// `blocks` has no room for them.
     #[inline(always)]

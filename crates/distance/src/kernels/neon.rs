@@ -2,7 +2,8 @@
 #![allow(unsafe_code)]
 
 use super::{
-    GROUP_SIZE, InputQuad, Kernels, LINE_COMPONENT_COUNT, LineDots, LineWeights, MatrixBlock,
+    AtomicLine, GROUP_SIZE, InputQuad, Kernels, LINE_COMPONENT_COUNT, LineDots, LineWeights,
+    MatrixBlock, SharedLine,
 };
 use crate::CodeLine;
 use std::arch::aarch64::*;
@@ -12,10 +13,10 @@ use std::arch::asm;
 pub struct Neon;
 
 #[inline(always)]
-fn load_line(line: &CodeLine) -> [uint8x16_t; 4] {
+fn load_line(line: &impl AtomicLine) -> [uint8x16_t; 4] {
     let (first, second, third, fourth);
-    // SAFETY: The instructions read the 64 aligned bytes of `line`, and act as relaxed atomic loads
-    // of its words.
+    // SAFETY: The instructions read the 64 bytes of `line`, and act as relaxed atomic loads
+    // of them.
     unsafe {
         asm!("ldp {0:q}, {1:q}, [{4}]", "ldp {2:q}, {3:q}, [{4}, #32]", out(vreg) first,
             out(vreg) second, out(vreg) third, out(vreg) fourth, in(reg) line,
@@ -25,6 +26,11 @@ fn load_line(line: &CodeLine) -> [uint8x16_t; 4] {
 }
 
 impl Kernels for Neon {
+    #[inline(always)]
+    fn load_shared_line(self, line: &SharedLine) -> [u8; 64] {
+        bytemuck::cast(load_line(line))
+    }
+
     #[inline(always)]
     fn compute_line_dots<'a>(
         self,

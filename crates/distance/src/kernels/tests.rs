@@ -41,7 +41,12 @@ fn generate_vector(format: VectorFormat, offset: f32, rng: &mut SmallRng) -> Vec
 fn compute_distance(metric: Metric, format: VectorFormat, left: &[u8], right: &[u8]) -> f32 {
     let mut query = ExactQuery::default();
     query.set_vector(metric, format, left);
-    query.compute_distance(right)
+    let distance = query.compute_distance(right);
+    // The leading byte makes the vector unaligned.
+    let shared_bytes: Vec<_> = [0].iter().chain(right).map(|&byte| byte.into()).collect();
+    let shared_distance = query.compute_shared_distance(&shared_bytes[1..]);
+    assert_eq!(shared_distance.to_bits(), distance.to_bits());
+    distance
 }
 
 fn compute_reference_distance(

@@ -112,8 +112,8 @@ impl Probe for ExactProbe<'_> {
         distances.resize(nodes.len(), f32::INFINITY);
         *read_count += used_nodes.len();
         self.vectors
-            .visit_vectors(used_nodes, buffer, &mut |index, vector| {
-                distances[indexes[index]] = query.compute_distance(vector);
+            .measure_vectors(query, used_nodes, buffer, &mut |index, distance| {
+                distances[indexes[index]] = distance;
             });
     }
 }

@@ -93,16 +93,12 @@ impl SearchContext {
         table: &Table,
         mut visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
-        Ok(table.vectors.visit_vectors(
-            &self.node_ids,
-            &mut self.vector_buffer,
-            |index, vector| {
-                visit(Neighbor {
-                    node: self.node_ids[index],
-                    distance: self.exact_query.compute_distance(vector),
-                });
-            },
-        )?)
+        let (query, buffer) = (&self.exact_query, &mut self.vector_buffer);
+        (table.vectors).measure_vectors(query, &self.node_ids, buffer, |index, distance| {
+            let node = self.node_ids[index];
+            visit(Neighbor { node, distance });
+        })?;
+        Ok(())
     }
 
     /// Calls `visit` with the distance to every node that a document refers to.

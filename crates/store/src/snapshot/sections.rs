@@ -5,17 +5,13 @@ use crate::table::Table;
 use std::cell::RefCell;
 use std::ops::Range;
 use vecgraft_graph::Graph;
+use vecgraft_model::NodeId;
 use vecgraft_vectors::{AlignedBuffer, ChunkImport, VectorError};
 
 pub(super) const LABEL_BYTES: usize = size_of::<u64>();
 
-/// Vectors are copied to memory in runs of this size, which stay in the L2 cache for their checksums
-/// and codes.
-const IMPORT_RUN_BYTES: usize = 128 << 10;
-
 thread_local! {
-    /// Used in disk mode only.
-    static DISK_BUFFER: RefCell<AlignedBuffer> = RefCell::default();
+    static IMPORT_BUFFER: RefCell<AlignedBuffer> = RefCell::default();
 }
 
 /// Appends the labels, links or vectors of `slots`. Appends nothing for links without a `graph`.
@@ -37,7 +33,7 @@ pub(super) fn export_table_chunk(
                 .ok_or(SnapshotError::UnknownChunk(chunk_id))?;
             graph.export_rows(slots, output);
         }
-        (ChunkId::Vectors { .. }, _) => DISK_BUFFER
+        (ChunkId::Vectors { .. }, _) => IMPORT_BUFFER
             .with_borrow_mut(|buffer| table.vectors.append_chunk(slots, buffer, output))?,
         (ChunkId::Links { .. } | ChunkId::Documents { .. }, _) => {}
     }
@@ -58,7 +54,7 @@ pub(super) fn import_vectors(
     slots: Range<u32>,
     fill: impl FnOnce(&mut ChunkImport) -> Result<(), VectorError>,
 ) -> Result<(), VectorError> {
-    DISK_BUFFER.with_borrow_mut(|buffer| {
+    IMPORT_BUFFER.with_borrow_mut(|buffer| {
         let mut import = table.vectors.begin_import(slots, buffer);
         fill(&mut import)?;
         import.finish(|first_node, vectors| {
@@ -74,22 +70,11 @@ pub(super) fn import_vector_bytes(
     slots: Range<u32>,
     bytes: &[u8],
 ) -> Result<(), VectorError> {
-    let vector_bytes = table.vectors.get_vector_bytes();
-    let run_slot_count = match table.vectors.is_resident() {
-        // Only a group that lies within one run is released if it is zero.
-        true => (IMPORT_RUN_BYTES.div_ceil(vector_bytes))
-            .next_multiple_of(table.vectors.get_group_slot_count() as usize),
-        false => slots.len(),
-    };
-    let runs = bytes.chunks(run_slot_count * vector_bytes);
-    for (start, run) in slots.step_by(run_slot_count).zip(runs) {
-        let run_slots = start..start + (run.len() / vector_bytes) as u32;
-        import_vectors(table, graph, run_slots, |import| {
-            import.get_bytes_mut().copy_from_slice(run);
-            Ok(())
-        })?;
-    }
-    Ok(())
+    IMPORT_BUFFER.with_borrow_mut(|buffer| {
+        (table.vectors).import_vectors(NodeId(slots.start), bytes, buffer, |first_node, vectors| {
+            graph.inspect(|graph| graph.set_codes(first_node, vectors));
+        })
+    })
 }
 
 pub(super) fn check_byte_count(bytes: &[u8], expected_count: usize) -> Result<(), String> {
