@@ -17,6 +17,9 @@ const UNMEASURED_LEVEL_MARGIN: usize = 3;
 const GROUP_SIZES: [usize; 2] = [32, 128];
 /// A group may miss this many times more neighbors than the mean: recall 0.95 for a target of 0.97.
 const GROUP_MISS_RATIO: f64 = 5.0 / 3.0;
+/// Groups of stored vectors are judged this many levels higher. Hiding a vector's node also hides the
+/// paths through it, which costs about as much recall as one level.
+const HIDDEN_NODE_LEVEL_COST: usize = 1;
 /// Standard errors by which a group may fall short at the current level. There are about 100 groups,
 /// so some do by chance.
 const GROUP_TOLERANCE: f64 = 2.0;
@@ -99,7 +102,7 @@ impl Evidence {
     /// Returns whether no group is more than `tolerance` standard errors below its target.
     fn do_groups_pass(&self, level: usize, tolerance: f64) -> bool {
         let group_target = compute_group_target(self.target_recall);
-        let do_runs_pass = |measurements: &[Measurement]| {
+        let do_runs_pass = |measurements: &[Measurement], level| {
             let mut groups =
                 (GROUP_SIZES.iter()).flat_map(|&size| measurements.rchunks_exact(size));
             groups.all(|group| {
@@ -107,11 +110,14 @@ impl Evidence {
                 mean + tolerance * standard_error >= group_target
             })
         };
-        [&self.stored, &self.queries].iter().all(|by_time| {
-            let mut by_distance = by_time.to_vec();
-            by_distance.sort_by(|left, right| left.distance.total_cmp(&right.distance));
-            do_runs_pass(by_time) && do_runs_pass(&by_distance)
-        })
+        let stored_level = (level + HIDDEN_NODE_LEVEL_COST).min(EXACT_LEVEL);
+        [(&self.stored, stored_level), (&self.queries, level)]
+            .into_iter()
+            .all(|(by_time, level)| {
+                let mut by_distance = by_time.to_vec();
+                by_distance.sort_by(|left, right| left.distance.total_cmp(&right.distance));
+                do_runs_pass(by_time, level) && do_runs_pass(&by_distance, level)
+            })
     }
 }
 
@@ -146,13 +152,9 @@ mod tests {
         vec![measurement; count]
     }
 
-    /// `current` is a level and its query count. Returns the level afterward.
-    fn select_level(
-        current: Option<(usize, u16)>,
-        stored: &[Measurement],
-        queries: &[Measurement],
-    ) -> Option<usize> {
-        let mut model = EffortModel {
+    /// `current` is a level and its query count.
+    fn create_model(current: Option<(usize, u16)>) -> EffortModel {
+        EffortModel {
             calibration: current.map(|(level, query_count)| Calibration {
                 table_id: TableId(0),
                 level: level as u8,
@@ -160,14 +162,26 @@ mod tests {
                 query_count,
             }),
             is_from_other_graph: false,
-        };
-        let evidence = Evidence {
+        }
+    }
+
+    fn create_evidence(stored: &[Measurement], queries: &[Measurement]) -> Evidence {
+        Evidence {
             table_id: TableId(0),
             target_recall: TARGET_RECALL,
             stored: stored.to_vec(),
             queries: queries.to_vec(),
             precedes_mass_delete: false,
-        };
+        }
+    }
+
+    /// Returns the level after one selection, and checks that a second one changes nothing.
+    fn select_level(
+        current: Option<(usize, u16)>,
+        stored: &[Measurement],
+        queries: &[Measurement],
+    ) -> Option<usize> {
+        let (mut model, evidence) = (create_model(current), create_evidence(stored, queries));
         model.calibration = evidence.select_calibration(&model).or(model.calibration);
         assert_eq!(evidence.select_calibration(&model), None);
         model.get_level(TARGET_RECALL)
@@ -211,8 +225,41 @@ mod tests {
         with_recent.extend(create_measurements(24, 9, 0.0));
         let current = Some((get_min_level(TARGET_RECALL), 1000));
         assert_eq!(select_level(current, &easy, &with_distant), Some(9));
-        assert_eq!(select_level(current, &with_distant, &easy), Some(9));
+        assert_eq!(
+            select_level(current, &with_distant, &easy),
+            Some(9 - HIDDEN_NODE_LEVEL_COST)
+        );
         assert_eq!(select_level(current, &easy, &with_recent), Some(9));
+    }
+
+    #[test]
+    fn raise_the_level_until_a_mass_delete_is_measured() {
+        let easy = create_measurements(512, 0, 0.0);
+        let min_level = get_min_level(TARGET_RECALL);
+        let evidence = Evidence {
+            precedes_mass_delete: true,
+            ..create_evidence(&easy, &easy)
+        };
+        let raised_level = min_level + UNMEASURED_LEVEL_MARGIN;
+        for (level, expected_level) in [(min_level, raised_level), (12, 12)] {
+            let calibration = evidence.select_calibration(&create_model(Some((level, 512))));
+            assert_eq!(usize::from(calibration.unwrap().level), expected_level);
+        }
+    }
+
+    #[test]
+    fn follow_the_primary_on_a_rebuilt_graph_unless_measurements_contradict_it() {
+        let model = EffortModel {
+            is_from_other_graph: true,
+            ..create_model(Some((7, 512)))
+        };
+        let [easy, hard] = [0, 9].map(|level| create_measurements(200, level, 0.0));
+        assert_eq!(
+            create_evidence(&easy, &easy).select_calibration(&model),
+            None
+        );
+        let calibration = create_evidence(&easy, &hard).select_calibration(&model);
+        assert_eq!(calibration.unwrap().level, 9);
     }
 
     #[test]
