@@ -48,9 +48,15 @@ links. Recall for the groups of 12:
 I took 8 and not 4, because on hard data a narrow beam fills the pinned words with links that no real
 search needs. For the same reason a link displaces another only if a beam of 32 misses its target too.
 
+With the final code and the default effort, 30,000 sampled vectors of each whole real set (250,000 × 768 and
+500,000 × 384) were all found once idle, and again after 70% were deleted. Right after the load, 2 of them were
+missed at 384 dimensions.
+
 The queue is local to the node that plans. A cursor in the header would survive a failover, but then
 every audit step would be a record, and one write on an idle primary would cost three commits. Instead
 a new primary audits up to 2^20 slots. In a larger graph the rest follows with later writes.
+The first version counted an audit as finished once its queue was empty, while its last links were still
+being committed. A test that compares link digests after `background_work` has become 0 caught that.
 
 ## Long vectors
 
@@ -86,7 +92,8 @@ was not measurable there. Audits run beside the commit, like prepared repairs.
 | The same for rank 48 | 0.750, 2,570 | 0.750, 2,571 |
 
 An `IP` field with uneven norms measures 512 more codes for each search, and runs a second beam of half
-the width, estimated at 1,000 distances by default. Its plans read up to four more vectors.
+the width, estimated at 1,000 distances by default. Its plans read up to four more vectors. Through the
+socket, 100 long vectors among 200,000 raise a replica's CPU for a search from 37 to 88 µs.
 
 ## What is not the graph's fault
 
