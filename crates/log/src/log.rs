@@ -6,10 +6,11 @@ use crate::{FsyncMode, Lease, LogBounds, LogEntry, LogError, LogOptions, LogUsag
 use parking_lot::{Condvar, Mutex};
 use std::path::Path;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::time::Duration;
 use tokio::sync::watch;
 use vecgraft_model::LogIndex;
+use vecgraft_threads::{ThreadRole, roles};
 
 /// Dropping the log closes it.
 pub struct Log {
@@ -42,17 +43,14 @@ impl Log {
             shared,
             threads: Mutex::default(),
         };
-        log.spawn_thread("log-writer", Shared::run_writer)?;
-        log.spawn_thread("log-maintenance", Shared::run_maintenance)?;
+        log.spawn_thread(roles::LOG_WRITER, Shared::run_writer)?;
+        log.spawn_thread(roles::LOG_MAINTENANCE, Shared::run_maintenance)?;
         Ok(Arc::new(log))
     }
 
-    fn spawn_thread(&self, name: &str, run: fn(&Shared)) -> Result<(), LogError> {
+    fn spawn_thread(&self, role: ThreadRole, run: fn(&Shared)) -> Result<(), LogError> {
         let shared = self.shared.clone();
-        let thread = thread::Builder::new()
-            .name(name.to_owned())
-            .spawn(move || run(&shared))?;
-        self.threads.lock().push(thread);
+        self.threads.lock().push(role.spawn(move || run(&shared))?);
         Ok(())
     }
 

@@ -93,8 +93,7 @@ fn populate_in_background(mapping: Arc<MmapRaw>, offsets: Range<usize>) {
             let _ = mapping.advise_range(Advice::PopulateWrite, start, byte_count);
         }
     };
-    let builder = std::thread::Builder::new().name("prefault".into());
-    let _ = builder.spawn(populate);
+    let _ = vecgraft_threads::roles::PREFAULT.spawn(populate);
 }
 
 #[cfg(test)]

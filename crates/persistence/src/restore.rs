@@ -16,9 +16,8 @@ use std::time::Instant;
 use vecgraft_disk::{AlignedBuffer, BlockFile};
 use vecgraft_model::{SyncProgress, TableId};
 use vecgraft_store::{ChunkId, LoadedStore, Loader, LoaderOptions, StoreOptions};
+use vecgraft_threads::roles::RESTORE;
 
-/// Threads beyond the core count, so that the disk stays busy while every core decodes.
-const EXTRA_THREAD_COUNT: usize = 8;
 const PROGRESS_CHUNK_INTERVAL: usize = 64;
 
 enum ChunkSource<'a> {
@@ -70,14 +69,9 @@ pub(crate) fn restore_checkpoint(
             }
         }
     };
-    let thread_count = thread::available_parallelism()?.get() + EXTRA_THREAD_COUNT;
+    let thread_count = RESTORE.get_thread_count().min(chunks.len());
     thread::scope(|scope| {
-        (0..thread_count.min(chunks.len())).try_for_each(|_| {
-            thread::Builder::new()
-                .name("restore".to_owned())
-                .spawn_scoped(scope, load_chunks)
-                .map(drop)
-        })
+        (0..thread_count).try_for_each(|_| RESTORE.spawn_scoped(scope, load_chunks).map(drop))
     })?;
     if let Some(error) = data_error.into_inner() {
         return Err(error);

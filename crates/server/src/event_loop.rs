@@ -2,7 +2,7 @@
 
 use crate::metrics::LoopMetrics;
 use std::io;
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Handle;
 
 pub struct EventLoop {
     pub runtime: Handle,
@@ -11,14 +11,9 @@ pub struct EventLoop {
 
 impl EventLoop {
     /// Starts a thread that runs until the process exits.
-    pub fn start(loop_index: usize) -> io::Result<Self> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        let handle = runtime.handle().clone();
-        std::thread::Builder::new()
-            .name(format!("client-{loop_index}"))
-            .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    pub fn start() -> io::Result<Self> {
         Ok(Self {
-            runtime: handle,
+            runtime: vecgraft_threads::roles::CLIENT.spawn_task(std::future::pending())?,
             metrics: LoopMetrics::default(),
         })
     }

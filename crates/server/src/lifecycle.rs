@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use tracing_subscriber::EnvFilter;
 use vecgraft_cluster::Node;
 use vecgraft_model::NodeRole;
+use vecgraft_threads::roles::READ_POOL;
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,11 +30,7 @@ const SEARCH_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 pub fn run_server(options: ServerOptions) -> anyhow::Result<()> {
     install_log_subscriber(&options)?;
     let settings = Settings::resolve(&options)?;
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .thread_name("read-pool")
-        .max_blocking_threads(settings.pool_thread_count)
-        .build()?;
+    let runtime = READ_POOL.create_blocking_runtime(settings.pool_thread_count)?;
     let result = runtime.block_on(serve_until_shutdown(&options, settings));
     runtime.shutdown_background();
     result
@@ -86,7 +83,7 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
         start_time: Instant::now(),
         clients: ClientRegistry::new(thread_count, settings.max_client_memory_bytes),
         event_loops: (0..thread_count)
-            .map(EventLoop::start)
+            .map(|_| EventLoop::start())
             .collect::<Result<_, _>>()?,
         sentinel_events: Default::default(),
         demotion: Default::default(),

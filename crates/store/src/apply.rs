@@ -14,13 +14,14 @@ use crate::keyspace::{DocumentId, KeyLocation, Keyspace};
 use crate::local_links::PendingLinks;
 use crate::record::{Record, TableChange, compute_record_hash};
 use crate::record_check::{check_documents, check_structure, compare_digest};
-use crate::store::{GraphMode, State, Store, drop_in_background};
+use crate::store::{GraphMode, State, Store};
 use crate::table::{Table, find_table};
 use rayon::prelude::*;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use vecgraft_graph::GraphError;
 use vecgraft_model::LogIndex;
+use vecgraft_threads::drop_in_background;
 use vecgraft_vectors::{StorageConfig, VectorError};
 
 /// Vectors of fewer bytes are written on the calling thread, where they cost less than a handoff.

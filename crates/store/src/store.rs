@@ -179,11 +179,3 @@ impl Store {
         self.state.read().catalog.graph_epoch
     }
 }
-
-/// Frees a large value on another thread, so that neither readers nor the stream wait for it.
-pub(crate) fn drop_in_background(value: impl Send + 'static) {
-    // If no thread can be started, the closure and its value are dropped on this one.
-    let _ = std::thread::Builder::new()
-        .name("store-drop".into())
-        .spawn(move || drop(value));
-}

@@ -4,7 +4,6 @@
 //! Invariant: a loaded vector or link chunk is never requested again, whichever nodes fail.
 
 use crate::connection_budget::ConnectionBudget;
-use crate::connection_thread::{lower_thread_priority, spawn_connection_thread};
 use crate::protocol::{JoinRequest, RECEIVE_TIMEOUT, SourceRole};
 use crate::round::{ChunkSink, Round, Source};
 use crate::transfer::JoinedSession;
@@ -16,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use vecgraft_model::NodeAddress;
 use vecgraft_store::{LoadedStore, Manifest};
+use vecgraft_threads::roles;
 use vecgraft_transport::PeerConnection;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -96,7 +96,7 @@ impl Fetch {
 
     pub(crate) async fn fill_sink(mut self) -> Result<ChunkSink, TransferError> {
         let (mut last_loaded_bytes, mut stall_duration) = (0, Duration::ZERO);
-        let mut budget = ConnectionBudget::new(self.transfer.core_count);
+        let mut budget = ConnectionBudget::new(vecgraft_threads::get_core_count());
         let mut last_log_time = Instant::now();
         while !self.round.schedule.lock().is_complete() {
             if let Some(error) = self.round.load_error.lock().take() {
@@ -168,9 +168,7 @@ impl Fetch {
                 && source.retry_time <= Instant::now()
             {
                 let (round, transport) = (self.round.clone(), self.transfer.transport.clone());
-                spawn_connection_thread("transfer-fetch", async move {
-                    // The machine may also run a primary, or this node may be serving.
-                    lower_thread_priority();
+                roles::TRANSFER_FETCH.spawn_task(async move {
                     run_worker(&round, &transport, source_index).await;
                 })?;
                 source.connection_count += 1;

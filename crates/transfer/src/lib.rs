@@ -12,7 +12,6 @@
 mod adoption;
 mod buffer_pool;
 mod connection_budget;
-mod connection_thread;
 mod delay_probe;
 mod error;
 mod fetch;

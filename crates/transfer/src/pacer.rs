@@ -6,7 +6,6 @@
 //! A period's round trip is the least one to any receiver: a queue on the donor's link delays them
 //! all, and a queue at a receiver or a late thread only some.
 
-use crate::connection_thread::spawn_connection_thread;
 use crate::delay_probe::DelayProbes;
 use crate::rate_controller::{INITIAL_RATE, LinkPeriod, RateController};
 use parking_lot::Mutex;
@@ -16,6 +15,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 use vecgraft_model::NodeAddress;
+use vecgraft_threads::roles;
 use vecgraft_transport::{SocketControl, Transport};
 
 /// The timer adds about a millisecond.
@@ -64,13 +64,13 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    /// Starts a thread with the caller's priority, which ends after the pacer is dropped.
+    /// Starts a thread that ends after the pacer is dropped.
     pub fn start(transport: Arc<Transport>) -> io::Result<Self> {
         let sockets = Arc::<Mutex<Vec<PacedSocket>>>::default();
         let (wake_sender, mut wake_receiver) = mpsc::channel(1);
         let socket_rate = Arc::<AtomicU64>::default();
         let (thread_sockets, thread_rate) = (sockets.clone(), socket_rate.clone());
-        spawn_connection_thread("transfer-pacer", async move {
+        roles::TRANSFER_PACER.spawn_task(async move {
             while wake_receiver.recv().await.is_some() {
                 let probes = DelayProbes::new(transport.clone());
                 control_rate(&thread_sockets, &thread_rate, probes).await;

@@ -3,7 +3,6 @@
 //! Invariant: no lock and no reference to a store is held while bytes are sent, so a stalled
 //! receiver costs one thread and one chunk buffer, and only until the send timeout.
 
-use crate::connection_thread::lower_thread_priority;
 use crate::delay_probe::answer_probes;
 use crate::packing::pack_chunk;
 use crate::protocol::{
@@ -19,6 +18,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use vecgraft_log::Lease;
 use vecgraft_model::LogIndex;
 use vecgraft_store::{ChunkId, Manifest, Store};
+use vecgraft_threads::roles;
 use vecgraft_transport::{IncomingPeer, PeerConnection};
 
 /// With 2 MiB chunks, this bounds a donor's buffers at 128 MiB.
@@ -127,7 +127,7 @@ fn open_source(
     let busy = Refusal::Busy {
         max_connection_count: MAX_DONOR_CONNECTION_COUNT,
     };
-    lower_thread_priority();
+    roles::TRANSFER_DONOR.assign_to_current_thread();
     Ok(ChunkSource::Store {
         _permit: permit.map_err(|_| busy)?,
         _lease: transfer

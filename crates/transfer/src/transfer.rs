@@ -1,6 +1,5 @@
 //! A node's entry point for sending and fetching snapshots.
 
-use crate::connection_thread::spawn_connection_thread;
 use crate::pacer::Pacer;
 use crate::protocol::{Hello, JoinReply, JoinRequest, Membership, RECEIVE_TIMEOUT, limit_duration};
 use crate::round::{ChunkSink, Round};
@@ -15,9 +14,9 @@ use tokio::sync::Semaphore;
 use vecgraft_log::Log;
 use vecgraft_model::{NodeAddress, NodeRole, NodeStatus, ServingState, SyncProgress};
 use vecgraft_store::{Loader, LoaderOptions, Store, StoreOptions};
+use vecgraft_threads::roles;
 use vecgraft_transport::{IncomingPeer, PeerConnection, Service, Transport};
 
-const MAX_DOCUMENT_EXPORT_THREAD_COUNT: usize = 8;
 /// A node that lags more is the last choice: the log after its manifest may be purged elsewhere.
 const MAX_PREFERRED_LAG_MS: u64 = 2000;
 
@@ -33,7 +32,6 @@ pub struct Transfer {
     pub(crate) transport: Arc<Transport>,
     pub(crate) log: Arc<Log>,
     pub(crate) host: Arc<dyn TransferHost>,
-    pub(crate) core_count: usize,
     pub(crate) sessions: SessionRegistry,
     pub(crate) connection_permits: Arc<Semaphore>,
     pub(crate) document_export_pool: rayon::ThreadPool,
@@ -57,22 +55,16 @@ impl Transfer {
         log: Arc<Log>,
         host: Arc<dyn TransferHost>,
     ) -> Arc<Self> {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let document_export_pool = rayon::ThreadPoolBuilder::new()
-            .num_threads(core_count.div_ceil(2).min(MAX_DOCUMENT_EXPORT_THREAD_COUNT))
-            .thread_name(|_| "transfer-export".to_owned())
-            .build()
-            .expect("cannot start the document export threads");
+        let export_pool = roles::TRANSFER_EXPORT.create_pool();
         Arc::new(Self {
             pacer: Pacer::start(transport.clone()).expect("cannot start the pacer thread"),
             address,
             transport,
             log,
             host,
-            core_count,
             sessions: SessionRegistry::default(),
             connection_permits: Arc::new(Semaphore::new(MAX_DONOR_CONNECTION_COUNT)),
-            document_export_pool,
+            document_export_pool: export_pool.expect("cannot start the document export threads"),
             scrub_lock: Mutex::default(),
             round: Mutex::new((Weak::new(), Instant::now())),
         })
@@ -81,7 +73,7 @@ impl Transfer {
     /// Serves a connection of [`Service::Transfer`] on a new thread.
     pub fn accept_peer(self: &Arc<Self>, peer: IncomingPeer) {
         let transfer = self.clone();
-        let spawned = spawn_connection_thread("transfer-serve", async move {
+        let spawned = roles::TRANSFER_SERVE.spawn_task(async move {
             if let Err(error) = serve_peer(&transfer, peer).await {
                 tracing::debug!(%error, "a transfer connection ended");
             }

@@ -49,9 +49,7 @@ fn start_allocator_purges() {
         }
     };
     // Without the thread, memory is only returned later.
-    let _ = std::thread::Builder::new()
-        .name("allocator".into())
-        .spawn(run_purges);
+    let _ = vecgraft_threads::roles::ALLOCATOR.spawn(run_purges);
 }
 
 fn main() -> ExitCode {

@@ -6,9 +6,6 @@ use std::sync::{Arc, OnceLock, Weak};
 use vecgraft_graph::{Graph, Training, TrainingOutcome};
 use vecgraft_model::TableId;
 
-/// A training uses one in this many cores.
-const CORE_DIVISOR: usize = 4;
-
 struct Job {
     graph: Weak<Graph>,
     outcome: Arc<OnceLock<TrainingOutcome>>,
@@ -52,12 +49,7 @@ impl Trainer {
 
 /// Returns `None` if no thread can be started.
 fn start_job(table: Arc<Table>, graph: Arc<Graph>) -> Option<Job> {
-    // In the global pool, the jobs of the pipeline would wait behind those of the training.
-    let pool = rayon::ThreadPoolBuilder::new()
-        .num_threads(rayon::current_num_threads().div_ceil(CORE_DIVISOR))
-        .thread_name(|_| "training".into())
-        .build()
-        .ok()?;
+    let pool = vecgraft_threads::roles::TRAINING.create_pool().ok()?;
     let job = Job {
         graph: Arc::downgrade(&graph),
         outcome: Arc::default(),

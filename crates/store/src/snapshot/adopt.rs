@@ -9,13 +9,14 @@ use super::ledger::{ChunkLedger, ChunkState};
 use super::verify::{check_graph, compare_digest};
 use super::{ChunkId, Manifest, SnapshotError};
 use crate::record::{Record, compute_record_hash};
-use crate::store::{GraphMode, Store, drop_in_background};
+use crate::store::{GraphMode, Store};
 use crate::table::{Table, find_table};
 use bytes::Bytes;
 use std::collections::HashMap;
 use std::sync::Arc;
 use vecgraft_graph::Graph;
 use vecgraft_model::{LogIndex, TableId};
+use vecgraft_threads::drop_in_background;
 
 /// `apply` is suspended for the last this many entries, and for verification.
 const MAX_SUSPENDED_ENTRY_COUNT: u64 = 64;

@@ -18,12 +18,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::JoinHandle;
+use vecgraft_threads::roles::INDEX_BUILD;
 
 /// Documents per acquisition of a stripe's lock.
 const LOCKED_DOCUMENT_COUNT: usize = 1024;
-
-/// Building indexes in the background takes one of this many cores.
-const CORES_PER_INDEX_THREAD: usize = 2;
 
 pub(super) struct DocumentLoader {
     layout: ShardLayout,
@@ -75,14 +73,13 @@ impl DocumentLoader {
         Ok(())
     }
 
-    /// The threads inherit the caller's priority. `finish` does the work of one that cannot start.
+    /// `finish` does the work of a thread that cannot start.
     fn start_index_threads(&self) {
         let spawn_thread = |_| {
             let shared = self.shared.clone();
-            let builder = std::thread::Builder::new().name("index-build".to_owned());
-            builder.spawn(move || shared.run_tasks()).ok()
+            INDEX_BUILD.spawn(move || shared.run_tasks()).ok()
         };
-        let thread_count = rayon::current_num_threads().div_ceil(CORES_PER_INDEX_THREAD);
+        let thread_count = INDEX_BUILD.get_thread_count();
         *self.index_threads.lock() = (0..thread_count).filter_map(spawn_thread).collect();
     }
 

@@ -10,12 +10,13 @@ use super::sections::{
 use super::{ChunkId, Manifest, SnapshotError, VectorTableHandle};
 use crate::CreateError;
 use crate::keyspace::ShardLayout;
-use crate::store::{GraphMode, State, Store, StoreOptions, drop_in_background};
+use crate::store::{GraphMode, State, Store, StoreOptions};
 use crate::table::{Table, find_table};
 use crate::undo_log::UndoLog;
 use std::sync::{Arc, OnceLock};
 use vecgraft_graph::Graph;
 use vecgraft_model::{LogIndex, TableId};
+use vecgraft_threads::drop_in_background;
 use vecgraft_vectors::{ChunkImport, MIN_DISK_VECTOR_BYTES, VectorError};
 
 /// A lower bound on the memory of a document slot, with its entry in the id map.

@@ -1,0 +1,151 @@
+//! Creates every thread, pool and runtime of a node, each for one of the [`roles`].
+//!
+//! Invariant: a role gets its priority whichever thread asks for it. A new thread inherits its
+//! creator's niceness and cannot lower it, so the spawner thread creates on behalf of `Background`.
+#![allow(clippy::disallowed_methods)]
+
+mod priority;
+#[rustfmt::skip]
+pub mod roles;
+
+use priority::Priority;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use std::cell::Cell;
+use std::ffi::CString;
+use std::io;
+use std::sync::LazyLock;
+use std::thread::{self, JoinHandle, Scope, ScopedJoinHandle};
+use tokio::runtime::{self, Handle, Runtime};
+
+/// Started before the first thread becomes `Background`.
+static SPAWNER: LazyLock<io::Result<ThreadPool>> = LazyLock::new(|| roles::SPAWNER.create_pool());
+thread_local!(static IS_BACKGROUND: Cell<bool> = const { Cell::new(false) });
+
+/// A thread name of at most 15 bytes, a priority and a thread count.
+#[derive(Clone, Copy)]
+pub struct ThreadRole(&'static str, Priority, Count);
+
+#[derive(Clone, Copy)]
+enum Count {
+    Fixed(usize),
+    /// One thread for this many threads of the rayon pool, which has one for each core.
+    PerWorkers(usize),
+    /// A function of the core count.
+    PerCore(fn(usize) -> usize),
+    /// The caller starts one at a time.
+    Dynamic,
+}
+
+impl ThreadRole {
+    pub fn get_thread_count(self) -> usize {
+        match self.2 {
+            Count::Fixed(count) => count,
+            Count::PerWorkers(divisor) => rayon::current_num_threads().div_ceil(divisor),
+            Count::PerCore(get_count) => get_count(get_core_count()),
+            Count::Dynamic => 1,
+        }
+    }
+
+    pub fn spawn(self, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+        let (builder, run) = self.prepare_thread(run);
+        self.create_threads(|| builder.spawn(run))
+    }
+
+    pub fn spawn_scoped<'scope, T: Send + 'scope>(
+        self,
+        scope: &'scope Scope<'scope, '_>,
+        run: impl FnOnce() -> T + Send + 'scope,
+    ) -> io::Result<ScopedJoinHandle<'scope, T>> {
+        let (builder, run) = self.prepare_thread(run);
+        self.create_threads(|| builder.spawn_scoped(scope, run))
+    }
+
+    /// Runs `task` to completion on a new thread, and returns that thread's runtime.
+    pub fn spawn_task(self, task: impl Future<Output = ()> + Send + 'static) -> io::Result<Handle> {
+        let runtime = self.build_runtime(&mut runtime::Builder::new_current_thread())?;
+        let handle = runtime.handle().clone();
+        self.spawn(move || runtime.block_on(task)).map(|_| handle)
+    }
+
+    /// Starts a runtime that lasts as long as the process. A `Background` thread must not call its
+    /// `spawn_blocking`, which can create a thread.
+    pub fn start_runtime(self) -> io::Result<Handle> {
+        let mut builder = runtime::Builder::new_multi_thread();
+        builder.worker_threads(self.get_thread_count());
+        let runtime = self.create_threads(|| self.build_runtime(&mut builder))?;
+        Ok(Box::leak(Box::new(runtime)).handle().clone())
+    }
+
+    /// Creates a runtime for the calling thread, whose blocking threads have this role.
+    pub fn create_blocking_runtime(self, max_thread_count: usize) -> io::Result<Runtime> {
+        let mut builder = runtime::Builder::new_current_thread();
+        self.build_runtime(builder.max_blocking_threads(max_thread_count))
+    }
+
+    pub fn create_pool(self) -> io::Result<ThreadPool> {
+        let thread_count = self.get_thread_count();
+        let build = || self.configure_pool().num_threads(thread_count).build();
+        self.create_threads(build).map_err(io::Error::other)
+    }
+
+    /// Gives the calling thread this role's name and priority. It cannot leave `Background`.
+    pub fn assign_to_current_thread(self) {
+        let _ = CString::new(self.0).map(|name| rustix::thread::set_name(&name));
+        let result = match self.1 {
+            Priority::Commit => priority::shorten_time_slice(),
+            Priority::Background if SPAWNER.is_ok() && !IS_BACKGROUND.replace(true) => {
+                priority::increase_niceness()
+            }
+            _ => Ok(()),
+        };
+        if let Err(error) = result {
+            tracing::debug!(%error, role = self.0, "cannot set the thread's priority");
+        }
+    }
+
+    fn prepare_thread<T>(self, run: impl FnOnce() -> T) -> (thread::Builder, impl FnOnce() -> T) {
+        let is_background = self.1 == Priority::Inherited && IS_BACKGROUND.get();
+        (thread::Builder::new().name(self.0.into()), move || {
+            IS_BACKGROUND.set(is_background);
+            self.assign_to_current_thread();
+            run()
+        })
+    }
+
+    /// Calls `create` on a thread whose niceness the new threads may inherit.
+    fn create_threads<T: Send>(self, create: impl FnOnce() -> T + Send) -> T {
+        let needs_spawner = self.1 != Priority::Inherited && IS_BACKGROUND.get();
+        match needs_spawner.then(|| SPAWNER.as_ref()) {
+            Some(Ok(spawner)) => spawner.install(create),
+            _ => create(),
+        }
+    }
+
+    fn configure_pool(self) -> ThreadPoolBuilder {
+        let builder = ThreadPoolBuilder::new().thread_name(move |_| self.0.into());
+        builder.start_handler(move |_| self.assign_to_current_thread())
+    }
+
+    fn build_runtime(self, builder: &mut runtime::Builder) -> io::Result<Runtime> {
+        // The blocking threads of a `Background` runtime inherit the niceness.
+        if self.1 == Priority::Commit {
+            builder.on_thread_start(move || self.assign_to_current_thread());
+        }
+        builder.thread_name(self.0).enable_all().build()
+    }
+}
+
+/// Must precede any use of rayon, which would start the pool with its caller's name and niceness.
+pub fn start_global_pool() -> io::Result<()> {
+    let builder = roles::WORKER.configure_pool();
+    builder.build_global().map_err(io::Error::other)
+}
+
+pub fn get_core_count() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Frees a large value on another thread, or on this one if no thread can be started.
+pub fn drop_in_background(value: impl Send + 'static) {
+    let _ = roles::DROP.spawn(move || drop(value));
+}

@@ -1,0 +1,46 @@
+//! Sets the scheduling attributes of the calling thread.
+#![allow(unsafe_code)]
+
+use std::io;
+
+/// The shortest that Linux grants.
+const COMMIT_TIME_SLICE_NANOSECONDS: u64 = 100_000;
+/// Gives a tenth of a contended core, so a sync still advances on a saturated donor.
+const BACKGROUND_NICENESS_INCREMENT: i32 = 10;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Priority {
+    /// A commit wakes about eight threads in turn. Since Linux 6.12, a short time slice lets each
+    /// preempt a search. It needs no privilege and gives no larger share of the CPU.
+    Commit,
+    /// Searches, and all work that takes a lock that `apply` needs.
+    Normal,
+    /// Irreversible. The thread must hold no such lock for longer than a few instructions.
+    Background,
+    /// Does part of its creator's work: `Background` if the creator is, and otherwise `Normal`.
+    Inherited,
+}
+
+/// On Linux, niceness belongs to the thread, and new threads inherit it.
+pub(crate) fn increase_niceness() -> io::Result<()> {
+    Ok(rustix::process::nice(BACKGROUND_NICENESS_INCREMENT).map(drop)?)
+}
+
+/// Keeps the niceness and any policy other than the default. New threads do not inherit the slice.
+pub(crate) fn shorten_time_slice() -> io::Result<()> {
+    // SAFETY: `sched_attr` has only integer fields, for which zero is valid.
+    let mut attributes: libc::sched_attr = unsafe { std::mem::zeroed() };
+    let size = size_of_val(&attributes);
+    // SAFETY: The kernel writes at most `size` bytes, the size of `attributes`.
+    let mut code =
+        unsafe { libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) };
+    if code == 0 && attributes.sched_policy == libc::SCHED_OTHER as u32 {
+        attributes.sched_runtime = COMMIT_TIME_SLICE_NANOSECONDS;
+        attributes.sched_flags |= libc::SCHED_FLAG_RESET_ON_FORK as u64;
+        // SAFETY: The kernel reads `attributes.size` bytes, which it has set to at most `size`.
+        code = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    }
+    (code == 0)
+        .then_some(())
+        .ok_or_else(io::Error::last_os_error)
+}

@@ -1,0 +1,64 @@
+//! Every kind of thread in a node: its name, priority, count and job.
+
+use crate::Count::{Dynamic, Fixed, PerCore, PerWorkers};
+use crate::Priority::{Background, Commit, Inherited, Normal};
+use crate::ThreadRole as Role;
+
+/// Raft. Two threads, so that one slow task does not delay a heartbeat.
+pub const CONSENSUS: Role = Role("consensus", Commit, Fixed(2));
+/// Plans and proposes batches of writes.
+pub const PIPELINE: Role = Role("pipeline", Commit, Fixed(1));
+/// Writes and fsyncs the log.
+pub const LOG_WRITER: Role = Role("log-writer", Commit, Fixed(1));
+/// Applies committed records.
+pub const APPLIER: Role = Role("applier", Commit, Fixed(1));
+
+/// The stream and the topology. Two threads, so that one can block in the log.
+pub const REPLICATION: Role = Role("replication", Normal, Fixed(2));
+/// The global rayon pool, for the parallel steps of a plan, an apply and a rebuild.
+pub const WORKER: Role = Role("worker", Normal, PerWorkers(1));
+/// Neighbor searches for the next batch.
+pub const LOOKAHEAD: Role = Role("lookahead", Normal, PerWorkers(1));
+/// Client connections and their searches, `--threads` of them.
+pub const CLIENT: Role = Role("client", Normal, Dynamic);
+/// Reads that are slow or wait for the disk.
+pub const READ_POOL: Role = Role("read-pool", Normal, Dynamic);
+/// Takes the publish lock to copy documents, and paces itself.
+pub const CHECKPOINTER: Role = Role("checkpointer", Normal, Fixed(1));
+/// Takes the publish lock to measure recall, and paces itself.
+pub const CALIBRATION: Role = Role("calibration", Normal, Fixed(1));
+/// Trains one quantizer. In `WORKER`, the pipeline's jobs would wait behind it.
+pub const TRAINING: Role = Role("training", Normal, PerWorkers(4));
+/// Purges segments, and takes the lock that an append needs.
+pub const LOG_MAINTENANCE: Role = Role("log-maintenance", Normal, Fixed(1));
+/// Empties one table's write buffer. `apply` waits while that is full.
+pub const VECTOR_FLUSHER: Role = Role("vector-flusher", Normal, Dynamic);
+/// Frees one large value. `munmap` holds a lock that page faults can need.
+pub const DROP: Role = Role("store-drop", Normal, Dynamic);
+/// Returns freed memory to the kernel.
+pub const ALLOCATOR: Role = Role("allocator", Normal, Fixed(1));
+/// Creates the threads that a `Background` thread asks for.
+pub(crate) const SPAWNER: Role = Role("spawner", Normal, Fixed(1));
+/// Copies documents for a sync under the publish lock, on half of the cores and at most 8.
+pub const TRANSFER_EXPORT: Role = Role("transfer-export", Normal, PerCore(|n| n.div_ceil(2).min(8)));
+/// Measures round trips, to which a wait for a core would add.
+pub const TRANSFER_PACER: Role = Role("transfer-pacer", Normal, Fixed(1));
+/// One incoming connection, which issues a manifest, relays chunks or becomes `TRANSFER_DONOR`.
+/// A chunk stays in one core's cache, and blocking delays no other connection.
+pub const TRANSFER_SERVE: Role = Role("transfer-serve", Normal, Dynamic);
+
+/// One connection that copies chunks from a serving store.
+pub const TRANSFER_DONOR: Role = Role("transfer-donor", Background, Dynamic);
+/// One connection that loads chunks. The machine may also run a serving node.
+pub const TRANSFER_FETCH: Role = Role("transfer-fetch", Background, Dynamic);
+
+/// Loads a checkpoint. With 8 threads more than cores, the disk stays busy while all cores decode.
+pub const RESTORE: Role = Role("restore", Inherited, PerCore(|n| n + 8));
+/// Builds key tables and filter indexes, and leaves half of the cores to the arriving vectors.
+pub const INDEX_BUILD: Role = Role("index-build", Inherited, PerWorkers(2));
+/// Reads the next entries during a redo.
+pub const REDO_READER: Role = Role("redo-reader", Inherited, Fixed(1));
+/// One concurrent direct write of a flush.
+pub const VECTOR_WRITER: Role = Role("vector-writer", Inherited, Dynamic);
+/// Takes the page faults of a growing table before its writer does.
+pub const PREFAULT: Role = Role("prefault", Inherited, Dynamic);
