@@ -197,8 +197,8 @@ query had a recall of 0.06, and with 100,000 it had 0.995 on one node and 0.07 o
 depended on the shard count. The sampled method (last in `3d7dd7d`) is deleted. A search now either passes its last
 hit by the margin, through all nodes, or scans all matches. The question was what could replace its speed.
 
-Below, R is the rank of the tenth match among all nodes. The real sets are 500,000 × 384 (all-MiniLM-L6-v2) and
-250,000 × 768 (all-mpnet-base-v2) package descriptions, with package names as queries.
+Below, R is the rank of the tenth match among all nodes. The real sets are 500,000 × 384 (MiniLM) and
+250,000 × 768 (MPNet) package descriptions, with package names as queries.
 
 ### Rejected: fewer expansions
 
