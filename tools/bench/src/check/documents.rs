@@ -1,6 +1,7 @@
 //! Checks every observation of a key against the model at the position that it reports.
 //! Keys are independent, so they are replayed in parallel.
 
+use super::deadlines::Deadlines;
 use super::key_model::KeyModel;
 use super::{Checker, Promise};
 use crate::dataset::truth::{Version, list_versions};
@@ -27,7 +28,11 @@ pub struct Step {
 type AppliedPositions = HashMap<u32, u64>;
 
 /// Returns the versions that were certainly live during their ranges of positions.
-pub fn check_documents(checker: &Checker, known_positions: &PositionTimeline) -> Vec<Version> {
+pub fn check_documents(
+    checker: &Checker,
+    known_positions: &PositionTimeline,
+    deadlines: &Deadlines,
+) -> Vec<Version> {
     let history = checker.history;
     let mut is_written = vec![false; history.initial_documents.len()];
     for event in &history.events {
@@ -41,6 +46,7 @@ pub fn check_documents(checker: &Checker, known_positions: &PositionTimeline) ->
     let replay = Replay {
         checker,
         known_positions,
+        deadlines,
         applied_positions: Mutex::default(),
     };
     // Observations of a key that is never written need no order, and are most of an audit.
@@ -92,6 +98,7 @@ fn list_steps(event_index: u32, event: &Event) -> impl Iterator<Item = Step> {
 pub struct Replay<'a> {
     pub checker: &'a Checker<'a>,
     known_positions: &'a PositionTimeline,
+    pub deadlines: &'a Deadlines,
     pub applied_positions: Mutex<AppliedPositions>,
 }
 

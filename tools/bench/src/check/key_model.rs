@@ -1,82 +1,13 @@
-//! The possible states of one key.
-//!
-//! A key is two registers, `row` and `price`. Its acknowledged writes and its observations are
-//! replayed in position order. A write with an unknown outcome is *pending*: it may take effect
-//! once, at any position above the highest one known when it was sent. It is applied only when an
-//! observation needs it, which leaves the most freedom for later observations.
+//! The possible states of one key, which is two registers: `row` and `price`.
 
 use super::Promise;
 use super::answers::is_score_of_row;
+use super::deadlines::{CLOCK_SKEW_US, MAX_EXPIRY_DELAY_US};
 use super::documents::{Replay, Step};
+use super::register::{PendingValue, Register};
 use crate::dataset::truth::Version;
 use crate::history::{ABSENT, Change, Document, Effect, Event, EventKind};
 use crate::workload::schema::format_key;
-
-/// Allows for the clocks of successive primaries on separate machines.
-const EXPIRY_CLOCK_SKEW_US: u64 = 100_000;
-/// An audit this long after the deadline must not find the key.
-const MAX_EXPIRY_DELAY_US: u64 = 2_000_000;
-
-#[derive(Clone, Copy, Debug)]
-struct PendingValue {
-    value: u32,
-    /// The value cannot be seen at this position or below.
-    lower_bound: u64,
-    /// The value cannot be seen before this time.
-    earliest_us: u64,
-    event_index: u32,
-}
-
-#[derive(Debug)]
-struct Register {
-    value: u32,
-    /// The register is known to hold `value` at this position.
-    position: u64,
-    pending_values: Vec<PendingValue>,
-}
-
-impl Register {
-    /// Returns the index of a pending value that explains an observation.
-    fn find_pending_value(
-        &self,
-        position: u64,
-        time_us: u64,
-        matches: impl Fn(u32) -> bool,
-    ) -> Option<usize> {
-        self.pending_values.iter().position(|pending| {
-            position > self.position.max(pending.lower_bound)
-                && time_us >= pending.earliest_us
-                && matches(pending.value)
-        })
-    }
-
-    /// For an observation that does not identify the value.
-    fn allows_value(&self, position: u64, time_us: u64, matches: impl Fn(u32) -> bool) -> bool {
-        matches(self.value)
-            || self
-                .find_pending_value(position, time_us, matches)
-                .is_some()
-    }
-
-    /// Returns the pending value that had to be applied, if any, or `Err` if none explains it.
-    fn observe_value(
-        &mut self,
-        position: u64,
-        time_us: u64,
-        matches: impl Fn(u32) -> bool,
-    ) -> Result<Option<PendingValue>, ()> {
-        let mut applied_value = None;
-        if !matches(self.value) {
-            let index = self
-                .find_pending_value(position, time_us, matches)
-                .ok_or(())?;
-            self.value = self.pending_values[index].value;
-            applied_value = Some(self.pending_values.swap_remove(index));
-        }
-        self.position = position;
-        Ok(applied_value)
-    }
-}
 
 pub struct KeyModel<'a> {
     replay: &'a Replay<'a>,
@@ -86,6 +17,8 @@ pub struct KeyModel<'a> {
     last_write: Option<&'a Event>,
     /// Audits from this time on must find the key expired.
     overdue_us: u64,
+    /// Any observation from this position on must find the key expired.
+    overdue_position: u64,
     version_start: u64,
     /// From this position on, a pending write may have changed the key.
     uncertain_position: u64,
@@ -96,18 +29,14 @@ impl<'a> KeyModel<'a> {
     pub fn new(replay: &'a Replay<'a>, key: u32) -> Self {
         let documents = &replay.checker.history.initial_documents;
         let document = documents.get(key as usize).unwrap_or(&Document::ABSENT);
-        let create_register = |value| Register {
-            value,
-            position: 0,
-            pending_values: Vec::new(),
-        };
         Self {
             replay,
             key,
-            row: create_register(document.row),
-            price: create_register(document.price),
+            row: Register::new(document.row),
+            price: Register::new(document.price),
             last_write: None,
             overdue_us: u64::MAX,
+            overdue_position: u64::MAX,
             version_start: 0,
             uncertain_position: u64::MAX,
             versions: Vec::new(),
@@ -126,10 +55,12 @@ impl<'a> KeyModel<'a> {
         }
         if let Change::PutExpiring { lifetime_ms, .. } = effect.change {
             let lifetime_us = u64::from(lifetime_ms) * 1000;
-            let earliest_us = (event.sent_us + lifetime_us).saturating_sub(EXPIRY_CLOCK_SKEW_US);
+            let earliest_us = (event.sent_us + lifetime_us).saturating_sub(CLOCK_SKEW_US);
             self.add_pending_change(step, Change::Delete, lower_bound, earliest_us);
             if event.get_position().is_some() {
-                self.overdue_us = event.received_us + lifetime_us + MAX_EXPIRY_DELAY_US;
+                let deadline_us = event.received_us + lifetime_us;
+                self.overdue_us = deadline_us + MAX_EXPIRY_DELAY_US;
+                self.overdue_position = self.replay.deadlines.find_overdue_position(deadline_us);
             }
         }
     }
@@ -204,6 +135,11 @@ impl<'a> KeyModel<'a> {
         if position >= self.uncertain_position {
             self.end_version(position);
         }
+        let is_overdue = position >= self.overdue_position
+            || matches!(event.kind, EventKind::Audit { .. }) && event.sent_us > self.overdue_us;
+        if is_overdue && self.replay.get_document(step) != Some(Document::ABSENT) {
+            return self.report_mismatch(step, "outlived its deadline");
+        }
         if let Some(document) = self.replay.get_document(step) {
             let row_result = self
                 .row
@@ -211,10 +147,7 @@ impl<'a> KeyModel<'a> {
             let price_result = self
                 .price
                 .observe_value(position, time_us, |price| price == document.price);
-            let is_overdue = matches!(event.kind, EventKind::Audit { .. })
-                && event.sent_us > self.overdue_us
-                && document != Document::ABSENT;
-            if row_result.is_err() || price_result.is_err() || is_overdue {
+            if row_result.is_err() || price_result.is_err() {
                 self.report_mismatch(step, &format!("{document:?}"));
             }
             if let Ok(Some(pending)) = row_result

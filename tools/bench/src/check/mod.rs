@@ -4,17 +4,23 @@
 //! explains the history, apart from recall, which is estimated from a sample.
 
 mod answers;
+mod deadlines;
 mod documents;
 mod hit_counts;
 mod key_model;
 mod positions;
+#[cfg(test)]
+mod probe_tests;
+mod probes;
 pub mod recall;
+mod register;
 #[cfg(test)]
 mod test_scenario;
 #[cfg(test)]
 mod tests;
 
 use crate::dataset::Dataset;
+use crate::history::probes::Probe;
 use crate::history::timeline::PositionTimeline;
 use crate::history::{Event, EventKind, History, Outcome};
 use anyhow::{Result, bail, ensure};
@@ -36,7 +42,7 @@ pub enum Promise {
     P3,
     /// A node's position never decreases.
     P4,
-    /// Recall is at least 0.95 and within 0.01 of the primary's.
+    /// Recall is at least 0.95 and within 0.01 of the primary's, and idle nodes answer identically.
     P5,
 }
 
@@ -64,6 +70,13 @@ pub struct PromiseViolations {
 }
 
 #[derive(Debug, Default, Serialize)]
+pub struct ProbeCounts {
+    pub acknowledged_write_count: u64,
+    pub refused_write_count: u64,
+    pub read_count: u64,
+}
+
+#[derive(Debug, Default, Serialize)]
 pub struct Report {
     pub acknowledged_write_count: u64,
     pub refused_write_count: u64,
@@ -74,6 +87,13 @@ pub struct Report {
     pub audited_key_count: u64,
     /// Pairs of digests from different nodes at the same position.
     pub digest_comparison_count: u64,
+    /// Pairs of answers to one request from different idle nodes.
+    pub answer_comparison_count: u64,
+    pub alias_probes: ProbeCounts,
+    pub transaction_probes: ProbeCounts,
+    pub expiry_probes: ProbeCounts,
+    /// Reads of expiry probes at positions where the keys had to be absent.
+    pub overdue_read_count: u64,
     /// By node index.
     pub recalls: Vec<NodeRecall>,
     pub violations: BTreeMap<Promise, PromiseViolations>,
@@ -111,7 +131,25 @@ impl Report {
         ] {
             ensure!(count > 0, "{name} is 0, so the history proves too little");
         }
+        for counts in [
+            &self.alias_probes,
+            &self.transaction_probes,
+            &self.expiry_probes,
+        ] {
+            ensure!(
+                counts.read_count > 0 || counts.acknowledged_write_count == 0,
+                "a probe has {counts:?}, so the history proves too little"
+            );
+        }
         Ok(())
+    }
+
+    fn get_probe_counts(&mut self, probe: Probe) -> &mut ProbeCounts {
+        match probe {
+            Probe::Alias => &mut self.alias_probes,
+            Probe::Transaction { .. } => &mut self.transaction_probes,
+            Probe::Expiry { .. } => &mut self.expiry_probes,
+        }
     }
 
     fn count_event(&mut self, event: &Event) {
@@ -121,6 +159,12 @@ impl Report {
                 Outcome::Refused => self.refused_write_count += 1,
                 Outcome::Unknown => self.unknown_write_count += 1,
             },
+            EventKind::ProbeWrite(write) => {
+                let counts = self.get_probe_counts(write.probe);
+                counts.acknowledged_write_count += u64::from(event.get_position().is_some());
+                counts.refused_write_count += u64::from(write.outcome == Outcome::Refused);
+            }
+            EventKind::ProbeRead(read) => self.get_probe_counts(read.probe).read_count += 1,
             EventKind::Search(_) => self.search_count += 1,
             EventKind::SearchFailure(_) => self.failed_search_count += 1,
             EventKind::Read { .. } => self.read_count += 1,
@@ -156,6 +200,11 @@ impl Checker<'_> {
             EventKind::Read { .. } => "read".into(),
             EventKind::Audit { .. } => "audit".into(),
             EventKind::Digest { .. } => "digest".into(),
+            EventKind::ProbeWrite(write) => format!("write of {:?}", write.probe),
+            EventKind::ProbeRead(read) => format!("read of {:?}", read.probe),
+            EventKind::IdleAnswer(answer) => {
+                format!("search {} of query {}", answer.request, answer.query_index)
+            }
             _ => "reply".into(),
         };
         let position = event
@@ -183,13 +232,19 @@ pub fn check_history(history: &History, options: CheckOptions) -> Result<Report>
         .iter()
         .for_each(|event| report.count_event(event));
     let known_positions = PositionTimeline::new(&history.events, Event::get_position);
+    let deadlines = deadlines::Deadlines::new(&history.events);
     // Several checks have long serial phases, which the others fill.
     rayon::in_place_scope(|scope| {
         scope.spawn(|_| answers::check_answers(&checker));
         scope.spawn(|_| positions::check_write_order(&checker, &known_positions));
         scope.spawn(|_| positions::check_node_positions(&checker));
         scope.spawn(|_| report.digest_comparison_count = positions::check_digests(&checker));
-        let versions = documents::check_documents(&checker, &known_positions);
+        scope.spawn(|_| {
+            report.overdue_read_count =
+                probes::check_probes(&checker, &known_positions, &deadlines);
+            report.answer_comparison_count = probes::check_idle_answers(&checker);
+        });
+        let versions = documents::check_documents(&checker, &known_positions, &deadlines);
         hit_counts::check_hit_counts(&checker, &versions);
         report.recalls = recall::check_recall(&checker, &versions, options);
     });

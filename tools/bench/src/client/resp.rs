@@ -45,6 +45,15 @@ impl Reply {
         }
     }
 
+    /// Returns the first error in the reply, at any depth.
+    pub fn find_error(&self) -> Option<&str> {
+        match self {
+            Self::Error(message) => Some(message),
+            Self::Array(elements) => elements.iter().find_map(Self::find_error),
+            _ => None,
+        }
+    }
+
     /// Splits the reply of `WITHPOSITION`.
     pub fn split_position(&self) -> Result<(u64, &Reply)> {
         match self.get_elements()? {

@@ -39,7 +39,7 @@ pub struct CheckFileOptions {
 
 pub fn run_record(options: RecordOptions) -> Result<()> {
     let mut recording = Recording::begin(&options.connection.discover_cluster()?, options.seed)?;
-    let load = StressLoad::start(&mut recording, options.stress);
+    let load = StressLoad::start(&mut recording, options.stress)?;
     wait_with_progress("record", options.duration, || {
         format!("{} writes", load.get_acknowledged_count())
     });

@@ -81,6 +81,7 @@ pub fn run_search(options: SearchCommandOptions) -> Result<()> {
             "--filter needs a dataset loaded with --fields"
         );
         let mut search = SearchOptions {
+            transaction_fraction: 0.0,
             neighbor_count: options.neighbor_count,
             ef_runtime,
             epsilon,

@@ -4,6 +4,7 @@
 
 pub mod availability;
 mod buffer;
+pub mod probes;
 #[cfg(test)]
 mod test_events;
 pub mod timeline;
@@ -14,6 +15,7 @@ pub use buffer::EventBuffer;
 use crate::dataset::filter::Filter;
 use crate::dataset::{DatasetSpec, Queries};
 use anyhow::{Context, Result};
+use probes::{IdleAnswer, ProbeRead, ProbeWrite};
 use serde::{Deserialize, Serialize};
 use std::io::{BufWriter, Write};
 use std::path::Path;
@@ -119,6 +121,12 @@ impl Event {
             | EventKind::Audit { position, .. }
             | EventKind::Digest { position, .. } => Some(*position),
             EventKind::Search(search) => Some(search.position),
+            EventKind::ProbeWrite(write) => match write.outcome {
+                Outcome::Acknowledged { position } => Some(position),
+                _ => None,
+            },
+            EventKind::ProbeRead(read) => Some(read.position),
+            EventKind::IdleAnswer(answer) => Some(answer.position),
             _ => None,
         }
     }
@@ -169,6 +177,9 @@ pub enum EventKind {
     Usage(Usage),
     /// A fault was in force from `sent_us`, and all nodes had recovered at `received_us`.
     Fault(Box<Fault>),
+    ProbeWrite(Box<ProbeWrite>),
+    ProbeRead(Box<ProbeRead>),
+    IdleAnswer(Box<IdleAnswer>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,8 +1,10 @@
 //! The clients of a benchmark, and the recording that collects their events into a history.
 
 pub mod audit;
+mod idle_answers;
 pub mod loader;
 pub mod monitor;
+mod probes;
 mod reader;
 pub mod schema;
 mod searcher;

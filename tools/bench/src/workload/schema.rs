@@ -93,7 +93,7 @@ pub fn fetch_range_match_count(
     parse_match_count(&connection.call_binary_command(&arguments)?)
 }
 
-fn parse_match_count(reply: &Reply) -> Result<usize> {
+pub fn parse_match_count(reply: &Reply) -> Result<usize> {
     Ok(reply
         .get_elements()?
         .first()

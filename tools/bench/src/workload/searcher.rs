@@ -6,7 +6,7 @@ use crate::client::driver::Client;
 use crate::client::resp::{Reply, encode_command, parse_number};
 use crate::dataset::filter::{Filter, FilterKind};
 use crate::history::{EventKind, Hit, Search};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::ops::Range;
@@ -22,6 +22,8 @@ pub struct SearchOptions {
     pub returns_contents: bool,
     /// Fraction of the answers that enter the history. Failures always do.
     pub recorded_fraction: f64,
+    /// Fraction of the searches that are sent twice in one transaction. The second answer is recorded.
+    pub transaction_fraction: f64,
 }
 
 impl Default for SearchOptions {
@@ -33,6 +35,7 @@ impl Default for SearchOptions {
             filter_kind: FilterKind::None,
             returns_contents: false,
             recorded_fraction: 1.0,
+            transaction_fraction: 0.0,
         }
     }
 }
@@ -82,8 +85,13 @@ impl Searcher {
         }
     }
 
-    fn parse_search(&self, query_index: u32, filter: Filter, reply: &Reply) -> Result<Search> {
-        let (position, reply) = reply.split_position()?;
+    fn parse_search(
+        &self,
+        query_index: u32,
+        filter: Filter,
+        position: u64,
+        reply: &Reply,
+    ) -> Result<Search> {
         let (total, elements) = reply
             .get_elements()?
             .split_first()
@@ -133,7 +141,8 @@ impl Searcher {
 }
 
 impl Client for Searcher {
-    type Request = (u32, Filter);
+    /// The query index, the filter, and whether the request is a transaction.
+    type Request = (u32, Filter, bool);
 
     fn encode_request(
         &mut self,
@@ -179,21 +188,37 @@ impl Client for Searcher {
         } else {
             16
         };
-        encode_command(output, &arguments[..argument_count]);
-        Some(((query_index, filter), 1))
+        if !self.rng.random_bool(self.options.transaction_fraction) {
+            encode_command(output, &arguments[..argument_count]);
+            return Some(((query_index, filter, false), 1));
+        }
+        let search = &arguments[1..argument_count];
+        let commands: [&[&[u8]]; 4] = [&[b"MULTI"], search, search, &[b"WITHPOSITION", b"EXEC"]];
+        commands
+            .iter()
+            .for_each(|command| encode_command(output, command));
+        Some(((query_index, filter, true), commands.len()))
     }
 
     fn handle_reply(
         &mut self,
-        (query_index, filter): Self::Request,
+        (query_index, filter, is_transaction): Self::Request,
         reply: &Reply,
     ) -> Result<Option<EventKind>> {
-        if let Reply::Error(message) = reply {
-            return Ok(Some(EventKind::SearchFailure(message.clone())));
+        if let Some(message) = reply.find_error() {
+            return Ok(Some(EventKind::SearchFailure(message.to_owned())));
         }
         let is_recorded = self.rng.random_bool(self.options.recorded_fraction);
         let parse_event = || {
-            self.parse_search(query_index, filter, reply)
+            let (position, mut reply) = reply.split_position()?;
+            if is_transaction {
+                let [first_reply, second_reply] = reply.get_elements()? else {
+                    bail!("expected two replies, got {reply:?}");
+                };
+                self.parse_search(query_index, filter, position, first_reply)?;
+                reply = second_reply;
+            }
+            self.parse_search(query_index, filter, position, reply)
                 .map(|search| EventKind::Search(search.into()))
         };
         is_recorded.then(parse_event).transpose()

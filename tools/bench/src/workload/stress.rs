@@ -1,6 +1,8 @@
 //! The load under which promises are checked: every kind of client on every node.
 
+use super::idle_answers::record_idle_answers;
 use super::monitor::start_monitors;
+use super::probes::{remove_probes, start_probes};
 use super::writer::MAX_LIFETIME_MS;
 use super::{Pacing, Recording, SearchOptions, WriteMix};
 use crate::client::driver::Target;
@@ -14,6 +16,7 @@ const PRIMARY_WRITER_COUNT: usize = 4;
 /// does. It exposes a deposed primary that still acknowledges, and refused writes that take effect.
 const PINNED_WRITES_PER_SECOND: f64 = 50.0;
 const READS_PER_SECOND: f64 = 200.0;
+const SEARCH_TRANSACTION_FRACTION: f64 = 0.05;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Lets a primary delete the last expiring keys, so that the audit can require their absence.
 const AUDIT_DELAY: Duration = Duration::from_millis(MAX_LIFETIME_MS as u64 + 2100);
@@ -29,6 +32,9 @@ pub struct StressOptions {
     /// Answers of each node, unfiltered and filtered, that are compared with exact search
     #[arg(long = "recall-queries", default_value = "2000", value_parser = crate::parse_positive_count)]
     pub recall_sample_count: usize,
+    /// Size of five documents that some transactions change together; from 54m on they are refused
+    #[arg(long, default_value = "100k", value_parser = crate::parse_count)]
+    pub large_document_bytes: u32,
 }
 
 pub struct StressLoad {
@@ -37,7 +43,7 @@ pub struct StressLoad {
 }
 
 impl StressLoad {
-    pub fn start(recording: &mut Recording, options: StressOptions) -> Self {
+    pub fn start(recording: &mut Recording, options: StressOptions) -> Result<Self> {
         recording.timeout = REPLY_TIMEOUT;
         let node_count = recording.cluster.addresses.len();
         let start_writers = |target, first_writer: usize, connection_count, rate| {
@@ -61,9 +67,16 @@ impl StressLoad {
                 FilterKind::None
             },
             returns_contents: true,
+            transaction_fraction: SEARCH_TRANSACTION_FRACTION,
             ..SearchOptions::default()
         };
-        let mut other_tasks = vec![start_monitors(&recording.cluster, 0..node_count)];
+        let mut other_tasks = start_probes(
+            &recording.cluster,
+            recording.shared.seed,
+            options.large_document_bytes as usize,
+            REPLY_TIMEOUT,
+        )?;
+        other_tasks.push(start_monitors(&recording.cluster, 0..node_count));
         for node in 0..node_count {
             other_tasks.extend([
                 start_writers(
@@ -81,10 +94,10 @@ impl StressLoad {
                 recording.start_readers(node, READS_PER_SECOND),
             ]);
         }
-        Self {
+        Ok(Self {
             writers: start_writers(Target::Primary, 0, PRIMARY_WRITER_COUNT, options.write_rate),
             other_tasks,
-        }
+        })
     }
 
     pub fn get_acknowledged_count(&self) -> u64 {
@@ -96,7 +109,7 @@ impl StressLoad {
     }
 }
 
-/// Once the clients have stopped, records the digest and every document of every node.
+/// Once the clients have stopped, records the digest, some answers and every document of every node.
 pub fn record_final_state(recording: &mut Recording, timeout: Duration) -> Result<()> {
     let nodes = Vec::from_iter(0..recording.cluster.addresses.len());
     let cluster = &recording.cluster;
@@ -106,7 +119,9 @@ pub fn record_final_state(recording: &mut Recording, timeout: Duration) -> Resul
             .try_for_each(|&node| cluster.ensure_serving(node))?;
         cluster.find_primary()
     })?;
+    remove_probes(cluster)?;
     std::thread::sleep(AUDIT_DELAY);
+    record_idle_answers(recording, timeout)?;
     recording.record_final_digests(&nodes, timeout)?;
     recording.record_audits(&nodes, true)
 }

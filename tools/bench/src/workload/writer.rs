@@ -9,7 +9,7 @@ use crate::client::driver::{CONNECTION_ERROR, Client};
 use crate::client::resp::{Reply, encode_command, get_error_prefix};
 use crate::dataset::NUMERIC_LIMIT;
 use crate::history::{Change, Document, Effect, EventKind, Outcome};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -22,6 +22,8 @@ const ZIPF_EXPONENT: f64 = 0.99;
 /// Deleted keys wait in a queue of this length before they are inserted again.
 const KEY_REUSE_DELAY: usize = 1000;
 pub const MAX_LIFETIME_MS: u32 = 2000;
+/// Part of the error of a write that exceeds a limit.
+const LIMIT_ERROR_TEXT: &str = "expected at most";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum WriteMix {
@@ -232,6 +234,28 @@ fn is_transaction(changes: &[(u32, Change)]) -> bool {
     changes.len() > 1 || matches!(changes[0].1, Change::PutExpiring { .. })
 }
 
+/// Returns `None` for an acknowledgement under `WITHPOSITION`. Fails on an error that a valid write
+/// cannot get, and on a transaction of which only some commands failed.
+pub fn classify_refusal(reply: &Reply) -> Result<Option<Outcome>> {
+    let Some(message) = reply.find_error() else {
+        return Ok(None);
+    };
+    if let Reply::Array(_) = reply {
+        let (position, replies) = reply.split_position()?;
+        let is_error = |reply: &Reply| matches!(reply, Reply::Error(_));
+        ensure!(
+            replies.get_elements()?.iter().all(is_error),
+            "a part of the transaction was applied at position {position}, despite \"{message}\""
+        );
+    }
+    match get_error_prefix(message) {
+        "READONLY" | "NOREPLICAS" | "OOM" | "LOADING" => Ok(Some(Outcome::Refused)),
+        "ERR" if message.contains(LIMIT_ERROR_TEXT) => Ok(Some(Outcome::Refused)),
+        "TIMEOUT" | CONNECTION_ERROR => Ok(Some(Outcome::Unknown)),
+        _ => bail!("a valid write got the error \"{message}\""),
+    }
+}
+
 impl Client for Writer {
     type Request = Vec<(u32, Change)>;
 
@@ -260,12 +284,7 @@ impl Client for Writer {
             existed: false,
         };
         let mut effects: Vec<Effect> = changes.iter().map(create_effect).collect();
-        if let Reply::Error(message) = reply {
-            let outcome = match get_error_prefix(message) {
-                "READONLY" | "NOREPLICAS" | "OOM" | "LOADING" => Outcome::Refused,
-                "TIMEOUT" | CONNECTION_ERROR => Outcome::Unknown,
-                _ => bail!("the valid write {changes:?} got the error \"{message}\""),
-            };
+        if let Some(outcome) = classify_refusal(reply).with_context(|| format!("{changes:?}"))? {
             return Ok(Some(EventKind::Write { effects, outcome }));
         }
         let (position, reply) = reply.split_position()?;
@@ -284,5 +303,28 @@ impl Client for Writer {
         *self.shared.latest_write.lock() = (effects[0].key, position);
         let outcome = Outcome::Acknowledged { position };
         Ok(Some(EventKind::Write { effects, outcome }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reject_a_transaction_of_which_only_some_commands_failed() {
+        let classify_replies = |replies: [&Reply; 2]| {
+            let replies = Reply::Array(replies.map(Reply::clone).into());
+            classify_refusal(&Reply::Array(vec![Reply::Integer(9), replies])).ok()
+        };
+        let success = Reply::Integer(1);
+        assert_eq!(classify_replies([&success, &success]), Some(None));
+        for message in ["OOM limit", "ERR 70000 keys: expected at most 65536"] {
+            let error = Reply::Error(message.into());
+            assert_eq!(
+                classify_replies([&error, &error]),
+                Some(Some(Outcome::Refused))
+            );
+            assert_eq!(classify_replies([&success, &error]), None);
+        }
     }
 }

@@ -134,7 +134,7 @@ impl<'a> Campaign<'a> {
     ) -> Result<Availability> {
         let (injector, options) = (&mut self.injector, self.options);
         let mut recording = Recording::begin(&injector.local.cluster, options.seed)?;
-        let load = StressLoad::start(&mut recording, options.stress);
+        let load = StressLoad::start(&mut recording, options.stress)?;
         let result = inject_faults(injector);
         load.stop_clients(&mut recording);
         let result =
