@@ -8,24 +8,18 @@
 //!
 //! Steps 2 and 3 first copy to the undo log what a running read may still need.
 
-use crate::catalog::Catalog;
-use crate::document::Document;
-use crate::keyspace::{DocumentId, KeyLocation, Keyspace};
+use crate::keyspace::KeyLocation;
 use crate::local_links::PendingLinks;
-use crate::record::{Record, TableChange, compute_record_hash};
+use crate::record::Record;
 use crate::record_check::{check_documents, check_structure, compare_digest};
+use crate::replay::*;
 use crate::store::{GraphMode, State, Store};
-use crate::table::{Table, find_table};
-use rayon::prelude::*;
+use crate::table::Table;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use vecgraft_graph::GraphError;
 use vecgraft_model::LogIndex;
-use vecgraft_threads::drop_in_background;
-use vecgraft_vectors::{StorageConfig, VectorError};
-
-/// Vectors of fewer bytes are written on the calling thread, where they cost less than a handoff.
-const PARALLEL_MIN_VECTOR_BYTES: usize = 256 << 10;
+use vecgraft_vectors::VectorError;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum ApplyOutcome {
@@ -97,15 +91,13 @@ impl Store {
         bytes: &[u8],
         pending_links: &mut PendingLinks,
     ) -> Result<ApplyOutcome, ApplyError> {
-        let malformed = |reason| ApplyError::Malformed { log_index, reason };
         let state = self.state.read();
         if log_index <= state.cursor.log_index {
             return Ok(ApplyOutcome::Skipped);
         }
-        let record = (!bytes.is_empty()).then(|| Record::decode_record(bytes));
-        let record = record.transpose().map_err(malformed)?;
-        let Some(record) = record.filter(|record| record.parent_hash == state.cursor.record_hash)
-        else {
+        let entries = [(log_index, bytes)];
+        let run = decode_entries(&entries, state.cursor.record_hash)?;
+        let [entry @ Entry { record, .. }] = &run[..] else {
             drop(state);
             self.started_index.store(log_index, Ordering::SeqCst);
             self.state.write().cursor.log_index = log_index;
@@ -117,25 +109,29 @@ impl Store {
             self.link_pending_nodes(pending_links)?;
             return self.apply_entry(log_index, bytes, pending_links);
         }
-        let tables = check_structure(log_index, &record, &state, &self.options.vector_storage)?;
-        let locations = check_documents(log_index, &record, &state)?;
-        let graph_mode = state.get_graph_mode_for(&record);
-        let overwritten_slots =
-            state
-                .undo_log
-                .list_overwritten_slots(&record.table_changes, |index| {
-                    get_checked_table(&tables, &record.table_changes[index])
-                        .vectors
-                        .get_vector_bytes()
-                });
+        let tables = check_structure(log_index, record, &state, &self.options.vector_storage)?;
+        let locations = check_documents(log_index, record, &state)?;
+        let graph_mode = state.get_graph_mode_for(record);
+        let get_table = |index: usize| get_checked_table(&tables, &record.table_changes[index]);
+        let overwritten_slots = (state.undo_log)
+            .list_overwritten_slots(&record.table_changes, |index| {
+                get_table(index).vectors.get_vector_bytes()
+            });
         drop(state);
 
-        overwritten_slots
-            .save_vectors(|index| get_checked_table(&tables, &record.table_changes[index]))?;
+        overwritten_slots.save_vectors(get_table)?;
         self.started_index.store(log_index, Ordering::SeqCst);
         std::sync::atomic::fence(Ordering::SeqCst);
+        prepare_slots(record, &tables)?;
         for change in &record.table_changes {
-            write_vectors(get_checked_table(&tables, change), change)?;
+            let table = get_checked_table(&tables, change);
+            // These labels are clear already. Writing them takes their page faults outside the lock.
+            (change.inserts.iter()).for_each(|(node_id, _)| table.set_label(*node_id, None));
+            (change.releases.iter()).for_each(|node_id| table.prefetch_label(*node_id));
+            let graph = table.graph.load_full();
+            write_inserts(&run, table.id, |inserts| {
+                table.write_vectors(graph.as_deref(), inserts)
+            })?;
         }
         let vector_digests = tables.iter().map(|table| table.get_vector_digest());
         compare_digest(
@@ -144,18 +140,15 @@ impl Store {
             record.digests.vectors,
             vector_digests.fold(0, u64::wrapping_add),
         )?;
-        let cursor = record.get_cursor(log_index, compute_record_hash(bytes));
         {
             let mut state = self.state.write();
-            state.begin_record(&record, tables.clone());
-            state.publish_changes(&record, &locations);
-            state.cursor = cursor;
+            state.begin_record(entry, &tables);
+            state.publish_changes(record, &locations);
             state.graph_mode = graph_mode;
-            state.sweep_percent = record.sweep_percent;
         }
         match graph_mode {
-            GraphMode::Shared => self.finish_graphs(apply_graph_deltas(&record, &tables))?,
-            GraphMode::Local => pending_links.add_record(&record),
+            GraphMode::Shared => self.finish_graphs(edit_graphs(&run, &tables))?,
+            GraphMode::Local => pending_links.add_record(record),
             GraphMode::Stale => self.finish_graphs(Ok(()))?,
         }
         Ok(ApplyOutcome::Applied)
@@ -194,16 +187,6 @@ impl Store {
 }
 
 impl State {
-    /// Returns the tables of `catalog`: the existing ones, and empty ones for the rest.
-    pub fn list_tables(&self, catalog: &Catalog, storage: &StorageConfig) -> Vec<Arc<Table>> {
-        (catalog.tables.iter())
-            .map(|entry| match self.find_table(entry.id) {
-                Some(table) => table.clone(),
-                None => Arc::new(Table::new(entry, storage)),
-            })
-            .collect()
-    }
-
     /// Returns the mode in which `record` is applied. In a new graph epoch, the shared graph is
     /// whichever has the digest of the graph that the record was planned on.
     pub fn get_graph_mode_for(&self, record: &Record) -> GraphMode {
@@ -219,36 +202,8 @@ impl State {
         }
     }
 
-    /// Applies the effects that precede a record's document changes: the flush and the catalog.
-    /// `tables` is the result of `list_tables` for the record's catalog.
-    pub fn begin_record(&mut self, record: &Record, tables: Vec<Arc<Table>>) {
-        if record.clears_keyspace {
-            let keyspace = Keyspace::new(self.keyspace.layout, &Catalog::default());
-            drop_in_background(std::mem::replace(&mut self.keyspace, keyspace));
-            self.undo_log.end_list();
-        }
-        if record.catalog.is_none() && !record.clears_keyspace {
-            return;
-        }
-        let catalog = record.catalog.as_ref().unwrap_or(&self.catalog).clone();
-        let dropped_filters = self.keyspace.set_catalog(&self.catalog, &catalog);
-        let dropped_graphs: Vec<_> = (catalog.tables.iter().zip(&tables))
-            .filter(|(entry, table)| !entry.is_indexed && table.graph.load().is_some())
-            .map(|(_, table)| table.graph.swap(None))
-            .collect();
-        let mut dropped_tables = std::mem::replace(&mut self.tables, tables);
-        dropped_tables.retain(|table| catalog.find_table(table.id).is_none());
-        if dropped_filters.len() + dropped_graphs.len() + dropped_tables.len() > 0 {
-            drop_in_background((dropped_filters, dropped_graphs, dropped_tables));
-        }
-        self.catalog = catalog;
-    }
-
     fn publish_changes(&mut self, record: &Record, locations: &[KeyLocation]) {
-        for change in &record.table_changes {
-            let table = get_checked_table(&self.tables, change);
-            (change.releases.iter()).for_each(|node_id| table.set_label(*node_id, None));
-        }
+        release_labels(record, &self.tables);
         let mut undo_step = self.undo_log.begin_step(record.changes.len());
         for (change, location) in record.changes.iter().zip(locations) {
             let (key, document) = (change.get_key(), change.get_document());
@@ -271,40 +226,9 @@ impl State {
     }
 }
 
-/// Points the labels of the nodes that `document` refers to at `document_id`.
-#[inline]
-pub(crate) fn set_labels(tables: &[Arc<Table>], document: Document, document_id: DocumentId) {
-    for reference in document.get_vector_references() {
-        if let Some(table) = find_table(tables, reference.table_id) {
-            table.set_label(reference.node_id, Some(document_id));
-        }
-    }
-}
-
-pub(crate) fn get_checked_table<'a>(tables: &'a [Arc<Table>], change: &TableChange) -> &'a Table {
-    find_table(tables, change.table_id).expect("check_slot_counts must have found the table")
-}
-
-fn write_vectors(table: &Table, change: &TableChange) -> Result<(), VectorError> {
-    table.reserve_slots(change.slot_count);
-    table.clear_slots(&change.cleared_slots)?;
-    // These labels are clear already. Writing them takes their page faults outside the publish lock.
-    (change.inserts.iter()).for_each(|(node_id, _)| table.set_label(*node_id, None));
-    (change.releases.iter()).for_each(|node_id| table.prefetch_label(*node_id));
-    let graph = table.graph.load_full();
-    if change.count_vector_bytes() < PARALLEL_MIN_VECTOR_BYTES {
-        return table.write_vectors(graph.as_deref(), &change.inserts);
-    }
-    (change.inserts.par_chunks(64))
-        .try_for_each(|inserts| table.write_vectors(graph.as_deref(), inserts))
-}
-
-fn apply_graph_deltas(record: &Record, tables: &[Arc<Table>]) -> Result<(), GraphError> {
-    for change in (record.table_changes.iter()).filter(|change| !change.graph_delta.is_empty()) {
+fn edit_graphs(run: &[Entry], tables: &[Arc<Table>]) -> Result<(), GraphError> {
+    (run[0].record.table_changes.iter()).try_for_each(|change| {
         let table = get_checked_table(tables, change);
-        if let Some(graph) = &*table.graph.load() {
-            graph.apply(change.graph_delta, table)?;
-        }
-    }
-    Ok(())
+        (table.graph.load().as_ref()).map_or(Ok(()), |graph| edit_graph(run, table, graph))
+    })
 }

@@ -22,6 +22,7 @@ mod rebuild;
 mod record;
 mod record_check;
 mod redo;
+mod replay;
 mod reply_budget;
 mod search;
 mod snapshot;

@@ -1,9 +1,10 @@
 //! The rebuild fallback: recomputes labels from the documents, and links from the vectors.
 
-use crate::apply::{ApplyError, set_labels};
+use crate::apply::ApplyError;
 use crate::keyspace::SlotAddress;
 use crate::local_links::{PendingLinks, run_background_step};
 use crate::record::Record;
+use crate::replay::set_labels;
 use crate::search::list_labeled_nodes;
 use crate::store::{GraphMode, State, Store};
 use bytes::Bytes;

@@ -4,11 +4,12 @@
 //! The primary runs every check of `apply` before it proposes a record, because a committed record
 //! that fails one would stop every node at every replay.
 
-use crate::apply::{ApplyError, get_checked_table};
+use crate::apply::ApplyError;
 use crate::catalog::Catalog;
 use crate::document::{Document, VectorReference};
 use crate::keyspace::{KeyLocation, Keyspace, PREFETCH_GROUP_SIZE};
 use crate::record::Record;
+use crate::replay::get_checked_table;
 use crate::store::{GraphMode, State};
 use crate::table::{Table, find_table};
 use std::num::Wrapping;

@@ -8,9 +8,9 @@
 use super::ledger::{ChunkLedger, ChunkState};
 use super::verify::{check_graph, compare_digest};
 use super::{ChunkId, Manifest, SnapshotError};
-use crate::record::{Record, compute_record_hash};
+use crate::replay::{decode_entries, edit_graph, write_inserts};
 use crate::store::{GraphMode, Store};
-use crate::table::{Table, find_table};
+use crate::table::Table;
 use bytes::Bytes;
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -96,43 +96,23 @@ impl LinkLoader {
             if entries.first().map(|entry| entry.0) != Some(first_index) {
                 return Err(create_failure(format!("the log lacks entry {first_index}")));
             }
-            for (log_index, bytes) in entries {
-                if !bytes.is_empty() {
-                    self.redo_record(&bytes, tables)?;
-                }
-                self.log_index = log_index;
+            let run = decode_entries(&entries, self.record_hash).map_err(create_failure)?;
+            if (run.iter()).any(|entry| entry.record.epoch_links_digest.is_some()) {
+                return Err(create_failure("a new graph epoch has begun"));
             }
-        }
-        Ok(())
-    }
-
-    fn redo_record(&mut self, bytes: &[u8], tables: &[Arc<Table>]) -> Result<(), SnapshotError> {
-        let record = Record::decode_record(bytes).map_err(create_failure)?;
-        if record.parent_hash != self.record_hash {
-            return Ok(());
-        }
-        if record.epoch_links_digest.is_some() {
-            return Err(create_failure("a new graph epoch has begun"));
-        }
-        self.record_hash = compute_record_hash(bytes);
-        for change in &record.table_changes {
-            let table = find_table(tables, change.table_id);
-            let Some(table) = table.filter(|table| table.graph.load().is_some()) else {
-                continue;
-            };
-            let graph = self
-                .graphs
-                .entry(table.id)
-                .or_insert_with(|| Graph::new(&table.options));
-            change
-                .inserts
-                .iter()
-                .for_each(|&(node_id, vector)| graph.set_code(node_id, vector));
-            if !change.graph_delta.is_empty() {
-                graph
-                    .redo(&[change.graph_delta], &**table)
-                    .map_err(create_failure)?;
+            for table in tables.iter().filter(|table| table.graph.load().is_some()) {
+                let graph =
+                    &*(self.graphs.entry(table.id)).or_insert_with(|| Graph::new(&table.options));
+                write_inserts(&run, table.id, |inserts| {
+                    (inserts.iter()).for_each(|&(node_id, vector)| graph.set_code(node_id, vector));
+                    Ok(())
+                })?;
+                edit_graph(&run, table, graph).map_err(create_failure)?;
             }
+            self.record_hash = run
+                .last()
+                .map_or(self.record_hash, |entry| entry.cursor.record_hash);
+            self.log_index = entries[entries.len() - 1].0;
         }
         Ok(())
     }
