@@ -2,7 +2,7 @@
 
 use crate::NodeError;
 use crate::context::Context;
-use crate::local_state::{Lifecycle, Stage};
+use crate::local_state::{Event, Lifecycle};
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
@@ -30,7 +30,7 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
         drop(lifecycle);
         // A voter cannot join until it is recoverable, so that checkpoint runs at full speed.
         // `VOTER ADD` can make a read replica a voter while its first checkpoint is being written.
-        let is_paced = || is_recoverable || context.get_consensus_status().role == Role::Observer;
+        let is_paced = || is_recoverable || context.get_role() == Role::Observer;
         match write_checkpoint(&context, &is_paced) {
             Ok(()) | Err(NodeError::StateReplaced) => {}
             Err(error) => {
@@ -54,16 +54,12 @@ fn is_checkpoint_due(context: &Context, lifecycle: &Lifecycle) -> bool {
         return false;
     };
     checkpoints.reserve_space(store, &context.log);
-    // A read replica serves before it writes its first checkpoint.
-    let may_start =
-        lifecycle.stage == Stage::Serving || context.get_consensus_status().role != Role::Observer;
-    may_start
-        && (!lifecycle.is_recoverable
-            || context
-                .log
-                .has_damage_before(context.local.get_cursor().log_index)
-            || (lifecycle.checkpoint_lacks_links && store.holds_shared_graph())
-            || checkpoints.is_checkpoint_due(store, &context.log))
+    lifecycle.needs_checkpoint(context.get_role() == Role::Observer, || {
+        context
+            .log
+            .has_damage_before(lifecycle.progress.cursor.log_index)
+            || checkpoints.is_checkpoint_due(store, &context.log)
+    })
 }
 
 /// Writes a checkpoint of the current store, after any that is in progress.
@@ -76,28 +72,20 @@ pub(crate) fn write_checkpoint(
     let (Some(checkpoints), Some(store)) = (&*checkpoints, lifecycle.get_verified_store()) else {
         return Err(NodeError::StateReplaced);
     };
-    let is_same_state = |current: &Lifecycle| {
-        current.generation == lifecycle.generation
-            && current.rebuild_count == lifecycle.rebuild_count
-            && !current.is_discard_requested
+    let version = lifecycle.get_version();
+    let is_cancelled = || {
+        context.shutdown.is_cancelled() || context.local.get_lifecycle().get_version() != version
     };
-    let is_cancelled =
-        || context.shutdown.is_cancelled() || !is_same_state(&context.local.get_lifecycle());
     let options = WriteOptions {
         is_paced,
         is_cancelled: &is_cancelled,
         step_hook: Default::default(),
     };
-    let held_shared_graph = store.holds_shared_graph();
-    match checkpoints.write(&store, &context.log, &options) {
+    let has_links = store.holds_shared_graph();
+    match checkpoints.write(store, &context.log, &options) {
         Err(_) if is_cancelled() => return Err(NodeError::StateReplaced),
         result => result?,
     };
-    context.local.update_lifecycle(|current| {
-        if is_same_state(current) {
-            current.is_recoverable = true;
-            current.checkpoint_lacks_links = !held_shared_graph;
-        }
-    });
+    context.handle_event(Event::CheckpointWritten { version, has_links });
     Ok(())
 }

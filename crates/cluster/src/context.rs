@@ -3,7 +3,6 @@
 use crate::NodeConfig;
 use crate::local_state::LocalState;
 use crate::rate_meter::RateMeter;
-use crate::stream::FollowerState;
 use crate::topology::Topology;
 use crate::write::WriteQueue;
 use parking_lot::Mutex;
@@ -27,7 +26,6 @@ pub(crate) struct Context {
     /// The lock is held while a checkpoint is written, and while the log is reset.
     pub checkpoints: Mutex<Option<Checkpoints>>,
     pub local: LocalState,
-    pub follower: FollowerState,
     pub topology: Topology,
     pub writes: WriteQueue,
     pub search_rate: RateMeter,
@@ -53,23 +51,23 @@ impl Context {
         consensus.map_or_else(Default::default, |c| c.watch_status().borrow().clone())
     }
 
+    pub fn get_role(&self) -> Role {
+        (self.consensus.get()).map_or_else(Role::default, |c| c.watch_status().borrow().role)
+    }
+
     pub fn is_leader(&self) -> bool {
-        self.consensus.get().is_some_and(|consensus| {
-            matches!(consensus.watch_status().borrow().role, Role::Leader { .. })
-        })
+        matches!(self.get_role(), Role::Leader { .. })
+    }
+
+    pub fn is_only_voter(&self) -> bool {
+        self.get_consensus_status().voters == [self.config.address.as_str()]
     }
 
     /// Returns true between `FAILOVER FORCE` and the record that starts the new history. Until then
     /// the commit index can be below what nodes have shown, so no node may start to serve from it.
     pub fn is_forced_history_pending(&self) -> bool {
-        let role = self.get_consensus_status().role;
-        matches!(
-            role,
-            Role::Leader {
-                is_forced: true,
-                ..
-            }
-        ) && !self.writes.is_accepting()
+        let is_forced = matches!(self.get_role(), Role::Leader { is_forced, .. } if is_forced);
+        is_forced && !self.writes.is_accepting()
     }
 
     pub fn get_store_options(&self) -> StoreOptions {

@@ -1,12 +1,13 @@
 //! Gives the shared graph to a node whose links are unusable, or its own after a rebuild.
 
 use crate::context::Context;
+use crate::local_state::Lifecycle;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
 use vecgraft_store::Store;
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const FIRST_ADOPTION_DELAY: Duration = Duration::from_secs(1);
 /// After a restart of all nodes, the first donor can be ready this much later than the primary.
 const DONOR_TIMEOUT: Duration = Duration::from_secs(5);
 const DONOR_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -32,24 +33,26 @@ pub(crate) async fn fetch_shared_graph(context: Arc<Context>, store: Arc<Store>)
 }
 
 pub(crate) async fn run_adoption(context: Arc<Context>) {
-    let mut delay = CHECK_INTERVAL;
+    // The failpoint simulates a persistent fault, so adoption must not end it.
+    let is_due = |lifecycle: &Lifecycle| {
+        lifecycle.get_serving_store().is_some()
+            && !lifecycle.progress.holds_shared_graph
+            && !context.config.fails_renumbering
+    };
+    let mut delay = FIRST_ADOPTION_DELAY;
     loop {
+        context.local.wait_for_lifecycle(is_due).await;
         sleep(delay).await;
         let store = context.local.get_serving_store().map(|store| store.clone());
         let Some(store) = store.filter(|store| !store.holds_shared_graph() && !context.is_leader())
         else {
-            delay = CHECK_INTERVAL;
+            delay = FIRST_ADOPTION_DELAY;
             continue;
         };
-        // The failpoint simulates a persistent fault, so adoption must not end it.
-        if context.config.fails_renumbering {
-            continue;
-        }
         match context.get_transfer().adopt_shared_graph(store).await {
             Ok(()) => {
                 tracing::info!("adopted the shared graph");
-                let local = &context.local;
-                local.update_lifecycle(|lifecycle| lifecycle.checkpoint_lacks_links = true);
+                delay = FIRST_ADOPTION_DELAY;
             }
             Err(error) => {
                 delay = (2 * delay).min(MAX_RETRY_DELAY);

@@ -1,13 +1,14 @@
 //! The node as consensus and snapshot transfer see it.
 
 use crate::context::Context;
-use crate::stream::run_follower;
+use crate::stream::{reset_stream, run_follower};
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use tokio::task::JoinHandle;
-use vecgraft_consensus::{Host, HostState};
+use vecgraft_consensus::Host;
+use vecgraft_lifecycle::HostState;
 use vecgraft_model::NodeStatus;
 use vecgraft_store::{LoadedStore, Store};
 use vecgraft_transfer::TransferHost;
@@ -30,7 +31,6 @@ impl NodeHost {
 
 impl Host for NodeHost {
     fn start_following(&self) {
-        self.context.follower.reset_state();
         let follower = run_follower(self.context.clone(), self.snapshots.clone());
         *self.follower_task.lock() = Some(self.context.runtime.spawn(follower));
     }
@@ -43,28 +43,22 @@ impl Host for NodeHost {
                 // The result is always the cancellation: the follower never returns.
                 let _ = task.await;
             }
-            self.context.follower.reset_state();
+            reset_stream(&self.context);
         })
     }
 
     fn get_state(&self) -> HostState {
-        let lifecycle = self.context.local.get_lifecycle();
-        let store = lifecycle.store.as_ref();
-        HostState {
-            applied_index: self.context.local.get_cursor().log_index,
-            has_state: store.is_some() && !lifecycle.is_discard_requested,
-            is_verified: lifecycle.is_verified(),
-            is_recoverable: lifecycle.is_recoverable
-                && self.context.config.data_directory.is_some(),
-            is_following_caught_up: self.context.follower.is_caught_up(),
-            holds_shared_graph: self.context.local.holds_shared_graph(),
-        }
+        self.context.local.get_lifecycle().get_host_state()
     }
 }
 
 impl TransferHost for NodeHost {
     fn get_donor_store(&self) -> Option<Arc<Store>> {
-        self.context.local.get_lifecycle().get_verified_store()
+        self.context
+            .local
+            .get_lifecycle()
+            .get_verified_store()
+            .cloned()
     }
 
     fn list_nodes(&self) -> Vec<NodeStatus> {

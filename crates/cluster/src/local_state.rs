@@ -1,63 +1,18 @@
-//! The store of this node, how far it has been applied, and whether it may serve reads.
-//!
-//! Invariant (P2, P4): `serving_store` is set only in `Stage::Serving`, which the applier enters
-//! with a verified store that has reached a commit index confirmed after this process started.
+//! Runs the lifecycle state machine of this node, and publishes its results to readers and waiters.
 
+use crate::context::Context;
 use arc_swap::{ArcSwapOption, Guard};
+use parking_lot::Mutex;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::sync::watch;
-use vecgraft_model::{Cursor, Lineage, Position, SyncMode, SyncProgress};
+use vecgraft_consensus::Role;
+use vecgraft_lifecycle::ClusterView;
+use vecgraft_model::{Cursor, NodeAddress, SyncProgress};
 use vecgraft_store::Store;
 
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
-pub(crate) enum Stage {
-    /// The local checkpoint is being read.
-    #[default]
-    Restoring,
-    /// There is no store: the node needs a snapshot.
-    Empty,
-    /// The store is a torn copy that the log is making exact.
-    Redoing,
-    Rebuilding,
-    /// The store is verified but may be behind what this node has shown before.
-    CatchingUp,
-    Serving,
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct Lifecycle {
-    pub stage: Stage,
-    pub store: Option<Arc<Store>>,
-    /// Increases whenever the store is dropped.
-    pub generation: u64,
-    /// Asks the applier to drop the store.
-    pub is_discard_requested: bool,
-    /// The checkpoint and log on disk rebuild the store.
-    pub is_recoverable: bool,
-    /// A restart from the checkpoint would end in a rebuild.
-    pub checkpoint_lacks_links: bool,
-    /// The last store came from other nodes and failed its verification.
-    pub is_snapshot_rejected: bool,
-    pub sync_mode: SyncMode,
-    pub rebuild_count: u64,
-    pub restore_progress: Option<SyncProgress>,
-    /// Why the last store was dropped or is being rebuilt.
-    pub damage: Option<String>,
-    /// Why the store's new vectors cannot be written to their files.
-    pub disk_problem: Option<String>,
-}
-
-impl Lifecycle {
-    pub fn is_verified(&self) -> bool {
-        matches!(self.stage, Stage::CatchingUp | Stage::Serving)
-    }
-
-    pub fn get_verified_store(&self) -> Option<Arc<Store>> {
-        self.store.clone().filter(|_| self.is_verified())
-    }
-}
+pub(crate) type Lifecycle = vecgraft_lifecycle::Lifecycle<Arc<Store>>;
+pub(crate) type Event = vecgraft_lifecycle::Event<Arc<Store>>;
 
 /// A store that may serve reads. Hold it for one command only.
 pub struct StoreGuard(Guard<Option<Arc<Store>>>);
@@ -70,18 +25,61 @@ impl Deref for StoreGuard {
     }
 }
 
-#[derive(Default)]
+/// Parts of the node's status on which no decision depends.
+#[derive(Clone, Default)]
+pub(crate) struct Diagnostics {
+    pub restore_progress: Option<SyncProgress>,
+    /// Why the store's new vectors cannot be written to their files.
+    pub disk_problem: Option<String>,
+    pub upstream: Option<NodeAddress>,
+    pub stream_problem: Option<String>,
+}
+
 pub(crate) struct LocalState {
     serving_store: ArcSwapOption<Store>,
+    /// Notifies when `state` or `holds_shared_graph` changes.
     lifecycle: watch::Sender<Lifecycle>,
-    /// The cursor of the store, or the default while there is none.
-    pub cursor: watch::Sender<Cursor>,
-    holds_shared_graph: AtomicBool,
+    cursor: watch::Sender<Cursor>,
+    pub diagnostics: Mutex<Diagnostics>,
     /// Set while the whole process is close to the machine's memory limit.
-    pub memory_shortage: parking_lot::Mutex<Option<String>>,
+    pub memory_shortage: Mutex<Option<String>>,
+}
+
+impl Context {
+    pub fn handle_event(&self, event: Event) {
+        let local = &self.local;
+        local.lifecycle.send_if_modified(|lifecycle| {
+            let cluster = ClusterView {
+                primary: self.topology.get_primary(),
+                recent_index: self.topology.get_recent_index(),
+                has_role: self.get_role() != Role::Recovering && !self.is_forced_history_pending(),
+            };
+            let previous = (lifecycle.state, lifecycle.progress.holds_shared_graph);
+            lifecycle.handle_event(event, &cluster);
+            let cursor = lifecycle.progress.cursor;
+            if lifecycle.state != previous.0 {
+                local
+                    .serving_store
+                    .store(lifecycle.get_serving_store().cloned());
+tracing::info!(state = ?lifecycle.state, position = %cursor.position, "state changed");
+            }
+            (local.cursor).send_if_modified(|old| std::mem::replace(old, cursor) != cursor);
+            previous != (lifecycle.state, lifecycle.progress.holds_shared_graph)
+        });
+    }
 }
 
 impl LocalState {
+    pub fn new(lifecycle: Lifecycle) -> Self {
+        Self {
+            serving_store: ArcSwapOption::empty(),
+            lifecycle: watch::Sender::new(lifecycle),
+            cursor: watch::Sender::default(),
+            diagnostics: Mutex::default(),
+            memory_shortage: Mutex::default(),
+        }
+    }
+
     pub fn get_serving_store(&self) -> Option<StoreGuard> {
         let guard = self.serving_store.load();
         guard.is_some().then(|| StoreGuard(guard))
@@ -91,40 +89,9 @@ impl LocalState {
         self.lifecycle.borrow().clone()
     }
 
-    pub fn publish_store(&self, store: &Store) {
-        self.publish_graph_mode(store);
-        self.cursor.send_replace(store.get_cursor());
-    }
-
-    pub fn publish_graph_mode(&self, store: &Store) {
-        self.holds_shared_graph
-            .store(store.holds_shared_graph(), Ordering::Relaxed);
-    }
-
-    /// Unlike the store's method, this never waits for a redo, a verification or a long read.
-    pub fn holds_shared_graph(&self) -> bool {
-        self.holds_shared_graph.load(Ordering::Relaxed)
-    }
-
+    /// Returns the cursor of the store, or the default while there is none.
     pub fn get_cursor(&self) -> Cursor {
         *self.cursor.borrow()
-    }
-
-    /// Returns the lineage and position of the store, which are exact even while it is torn.
-    pub fn get_history(&self) -> Option<(Lineage, Position)> {
-        let store = self.lifecycle.borrow().store.clone()?;
-        // The position is read first: a position of a later term would look like a divergence.
-        let position = store.get_cursor().position;
-        Some((store.get_lineage(), position))
-    }
-
-    pub fn update_lifecycle(&self, update: impl FnOnce(&mut Lifecycle)) {
-        self.lifecycle.send_modify(|lifecycle| {
-            update(lifecycle);
-            let is_serving = lifecycle.stage == Stage::Serving;
-            self.serving_store
-                .store(lifecycle.store.clone().filter(|_| is_serving));
-        });
     }
 
     pub async fn wait_for_lifecycle(&self, condition: impl FnMut(&Lifecycle) -> bool) -> Lifecycle {
@@ -133,9 +100,8 @@ impl LocalState {
         lifecycle.expect("self holds the sender").clone()
     }
 
-    pub async fn wait_for_cursor(&self, condition: impl FnMut(&Cursor) -> bool) -> Cursor {
+    pub async fn wait_for_cursor(&self, condition: impl FnMut(&Cursor) -> bool) {
         let mut receiver = self.cursor.subscribe();
-        let cursor = receiver.wait_for(condition).await;
-        *cursor.expect("self holds the sender")
+        drop(receiver.wait_for(condition).await);
     }
 }

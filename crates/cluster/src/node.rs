@@ -53,7 +53,7 @@ impl Node {
     ) -> Result<(), CommandError> {
         let local = &self.context.local;
         let reached = local.wait_for_cursor(|cursor| cursor.position >= position);
-        timeout(max_wait, reached).await.map(drop).map_err(|_| {
+        timeout(max_wait, reached).await.map_err(|_| {
             CommandError::Timeout(format!(
                 "this node is at position {} after {} ms: expected at least {position}",
                 local.get_cursor().position,

@@ -1,8 +1,9 @@
 //! Opens a node's files and starts its threads, which last as long as the process.
 
-use crate::applier::Applier;
+use crate::applier::run_applier;
 use crate::context::Context;
 use crate::host::NodeHost;
+use crate::local_state::{Event, Lifecycle, LocalState};
 use crate::rate_meter::RateMeter;
 use crate::scheduling::request_short_time_slice;
 use crate::temporary_directory::TemporaryDirectory;
@@ -41,6 +42,9 @@ impl Node {
         let checkpoints = checkpoints.transpose()?;
         let log = open_log(&directory.join(LOG_DIRECTORY), &config)?;
         let initial_bounds = log.get_bounds();
+        let has_complete_log = initial_bounds.first_index == 1 && initial_bounds.last_index > 0;
+        let may_replay_log = config.is_lone_primary() && has_complete_log;
+        let lifecycle = Lifecycle::new(checkpoints.is_some(), may_replay_log);
         let context = Arc::new(Context {
             checkpoints: Mutex::new(checkpoints),
             vector_storage: match config.stores_vectors_on_disk {
@@ -50,8 +54,7 @@ impl Node {
             log,
             directory,
             config,
-            local: Default::default(),
-            follower: Default::default(),
+            local: LocalState::new(lifecycle),
             topology: Topology::new(),
             writes: Default::default(),
             search_rate: RateMeter::new(),
@@ -80,7 +83,7 @@ impl Node {
 
         spawn_thread(&context, "applier", move |context| {
             request_short_time_slice();
-            Applier::new(context).run(initial_bounds, snapshots)
+            run_applier(context, initial_bounds, snapshots)
         })?;
         spawn_thread(&context, "pipeline", |context| {
             request_short_time_slice();
@@ -93,7 +96,7 @@ impl Node {
         spawn_thread(&context, "calibration", calibration::run_calibration)?;
         let runtime = &context.runtime;
         runtime.spawn(topology::run_client(context.clone()));
-        runtime.spawn(update_fsync_mode(context.clone()));
+        runtime.spawn(watch_role(context.clone()));
         runtime.spawn(graph_adoption::run_adoption(context.clone()));
         Ok(Arc::new(Self {
             context,
@@ -127,8 +130,9 @@ fn open_log(directory: &Path, config: &NodeConfig) -> Result<Arc<Log>, NodeError
     }
 }
 
+/// Tells the lifecycle and the log of each role.
 /// Only a voter acknowledges writes with its disk, so a read replica fsyncs lazily.
-async fn update_fsync_mode(context: Arc<Context>) {
+async fn watch_role(context: Arc<Context>) {
     let mut status = context.get_consensus().watch_status();
     loop {
         let role = status.borrow_and_update().role;
@@ -136,6 +140,7 @@ async fn update_fsync_mode(context: Arc<Context>) {
             Role::Observer => FsyncMode::Lazy,
             _ => FsyncMode::Eager,
         });
+        context.handle_event(Event::Tick);
         if status.changed().await.is_err() {
             return;
         }

@@ -1,9 +1,10 @@
 //! What a node says about itself: its status, and why it refuses a read or a write.
 
 use crate::context::Context;
-use crate::local_state::Stage;
+use crate::local_state::Lifecycle;
 use std::time::Duration;
 use vecgraft_consensus::{ProposeError, Role};
+use vecgraft_lifecycle::State;
 use vecgraft_model::{CommandError, NodeAddress, NodeRole, NodeStatus, ServingState};
 
 impl Context {
@@ -55,8 +56,7 @@ impl Context {
     /// Returns the error for a write on a node that does not accept writes.
     pub fn describe_write_refusal(&self) -> CommandError {
         let own_address = &self.config.address;
-        let is_lone_voter = self.get_consensus_status().voters == [own_address.as_str()];
-        if (is_lone_voter || self.is_leader()) && self.local.get_serving_store().is_none() {
+        if (self.is_only_voter() || self.is_leader()) && self.local.get_serving_store().is_none() {
             return self.describe_loading();
         }
         if self.get_consensus().check_write_quorum() == Err(ProposeError::NoQuorum) {
@@ -72,29 +72,20 @@ impl Context {
     pub fn get_status(&self) -> NodeStatus {
         let consensus = self.get_consensus_status();
         let lifecycle = self.local.get_lifecycle();
-        let cursor = self.local.get_cursor();
+        let diagnostics = self.local.diagnostics.lock().clone();
+        let (cursor, state) = (lifecycle.progress.cursor, lifecycle.get_serving_state());
         let role = match consensus.role {
-            Role::Leader { .. }
-                if self.writes.is_accepting() && lifecycle.stage == Stage::Serving =>
-            {
+            Role::Leader { .. } if self.writes.is_accepting() && state == ServingState::Serving => {
                 NodeRole::Primary
             }
             Role::Observer => NodeRole::ReadReplica,
             _ => NodeRole::Voter,
         };
-        let state = match lifecycle.stage {
-            Stage::Restoring | Stage::Empty => ServingState::Syncing,
-            // The empty store of a new node is only a placeholder for a snapshot.
-            Stage::CatchingUp if cursor.log_index == 0 => ServingState::Syncing,
-            Stage::Redoing | Stage::CatchingUp => ServingState::CatchingUp,
-            Stage::Rebuilding => ServingState::Rebuilding,
-            Stage::Serving => ServingState::Serving,
-        };
         let problems = [
             self.log.get_failure().map(|failure| failure.to_string()),
             lifecycle.damage.clone(),
-            lifecycle.disk_problem.clone(),
-            self.follower.get_problem(),
+            diagnostics.disk_problem,
+            diagnostics.stream_problem,
             self.topology.get_problem(),
             Some(consensus.detail).filter(|detail| !detail.is_empty()),
             self.describe_refused_writes(),
@@ -106,7 +97,7 @@ impl Context {
         let primary_address = self.get_primary_address();
         // A redo holds the store's lock almost without a break. The threads that accept connections
         // and answer probes call this method, and must not wait for it.
-        let store = (lifecycle.store.as_deref()).filter(|_| lifecycle.stage != Stage::Redoing);
+        let store = (lifecycle.store.as_deref()).filter(|_| !lifecycle.is_redoing());
         let mut status = NodeStatus {
             address: self.config.address.clone(),
             role,
@@ -130,11 +121,10 @@ impl Context {
             is_durable: self.list_voters().len() >= 2,
             upstream_address: match consensus.role {
                 Role::Follower => primary_address.clone(),
-                _ => self.follower.get_upstream(),
+                _ => diagnostics.upstream,
             },
             primary_address,
-            sync_progress: lifecycle
-                .restore_progress
+            sync_progress: (diagnostics.restore_progress)
                 .or_else(|| self.transfer.get()?.get_progress()),
             searches_per_second: self.search_rate.get_rate(),
         };
@@ -144,9 +134,7 @@ impl Context {
             && status.detail.is_empty()
             && status.sync_progress.is_none()
         {
-            status.detail = self
-                .describe_wait(&status, lifecycle.stage)
-                .unwrap_or(reason);
+            status.detail = self.describe_wait(&lifecycle).unwrap_or(reason);
         }
         status
     }
@@ -157,26 +145,29 @@ impl Context {
     }
 
     /// Says what a node that reports no failure is waiting for, unless it serves.
-    fn describe_wait(&self, status: &NodeStatus, stage: Stage) -> Option<String> {
-        let primary = self.topology.get_primary();
-        Some(match (stage, primary) {
-            (Stage::Serving, _) => return None,
-            (Stage::Restoring, _) => "loading the data directory".to_owned(),
-            (Stage::Redoing, _) => "replaying the log and verifying the data".to_owned(),
-            (Stage::Rebuilding, _) => "rebuilding the graph".to_owned(),
-            _ if self.is_leader() => "applying the log before accepting writes".to_owned(),
-            (_, None) => "waiting for a primary".to_owned(),
-            (_, Some(primary)) if status.state == ServingState::Syncing => {
-                format!("waiting for data from the primary {}", primary.address)
-            }
-            (_, Some(primary)) if primary.confirmed_index.is_none() => {
-                format!(
-                    "waiting for the primary {} to reach a quorum",
-                    primary.address
-                )
-            }
-            (_, Some(primary)) => format!("catching up with the primary {}", primary.address),
-        })
+    fn describe_wait(&self, lifecycle: &Lifecycle) -> Option<String> {
+        Some(
+            match (lifecycle.get_serving_state(), self.topology.get_primary()) {
+                (ServingState::Serving, _) => return None,
+                (ServingState::Rebuilding, _) => "rebuilding the graph".to_owned(),
+                _ if lifecycle.state == State::Restoring => "loading the data directory".to_owned(),
+                _ if lifecycle.is_redoing() => {
+                    "replaying the log and verifying the data".to_owned()
+                }
+                _ if self.is_leader() => "applying the log before accepting writes".to_owned(),
+                (_, None) => "waiting for a primary".to_owned(),
+                (ServingState::Syncing, Some(primary)) => {
+                    format!("waiting for data from the primary {}", primary.address)
+                }
+                (_, Some(primary)) if primary.confirmed_index.is_none() => {
+                    format!(
+                        "waiting for the primary {} to reach a quorum",
+                        primary.address
+                    )
+                }
+                (_, Some(primary)) => format!("catching up with the primary {}", primary.address),
+            },
+        )
     }
 }
 

@@ -48,7 +48,7 @@ impl Supervisor {
             ));
         }
         // An empty node would only supersede the data of the others with nothing.
-        let check_state = || match context.host.get_state().has_state && own.commit_log_id.is_some()
+        let check_state = || match context.host.get_state().has_store && own.commit_log_id.is_some()
         {
             true => Ok(()),
             false => Err(OperatorError::Refused(

@@ -111,13 +111,14 @@ async fn handle_raft_request(
 mod tests {
     use super::*;
     use crate::entry::Vote;
-    use crate::{Consensus, ConsensusConfig, Host, HostState};
+    use crate::{Consensus, ConsensusConfig, Host};
     use futures_util::FutureExt;
     use futures_util::future::BoxFuture;
     use std::sync::Arc;
     use std::time::Duration;
     use tokio::task::coop::{consume_budget, has_budget_remaining};
     use tokio::time::{sleep, timeout};
+    use vecgraft_lifecycle::HostState;
     use vecgraft_log::{Log, LogOptions};
     use vecgraft_transport::Transport;
 

@@ -5,7 +5,7 @@
 //! must keep the last entry that it has applied.
 
 use futures_util::future::BoxFuture;
-use vecgraft_model::LogIndex;
+use vecgraft_lifecycle::HostState;
 
 /// The state machine that the log feeds, and the follower that fetches snapshots and entries.
 pub trait Host: Send + Sync + 'static {
@@ -20,22 +20,4 @@ pub trait Host: Send + Sync + 'static {
 
     /// Called for each replication message, so it must not block.
     fn get_state(&self) -> HostState;
-}
-
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
-pub struct HostState {
-    /// Last log entry that was applied or redone.
-    pub applied_index: LogIndex,
-    /// A store is loaded and is being fed from the log. It may still be unverified. The empty
-    /// store of a node with an empty log counts. False while a checkpoint is being restored.
-    pub has_state: bool,
-    /// The store passed verification, or was built from the first log entry.
-    pub is_verified: bool,
-    /// The checkpoint and the log on disk rebuild the state after a crash.
-    pub is_recoverable: bool,
-    /// Since the latest `start_following`, the host accepted the history of a primary and
-    /// appended through that primary's commit index.
-    pub is_following_caught_up: bool,
-    /// False on a node that plans its own links after a rebuild.
-    pub holds_shared_graph: bool,
 }

@@ -51,5 +51,5 @@ mod voter_commands;
 
 pub use consensus::Consensus;
 pub use error::{OperatorError, ProposeError, StartError};
-pub use host::{Host, HostState};
+pub use host::Host;
 pub use status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role};

@@ -120,16 +120,9 @@ impl Supervisor {
                 "FAILOVER FORCE abandoned the history of the primary {address}"
             )));
         }
-        let host = context.host.get_state();
-        if own.is_voter
-            && own.is_following
-            && host.is_following_caught_up
-            && host.has_state
-            && host.is_verified
-            && host.is_recoverable
-        {
+        if own.is_voter && own.is_following && context.host.get_state().may_stop_following {
             self.release_log().await;
-            context.volatile.lock().needs_following = !context.host.get_state().has_state;
+            context.volatile.lock().needs_following = !context.host.get_state().has_store;
         }
         if own.needs_following {
             self.stop_session().await;

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{RwLock, watch};
 use tokio::time::{Instant, timeout};
+use vecgraft_lifecycle::{CatchUpTarget, MAX_LAG};
 use vecgraft_log::LogBounds;
 use vecgraft_model::NodeAddress;
 
@@ -33,8 +34,6 @@ const MAX_ELECTION_TIMEOUT_MS: u64 = 600;
 /// After this much silence, a leader or a follower is taken to be lost.
 pub const CONTACT_TIMEOUT: Duration = Duration::from_millis(2 * MAX_ELECTION_TIMEOUT_MS);
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
-/// A voter is caught up if it has applied all that it knew to be committed this long ago.
-const MAX_APPLY_LAG: Duration = Duration::from_millis(500);
 /// A voter whose applier or fsync is this far behind is unavailable.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -215,29 +214,20 @@ impl Session {
             volatile.needs_following || volatile.is_stopping
         };
         let samples = self.bounds_samples.lock();
-        let find_bounds = |age| {
-            samples
-                .iter()
-                .rev()
-                .find(|(time, _)| time.elapsed() >= age)
-                .map(|sample| sample.1)
-        };
         let (oldest_time, oldest_bounds) = samples[0];
         let bounds = context.log.get_bounds();
         let is_stalled = oldest_time.elapsed() >= STALL_TIMEOUT
             && (host.applied_index < oldest_bounds.commit_index
                 || bounds.synced_index < oldest_bounds.last_index.min(bounds.last_index));
-        let is_usable = host.has_state && host.is_verified && host.is_recoverable;
-        let readiness = if !is_usable || is_leaving || is_stalled {
-            Readiness::Unavailable
-        } else if host.applied_index
-            < find_bounds(MAX_APPLY_LAG)
-                .unwrap_or(oldest_bounds)
-                .commit_index
-        {
-            Readiness::Lagging
-        } else {
-            Readiness::CaughtUp
+        let recent_sample = samples.iter().rfind(|(time, _)| time.elapsed() >= MAX_LAG);
+        let target = CatchUpTarget {
+            confirmed_index: Some(oldest_bounds.commit_index),
+            recent_index: Some(recent_sample.unwrap_or(&samples[0]).1.commit_index),
+        };
+        let readiness = match target.is_caught_up(host.applied_index) {
+            _ if !host.may_vote || is_leaving || is_stalled => Readiness::Unavailable,
+            true => Readiness::CaughtUp,
+            false => Readiness::Lagging,
         };
         Fitness {
             readiness,

@@ -7,9 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
-use vecgraft_consensus::{
-    Consensus, ConsensusConfig, Host, HostState, ProposeError, Role, StartError,
-};
+use vecgraft_consensus::{Consensus, ConsensusConfig, Host, ProposeError, Role, StartError};
+use vecgraft_lifecycle::HostState;
 use vecgraft_log::{Log, LogOptions};
 use vecgraft_transport::Transport;
 
@@ -26,10 +25,9 @@ impl Host for InstantHost {
     fn get_state(&self) -> HostState {
         HostState {
             applied_index: self.0.get_bounds().commit_index,
-            has_state: true,
-            is_verified: true,
-            is_recoverable: true,
-            is_following_caught_up: false,
+            has_store: true,
+            may_vote: true,
+            may_stop_following: false,
             holds_shared_graph: true,
         }
     }

@@ -1,11 +1,12 @@
-//! Keeps a node that does not lead within its memory and its disk.
+//! Checks between batches that a node that does not lead is within its memory and its disk.
 //!
 //! Such a node cannot refuse a write. It waits while its disk is full, and drops its store from
 //! memory when the stream exceeds its memory limit. Neither changes a file.
 
-use super::{Applier, Stop};
-use std::time::Duration;
+use super::{Applier, IDLE_INTERVAL, Outcome, report_data_damage};
+use crate::local_state::Event;
 use vecgraft_consensus::Role;
+use vecgraft_log::LogEntry;
 use vecgraft_store::Store;
 
 /// A primary can exceed its limit by its free slots and one batch, and nodes with other shard
@@ -17,7 +18,6 @@ const MIN_MARGIN_BYTES: u64 = 32 << 20;
 /// size, so the next one is made when the records since then could have reached the limit.
 const MAX_GROWTH_FACTOR: u64 = 64;
 const MIN_UNMEASURED_BYTES: u64 = 1 << 20;
-const DISK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct MemoryWatch {
@@ -28,11 +28,12 @@ pub(super) struct MemoryWatch {
 }
 
 impl Applier {
-    /// Fails if the store, which has just grown by `record_bytes` of records, must be dropped.
+    /// Fails if the store, which has just grown by `entries`, must be dropped.
     ///
     /// A voter stops only if it grows while it runs. If all voters restart with a limit below their
     /// data, they must still elect a primary that accepts deletes.
-    pub(super) fn check_memory(&mut self, store: &Store, record_bytes: usize) -> Result<(), Stop> {
+    pub(super) fn check_memory(&mut self, store: &Store, entries: &[LogEntry]) -> Outcome<()> {
+        let record_bytes: usize = entries.iter().map(|entry| entry.record.len()).sum();
         let (context, watch) = (&self.context, &mut self.memory_watch);
         watch.remaining_bytes = watch.remaining_bytes.saturating_sub(record_bytes as u64);
         if watch.remaining_bytes > 0 {
@@ -40,7 +41,7 @@ impl Applier {
         }
         let limit_bytes = context.config.memory_limit_bytes;
         let used_bytes = store.get_memory_bytes();
-        let base_bytes = match context.get_consensus_status().role {
+        let base_bytes = match context.get_role() {
             Role::Observer if !context.config.seed_addresses.is_empty() => limit_bytes,
             Role::Follower if context.local.get_serving_store().is_some() => {
                 limit_bytes.max(*watch.initial_bytes.get_or_insert(used_bytes))
@@ -52,31 +53,47 @@ impl Applier {
         };
         let max_bytes = base_bytes.saturating_add(limit_bytes / MARGIN_DIVISOR + MIN_MARGIN_BYTES);
         if used_bytes > max_bytes {
-            return Err(Stop::OverMemoryLimit(format!(
+            let reason = format!(
                 "the node stopped at position {}: the data use {used_bytes} bytes of memory, but \
                  --max-memory is {limit_bytes} bytes",
                 store.get_cursor().position
-            )));
+            );
+            tracing::error!(%reason, "no longer serving; a sync follows once the data fit");
+            return Err(Event::MemoryExceeded(reason));
         }
         watch.remaining_bytes =
             ((max_bytes - used_bytes) / MAX_GROWTH_FACTOR).max(MIN_UNMEASURED_BYTES);
         Ok(())
     }
 
-    /// Returns once the store's write buffers have room for another record.
-    pub(super) fn wait_for_disk(&self, store: &Store) -> Result<(), Stop> {
-        let local = &self.context.local;
+    /// Returns once the store's write buffers have room for another record. Fails if the store is
+    /// damaged, or the state has changed since the action began.
+    pub(super) fn check_store(&self, store: &Store) -> Outcome<()> {
+        let context = &self.context;
         loop {
+            let lifecycle = context.local.get_lifecycle();
+            if lifecycle.state != self.state {
+                return Err(Event::Tick);
+            }
+            if let Some(error) = store.get_damage() {
+                return Err(report_data_damage(error));
+            }
+            if let Err(error) = store.check_memory_damage() {
+                // The only voter has no node to fetch from, and may hold the only copy.
+                if !context.is_only_voter() {
+                    return Err(report_data_damage(error));
+                } else if lifecycle.damage.is_none() {
+                    let detail = format!("{error}; restart the node to load its data directory");
+                    context.handle_event(Event::DamageDescribed(detail));
+                }
+            }
             let failure = store.get_write_failure();
             let problem = (failure.as_ref()).map(|failure| failure.error.to_string());
-            if local.get_lifecycle().disk_problem != problem {
-                local.update_lifecycle(|lifecycle| lifecycle.disk_problem = problem);
-            }
+            context.local.diagnostics.lock().disk_problem = problem;
             if failure.is_none_or(|failure| !failure.is_buffer_full) {
                 return Ok(());
             }
-            self.check_store(store)?;
-            std::thread::sleep(DISK_RETRY_INTERVAL);
+            std::thread::sleep(IDLE_INTERVAL);
         }
     }
 }

@@ -1,5 +1,4 @@
-//! The thread that takes a store through restore, redo, verification and rebuild, and then applies
-//! each committed log entry to it.
+//! The thread that performs the actions of the lifecycle, and reports their outcomes to it.
 //!
 //! Invariant: no other thread changes the store's documents, vectors or cursor.
 
@@ -9,250 +8,164 @@ mod redo;
 mod restore;
 
 use crate::context::Context;
-use crate::local_state::{Lifecycle, Stage};
+use crate::local_state::Event;
 use limits::MemoryWatch;
+use std::future::pending;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
-use vecgraft_consensus::Role;
+use vecgraft_lifecycle::{Action, Progress, State};
 use vecgraft_log::{LogBounds, LogEntry};
-use vecgraft_model::{HistoryRelation, LogIndex, Position, SyncMode};
+use vecgraft_model::{LogIndex, SyncMode};
 use vecgraft_store::{ApplyError, LoadedStore, Store};
 
 const APPLY_BATCH_BYTES: usize = 4 << 20;
-/// How often a store that is not serving rechecks its conditions while no entry arrives.
-const LOADING_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const SERVING_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A node starts to serve once it has applied everything that was committed this recently.
-const MAX_INITIAL_LAG: Duration = Duration::from_millis(500);
+/// How often an idle applier looks for damage and disk failures that other threads have found.
+const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Why a store is dropped.
-enum Stop {
-    Discarded,
-    Damaged(String),
-    OverMemoryLimit(String),
-}
+/// The error is the event that ends an action early.
+type Outcome<Value = Event> = Result<Value, Event>;
 
 pub(crate) struct Applier {
     context: Arc<Context>,
-    /// The highest position that this process has served, with any store.
-    served_position: Position,
-    /// The checkpoint is kept until a store that does not depend on it has been verified.
-    has_damaged_checkpoint: bool,
+    /// The state in which the current action began.
+    state: State,
+    /// Outlives the lifecycle's reference, so that no lock is held while the memory is freed.
+    store: Option<Arc<Store>>,
     memory_watch: MemoryWatch,
 }
 
-impl Applier {
-    pub fn new(context: Arc<Context>) -> Self {
-        let served_position = Position::default();
-        Self {
-            context,
-            served_position,
-            has_damaged_checkpoint: false,
-            memory_watch: MemoryWatch::default(),
+/// `bounds` are those of the log before consensus started. The follower delivers `snapshots`.
+pub(crate) fn run_applier(
+    context: Arc<Context>,
+    bounds: LogBounds,
+    snapshots: Receiver<LoadedStore>,
+) {
+    let mut applier = Applier {
+        context: context.clone(),
+        state: State::Restoring,
+        store: None,
+        memory_watch: MemoryWatch::default(),
+    };
+    loop {
+        let (Ok(event) | Err(event)) = applier.run_action(bounds, &snapshots);
+        if let Event::DataDamaged(reason) = &event {
+            tracing::error!(%reason, "the local data is unusable");
         }
-    }
-
-    /// Runs the store from the local disk, then each snapshot that the follower delivers.
-    /// `bounds` are those of the log before consensus started.
-    pub fn run(mut self, bounds: LogBounds, snapshots: Receiver<LoadedStore>) {
-        let stop = match self.restore_store(bounds) {
-            Ok((loaded, sync_mode)) => self.run_store(loaded, sync_mode),
-            Err(stop) => stop,
-        };
-        let stop = self.replay_complete_log(bounds, stop);
-        self.drop_store(stop);
-        for loaded in snapshots {
-            let stop = self.run_store(loaded, SyncMode::Graph);
-            self.drop_store(stop);
-        }
-    }
-
-    fn run_store(&mut self, loaded: LoadedStore, sync_mode: SyncMode) -> Stop {
-        let store = Arc::new(loaded.store);
-        self.memory_watch = MemoryWatch::default();
-        let is_new = sync_mode == SyncMode::None;
-        self.context.local.publish_store(&store);
-        self.context.local.update_lifecycle(|lifecycle| {
-            lifecycle.stage = if is_new {
-                Stage::CatchingUp
-            } else {
-                Stage::Redoing
-            };
-            lifecycle.store = Some(store.clone());
-            lifecycle.is_recoverable = sync_mode != SyncMode::Graph;
-            lifecycle.sync_mode = sync_mode;
-            lifecycle.restore_progress = None;
-            lifecycle.damage = None;
-        });
-        if !is_new && let Err(stop) = self.make_store_exact(&store, loaded.redo_until, sync_mode) {
-            return stop;
-        }
-        loop {
-            if let Err(stop) = self.apply_next_entries(&store) {
-                return stop;
-            }
-        }
-    }
-
-    fn apply_next_entries(&mut self, store: &Arc<Store>) -> Result<(), Stop> {
-        let local = &self.context.local;
-        let mut is_serving = local.get_serving_store().is_some();
-        // Adoption of the shared graph changes the store from another thread.
-        local.publish_graph_mode(store);
-        let position = store.get_cursor().position;
-        // Operators restart the next voter once this one serves, so by then it must vote again.
-        let has_role = || {
-            self.context.get_consensus_status().role != Role::Recovering
-                && !self.context.is_forced_history_pending()
-        };
-        if !is_serving && position >= self.served_position && self.is_caught_up(store) && has_role()
-        {
-            self.served_position = position;
-            self.set_stage(Stage::Serving);
-            tracing::info!(%position, "serving reads");
-            is_serving = true;
-        }
-        let is_maintaining = match self.maintain_local_graphs(store) {
-            Ok(is_maintaining) => is_maintaining,
-            Err(error) => return self.handle_apply_error(store, error),
-        };
-        let timeout = match (is_maintaining, is_serving) {
-            (true, _) => Duration::ZERO,
-            (false, true) => SERVING_POLL_INTERVAL,
-            (false, false) => LOADING_POLL_INTERVAL,
-        };
-        let entries = self.read_entries(store, APPLY_BATCH_BYTES, timeout)?;
-        let record_bytes = entries.iter().map(|entry| entry.record.len()).sum();
-        let mut records = entries.iter().map(|entry| (entry.index, &entry.record[..]));
-        while records.len() > 0 {
-            let report_skipped = |log_index| self.context.writes.note_skipped_record(log_index);
-            let result = store.apply_group(&mut records, report_skipped);
-            if is_serving {
-                self.served_position = store.get_cursor().position;
-            }
-            if let Err(error) = result {
-                return self.handle_apply_error(store, error);
-            }
-            local.publish_store(store);
-        }
-        self.check_memory(store, record_bytes)
-    }
-
-    /// Returns whether `store` is on the primary's history and holds every entry that was committed
-    /// before this process started, or more than `MAX_INITIAL_LAG` ago.
-    fn is_caught_up(&self, store: &Store) -> bool {
-        let topology = &self.context.topology;
-        let cursor = store.get_cursor();
-        if let Some(confirmed_index) = topology.get_own_confirmed_index() {
-            return cursor.log_index >= confirmed_index;
-        }
-        topology.get_primary().is_some_and(|primary| {
-            primary
-                .confirmed_index
-                .is_some_and(|index| cursor.log_index >= index)
-                && topology.get_lag(cursor.log_index) <= MAX_INITIAL_LAG
-                && store
-                    .get_lineage()
-                    .compare_history(cursor.position, &primary.lineage)
-                    == HistoryRelation::Prefix
-        })
-    }
-
-    /// Returns the committed entries that follow the cursor of `store`, or none after `timeout`.
-    fn read_entries(
-        &self,
-        store: &Store,
-        max_bytes: usize,
-        timeout: Duration,
-    ) -> Result<Vec<LogEntry>, Stop> {
-        let applied_index = store.get_cursor().log_index;
-        let commit_index = self.context.log.wait_for_commit(applied_index, timeout);
-        self.check_store(store)?;
-        self.wait_for_disk(store)?;
-        self.read_log(applied_index, commit_index, max_bytes)
-    }
-
-    /// Returns a prefix of the entries after `applied_index` and up to `commit_index`.
-    fn read_log(
-        &self,
-        applied_index: LogIndex,
-        commit_index: LogIndex,
-        max_bytes: usize,
-    ) -> Result<Vec<LogEntry>, Stop> {
-        if commit_index <= applied_index {
-            return Ok(Vec::new());
-        }
-        (self
-            .context
-            .log
-            .read(applied_index + 1, commit_index, max_bytes))
-        .map_err(|error| Stop::Damaged(format!("cannot read the log: {error}")))
-    }
-
-    /// Fails if `store` must be dropped.
-    fn check_store(&self, store: &Store) -> Result<(), Stop> {
-        if self.context.local.get_lifecycle().is_discard_requested {
-            return Err(Stop::Discarded);
-        }
-        if let Some(error) = store.get_damage() {
-            return Err(Stop::Damaged(error.to_string()));
-        }
-        (store.check_memory_damage()).or_else(|error| self.handle_memory_damage(error.to_string()))
-    }
-
-    /// The only voter has no node to fetch from, so it keeps its data, which may be the only copy.
-    fn handle_memory_damage(&self, reason: String) -> Result<(), Stop> {
-        let context = &self.context;
-        if context.get_consensus_status().voters != [context.config.address.as_str()] {
-            return Err(Stop::Damaged(reason));
-        }
-        if context.local.get_lifecycle().damage.is_none() {
-            let detail = format!("{reason}; restart the node to load its data directory");
-            (context.local).update_lifecycle(|lifecycle| lifecycle.damage = Some(detail));
-        }
-        Ok(())
-    }
-
-    fn set_stage(&self, stage: Stage) {
-        let local = &self.context.local;
-        local.update_lifecycle(|lifecycle| lifecycle.stage = stage);
-    }
-
-    fn drop_store(&self, stop: Stop) {
-        let is_damaged = matches!(stop, Stop::Damaged(_));
-        let damage = match stop {
-            Stop::Discarded => None,
-            Stop::Damaged(reason) => {
-                tracing::error!(%reason, "the local data is unusable and must come from another node");
-                Some(reason)
-            }
-            Stop::OverMemoryLimit(reason) => {
-                tracing::error!(%reason, "no longer serving; a sync follows once the data fit");
-                Some(reason)
-            }
-        };
-        let needs_resync = damage.is_some();
-        self.context.local.update_lifecycle(|lifecycle| {
-            *lifecycle = Lifecycle {
-                stage: Stage::Empty,
-                generation: lifecycle.generation + 1,
-                is_snapshot_rejected: is_damaged
-                    && lifecycle.sync_mode == SyncMode::Graph
-                    && lifecycle.stage == Stage::Redoing,
-                sync_mode: lifecycle.sync_mode,
-                rebuild_count: lifecycle.rebuild_count,
-                damage,
-                ..Lifecycle::default()
-            };
-            self.context.local.cursor.send_replace(Default::default());
-        });
-        if needs_resync {
-            self.context.get_consensus().request_resync();
+        context.handle_event(event);
+        // This follows the event, so that the progress of a damaged store cannot start serving.
+        if let Some(store) = &applier.store {
+            applier.report_progress(store);
         }
     }
 }
 
-fn describe_apply_error(error: ApplyError) -> Stop {
-    Stop::Damaged(error.to_string())
+impl Applier {
+    fn run_action(&mut self, bounds: LogBounds, snapshots: &Receiver<LoadedStore>) -> Outcome {
+        let lifecycle = self.context.local.get_lifecycle();
+        let damage = lifecycle.damage.as_deref().unwrap_or_default();
+        self.state = lifecycle.state;
+        match lifecycle.get_action() {
+            Action::RestoreCheckpoint => self.restore_checkpoint(bounds),
+            Action::ReplayLog => self.replay_log(bounds, damage),
+            Action::ReceiveSnapshot => {
+                let loaded = snapshots.recv().expect("consensus holds the sender");
+                Ok(self.install_store(loaded, SyncMode::Graph))
+            }
+            Action::Redo(store) => self.redo_log(store),
+            Action::Verify(store) => Ok(redo::verify_store(store)),
+            Action::FetchGraph(store) => self.fetch_graph(store, damage),
+            Action::RebuildGraph(store) => self.rebuild_graph(store, damage),
+            Action::RemoveCheckpoint => Ok(self.remove_checkpoint()),
+            Action::Apply(store) => self.apply_entries(store),
+            Action::DropStore { needs_resync } => {
+                if needs_resync {
+                    self.context.get_consensus().request_resync();
+                }
+                self.context.local.diagnostics.lock().disk_problem = None;
+                self.store = None;
+                Ok(Event::Dropped)
+            }
+        }
+    }
+
+    fn install_store(&mut self, loaded: LoadedStore, origin: SyncMode) -> Event {
+        let store = Arc::new(loaded.store);
+        (self.store, self.memory_watch) = (Some(store.clone()), MemoryWatch::default());
+        let progress = get_progress(&store);
+        Event::Loaded(store, progress, origin, loaded.redo_until)
+    }
+
+    fn report_progress(&self, store: &Store) {
+        self.context
+            .handle_event(Event::Applied(get_progress(store)));
+    }
+
+    fn apply_entries(&mut self, store: &Store) -> Outcome {
+        if !self.maintain_local_graphs(store).map_err(classify_error)? {
+            self.wait_for_entries(store, pending::<()>());
+        }
+        let entries = self.read_entries(store, APPLY_BATCH_BYTES)?;
+        let mut records = entries.iter().map(|entry| (entry.index, &entry.record[..]));
+        while records.len() > 0 {
+            let report_skipped = |log_index| self.context.writes.note_skipped_record(log_index);
+            (store.apply_group(&mut records, report_skipped)).map_err(classify_error)?;
+            self.report_progress(store);
+        }
+        self.check_memory(store, &entries)?;
+        Ok(Event::Tick)
+    }
+
+    /// Returns once an entry can be applied, the state changes or `interruption` resolves.
+    fn wait_for_entries(&self, store: &Store, interruption: impl Future) {
+        let (context, applied_index) = (&self.context, store.get_cursor().log_index);
+        if self.state == State::Serving {
+            // Only a commit wakes this wait, which is on the path of each write.
+            context.log.wait_for_commit(applied_index, IDLE_INTERVAL);
+            return;
+        }
+        let mut bounds = context.log.watch_bounds();
+        context.runtime.block_on(async {
+            tokio::select! {
+                _ = bounds.wait_for(|bounds| bounds.commit_index > applied_index) => {}
+                _ = context.local.wait_for_lifecycle(|current| current.state != self.state) => {}
+                _ = tokio::time::timeout(IDLE_INTERVAL, interruption) => {}
+            }
+        });
+    }
+
+    /// Returns committed entries that follow the cursor of `store`.
+    fn read_entries(&self, store: &Store, max_bytes: usize) -> Outcome<Vec<LogEntry>> {
+        self.check_store(store)?;
+        self.read_log(store.get_cursor().log_index, max_bytes)
+    }
+
+    fn read_log(&self, applied_index: LogIndex, max_bytes: usize) -> Outcome<Vec<LogEntry>> {
+        let log = &self.context.log;
+        let commit_index = log.get_bounds().commit_index;
+        if commit_index <= applied_index {
+            return Ok(Vec::new());
+        }
+        log.read(applied_index + 1, commit_index, max_bytes)
+            .map_err(|error| Event::DataDamaged(format!("cannot read the log: {error}")))
+    }
+}
+
+fn get_progress(store: &Store) -> Progress {
+    Progress {
+        cursor: store.get_cursor(),
+        lineage: Arc::new(store.get_lineage()),
+        holds_shared_graph: store.holds_shared_graph(),
+    }
+}
+
+fn classify_error(error: ApplyError) -> Event {
+    match error {
+        ApplyError::GraphDiverged { .. } => Event::GraphDamaged(error.to_string()),
+        _ => report_data_damage(error),
+    }
+}
+
+fn report_data_damage(error: impl ToString) -> Event {
+    Event::DataDamaged(error.to_string())
 }

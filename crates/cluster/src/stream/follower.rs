@@ -1,19 +1,19 @@
 //! Keeps the local log and store current on a node that does not take part in Raft: it resumes
 //! from the local log where it can, and fetches a snapshot where it must.
 //!
-//! Invariant: local data is discarded only if it is damaged, is a prefix of the primary's history,
-//! or was superseded by `FAILOVER FORCE`; and only once a donor has promised a replacement.
+//! Invariant: local data is discarded only once a donor has promised a replacement.
 
 use super::receiver::{Stream, StreamEnd};
 use crate::NodeError;
 use crate::context::Context;
-use crate::local_state::Stage;
-use crate::topology::{PrimaryView, compute_tree_level};
+use crate::local_state::Event;
+use crate::topology::compute_tree_level;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
+use vecgraft_lifecycle::{FollowerAction, PrimaryView, State};
 use vecgraft_model::{HistoryRelation, Lineage, LogIndex, NodeAddress, Position};
 use vecgraft_store::LoadedStore;
 
@@ -36,7 +36,7 @@ pub(crate) async fn run_follower(context: Arc<Context>, snapshots: Sender<Loaded
     let local = &context.local;
     let lifecycle = local
         .wait_for_lifecycle(|lifecycle| {
-            lifecycle.stage != Stage::Restoring && !lifecycle.is_discard_requested
+            lifecycle.store.is_some() || lifecycle.state == State::Empty
         })
         .await;
     let (has_store, generation) = (lifecycle.store.is_some(), lifecycle.generation);
@@ -50,8 +50,10 @@ pub(crate) async fn run_follower(context: Arc<Context>, snapshots: Sender<Loaded
     let mut retry_delay = RECONNECT_DELAY;
     loop {
         if let Err(error) = sync_and_follow(&context, &snapshots).await {
-            let problem = format!("the sync failed and will be retried: {error}");
-            context.follower.set_problem(problem);
+            report_problem(
+                &context,
+                format!("the sync failed and will be retried: {error}"),
+            );
         }
         sleep(retry_delay).await;
         retry_delay = (2 * retry_delay).min(MAX_SYNC_RETRY_DELAY);
@@ -66,7 +68,7 @@ async fn sync_and_follow(
     let local = &context.local;
     if local.get_lifecycle().is_snapshot_rejected {
         context.get_transfer().scrub_donors().await;
-        local.update_lifecycle(|lifecycle| lifecycle.is_snapshot_rejected = false);
+        context.handle_event(Event::DonorsScrubbed);
     }
     let primary = context.topology.wait_for_primary().await;
     let fetch = context
@@ -94,7 +96,7 @@ async fn sync_and_follow(
         block_in_place(|| {
             snapshots.send(loaded).expect("the applier never exits");
             let is_installed = local.wait_for_lifecycle(|lifecycle| {
-                lifecycle.stage != Stage::Empty || lifecycle.generation != generation
+                lifecycle.state != State::Empty || lifecycle.generation != generation
             });
             context.runtime.block_on(is_installed);
         });
@@ -117,13 +119,12 @@ async fn sync_and_follow(
 /// Drops the store and the checkpoint, and empties the log so that it can receive the entry
 /// `snapshot_index`. Returns the lifecycle's new generation.
 async fn discard_local_data(context: &Context, snapshot_index: LogIndex) -> Result<u64, NodeError> {
-    let local = &context.local;
-    context.follower.reset_state();
-    local.update_lifecycle(|lifecycle| lifecycle.is_discard_requested = lifecycle.store.is_some());
-    let generation = local
-        .wait_for_lifecycle(|lifecycle| lifecycle.stage == Stage::Empty)
-        .await
-        .generation;
+    reset_stream(context);
+    context.handle_event(Event::SnapshotPromised);
+    let is_empty = context
+        .local
+        .wait_for_lifecycle(|lifecycle| lifecycle.state == State::Empty);
+    let generation = is_empty.await.generation;
     block_in_place(|| {
         // The checkpoint goes first: after a crash it must never meet a log that does not follow it.
         if let Some(checkpoints) = &*context.checkpoints.lock() {
@@ -139,41 +140,37 @@ async fn discard_local_data(context: &Context, snapshot_index: LogIndex) -> Resu
 ///
 /// `snapshot` gives the local history while there is no store yet.
 async fn follow_history(context: &Context, snapshot: Option<&SnapshotStart>) {
-    let compare_history = |primary: &PrimaryView| {
-        let snapshot_history = snapshot.map(|start| (start.lineage.clone(), start.position));
-        let (lineage, position) = context.local.get_history().or(snapshot_history)?;
-        Some(primary.relate_history(&lineage, position))
-    };
+    let (local, origin) = (&context.local, snapshot.map(|start| &start.origin));
+    let history = snapshot.map(|start| (&start.lineage, start.position));
+    let mut is_log_refused = false;
     loop {
         let primary = context.topology.wait_for_primary().await;
-        let needs_snapshot = match compare_history(&primary) {
-            Some(HistoryRelation::Prefix) => {
-                let origin = snapshot.map(|start| &start.origin);
-                stream_term(context, &primary, origin).await
+        let commit_index = context.log.get_bounds().commit_index;
+        let action = (local.get_lifecycle()).get_follower_action(
+            &primary,
+            history,
+            commit_index,
+            is_log_refused,
+        );
+        match action {
+            FollowerAction::Stream => is_log_refused = stream_term(context, &primary, origin).await,
+            FollowerAction::WaitForApplier => {
+                local.wait_for_cursor(|c| c.log_index >= commit_index).await;
             }
-            Some(HistoryRelation::Superseded { .. }) | None => true,
-            // The topology client reports these and looks for another primary.
-            Some(HistoryRelation::Diverged { .. } | HistoryRelation::OtherCluster) => false,
-        };
-        if needs_snapshot {
-            // Entries that are not applied yet could hide a divergence.
-            let commit_index = context.log.get_bounds().commit_index;
-            if context.local.get_history().is_some() {
-                let local = &context.local;
-                local
-                    .wait_for_cursor(|cursor| cursor.log_index >= commit_index)
-                    .await;
+            FollowerAction::FetchSnapshot {
+                fork_position: None,
+            } => return,
+            FollowerAction::FetchSnapshot {
+                fork_position: Some(fork_position),
+            } => {
+                return tracing::warn!(%fork_position, "FAILOVER FORCE abandoned the writes after fork_position");
             }
-            match compare_history(&primary) {
-                Some(HistoryRelation::Prefix) | None => return,
-                Some(HistoryRelation::Superseded { fork_position }) => {
-                    tracing::warn!(%fork_position, "FAILOVER FORCE abandoned the writes after fork_position");
-                    return;
-                }
-                Some(_) => {}
-            }
+            // The topology client reports the divergence and looks for another primary.
+            FollowerAction::WaitForOtherPrimary => is_log_refused = false,
         }
-        sleep(RECONNECT_DELAY).await;
+        if !is_log_refused {
+            sleep(RECONNECT_DELAY).await;
+        }
     }
 }
 
@@ -249,8 +246,26 @@ fn report_end(context: &Context, upstream: &str, primary: &PrimaryView, end: Str
     let needs_snapshot =
         upstream == primary.address && matches!(end, StreamEnd::Purged | StreamEnd::Conflict);
     if !matches!(end, StreamEnd::NotReady) {
-        let problem = format!("cannot stream from {upstream}: {end}");
-        context.follower.set_problem(problem);
+        report_problem(context, format!("cannot stream from {upstream}: {end}"));
     }
     needs_snapshot
+}
+
+/// Records `problem` for operators, and logs it unless it is a repetition.
+fn report_problem(context: &Context, problem: String) {
+    let previous = context
+        .local
+        .diagnostics
+        .lock()
+        .stream_problem
+        .replace(problem.clone());
+    if previous.as_ref() != Some(&problem) {
+        tracing::warn!("{problem}");
+    }
+}
+
+pub(crate) fn reset_stream(context: &Context) {
+    context.handle_event(Event::StreamAccepted(None));
+    let mut diagnostics = context.local.diagnostics.lock();
+    (diagnostics.upstream, diagnostics.stream_problem) = (None, None);
 }

@@ -6,9 +6,10 @@
 use super::messages::{StreamReply, StreamRequest};
 use crate::NodeError;
 use crate::context::Context;
-use crate::topology::PrimaryView;
+use crate::local_state::Event;
 use std::time::Duration;
 use tokio::task::block_in_place;
+use vecgraft_lifecycle::PrimaryView;
 use vecgraft_log::{Log, LogEntry, LogError};
 use vecgraft_transport::{PeerConnection, Service};
 
@@ -61,22 +62,13 @@ impl Stream {
 
     /// Appends entries until the stream ends. After dropping the future, drop the stream too.
     pub async fn receive_entries(&mut self, context: &Context) -> StreamEnd {
-        {
-            let mut report = context.follower.report.lock();
-            report.upstream = Some(self.upstream.clone());
-            report.accepted_nonce = self.term_nonce;
-            report.problem = None;
-        }
+        context.handle_event(Event::StreamAccepted(self.term_nonce));
+        let diagnostics = &context.local.diagnostics;
+        diagnostics.lock().upstream = Some(self.upstream.clone());
+        diagnostics.lock().stream_problem = None;
         loop {
-            let confirmed_index = context.topology.get_primary().and_then(|primary| {
-                let is_same_term = primary.lineage.get_latest_nonce() == self.term_nonce;
-                primary.confirmed_index.filter(|_| is_same_term)
-            });
-            if confirmed_index.is_some_and(|index| context.log.get_bounds().commit_index >= index) {
-                context.follower.report.lock().is_caught_up = true;
-            }
             if let Err(end) = self.receive_batch(context).await {
-                context.follower.report.lock().upstream = None;
+                diagnostics.lock().upstream = None;
                 return end;
             }
         }

@@ -27,7 +27,10 @@ pub(crate) async fn send_stream(
     // The lease is taken first, because a log reset breaks it: a log that passes the history check
     // below is therefore the log that is read.
     let lease = log.acquire_lease(request.first_index);
-    if !is_on_history(context, request.term_nonce)
+    if !context
+        .local
+        .get_lifecycle()
+        .is_on_history(request.term_nonce)
         || request.first_index > log.get_bounds().commit_index
     {
         return Ok(connection
@@ -90,12 +93,4 @@ async fn read_entries(
             }
         }
     }
-}
-
-/// Returns whether this node's committed entries belong to the history of the term `term_nonce`.
-fn is_on_history(context: &Context, term_nonce: Option<u64>) -> bool {
-    let accepted_nonce = context.follower.report.lock().accepted_nonce;
-    let store = context.local.get_lifecycle().store;
-    (accepted_nonce.is_some() && accepted_nonce == term_nonce)
-        || store.is_some_and(|store| store.get_lineage().get_latest_nonce() == term_nonce)
 }

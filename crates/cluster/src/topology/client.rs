@@ -4,8 +4,9 @@
 //! lost writes that the node holds.
 
 use super::messages::{Poll, PollReply, Redirect, Report};
-use super::{POLL_INTERVAL, PrimaryView};
+use super::{POLL_INTERVAL, copy_history};
 use crate::context::Context;
+use crate::local_state::Event;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use std::collections::BTreeSet;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::time::{MissedTickBehavior, sleep};
 use vecgraft_consensus::Role;
+use vecgraft_lifecycle::PrimaryView;
 use vecgraft_model::{HistoryRelation, NodeAddress, NodeRole, NodeStatus, Position};
 use vecgraft_transport::{PeerConnection, Service, TransportError};
 
@@ -205,6 +207,7 @@ async fn poll_primary(
         topology
             .primary
             .send_replace(session.view.clone().map(Arc::new));
+        context.handle_event(Event::Tick);
         ticks.tick().await;
         let log_lag = topology.get_lag(context.log.get_bounds().commit_index);
         let store = context.local.get_serving_store().map(|store| store.clone());
@@ -226,7 +229,7 @@ async fn poll_primary(
 impl Session {
     async fn send_poll(&mut self, context: &Context, poll: &Poll) -> Result<(), PollError> {
         // The local history is read first, so it is never ahead of the reply of its own primary.
-        let history = context.local.get_history();
+        let history = copy_history(context);
         let send_time = Instant::now();
         self.connection.send(poll).await?;
         let reply = match self.connection.receive_unless_idle(POLL_TIMEOUT).await? {

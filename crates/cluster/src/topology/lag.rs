@@ -46,6 +46,13 @@ impl LagTracker {
         }
     }
 
+    /// Returns the least log index for which `get_lag` is at most `max_lag`.
+    pub fn find_index(&self, now: Instant, max_lag: Duration) -> Option<LogIndex> {
+        let is_old = |sample: &Sample| now.duration_since(sample.time) > max_lag + POLL_INTERVAL;
+        let sample = self.samples.get(self.samples.partition_point(is_old))?;
+        Some(sample.commit_index)
+    }
+
     /// Returns the age of the oldest write that a state at `log_index` may lack. The result is low
     /// by at most `POLL_INTERVAL`.
     pub fn get_lag(&self, now: Instant, log_index: LogIndex) -> Duration {
@@ -73,6 +80,8 @@ mod tests {
         assert_eq!(get_lag(5), Duration::from_secs(3));
         assert_eq!(get_lag(25), Duration::from_secs(1));
         assert_eq!(tracker.get_lag(get_time(3), 30), Duration::ZERO);
+        let find_index = |seconds| tracker.find_index(get_time(seconds), Duration::from_secs(1));
+        assert_eq!([3, 4, 5].map(find_index), [Some(20), Some(30), None]);
     }
 
     #[test]

@@ -14,6 +14,7 @@ pub(crate) use client::run_client;
 pub(crate) use registry::compute_tree_level;
 pub(crate) use server::answer_polls;
 
+use crate::context::Context;
 use directory::Directory;
 use lag::LagTracker;
 use parking_lot::Mutex;
@@ -21,44 +22,20 @@ use registry::Registry;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
-use vecgraft_model::{
-    HistoryRelation, Lineage, LogIndex, NodeAddress, NodeRole, NodeStatus, Position,
-};
+use vecgraft_lifecycle::{MAX_LAG, PrimaryView};
+use vecgraft_model::{Lineage, LogIndex, NodeAddress, NodeRole, NodeStatus, Position};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The primary's latest answer to this node.
-#[derive(Clone)]
-pub(crate) struct PrimaryView {
-    pub address: NodeAddress,
-    pub lineage: Arc<Lineage>,
-    pub position: Position,
-    /// A commit index of this history that a quorum confirmed after this process started.
-    pub confirmed_index: Option<LogIndex>,
-    /// The node from which this one should receive the stream.
-    pub upstream: NodeAddress,
-}
-
-impl PrimaryView {
-    /// Relates a local state to this primary's history. A forced history supersedes the state only
-    /// if it is confirmed and ahead, so that following it never lowers the position.
-    pub fn relate_history(&self, lineage: &Lineage, position: Position) -> HistoryRelation {
-        match lineage.compare_history(position, &self.lineage) {
-            HistoryRelation::Superseded { fork_position }
-                if self.confirmed_index.is_none() || self.position <= position =>
-            {
-                HistoryRelation::Diverged { fork_position }
-            }
-            relation => relation,
-        }
-    }
+fn copy_history(context: &Context) -> Option<(Lineage, Position)> {
+    let lifecycle = context.local.get_lifecycle();
+    let (lineage, position) = lifecycle.get_history()?;
+    Some((lineage.clone(), position))
 }
 
 pub(crate) struct Topology {
     /// `None` on the primary, and while it is unreachable.
     primary: watch::Sender<Option<Arc<PrimaryView>>>,
-    /// Set while this node leads: the commit index that a quorum confirmed for its term.
-    own_confirmed_index: Mutex<Option<LogIndex>>,
     directory: Mutex<Directory>,
     registry: Mutex<Registry>,
     lag: Mutex<LagTracker>,
@@ -69,7 +46,6 @@ impl Topology {
     pub fn new() -> Self {
         Self {
             primary: watch::Sender::default(),
-            own_confirmed_index: Mutex::default(),
             directory: Mutex::new(Directory::new(Instant::now())),
             registry: Mutex::default(),
             lag: Mutex::new(LagTracker::new(Instant::now())),
@@ -97,14 +73,6 @@ impl Topology {
         result.await.expect("self holds the sender");
     }
 
-    pub fn get_own_confirmed_index(&self) -> Option<LogIndex> {
-        *self.own_confirmed_index.lock()
-    }
-
-    pub fn set_own_confirmed_index(&self, confirmed_index: Option<LogIndex>) {
-        *self.own_confirmed_index.lock() = confirmed_index;
-    }
-
     /// Records that the cluster's commit index is `commit_index` now, as only a primary knows.
     pub fn note_own_commit(&self, commit_index: LogIndex) {
         let mut lag = self.lag.lock();
@@ -114,6 +82,11 @@ impl Topology {
     /// Returns the lag of a state or log that ends at `log_index`.
     pub fn get_lag(&self, log_index: LogIndex) -> Duration {
         self.lag.lock().get_lag(Instant::now(), log_index)
+    }
+
+    /// Returns the least log index whose lag is within `MAX_LAG`.
+    pub fn get_recent_index(&self) -> Option<LogIndex> {
+        self.lag.lock().find_index(Instant::now(), MAX_LAG)
     }
 
     pub fn get_problem(&self) -> Option<String> {

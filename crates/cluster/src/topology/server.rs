@@ -1,5 +1,6 @@
 //! Answers the polls of one other node.
 
+use super::copy_history;
 use super::messages::{Poll, PollReply, PrimaryReply, Redirect};
 use crate::NodeError;
 use crate::context::Context;
@@ -43,7 +44,7 @@ async fn answer_poll(context: &Context, session: &mut Session, poll: Poll) -> Po
     let topology = &context.topology;
     let voters = context.list_voters();
     let is_primary = context.is_leader() && !context.is_forced_history_pending();
-    let history = context.local.get_history().filter(|_| is_primary);
+    let history = copy_history(context).filter(|_| is_primary);
     let Some((lineage, position)) = history else {
         let status = context.get_status();
         return PollReply::Redirect(Box::new(Redirect { status, voters }));

@@ -6,7 +6,7 @@
 
 use super::backlog::Batch;
 use crate::context::Context;
-use crate::local_state::Lifecycle;
+use crate::local_state::{Event, Lifecycle};
 use crate::status::describe_missing_quorum;
 use bytes::Bytes;
 use std::sync::Arc;
@@ -29,7 +29,7 @@ pub(crate) fn run_pipeline(context: Arc<Context>) {
             term,
             is_forced,
             first_index,
-        } = context.get_consensus_status().role
+        } = context.get_role()
         else {
             let batch = context.writes.take_batch(IDLE_INTERVAL);
             batch.fail_writes(context.describe_write_refusal());
@@ -38,6 +38,7 @@ pub(crate) fn run_pipeline(context: Arc<Context>) {
         if let Some(mut leadership) = Leadership::begin(&context, term, first_index, is_forced) {
             tracing::info!(position = %leadership.store.get_cursor().position, "accepting writes");
             context.writes.set_accepting(true);
+            context.handle_event(Event::Tick);
             while leadership.is_current() && leadership.process_batch() {}
             context.writes.set_accepting(false);
             tracing::info!("no longer accepting writes");
@@ -45,7 +46,7 @@ pub(crate) fn run_pipeline(context: Arc<Context>) {
             let batch = context.writes.take_batch(IDLE_INTERVAL);
             batch.fail_writes(context.describe_write_refusal());
         }
-        context.topology.set_own_confirmed_index(None);
+        context.handle_event(Event::LeadershipConfirmed(None));
     }
 }
 
@@ -72,7 +73,7 @@ impl<'a> Leadership<'a> {
         let catch_up = async {
             let confirmed_index = context.get_consensus().confirm_commit_index().await.ok()?;
             let log_index = confirmed_index.max(first_index);
-            context.topology.set_own_confirmed_index(Some(log_index));
+            context.handle_event(Event::LeadershipConfirmed(Some(log_index)));
             local.wait_for_cursor(|c| c.log_index >= log_index).await;
             Some(local.wait_for_lifecycle(Lifecycle::is_verified).await)
         };
@@ -100,8 +101,7 @@ impl<'a> Leadership<'a> {
 
     fn is_current(&self) -> bool {
         let lifecycle = self.context.local.get_lifecycle();
-        let status = self.context.get_consensus().watch_status();
-        let is_same_term = is_leader_of_term(status.borrow().role, self.term);
+        let is_same_term = is_leader_of_term(self.context.get_role(), self.term);
         is_same_term && lifecycle.is_verified() && lifecycle.generation == self.generation
     }
 

@@ -9,13 +9,14 @@ use super::scheduler::{
 use super::world::{Defect, World};
 use crate::runtime::spawn_detached;
 use crate::storage::EntryLog;
-use crate::{Consensus, Host, HostState, ProposeError, Role};
+use crate::{Consensus, Host, ProposeError, Role};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use tokio::time::sleep;
+use vecgraft_lifecycle::HostState;
 use vecgraft_model::LogIndex;
 
 pub struct Process {
@@ -93,12 +94,13 @@ impl Host for Process {
                 .insert(self.node, get_elapsed());
         }
         let has_planted_defect = self.world.settings.defect == Some(Defect::CountUnverifiedVoter);
+        let may_vote =
+            memory.store.is_some() && (has_planted_defect || memory.is_verified && is_recoverable);
         HostState {
             applied_index: memory.store.as_ref().map_or(0, |store| store.len() as u64),
-            has_state: memory.store.is_some(),
-            is_verified: memory.is_verified || has_planted_defect,
-            is_recoverable: is_recoverable || has_planted_defect,
-            is_following_caught_up: memory.is_caught_up,
+            has_store: memory.store.is_some(),
+            may_vote,
+            may_stop_following: may_vote && memory.is_caught_up,
             holds_shared_graph: !memory.has_rebuilt_graph,
         }
     }

@@ -328,8 +328,7 @@ impl World {
             && is_current
             && durable_index >= index
             && state.applied_index >= index
-            && state.is_verified
-            && state.is_recoverable
+            && state.may_vote
     }
 
     pub fn get_commit_index(&self) -> LogIndex {

@@ -1,0 +1,62 @@
+//! What a node knows of the cluster, and the one definition of "caught up".
+
+use std::sync::Arc;
+use std::time::Duration;
+use vecgraft_model::{HistoryRelation, Lineage, LogIndex, NodeAddress, Position};
+
+/// Long enough for a slow batch, and short enough that a node is ready as soon as it serves.
+pub const MAX_LAG: Duration = Duration::from_millis(500);
+
+/// The commit indexes that a node must apply to verify a copy, serve, rejoin or count for P1.
+pub struct CatchUpTarget {
+    /// A quorum confirmed it after this process started.
+    pub confirmed_index: Option<LogIndex>,
+    /// It covers every entry that was known to be committed `MAX_LAG` ago.
+    pub recent_index: Option<LogIndex>,
+}
+
+impl CatchUpTarget {
+    pub fn is_caught_up(&self, applied_index: LogIndex) -> bool {
+        let is_applied = |index: Option<LogIndex>| index.is_some_and(|i| i <= applied_index);
+        is_applied(self.confirmed_index) && is_applied(self.recent_index)
+    }
+}
+
+/// The cluster at the time of an event.
+#[derive(Default)]
+pub struct ClusterView {
+    /// `None` on the primary, and while it is unreachable.
+    pub primary: Option<Arc<PrimaryView>>,
+    /// [`CatchUpTarget::recent_index`] according to the primary's replies.
+    pub recent_index: Option<LogIndex>,
+    /// False on a voter that does not vote yet, because operators restart the next voter once this
+    /// one serves. Also false between `FAILOVER FORCE` and the record that starts its history.
+    pub has_role: bool,
+}
+
+/// The primary's latest reply to this node.
+#[derive(Clone)]
+pub struct PrimaryView {
+    pub address: NodeAddress,
+    pub lineage: Arc<Lineage>,
+    pub position: Position,
+    /// A commit index of this history that a quorum confirmed after this process started.
+    pub confirmed_index: Option<LogIndex>,
+    /// The node from which this one should receive the stream.
+    pub upstream: NodeAddress,
+}
+
+impl PrimaryView {
+    /// Relates a local state to this primary's history. A forced history supersedes the state only
+    /// if it is confirmed and ahead, so that following it never lowers the position.
+    pub fn relate_history(&self, lineage: &Lineage, position: Position) -> HistoryRelation {
+        match lineage.compare_history(position, &self.lineage) {
+            HistoryRelation::Superseded { fork_position }
+                if self.confirmed_index.is_none() || self.position <= position =>
+            {
+                HistoryRelation::Diverged { fork_position }
+            }
+            relation => relation,
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! The states and their transitions.
+//!
+//! Invariant (P2, P4): `State::Serving` is entered only with a verified store that is caught up,
+//! and is at or above every position that this process has served.
+
+use crate::{CatchUpTarget, ClusterView, Event, Progress};
+use std::mem::take;
+use vecgraft_model::{HistoryRelation, LogIndex, Position, SyncMode};
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum State {
+    Restoring,
+    ReplayingLog,
+    Empty,
+    /// The store is a torn copy. A checkpoint's vectors can be newer than `redo_until`, but never
+    /// newer than the cluster's commit index, so the redo also lasts until the store is caught up.
+    Redoing {
+        redo_until: LogIndex,
+    },
+    Verifying,
+    FetchingGraph,
+    Rebuilding,
+    RemovingCheckpoint,
+    CatchingUp,
+    Serving,
+    /// The applier may still read the log.
+    Dropping {
+        needs_resync: bool,
+    },
+}
+
+/// Only `handle_event` changes the fields: the owner of the machine hands out copies.
+#[derive(Clone)]
+pub struct Lifecycle<Store> {
+    pub state: State,
+    pub store: Option<Store>,
+    pub progress: Progress,
+    /// Increases whenever the store is dropped.
+    pub generation: u64,
+    pub sync_mode: SyncMode,
+    pub rebuild_count: u64,
+    /// Why the last store was dropped, or why the graph is being replaced.
+    pub damage: Option<String>,
+    /// The last store came from other nodes and failed its verification.
+    pub is_snapshot_rejected: bool,
+    /// The checkpoint and the log rebuild the store.
+    pub is_recoverable: bool,
+    pub(crate) has_data_directory: bool,
+    /// A restart from the checkpoint would end in a rebuild.
+    pub(crate) checkpoint_lacks_links: bool,
+    pub(crate) accepted_nonce: Option<u64>,
+    pub(crate) has_caught_up_by_stream: bool,
+    own_confirmed_index: Option<LogIndex>,
+    may_replay_log: bool,
+    /// The checkpoint is kept until a store that does not depend on it has been verified.
+    has_unusable_checkpoint: bool,
+    /// Once a store has served, a read in progress can show any position that it reaches.
+    has_served: bool,
+    served_position: Position,
+}
+
+impl<Store> Lifecycle<Store> {
+    /// `may_replay_log`: the node has no other node to fetch from, and its log was never purged.
+    pub fn new(has_data_directory: bool, may_replay_log: bool) -> Self {
+        Self {
+            state: State::Restoring,
+            store: None,
+            progress: Progress::default(),
+            generation: 0,
+            sync_mode: SyncMode::None,
+            rebuild_count: 0,
+            damage: None,
+            is_snapshot_rejected: false,
+            is_recoverable: false,
+            has_data_directory,
+            checkpoint_lacks_links: false,
+            accepted_nonce: None,
+            has_caught_up_by_stream: false,
+            own_confirmed_index: None,
+            may_replay_log,
+            has_unusable_checkpoint: false,
+            has_served: false,
+            served_position: Position::default(),
+        }
+    }
+
+    pub fn handle_event(&mut self, event: Event<Store>, cluster: &ClusterView) {
+        match (event, self.state) {
+            (Event::Tick, _) => {}
+            (Event::Applied(progress), _) => {
+                if self.has_served {
+                    self.served_position = progress.cursor.position;
+                }
+                if self.store.is_some() {
+                    self.progress = progress;
+                }
+            }
+            (Event::StreamAccepted(nonce), _) => {
+                self.accepted_nonce = nonce;
+                self.has_caught_up_by_stream &= nonce.is_some();
+            }
+            (Event::LeadershipConfirmed(index), _) => self.own_confirmed_index = index,
+            (Event::CheckpointWritten { version, has_links }, _) => {
+                if version == self.get_version() {
+                    (self.is_recoverable, self.checkpoint_lacks_links) = (true, !has_links);
+                }
+            }
+            (Event::DonorsScrubbed, _) => self.is_snapshot_rejected = false,
+            (Event::SnapshotPromised, _) => {
+                self.may_replay_log = false;
+                if self.store.is_some() {
+                    self.drop_store(None);
+                }
+            }
+            (Event::Dropped, _) => {
+                self.has_served = false;
+                self.state = match take(&mut self.may_replay_log) {
+                    true => State::ReplayingLog,
+                    false => State::Empty,
+                };
+            }
+            // The remaining events are outcomes of an action on the store that is being dropped.
+            (_, State::Dropping { .. }) => {}
+            (Event::Loaded(store, progress, origin, redo_until), state) => {
+                assert!(self.store.is_none(), "a store was loaded in {state:?}");
+                (self.store, self.progress, self.damage) = (Some(store), progress, None);
+                (self.sync_mode, self.is_recoverable) = (origin, origin != SyncMode::Graph);
+                self.has_unusable_checkpoint = state == State::ReplayingLog;
+                self.state = match origin {
+                    SyncMode::None => State::CatchingUp,
+                    _ => State::Redoing { redo_until },
+                };
+            }
+            (Event::Succeeded, state) => {
+                self.checkpoint_lacks_links |=
+                    matches!(state, State::FetchingGraph | State::Rebuilding);
+                self.damage = None;
+                self.state = match take(&mut self.has_unusable_checkpoint) {
+                    true => State::RemovingCheckpoint,
+                    false => State::CatchingUp,
+                };
+            }
+            (Event::GraphDamaged(reason), state) => {
+                (self.damage, self.state) = (Some(reason), State::FetchingGraph);
+                // A graph that just came from another node would probably be damaged again.
+                if state == State::FetchingGraph
+                    || (state, self.sync_mode) == (State::Verifying, SyncMode::Graph)
+                {
+                    (self.state, self.sync_mode) = (State::Rebuilding, SyncMode::Rebuild);
+                    self.rebuild_count += 1;
+                }
+            }
+            (Event::DataDamaged(reason), _) => {
+                self.is_snapshot_rejected = self.sync_mode == SyncMode::Graph && self.is_redoing();
+                self.may_replay_log &= !self.is_verified();
+                self.drop_store(Some(reason));
+            }
+            (Event::MemoryExceeded(reason), _) => {
+                self.may_replay_log = false;
+                self.drop_store(Some(reason));
+            }
+            (Event::DamageDescribed(detail), _) => self.damage = Some(detail),
+        }
+        if self.is_caught_up(cluster) {
+            self.advance_caught_up_store(cluster);
+        }
+    }
+
+    fn drop_store(&mut self, damage: Option<String>) {
+        let needs_resync = damage.is_some() && !self.may_replay_log;
+        self.state = State::Dropping { needs_resync };
+        (self.store, self.progress, self.damage) = (None, Progress::default(), damage);
+        (self.is_recoverable, self.checkpoint_lacks_links) = (false, false);
+        self.generation += 1;
+    }
+
+    fn is_caught_up(&self, cluster: &ClusterView) -> bool {
+        let Progress {
+            cursor, lineage, ..
+        } = &self.progress;
+        let (confirmed_index, recent_index) = match (self.own_confirmed_index, &cluster.primary) {
+            (Some(index), _) => (Some(index), Some(index)),
+            (None, Some(primary))
+                if primary.relate_history(lineage, cursor.position) == HistoryRelation::Prefix =>
+            {
+                (primary.confirmed_index, cluster.recent_index)
+            }
+            _ => (None, None),
+        };
+        let target = CatchUpTarget {
+            confirmed_index,
+            recent_index,
+        };
+        self.store.is_some() && target.is_caught_up(cursor.log_index)
+    }
+
+    fn advance_caught_up_store(&mut self, cluster: &ClusterView) {
+        let cursor = self.progress.cursor;
+        let primary_nonce = (cluster.primary.as_ref()).and_then(|p| p.lineage.get_latest_nonce());
+        self.has_caught_up_by_stream |=
+            primary_nonce.is_some() && primary_nonce == self.accepted_nonce;
+        match self.state {
+            State::Redoing { redo_until } if cursor.log_index >= redo_until => {
+                self.state = State::Verifying;
+            }
+            State::CatchingUp if cluster.has_role && cursor.position >= self.served_position => {
+                (self.has_served, self.served_position) = (true, cursor.position);
+                self.state = State::Serving;
+            }
+            _ => {}
+        }
+    }
+}

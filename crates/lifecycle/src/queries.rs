@@ -1,0 +1,115 @@
+//! What each part of a node must or may do in the current state.
+
+use crate::{Action, FollowerAction, HostState, Lifecycle, PrimaryView, State};
+use vecgraft_model::{HistoryRelation, Lineage, LogIndex, Position, ServingState};
+
+impl<Store> Lifecycle<Store> {
+    pub fn get_action(&self) -> Action<&Store> {
+        let get_store = || self.store.as_ref().expect("the state has a store");
+        match self.state {
+            State::Restoring => Action::RestoreCheckpoint,
+            State::ReplayingLog => Action::ReplayLog,
+            State::Empty => Action::ReceiveSnapshot,
+            State::Redoing { .. } => Action::Redo(get_store()),
+            State::Verifying => Action::Verify(get_store()),
+            State::FetchingGraph => Action::FetchGraph(get_store()),
+            State::Rebuilding => Action::RebuildGraph(get_store()),
+            State::RemovingCheckpoint => Action::RemoveCheckpoint,
+            State::CatchingUp | State::Serving => Action::Apply(get_store()),
+            State::Dropping { needs_resync } => Action::DropStore { needs_resync },
+        }
+    }
+
+    /// `snapshot` is the history of the snapshot that is being fetched. `is_log_refused` says that
+    /// not even the primary could continue the log, which is committed through `commit_index`.
+    ///
+    /// Invariant: data is replaced only if it is a prefix of the primary's history, or was
+    /// superseded by `FAILOVER FORCE`.
+    pub fn get_follower_action(
+        &self,
+        primary: &PrimaryView,
+        snapshot: Option<(&Lineage, Position)>,
+        commit_index: LogIndex,
+        is_log_refused: bool,
+    ) -> FollowerAction {
+        let history = self.get_history().or(snapshot);
+        match history.map(|(lineage, position)| primary.relate_history(lineage, position)) {
+            Some(HistoryRelation::Prefix) if !is_log_refused => FollowerAction::Stream,
+            Some(HistoryRelation::Diverged { .. } | HistoryRelation::OtherCluster) => {
+                FollowerAction::WaitForOtherPrimary
+            }
+            _ if self.store.is_some() && self.progress.cursor.log_index < commit_index => {
+                FollowerAction::WaitForApplier
+            }
+            Some(HistoryRelation::Superseded { fork_position }) => FollowerAction::FetchSnapshot {
+                fork_position: Some(fork_position),
+            },
+            _ => FollowerAction::FetchSnapshot {
+                fork_position: None,
+            },
+        }
+    }
+
+    pub fn get_host_state(&self) -> HostState {
+        let may_vote = self.is_verified() && self.is_recoverable && self.has_data_directory;
+        HostState {
+            applied_index: self.progress.cursor.log_index,
+            has_store: self.store.is_some(),
+            may_vote,
+            may_stop_following: may_vote && self.has_caught_up_by_stream,
+            holds_shared_graph: self.progress.holds_shared_graph,
+        }
+    }
+
+    pub fn get_serving_state(&self) -> ServingState {
+        match self.state {
+            State::Serving => ServingState::Serving,
+            State::Rebuilding => ServingState::Rebuilding,
+            _ if self.store.is_none() => ServingState::Syncing,
+            // The empty store of a new node is only a placeholder for a snapshot.
+            State::CatchingUp if self.progress.cursor.log_index == 0 => ServingState::Syncing,
+            _ => ServingState::CatchingUp,
+        }
+    }
+
+    pub fn is_verified(&self) -> bool {
+        matches!(self.state, State::CatchingUp | State::Serving)
+    }
+
+    /// True while a store is being made exact, other than by a rebuild.
+    pub fn is_redoing(&self) -> bool {
+        self.store.is_some() && !self.is_verified() && self.state != State::Rebuilding
+    }
+
+    /// Returns the store if it may be donated, checkpointed or planned on.
+    pub fn get_verified_store(&self) -> Option<&Store> {
+        self.store.as_ref().filter(|_| self.is_verified())
+    }
+
+    pub fn get_serving_store(&self) -> Option<&Store> {
+        self.store.as_ref().filter(|_| self.state == State::Serving)
+    }
+
+    pub fn get_history(&self) -> Option<(&Lineage, Position)> {
+        let history = (&*self.progress.lineage, self.progress.cursor.position);
+        self.store.is_some().then_some(history)
+    }
+
+    /// Returns whether the committed entries belong to the history of the leadership `nonce`.
+    pub fn is_on_history(&self, nonce: Option<u64>) -> bool {
+        (nonce.is_some() && nonce == self.accepted_nonce)
+            || (self.store.is_some() && nonce == self.progress.lineage.get_latest_nonce())
+    }
+
+    /// A change of the result cancels a checkpoint.
+    pub fn get_version(&self) -> (u64, u64) {
+        (self.generation, self.rebuild_count)
+    }
+
+    /// `is_due` says whether the log calls for a checkpoint. A read replica serves first.
+    pub fn needs_checkpoint(&self, is_read_replica: bool, is_due: impl FnOnce() -> bool) -> bool {
+        let can_add_links = self.checkpoint_lacks_links && self.progress.holds_shared_graph;
+        (self.state == State::Serving || (self.is_verified() && !is_read_replica))
+            && (!self.is_recoverable || can_add_links || is_due())
+    }
+}
