@@ -22,6 +22,7 @@ product as it is.
 - [Distributing one snapshot to many replicas](snapshot-distribution.md)
 - [Where time-to-serve goes](time-to-serve-stages.md)
 - [Making a sync yield to commits and searches](sync-yields-to-clients.md)
+- [One table of thread roles](thread-roles.md)
 - [A rebuild that follows the log](rebuild-under-load.md)
 - [A donor whose memory is damaged](damaged-donors.md)
 

@@ -11,10 +11,10 @@ use crate::{VectorError, WriteBarrier};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
-use std::thread;
 use std::time::Duration;
 use vecgraft_disk::{AlignedBuffer, BlockFile};
 use vecgraft_model::NodeId;
+use vecgraft_threads::roles::VECTOR_FLUSHER;
 
 /// Reads that one caller keeps in flight.
 const READ_QUEUE_DEPTH: usize = 64;
@@ -230,8 +230,8 @@ impl DiskRows {
     fn start_flusher(&self) -> Result<(), VectorError> {
         let spawn_thread = || {
             let buffer = self.buffer.clone();
-            let builder = thread::Builder::new().name("vector-flusher".to_owned());
-            Ok(builder.spawn(move || buffer.run_flusher()).map(drop)?)
+            VECTOR_FLUSHER.spawn(move || buffer.run_flusher())?;
+            Ok(())
         };
         self.flusher.get_or_init(spawn_thread).clone()
     }

@@ -17,12 +17,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::{io, thread};
 use vecgraft_disk::{AlignedBuffer, BLOCK_BYTES, BlockFile};
+use vecgraft_threads::roles::VECTOR_WRITER;
 
 /// A run of slots is split after this many bytes. A log fsync can be queued behind one such write.
 const MAX_WRITE_BYTES: u64 = 512 << 10;
 /// The queue depth grows with the backlog, so that a flush takes this many disk latencies even
 /// behind a deep queue of searches' reads.
 const WRITES_PER_THREAD: usize = 64;
+/// Bounds the writes that are queued ahead of a log fsync.
 const MAX_THREAD_COUNT: usize = 128;
 
 /// A slot index and the slot's new bytes.
@@ -112,7 +114,7 @@ fn write_runs_directly(
     };
     thread::scope(|scope| {
         // If a thread cannot be started, the others do its work.
-        let spawn_thread = |_| thread::Builder::new().spawn_scoped(scope, write_runs).ok();
+        let spawn_thread = |_| VECTOR_WRITER.spawn_scoped(scope, write_runs).ok();
         let threads: Vec<_> = (1..thread_count.min(MAX_THREAD_COUNT))
             .map_while(spawn_thread)
             .collect();
