@@ -9,8 +9,7 @@
 //! ```
 
 use crate::TransferError;
-use crate::packing::is_packable;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use std::future::Future;
 use std::io;
 use std::time::Duration;
@@ -95,23 +94,6 @@ impl From<SnapshotError> for Refusal {
 pub struct ChunkRequest {
     /// `None` only asks what a relay has acquired, and keeps the connection open.
     pub chunk_id: Option<ChunkId>,
-    /// Allows the reply to be in the form of [`crate::packing`]. Nodes that do not know that form
-    /// neither send nor read this last field.
-    #[serde(deserialize_with = "deserialize_trailing_flag")]
-    pub accepts_packed: bool,
-}
-
-impl ChunkRequest {
-    pub fn new(chunk_id: Option<ChunkId>) -> Self {
-        Self {
-            chunk_id,
-            accepts_packed: chunk_id.is_some_and(is_packable),
-        }
-    }
-}
-
-fn deserialize_trailing_flag<'de, D: Deserializer<'de>>(input: D) -> Result<bool, D::Error> {
-    Ok(bool::deserialize(input).unwrap_or(false))
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 //! receiver costs one thread and one chunk buffer, and only until the send timeout.
 
 use crate::delay_probe::answer_probes;
-use crate::packing::pack_chunk;
+use crate::packing::{is_packable, pack_chunk};
 use crate::protocol::{
     ChunkHeader, ChunkReply, ChunkRequest, Hello, JoinReply, JoinRequest, ReadReply, Refusal,
     SEND_TIMEOUT, SessionId, SourceRole, limit_duration, send_chunk_bytes,
@@ -163,7 +163,7 @@ async fn serve_chunks(
                 return Ok(None);
             };
             let upper_bound = source.read_chunk(transfer, chunk_id, &mut buffer)?;
-            if request.accepts_packed {
+            if is_packable(chunk_id) {
                 pack_chunk(&mut buffer);
             }
             Ok(Some(ChunkHeader::describe_chunk(upper_bound, &buffer)))

@@ -103,7 +103,9 @@ impl<'round> Worker<'round> {
                     let source_count = round.sources.lock().len();
                     tokio::time::sleep(POLL_INTERVAL_PER_SOURCE * source_count as u32).await;
                 }
-                self.connection.send(&ChunkRequest::new(None)).await?;
+                self.connection
+                    .send(&ChunkRequest { chunk_id: None })
+                    .await?;
                 self.receive_reply(None).await?;
             }
         }
@@ -138,7 +140,7 @@ impl<'round> Worker<'round> {
             };
             self.pending_requests.push_back((chunk_index, now));
             let chunk_id = Some(round.chunk_ids[chunk_index as usize]);
-            self.connection.send(&ChunkRequest::new(chunk_id)).await?;
+            self.connection.send(&ChunkRequest { chunk_id }).await?;
         }
         Ok(())
     }
