@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Instant;
 use std::{io, thread};
 
+/// Freed by one truncation, so that a log fsync waits for at most this much.
 const REMOVAL_STEP_BYTES: u64 = 16 << 20;
 
 /// Makes the creation, renaming and removal of files in `directory` durable.

@@ -11,6 +11,7 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use vecgraft_model::LogIndex;
 
+/// The four fixed fields above.
 pub(crate) const PREFIX_BYTES: usize = 20;
 const CHECKSUM_BYTES: usize = 4;
 

@@ -14,6 +14,7 @@ pub enum FsyncMode {
 #[derive(Clone, Debug)]
 pub struct LogOptions {
     pub fsync_mode: FsyncMode,
+    /// Bounds what a read replica fetches again after a power loss.
     pub lazy_sync_interval: Duration,
     /// A segment ends with the entry that reaches this size. Purging removes whole segments.
     pub segment_bytes: u64,

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use vecgraft_disk::sync_directory;
 use vecgraft_model::LogIndex;
 
+/// Limits the fsyncs of the status file, which compete with those of commits.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// Pause between removals. Each one is a file system journal commit that an fsync may queue behind.
 const REMOVAL_INTERVAL: Duration = Duration::from_millis(5);

@@ -19,11 +19,14 @@ use vecgraft_model::LogIndex;
 
 const MAGIC: &[u8; 8] = b"VGLOGSEG";
 const FORMAT_VERSION: u32 = 1;
+/// From the magic to the CRC-32C above.
 const HEADER_BYTES: usize = 36;
+/// The header has its own block, which no append rewrites.
 pub(crate) const FIRST_FRAME_OFFSET: u64 = BLOCK_BYTES as u64;
 pub(crate) const SPARE_EXTENSION: &str = "spare";
 /// Distance between remembered offsets, and so the longest scan to an entry near them.
 const OFFSET_SPACING_BYTES: u64 = 1 << 20;
+/// A direct read gets no read-ahead, and a smaller one takes about as long.
 const MIN_READ_BYTES: usize = 64 << 10;
 
 pub(crate) fn generate_spare_path(directory: &Path) -> PathBuf {

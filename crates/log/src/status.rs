@@ -20,6 +20,7 @@ use vecgraft_model::LogIndex;
 
 const MAGIC: &[u8; 8] = b"VGLOGSTA";
 const FORMAT_VERSION: u32 = 1;
+/// From the magic to the CRC-32C above.
 const STATUS_BYTES: usize = 40;
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]

@@ -20,6 +20,7 @@ use vecgraft_model::{LogIndex, Position};
 use vecgraft_store::Store;
 use vecgraft_vectors::SaveControl;
 
+/// Bounds the memory of a backup's copy of the log, and the I/O ahead of a commit's fsync.
 const LOG_COPY_BYTES: usize = 1 << 20;
 
 /// Backups share the staging directory, and one at a time is all that a serving disk should bear.

@@ -18,6 +18,7 @@ use vecgraft_model::{SyncProgress, TableId};
 use vecgraft_store::{ChunkId, LoadedStore, Loader, LoaderOptions, StoreOptions};
 use vecgraft_threads::roles::RESTORE;
 
+/// Chunks between progress reports, so that threads seldom contend for the status.
 const PROGRESS_CHUNK_INTERVAL: usize = 64;
 
 enum ChunkSource<'a> {

@@ -6,10 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+/// Between rebalancings: long enough to average over many requests of a busy connection.
 const INTERVAL: Duration = Duration::from_millis(100);
 /// A connection's weight is its busy time in one interval, up to this. A saturated loop is 100%
 /// busy with any number of connections; the cap makes its weight grow with their number.
 const MAX_WEIGHT_NS: u64 = INTERVAL.as_nanos() as u64 / 16;
+/// Two loops are balanced if they differ by less than the heavier load divided by this.
+const TOLERANCE_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 struct Assignment {
@@ -56,9 +59,10 @@ fn balance_assignments(assignments: &mut [Assignment], loop_count: usize) {
             .min_by_key(|&index| loads[index])
             .unwrap_or(0);
         let gap_ns = loads[heaviest] - loads[lightest];
-        if gap_ns < MAX_WEIGHT_NS.max(loads[heaviest] / 8) {
+        if gap_ns < MAX_WEIGHT_NS.max(loads[heaviest] / TOLERANCE_DIVISOR) {
             return;
         }
+        // A move of at most 2/3 of the gap leaves at most 1/3 in reverse, so it is not undone.
         let candidate = assignments
             .iter_mut()
             .filter(|assignment| {

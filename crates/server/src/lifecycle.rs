@@ -21,9 +21,13 @@ use vecgraft_cluster::Node;
 use vecgraft_model::NodeRole;
 use vecgraft_threads::roles::READ_POOL;
 
+/// Several elections long. It bounds the handover, and separately leaving the cluster.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// For requests in flight. A client that reads no replies cannot delay a shutdown for longer.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most that polling adds to a shutdown.
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Fine enough for a rate in searches per second.
 const SEARCH_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Installs the log subscriber and runs a node until `SIGTERM`, `SIGINT` or `SHUTDOWN`.

@@ -17,12 +17,19 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use vecgraft_transport::PEER_MARKER;
 
+/// Connections awaiting `accept`: Linux's default maximum, for clients that reconnect at once.
 const BACKLOG: u32 = 4096;
 /// Connections beyond `--max-clients` that may be open at once, until they are classified.
 const MAX_OVERFLOW_COUNT: usize = 128;
+/// A node sends its first byte at once, so a silent connection is a client.
 const OVERFLOW_TIMEOUT: Duration = Duration::from_millis(250);
+/// Covers the first request of a refused client.
+const DISCARDED_INPUT_BYTES: usize = 16 << 10;
+/// Avoids a busy loop while the process has no free descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Idle time before TCP probes, which free the slot of a client whose host is gone.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
+/// The content type of a TLS handshake record (RFC 8446, section 5.1).
 const TLS_HANDSHAKE_MARKER: u8 = 0x16;
 
 pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
@@ -122,7 +129,7 @@ async fn refuse_connection(mut socket: TcpStream, reason: &str) -> io::Result<()
     // Closing with unread input sends a reset, which can discard the reply.
     timeout(
         OVERFLOW_TIMEOUT,
-        socket.read_buf(&mut Vec::with_capacity(16 << 10)),
+        socket.read_buf(&mut Vec::with_capacity(DISCARDED_INPUT_BYTES)),
     )
     .await??;
     Ok(())

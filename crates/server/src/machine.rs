@@ -3,10 +3,6 @@
 use rustix::process::{Resource, getrlimit, setrlimit};
 use std::path::Path;
 
-pub fn get_core_count() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
-}
-
 /// Returns the smallest of the machine's memory and the limits of this process's cgroups.
 pub fn read_memory_limit_bytes() -> Option<u64> {
     let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();

@@ -14,6 +14,7 @@ const PROCESS_BYTES: u64 = 256 << 20;
 const CLIENT_DIVISOR: u64 = 8;
 /// Holds a few requests of the maximum size.
 const MIN_CLIENT_BYTES: u64 = 256 << 20;
+/// The needs of clients do not grow with the machine, so data get the rest.
 const MAX_CLIENT_BYTES: u64 = 4 << 30;
 /// Data get at least the memory divided by this, however little there is.
 const MIN_DATA_DIVISOR: u64 = 8;
@@ -26,6 +27,9 @@ const DISK_MODE_DATA_SHARE: f64 = 0.7;
 const SPARE_DIVISOR: u64 = 32;
 /// What a bulk load adds during a few `RESIDENT_POLL_INTERVAL`s.
 const MIN_SPARE_BYTES: u64 = 64 << 20;
+/// Overrides `MIN_SPARE_BYTES`, so that a very small machine still accepts writes.
+const MIN_SPARE_DIVISOR: u64 = 4;
+/// Short enough that `MIN_SPARE_BYTES` covers the growth between two polls.
 const RESIDENT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Eq, PartialEq)]
@@ -83,7 +87,7 @@ pub async fn watch_resident_memory(server: Arc<Server>) {
     };
     let spare_bytes = (total_bytes / SPARE_DIVISOR)
         .max(MIN_SPARE_BYTES)
-        .min(total_bytes / 4);
+        .min(total_bytes / MIN_SPARE_DIVISOR);
     loop {
         let resident_bytes = machine::read_resident_bytes();
         let is_short = resident_bytes > total_bytes - spare_bytes;

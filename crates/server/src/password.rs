@@ -4,6 +4,7 @@ use anyhow::{Context, ensure};
 use ring::hmac;
 use std::path::Path;
 
+/// A longer file is probably the wrong file.
 const MAX_PASSWORD_BYTES: usize = 4096;
 
 pub struct Password {

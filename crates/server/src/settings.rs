@@ -10,10 +10,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use vecgraft_cluster::NodeConfig;
+use vecgraft_threads::get_core_count;
 use vecgraft_transport::{TlsConfig, Transport};
 
 /// File descriptors kept for other nodes, HTTP, the log and checkpoints.
 const RESERVED_FILE_COUNT: u64 = 2048;
+/// Clients get at least the open file limit divided by this, so that a low limit admits some.
+const MIN_CLIENT_FILE_DIVISOR: u64 = 4;
 
 /// In disk mode a search blocks its pool thread while it reads vectors.
 const DISK_READS_PER_THREAD: usize = 4;
@@ -43,7 +46,7 @@ impl Settings {
         let memory_limits = MemoryLimits::resolve(options)?;
         let thread_count = options
             .threads
-            .map_or_else(machine::get_core_count, |count| count as usize);
+            .map_or_else(get_core_count, |count| count as usize);
         Ok(Self {
             password: options
                 .password_file
@@ -83,7 +86,7 @@ impl Settings {
             data_directory: options.data_dir.clone(),
             shard_count: options
                 .shards
-                .unwrap_or(machine::get_core_count().min(1024) as u32),
+                .unwrap_or((get_core_count() as u32).min(vecgraft_store::MAX_SHARD_COUNT)),
             seed_addresses: options.replica_of.clone(),
             voters: options.voters.clone(),
             requires_durable: options.durability == Durability::Durable,
@@ -110,7 +113,7 @@ fn fit_client_count(max_clients: u64) -> usize {
     let open_file_limit = machine::raise_open_file_limit();
     let available_count = open_file_limit
         .saturating_sub(RESERVED_FILE_COUNT)
-        .max(open_file_limit / 4);
+        .max(open_file_limit / MIN_CLIENT_FILE_DIVISOR);
     if available_count < max_clients {
         tracing::warn!(
             max_clients,

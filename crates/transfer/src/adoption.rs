@@ -9,7 +9,9 @@ use vecgraft_store::{LinkLoader, Store};
 
 /// How long a rebuilt store may take to apply the entries that the fetched links reflect.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
+/// The most that polling adds to that wait.
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Bounds the memory of the log entries that an adoption reads at once.
 const MAX_REDO_BATCH_BYTES: usize = 16 << 20;
 
 impl Transfer {

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 /// With fewer, a scheduling delay on either side leaves the link idle.
 const MIN_CONNECTION_COUNT: usize = 4;
+/// Each connection costs a thread and a chunk buffer on both sides.
 const MAX_CONNECTION_COUNT: usize = 32;
+/// These keep the link busy while the others load their chunks.
 const SPARE_CONNECTION_COUNT: f64 = 2.0;
 /// Above 1, so that the budget grows until the link or the cores are the limit.
 const CONNECTIONS_PER_BUSY_CONNECTION: f64 = 2.0;

@@ -18,7 +18,9 @@ use vecgraft_store::{LoadedStore, Manifest};
 use vecgraft_threads::roles;
 use vecgraft_transport::PeerConnection;
 
+/// Between adjustments of the connections: short against a sync of under a second.
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
+/// A short sync logs no progress, and a long one a readable amount.
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(5);
 /// Long enough for a failover or for a donor's restart.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);

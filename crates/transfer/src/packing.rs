@@ -11,6 +11,7 @@
 use bitpacking::{BitPacker, BitPacker4x};
 use vecgraft_store::ChunkId;
 
+const WORD_BITS: u8 = u32::BITS as u8;
 const BLOCK_WORD_COUNT: usize = BitPacker4x::BLOCK_LEN;
 const BLOCK_BYTES: usize = BLOCK_WORD_COUNT * size_of::<u32>();
 
@@ -23,7 +24,7 @@ pub fn is_packable(chunk_id: ChunkId) -> bool {
 pub fn pack_chunk(chunk: &mut Vec<u8>) {
     let blocks = chunk.as_chunks::<BLOCK_BYTES>().0;
     let bit_counts: Vec<u8> = blocks.iter().map(count_used_bits).collect();
-    if bit_counts.contains(&32) {
+    if bit_counts.contains(&WORD_BITS) {
         return;
     }
     let packer = BitPacker4x::new();
@@ -53,7 +54,9 @@ pub fn unpack_chunk<'buffer>(
     buffer.resize(buffer.len().max(byte_count.div_ceil(size_of::<u32>())), 0);
     let block_count = byte_count / BLOCK_BYTES;
     for words in buffer.chunks_mut(BLOCK_WORD_COUNT).take(block_count) {
-        let bit_count = *packed.split_off_first().filter(|&&count| count <= 32)?;
+        let bit_count = *packed
+            .split_off_first()
+            .filter(|&&count| count <= WORD_BITS)?;
         let block = packed.split_off(..BitPacker4x::compressed_block_size(bit_count))?;
         packer.decompress(block, words, bit_count);
     }

@@ -24,7 +24,9 @@ const ORIGIN_SPECIFIC_FRACTION: f64 = 0.4;
 /// A table is filled in this many ranges in turn. Adjacent chunks share huge pages, and each of
 /// the threads that fault on one page together zeroes a page of its own.
 const TABLE_RANGE_COUNT: usize = 64;
+/// The delay equals a source's time since its first failure. This minimum avoids a busy loop.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// The longest for which a recovered source stays unused.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 pub enum ChunkSink {

@@ -16,6 +16,7 @@ const MAX_MEMBER_COUNT: usize = 32;
 /// A joiner must redo all writes since the session began. That is cheaper than a second copy
 /// from the origin only while the session is young and its members are advancing.
 const MAX_JOINABLE_AGE: Duration = Duration::from_secs(600);
+/// Members that have fetched nothing for this long count as not advancing.
 const MAX_JOINABLE_IDLE_TIME: Duration = Duration::from_secs(2);
 
 pub struct Session {

@@ -18,8 +18,11 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
+/// The body's length and CRC-32C, each a `u32`.
 const HEADER_BYTES: usize = 8;
+/// Above the largest record. It bounds what a damaged length can allocate.
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
+/// Free space for a socket read, so that one call takes several small messages.
 const MIN_READ_BYTES: usize = 16 << 10;
 
 pub(crate) type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;

@@ -29,12 +29,16 @@ use tokio_util::either::Either;
 pub const PEER_MARKER: u8 = 0;
 /// Covers this handshake and the messages of every service.
 const WIRE_VERSION: u8 = 2;
+/// Covers a few round trips and one retransmitted SYN, which takes 1 s.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Accepted connections that are not authenticated yet. Each can hold a thread and five file
 /// descriptors, and together they must not take those that the log needs.
 const MAX_HANDSHAKE_COUNT: usize = 256;
+/// Of TCP probes, which close an idle connection to a host that is gone.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// 128 random bits do not repeat, so a proof cannot be replayed.
 const NONCE_BYTES: usize = 16;
+/// The output of HMAC-SHA-256.
 const PROOF_BYTES: usize = 32;
 
 /// The protocol that a connection carries.

@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 use vecgraft_model::NodeId;
 
+/// Separate locks, so that searches seldom wait for a write or for one another.
 const PARTITION_COUNT: usize = 64;
 
 struct Entry {

@@ -16,6 +16,8 @@ use vecgraft_model::NodeId;
 
 /// Bytes that a batched read prefetches ahead of the vector that it visits.
 const PREFETCH_BYTES: usize = 8 << 10;
+/// Shorter rows count as this long, which limits the prefetches to 16 rows ahead.
+const MIN_PREFETCH_ROW_BYTES: usize = 512;
 pub(crate) const BLOCKS_PER_WORD: usize = u64::BITS as usize;
 
 pub(crate) struct MemoryRows {
@@ -57,7 +59,8 @@ impl MemoryRows {
     /// Calls `visit(index, row)` for each `slots[index]` in order, and prefetches the later ones.
     #[inline]
     pub fn visit_rows(&self, slots: &[NodeId], mut visit: impl FnMut(usize, &[AtomicU8])) {
-        let prefetch_distance = PREFETCH_BYTES.div_ceil(self.rows.get_row_bytes().max(512));
+        let prefetch_distance =
+            PREFETCH_BYTES.div_ceil(self.rows.get_row_bytes().max(MIN_PREFETCH_ROW_BYTES));
         for slot in slots.iter().take(prefetch_distance) {
             self.prefetch_row(slot.to_index());
         }

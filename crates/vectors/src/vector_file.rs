@@ -16,6 +16,7 @@ use vecgraft_model::TableId;
 
 const MAGIC: &[u8; 8] = b"VGVECTOR";
 const FORMAT_VERSION: u32 = 1;
+/// A whole block, so that the slots start aligned for direct I/O.
 pub(crate) const HEADER_BYTES: u64 = BLOCK_BYTES as u64;
 
 /// The fields that a vector file's header must match.

@@ -16,6 +16,7 @@ use vecgraft_model::NodeId;
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// This many buffered bytes are flushed at once, whatever their age.
 const URGENT_BYTES: usize = MAX_BUFFERED_BYTES / 2;
+/// Lets neighboring slots collect, so that they share one write.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(200);
 /// A search reads every vector that is written while it runs, so newer vectors stay in memory.
 const MIN_FLUSHED_AGE: Duration = Duration::from_millis(200);
@@ -156,6 +157,7 @@ impl WriteBuffer {
     }
 
     fn count_bytes(&self) -> usize {
+        // An estimate for the hash table's entry and the allocation's header.
         const ENTRY_OVERHEAD_BYTES: usize = 64;
         self.vectors.count_vectors() * (self.layout.vector_bytes + ENTRY_OVERHEAD_BYTES)
     }

@@ -22,18 +22,23 @@ use std::time::Duration;
 use tokio::io::{AsyncWrite, AsyncWriteExt, Interest};
 use tokio::time::{Sleep, sleep, timeout};
 
+/// Holds several requests with a vector each, and is small enough for every idle client.
 const INPUT_BUFFER_BYTES: usize = 32 << 10;
+/// Free space for a socket read, so that one call takes a whole typical request.
 const MIN_READ_BYTES: usize = 16 << 10;
 /// Replies held for one client before its requests wait for it to read.
 const MAX_OUTPUT_BYTES: usize = 64 << 20;
 /// Pending writes, and also replies, that hold back a client's requests while the budget is low.
 const LOW_BUDGET_QUEUE_BYTES: usize = 256 << 10;
+/// Enough for a handshake's replies. A client without the password must not hold more.
 const MAX_UNAUTHENTICATED_OUTPUT_BYTES: usize = 16 << 10;
 /// An evicted connection that holds more than this is closed without its error reply.
 const MAX_EVICTED_QUEUE_BYTES: usize = 128 << 10;
+/// Lets one pipelining client fill large batches, and bounds its reply queue.
 const MAX_PENDING_WRITE_COUNT: usize = 8192;
 /// Replaces `--client-output-timeout-ms` once the connection was asked to close.
 const CLOSING_OUTPUT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a blocked command can outlast its client.
 const DISCONNECT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Channel {

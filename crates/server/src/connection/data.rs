@@ -19,6 +19,7 @@ use vecgraft_store::{SearchContext, Store};
 const POSITION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Longest wait for an index that is being built, before the reply is `LOADING`.
 const INDEX_BUILD_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most that polling adds to that wait.
 const INDEX_BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// An event loop keeps no larger buffer for its next search.
 const RETAINED_RESPONSE_BYTES: usize = 1 << 20;

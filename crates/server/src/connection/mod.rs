@@ -37,8 +37,11 @@ pub use socket::secure_socket;
 pub const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time after which a pipeline lets the other connections of its event loop run.
 const TIME_SLICE: Duration = Duration::from_micros(500);
+/// Input is discarded for this long after an error, because a reset could drop the error reply.
 const ERROR_LINGER_TIME: Duration = Duration::from_secs(2);
+/// The same for an orderly close. It is short because a shutdown waits for it.
 const DRAIN_LINGER_TIME: Duration = Duration::from_millis(100);
+/// Capacity kept between requests, so that one huge request does not pin its memory.
 const RETAINED_ARGUMENT_COUNT: usize = 256;
 
 #[derive(Debug, thiserror::Error)]

@@ -11,6 +11,7 @@ use vecgraft_cluster::PendingWrite;
 use vecgraft_model::Position;
 use vecgraft_protocol::{ReplyWriter, RespVersion};
 
+/// Capacity of an empty queue, so that an idle client does not keep its longest pipeline's memory.
 const RETAINED_PENDING_COUNT: usize = 16;
 /// The expected size of the replies that one connection's pending writes may produce. Their real
 /// size is known only after the commit, when back-pressure would be too late.

@@ -8,7 +8,9 @@ use tokio::sync::broadcast;
 use vecgraft_model::{Reply, matches_glob};
 use vecgraft_protocol::{ReplyWriter, RespVersion, build_text};
 
+/// With `MAX_NAME_BYTES`, bounds a subscriber's memory. Sentinel clients use a few channels.
 const MAX_SUBSCRIPTION_COUNT: usize = 128;
+/// Far above the length of any Sentinel channel.
 const MAX_NAME_BYTES: usize = 256;
 
 pub struct Subscriptions {

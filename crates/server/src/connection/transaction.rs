@@ -8,6 +8,7 @@ use vecgraft_model::{
 };
 use vecgraft_protocol::{Command, ReplyWriter, Request, RequestLimits, SessionCommand};
 
+/// Bounds the time for which one transaction occupies the pipeline.
 const MAX_COMMAND_COUNT: usize = 100_000;
 
 /// An element of the reply to `EXEC`.

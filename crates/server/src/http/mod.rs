@@ -21,7 +21,9 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
+/// Enough for probes and scrapers, and well within the descriptors reserved from clients.
 const MAX_CONNECTION_COUNT: usize = 256;
+/// A request is only a path and a few headers.
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// Each connection carries one request, and must finish within this time.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);

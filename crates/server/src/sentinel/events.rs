@@ -11,7 +11,9 @@ use tokio::sync::broadcast;
 use vecgraft_model::NodeAddress;
 use vecgraft_transport::split_address;
 
+/// The most by which an event follows its change: small against an election.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Holds the events of many replicas that change state together.
 const MAX_QUEUED_EVENT_COUNT: usize = 1024;
 
 #[derive(Clone, Debug, Eq, PartialEq)]
