@@ -255,3 +255,32 @@ driver's deletion of a replica's directory, on a file system that the voters sha
 
 Runs on earlier commits that these replace in the manual: 75 faults at 50,000 rows on an 8-core machine of their own, where a follower's loss delayed writes by at
 most 76 ms; and 7 faults at 20M without filter fields or disk mode, where write p50 was 187 ms.
+
+## Probes for aliases, deadlines and limits
+
+The checker passed hours of faults on 3d7dd7d, although that version had an alias race, tore transactions at a limit,
+expired a large group of keys piecemeal, and paged differently on each node. The workload had no alias, no large
+document, no shared deadline, and never sent one request to two nodes.
+
+Adding them to the key model would have put them in the recall sample and the audit. Instead each is a *probe* on keys of
+its own, with one value at each position, replayed by the register that the key model already used. An unknown write is
+consumed by the first read that needs it. Without that, three unknown alias updates would excuse every later answer.
+
+"Gone 1 s after the deadline on a current node" needs a meaning for *current*. `lag_ms` is the server's own claim, and a
+limit in the client's time fails on any paused node. The check uses a position: that of the first acknowledged write that
+was sent 1 s after the deadline. It holds under any load or fault.
+
+Answers are compared only while nothing is applied, since a traversal may see the links of a record that is not published
+yet. A write that changes nothing, before and after the searches, proves that no record was planned between them.
+
+Violations on 3d7dd7d (`--binary`), one run each:
+
+| Flags | Alias | Expiry | Transaction | Different answers |
+|---|---|---|---|---|
+| 4 faults, `--rows 70k` | 9 of 8,730 reads | 4 | 0 | 56 of 788 |
+| 5 faults, `--rows 20k --server-flags "--max-memory 22mb"` | 39 of 35,377 | 11 | 0, with 653 refused | 84 of 768 |
+| 2 faults, `--rows 10k --large-document-bytes 54m` | 2 of 3,141 | 17 | 1 of 83 | 24 of 576 |
+
+My guess that `--max-memory` would tear a transaction between a `DEL` and an `HSET` was wrong: that version already
+tested the memory limit once for a whole transaction. Only the limit of 256 MiB of changed documents tore one. That is
+too heavy for a default run, so `--large-document-bytes` selects it.
