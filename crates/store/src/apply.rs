@@ -147,7 +147,7 @@ impl Store {
             state.graph_mode = graph_mode;
         }
         match graph_mode {
-            GraphMode::Shared => self.finish_graphs(edit_graphs(&run, &tables))?,
+            GraphMode::Shared => self.finish_graphs(apply_graph_deltas(record, &tables))?,
             GraphMode::Local => pending_links.add_record(record),
             GraphMode::Stale => self.finish_graphs(Ok(()))?,
         }
@@ -226,9 +226,13 @@ impl State {
     }
 }
 
-fn edit_graphs(run: &[Entry], tables: &[Arc<Table>]) -> Result<(), GraphError> {
-    (run[0].record.table_changes.iter()).try_for_each(|change| {
+/// Unlike `edit_graph`, this compares each graph with the digest in its delta.
+fn apply_graph_deltas(record: &Record, tables: &[Arc<Table>]) -> Result<(), GraphError> {
+    for change in (record.table_changes.iter()).filter(|change| !change.graph_delta.is_empty()) {
         let table = get_checked_table(tables, change);
-        (table.graph.load().as_ref()).map_or(Ok(()), |graph| edit_graph(run, table, graph))
-    })
+        if let Some(graph) = &*table.graph.load() {
+            graph.apply(change.graph_delta, table)?;
+        }
+    }
+    Ok(())
 }
