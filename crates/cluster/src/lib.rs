@@ -21,7 +21,6 @@ mod local_state;
 mod node;
 mod operator;
 mod rate_meter;
-mod scheduling;
 mod startup;
 mod status;
 mod stream;

@@ -5,31 +5,27 @@ use crate::context::Context;
 use crate::host::NodeHost;
 use crate::local_state::{Event, Lifecycle, LocalState};
 use crate::rate_meter::RateMeter;
-use crate::scheduling::request_short_time_slice;
 use crate::temporary_directory::TemporaryDirectory;
 use crate::topology::{self, Topology};
 use crate::{Node, NodeConfig, NodeError, calibration, checkpointer, graph_adoption, write};
 use parking_lot::Mutex;
+use std::io;
 use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
-use std::{io, thread};
-use tokio::runtime::{Builder, Handle};
 use vecgraft_consensus::{Consensus, ConsensusConfig, Role};
 use vecgraft_log::{FsyncMode, Log, LogError, LogOptions};
 use vecgraft_persistence::{Checkpoints, LOG_DIRECTORY, create_disk_storage};
+use vecgraft_threads::{ThreadRole, roles};
 use vecgraft_transfer::Transfer;
 use vecgraft_vectors::StorageConfig;
 
 const MIN_SEGMENT_BYTES: u64 = 64 << 10;
-const RUNTIME_THREAD_COUNT: usize = 2;
 
 impl Node {
     /// Opens the data directory and returns while the data loads. Blocks the calling thread. A
     /// process can start only one node.
     pub fn start(config: NodeConfig) -> Result<Arc<Self>, NodeError> {
-        // Otherwise the pool would take the name and the priority of the first thread that uses it.
-        let pool = rayon::ThreadPoolBuilder::new().thread_name(|_| "worker".to_owned());
-        pool.build_global().map_err(io::Error::other)?;
+        vecgraft_threads::start_global_pool()?;
         let (directory, temporary_directory) = match &config.data_directory {
             Some(directory) => (directory.clone(), None),
             None => {
@@ -58,7 +54,7 @@ impl Node {
             topology: Topology::new(),
             writes: Default::default(),
             search_rate: RateMeter::new(),
-            runtime: start_runtime("replication", || {})?,
+            runtime: roles::REPLICATION.start_runtime()?,
             shutdown: Default::default(),
             consensus: OnceLock::new(),
             transfer: OnceLock::new(),
@@ -77,23 +73,19 @@ impl Node {
         context.transfer.get_or_init(|| transfer);
         let consensus_config = get_consensus_config(config);
         let consensus = Consensus::start(consensus_config, log.clone(), transport.clone(), host);
-        let consensus =
-            start_runtime("consensus", request_short_time_slice)?.block_on(consensus)?;
+        let consensus = roles::CONSENSUS.start_runtime()?.block_on(consensus)?;
         context.consensus.get_or_init(|| consensus);
 
-        spawn_thread(&context, "applier", move |context| {
-            request_short_time_slice();
-            run_applier(context, initial_bounds, snapshots)
-        })?;
-        spawn_thread(&context, "pipeline", |context| {
-            request_short_time_slice();
-            write::run_pipeline(context)
-        })?;
-        for _ in 0..rayon::current_num_threads() {
-            spawn_thread(&context, "lookahead", write::run_lookahead)?;
-        }
-        spawn_thread(&context, "checkpointer", checkpointer::run_checkpointer)?;
-        spawn_thread(&context, "calibration", calibration::run_calibration)?;
+        let applier_context = context.clone();
+        roles::APPLIER.spawn(move || run_applier(applier_context, initial_bounds, snapshots))?;
+        spawn_threads(&context, roles::PIPELINE, write::run_pipeline)?;
+        spawn_threads(&context, roles::LOOKAHEAD, write::run_lookahead)?;
+        spawn_threads(
+            &context,
+            roles::CHECKPOINTER,
+            checkpointer::run_checkpointer,
+        )?;
+        spawn_threads(&context, roles::CALIBRATION, calibration::run_calibration)?;
         let runtime = &context.runtime;
         runtime.spawn(topology::run_client(context.clone()));
         runtime.spawn(watch_role(context.clone()));
@@ -107,10 +99,7 @@ impl Node {
 
 /// Opens the log. A damaged log is set aside on a node that can fetch its data from others.
 fn open_log(directory: &Path, config: &NodeConfig) -> Result<Arc<Log>, NodeError> {
-    let mut options = LogOptions {
-        on_writer_start: request_short_time_slice,
-        ..LogOptions::default()
-    };
+    let mut options = LogOptions::default();
     if let Some(retention_bytes) = config.log_retention_bytes {
         options.min_retained_bytes = retention_bytes;
         options.segment_bytes =
@@ -159,23 +148,11 @@ fn get_consensus_config(config: &NodeConfig) -> ConsensusConfig {
     }
 }
 
-/// Starts a runtime that lasts as long as the process.
-fn start_runtime(name: &str, on_thread_start: fn()) -> io::Result<Handle> {
-    let runtime = Builder::new_multi_thread()
-        .worker_threads(RUNTIME_THREAD_COUNT)
-        .thread_name(name)
-        .on_thread_start(on_thread_start)
-        .enable_all()
-        .build()?;
-    Ok(Box::leak(Box::new(runtime)).handle().clone())
-}
-
-fn spawn_thread(
+fn spawn_threads(
     context: &Arc<Context>,
-    name: &str,
-    run: impl FnOnce(Arc<Context>) + Send + 'static,
+    role: ThreadRole,
+    run: fn(Arc<Context>),
 ) -> io::Result<()> {
-    let context = context.clone();
-    let builder = thread::Builder::new().name(name.to_owned());
-    builder.spawn(move || run(context)).map(drop)
+    std::iter::repeat_n(context.clone(), role.get_thread_count())
+        .try_for_each(|context| role.spawn(move || run(context)).map(drop))
 }

@@ -33,8 +33,6 @@ pub struct LogOptions {
     /// Time between attempts to resume after an I/O error.
     pub repair_interval: Duration,
     pub step_hook: StepHook,
-    /// Called on the thread that writes and fsyncs, when it starts.
-    pub on_writer_start: fn(),
 }
 
 impl Default for LogOptions {
@@ -51,7 +49,6 @@ impl Default for LogOptions {
             min_free_bytes: 128 << 20,
             repair_interval: Duration::from_secs(1),
             step_hook: StepHook::default(),
-            on_writer_start: || {},
         }
     }
 }

@@ -32,7 +32,6 @@ impl State {
 impl Shared {
     /// The body of the writer thread.
     pub fn run_writer(&self) {
-        (self.options.on_writer_start)();
         loop {
             while self.wait_for_entries() {
                 // A failure is recorded, which ends the inner loop.
