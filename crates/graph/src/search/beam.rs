@@ -5,6 +5,9 @@ use vecgraft_distance::{MAX_SELECTION_LENGTH, SortedKeys, find_values_below};
 /// The last result counts as at least this fraction of the slack beyond the first. Results that are
 /// closer together are near-duplicates, which say as little about unseen nodes as one result does.
 const MIN_SPREAD_PER_SLACK: f32 = 0.3;
+/// A widest beam that covers this fraction of the slack is accepted. On real embeddings 2 to 3% of
+/// the queries fill it, and scanning for all of them doubles the mean cost for 0.002 of recall.
+const REQUIRED_SLACK_FRACTION: f32 = 0.7;
 
 /// A node with its distance, in one integer that sorts by distance and then by node.
 ///
@@ -73,8 +76,8 @@ pub struct Beam {
     /// A node at this distance or beyond is not admitted. NaN admits every node.
     bound: f32,
     is_full: bool,
-    /// The distance up to which the slack asks for nodes.
-    slack_bound: f32,
+    /// The distance at `REQUIRED_SLACK_FRACTION` of the slack.
+    required_distance: f32,
     /// The least distance beyond which `max_width` has dropped nodes.
     truncation_distance: f32,
 }
@@ -83,7 +86,7 @@ impl Beam {
     pub fn reset_limits(&mut self, limits: BeamLimits) {
         self.keys.truncate_keys(0);
         (self.limits, self.cursor, self.bound, self.is_full) = (limits, 0, f32::NAN, false);
-        (self.slack_bound, self.truncation_distance) = (f32::NEG_INFINITY, f32::INFINITY);
+        (self.required_distance, self.truncation_distance) = (f32::NEG_INFINITY, f32::INFINITY);
     }
 
     #[inline(always)]
@@ -96,10 +99,10 @@ impl Beam {
         !self.is_full
     }
 
-    /// Returns whether `max_width` has dropped nodes that are within the slack. The beam can be
+    /// Returns whether `max_width` has dropped nodes within `required_distance`. The beam can be
     /// shorter than that by now, because it removes duplicates.
     pub fn is_saturated(&self) -> bool {
-        self.limits.slack > 0.0 && self.truncation_distance <= self.slack_bound
+        self.limits.slack > 0.0 && self.truncation_distance <= self.required_distance
     }
 
     /// Returns a bit for each of `distances` that is near enough. There must be from 1 to
@@ -137,7 +140,8 @@ impl Beam {
         let min_result_distance =
             add_slack(candidates[0].get_distance(), MIN_SPREAD_PER_SLACK * slack);
         let result_distance = candidates[result_count - 1].get_distance();
-        let slack_bound = add_slack(result_distance.max(min_result_distance), slack);
+        let result_distance = result_distance.max(min_result_distance);
+        let slack_bound = add_slack(result_distance, slack);
         let mut kept_count = candidates.len().min(max_width);
         while kept_count > width && candidates[kept_count - 1].get_distance() >= slack_bound {
             kept_count -= 1;
@@ -149,7 +153,8 @@ impl Beam {
             self.truncation_distance = self.truncation_distance.min(last_distance);
             last_distance
         };
-        (self.is_full, self.slack_bound) = (true, slack_bound);
+        self.required_distance = add_slack(result_distance, REQUIRED_SLACK_FRACTION * slack);
+        self.is_full = true;
         self.keys.truncate_keys(kept_count);
         self.cursor = self.cursor.min(kept_count);
     }

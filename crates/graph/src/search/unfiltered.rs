@@ -12,7 +12,8 @@ use crate::{Graph, VectorSource};
 use vecgraft_model::NodeId;
 
 /// A query for which the widest beam is too narrow is answered by a scan of all codes, if they are at
-/// most this many times those that the traversal read. The scan then takes about 5 times as long.
+/// most this many times the links that the traversal followed: about 800,000 by default. The scan then
+/// takes up to 10 times as long.
 const MAX_RESCAN_RATIO: usize = 24;
 /// The slack is measured from the candidate at rank `result_count`, so dead nodes before it shorten
 /// the search. One per this many results costs about 0.01 of slack.
@@ -202,10 +203,11 @@ impl<'a> BeamSearch<'a> {
     fn check_beam(&self, scratch: &SearchScratch) -> NextStep {
         let (traversal, counts) = (&scratch.traversal, self.view.header.counts);
         let selected_count = scratch.ranking.get_selected_nodes().len();
+        let link_count = traversal.expanded_nodes.len() * self.graph.rows.get_width();
         if selected_count < self.query.result_count.min(counts.live_count as usize)
             || traversal.dead_frontier.is_exhausted
             || traversal.beam.is_saturated()
-                && counts.slot_count as usize <= MAX_RESCAN_RATIO * traversal.distance_count
+                && counts.slot_count as usize <= MAX_RESCAN_RATIO * link_count
         {
             NextStep::ScanAllNodes
         } else {
