@@ -1,5 +1,8 @@
 # Choosing the search effort
 
+The sections up to "The margin for a size that has changed" describe the first design, which
+minimized the effort on probes. "A floor for the slack" replaces its tuning, ground truth and size margin.
+
 ## Problem
 
 Recall@10 must be at least 0.95 by default, on any data and for the queries that clients really
@@ -135,3 +138,72 @@ workload stayed at 0.979 or more except uniform noise of 128 dimensions, whose m
 0.962. There the slack decides the recall, and the slack that is needed rose from 0.136 at 4,000
 vectors to 0.187 at 20,000, while the width rose from 161 to 552: the fourth root. With the slack
 scaled by that root of the width's factor, the minimum of 20 further runs was 0.975.
+
+## A floor for the slack
+
+The first design reported 0.98 while ordinary groups of queries got 0.81 to 0.93: near-duplicates
+after a failover, a hard 5% minority, queries into deleted topics. Text queries on real embeddings
+got 0.966. Each looked like its own fault, and I expected to need a better per-query test of convergence.
+
+I traced unbounded best-first searches on 17 groups of 500 to 2,000 queries and replayed stopping
+rules on the traces. A rule is good if one threshold serves every group. The table gives the
+threshold that each group needs for recall 0.972.
+
+| Signal at which a search stops | Catalog | mpnet | Uniform 32 | Minority | Absent topic | Near-duplicates | Gap |
+|---|---|---|---|---|---|---|---|
+| Beam width | 108 | 130 | 128 | 315 | 698 | 520 | 200 |
+| Links seen to each result (capture and recapture) | 4.5 | 7.8 | 4.5 | 5.9 | 14.6 | 28.5 | 5.0 |
+| Expansions over the mean time at which results were found | 5.2 | 9.7 | 5.7 | 7.3 | 17.8 | over 60 | 6.3 |
+| Slack | 0.243 | 0.182 | 0.264 | 0.230 | 0.264 | 0.204 | 0.124 |
+
+Recapture was my favorite, because it estimates the unseen neighbors directly. It fails on clusters,
+whose members all link to each other while a nearer cluster stays unseen. Poisson regressions of the
+misses on the slack and up to nine other signals saved up to 40% on real embeddings at equal recall
+of the worst group, but added 20% on the catalog. So the slack already was the test. The fault was to
+minimize it on probes, when the hardest group needs about 0.26 whatever the data. Misses fall by a
+factor of e per 0.07 of slack, which gives the table of levels for other targets.
+
+| Option | Outcome |
+|---|---|
+| Replicate the sampled queries | Not built. It cures the failover only, and protects no unsampled group. A count in the calibration does the same. |
+| A lower floor, 0.20, with more only on evidence | Absent topics get 0.87 until they are sampled. It would save nothing on the catalog and MiniLM, whose farthest tenth of the queries needs 0.25 for recall 0.95. mpnet needs 0.19. |
+| A cap of 512 on the beam | Absent topics get 0.938 and not 0.966, to save 15% on real embeddings. |
+| A permanent floor of width 64 and slack 0.26 | Chosen. The size margin, the rebuilt graph's factor and the search for a least width are gone with it. |
+
+Recall and CPU µs per search, in-process with `--example benchmark`'s loader on one build, so that
+only the effort differs. The machine was heavily loaded; each time is the median of three or four
+alternating runs.
+
+| Effort | Catalog 1M × 128 | mpnet 250,000 × 768 | MiniLM 500,000 × 384 |
+|---|---|---|---|
+| What the first design chose | 0.971, 64 | 0.967, 99 | 0.966, 101 |
+| Floor for target 0.97 | 0.976, 68 | 0.987, 220 | 0.977, 178 |
+| Floor for target 0.95 | 0.959, 55 | 0.980, 142 | 0.969, 115 |
+| Starting effort | 0.995, 112 | 0.994, 596 | 0.989, 574 |
+
+On the catalog the calibrator moves between the floor and the next level, about 20% dearer, because
+the farthest 3% of the queries are right at 0.95.
+
+The floor was not enough in four cases:
+
+- **Dead nodes.** A search that they led fell back to the filtered traversal, whose slack shrinks with
+  the rank of the results: 0.90 for deleted topics. Repeating the traversal with a beam of live nodes
+  gives 0.96. Doing that always would read a state for each admitted node.
+- **The repair of a mass delete** removes the paths through the dead nodes, and those queries fell to
+  0.94 for the 3 s that sampling needed. With three more levels until it is measured they get 0.99.
+- **Groups of 30 to 60 near-duplicates** in 48 dimensions gave far queries 0.88 to 0.91, while stored
+  vectors, which find their own group, showed nothing. That refuted my first starting rule, two levels
+  above the need of the stored vectors. The start is now three levels above the floor (0.97). Ten
+  near-duplicates are in effect one result, so the slack is measured from at least 8% beyond the first:
+  0.92 to 0.93 at the floor, for under 1% more distances on other data. The scan below lifts 60,000 of
+  them to 0.956.
+- **A full beam.** Scanning whenever the beam filled doubled the cost on MiniLM (391 µs against 204) for
+  0.002 of recall. Requiring 1, 0.8, 0.65 and 0.5 of the slack gave those near-duplicates 0.981, 0.967,
+  0.951 and 0.927, and scanned for 2.1%, 0.5%, 0% and 0% of the MiniLM queries. The product requires 0.7.
+
+`measured_recall` was too high because a sampled query left the window after 16 s, long before the
+incremental scan had covered the table, so its truth was a wider search with the same blind spots.
+A scan of the codes takes about 3 ms per million vectors. Each probe now gets one at once, is searched
+at every level, and leaves only its miss counts, so no truth is kept current. Through the socket the
+reported and true recalls were 0.986 and 0.987 on mpnet, 0.978 and 0.979 on MiniLM, and 0.984 and 0.983
+on the catalog.
