@@ -200,6 +200,10 @@ The floor was not enough in four cases:
 - **A full beam.** Scanning whenever the beam filled doubled the cost on MiniLM (391 µs against 204) for
   0.002 of recall. Requiring 1, 0.8, 0.65 and 0.5 of the slack gave those near-duplicates 0.981, 0.967,
   0.951 and 0.927, and scanned for 2.1%, 0.5%, 0% and 0% of the MiniLM queries. The product requires 0.7.
+  Isotropic random queries on MiniLM still got 0.72: the codes are blind to them, the estimates are too
+  low for the slack, and the bounds excluded almost none of 1,024 candidates. Such a list is now
+  rejected, which gives 0.995 at 25 ms each. It also catches 0.1% of the mpnet queries, and raises the
+  mean there from 220 to about 270 µs. Rejecting the scan's longest list too took 95 ms for no gain.
 
 `measured_recall` was too high because a sampled query left the window after 16 s, long before the
 incremental scan had covered the table, so its truth was a wider search with the same blind spots.

@@ -20,6 +20,11 @@ const RESULT_MARGIN: f32 = 0.5;
 /// of them are within `TAIL_MARGIN` of the last result.
 const TAIL_LENGTH: usize = 8;
 const TAIL_MARGIN: f32 = 1.0;
+/// A list with this many candidates beyond the results is also too short if the bounds exclude fewer
+/// than one in `SPARE_CANDIDATES_PER_EXCLUSION`. The codes are then blind to the query, and so many
+/// nodes lie just outside the list that some of them are results. A longer list holds them.
+const BLIND_SPARE_COUNTS: std::ops::Range<usize> = 256..4096;
+const SPARE_CANDIDATES_PER_EXCLUSION: usize = 3;
 /// Usually this many candidates for each result, or this many in all, are within `DENSITY_MARGIN` of
 /// the last result.
 const USUAL_COUNT_PER_RESULT: f32 = 2.5;
@@ -130,6 +135,12 @@ impl Ranking {
                     estimate_bound = estimate;
                 }
             }
+        }
+        let spare_count = candidates.len().saturating_sub(result_count);
+        if BLIND_SPARE_COUNTS.contains(&spare_count)
+            && self.excluded_indexes.len() < spare_count / SPARE_CANDIDATES_PER_EXCLUSION
+        {
+            return false;
         }
         let tail = candidates.len().saturating_sub(TAIL_LENGTH)..candidates.len();
         let tail_length = tail.len();
