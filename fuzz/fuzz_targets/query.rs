@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use vecgraft_fuzz::{RECORDS, create_store};
 use vecgraft_model::DataCommand;
 use vecgraft_protocol::{Command, CommandParser, Request};
-use vecgraft_store::Store;
+use vecgraft_store::{ExecuteReads, Store};
 
 static STORE: LazyLock<Store> = LazyLock::new(|| create_store(RECORDS.len()));
 

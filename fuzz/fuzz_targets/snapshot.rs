@@ -6,7 +6,9 @@
 
 use std::sync::LazyLock;
 use vecgraft_fuzz::{RECORDS, apply_edits, create_options, create_store, read_everything};
-use vecgraft_store::{Damage, Loader, LoaderOptions, Manifest, SnapshotError, Store};
+use vecgraft_store::{
+    Damage, ExportSnapshot, Loader, LoaderOptions, Manifest, SnapshotError, Store,
+};
 
 static ORIGIN: LazyLock<Store> = LazyLock::new(|| create_store(RECORDS.len()));
 

@@ -4,7 +4,7 @@ use bytes::{Bytes, BytesMut};
 use std::sync::LazyLock;
 use vecgraft_model::{DataCommand, ReadCommand, Reply};
 use vecgraft_protocol::{Command, CommandParser, RequestLimits, RequestParser};
-use vecgraft_store::{Maintenance, Planner, Store, StoreOptions};
+use vecgraft_store::{ExecuteReads, Maintenance, Planner, Store, StoreOptions};
 
 /// Records that use every kind of effect. Record `n` has log index `n + 1`.
 pub static RECORDS: LazyLock<Vec<Bytes>> = LazyLock::new(plan_records);

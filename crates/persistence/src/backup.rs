@@ -17,7 +17,7 @@ use std::path::Path;
 use vecgraft_disk::sync_directory;
 use vecgraft_log::{Log, LogEntry, LogOptions};
 use vecgraft_model::{LogIndex, Position};
-use vecgraft_store::Store;
+use vecgraft_store::{ExportSnapshot, Store};
 use vecgraft_vectors::SaveControl;
 
 /// Bounds the memory of a backup's copy of the log, and the I/O ahead of a commit's fsync.

@@ -3,7 +3,7 @@
 //! A checkpoint is due once the log has grown by a fixed fraction of what the checkpoint would
 //! write. The bytes written per log byte are then bounded at any data size, and so is the log.
 
-use vecgraft_store::Store;
+use vecgraft_store::{ExportSnapshot, Store};
 
 /// A smaller log is redone in well under a second.
 const MIN_LOG_BYTES: u64 = 64 << 20;

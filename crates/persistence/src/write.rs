@@ -5,7 +5,7 @@ use crate::manifest_file::{CheckpointManifest, VectorFile};
 use crate::pacing::Pacer;
 use crate::section_file::{Section, SectionWriter};
 use std::path::Path;
-use vecgraft_store::Store;
+use vecgraft_store::{ExportSnapshot, Store};
 use vecgraft_vectors::SaveControl;
 
 #[derive(Clone, Copy)]

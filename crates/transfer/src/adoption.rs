@@ -5,7 +5,7 @@ use crate::round::ChunkSink;
 use crate::{Fetch, Transfer, TransferError};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use vecgraft_store::{LinkLoader, Store};
+use vecgraft_store::{AdoptGraph, LinkLoader, Store};
 
 /// How long a rebuilt store may take to apply the entries that the fetched links reflect.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);

@@ -8,6 +8,7 @@ use crate::{Transfer, TransferError};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
+use vecgraft_store::SnapshotError;
 use vecgraft_transport::Service;
 
 /// A donor that takes longer goes on, and withdraws during the next transfer.
@@ -40,10 +41,10 @@ impl Transfer {
         let store = self.host.get_donor_store().ok_or(Refusal::NotServing)?;
         let Some(_guard) = self.scrub_lock.try_lock() else {
             drop(self.scrub_lock.lock());
-            return Ok(store.check_memory_damage()?);
+            return Ok(store.check_memory_damage().map_err(SnapshotError::from)?);
         };
         tracing::warn!("a node received a damaged snapshot; checking this node's memory");
-        let result = store.scrub_memory();
+        let result = store.scrub_memory().map_err(SnapshotError::from);
         Ok(result.inspect_err(|error| tracing::error!(%error, "the memory check failed"))?)
     }
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;
 use vecgraft_log::Lease;
 use vecgraft_model::LogIndex;
-use vecgraft_store::{ChunkId, Manifest, Store};
+use vecgraft_store::{ChunkId, ExportSnapshot, Manifest, Store};
 use vecgraft_threads::roles;
 use vecgraft_transport::{IncomingPeer, PeerConnection};
 

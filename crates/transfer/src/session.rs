@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use vecgraft_log::{Lease, Log};
 use vecgraft_model::NodeAddress;
-use vecgraft_store::{Manifest, Store};
+use vecgraft_store::{ExportSnapshot, Manifest, Store};
 
 /// Every member connects to every other, so a further joiner starts another session.
 const MAX_MEMBER_COUNT: usize = 32;

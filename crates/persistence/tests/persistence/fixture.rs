@@ -14,7 +14,7 @@ use vecgraft_model::*;
 use vecgraft_persistence::{
     CheckpointInfo, Checkpoints, LOG_DIRECTORY, PersistenceError, WriteOptions, create_disk_storage,
 };
-use vecgraft_store::{Damage, Maintenance, Planner, Store, StoreOptions};
+use vecgraft_store::{Damage, ExecuteReads, Maintenance, Planner, Store, StoreOptions};
 use vecgraft_vectors::StorageConfig;
 
 /// Disk mode keeps shorter vectors in memory.

@@ -13,7 +13,7 @@ use vecgraft_model::{
     CommandError, DataCommand, Position, ReadCommand, Reply, SearchResponse, Transaction,
     TransactionResult,
 };
-use vecgraft_store::{SearchContext, Store};
+use vecgraft_store::{ExecuteReads, SearchContext, Store};
 
 /// Longest wait for `WITHPOSITION MIN`. It is below the 5 s socket timeout of redis-py.
 const POSITION_TIMEOUT: Duration = Duration::from_secs(3);

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_model::{
     IndexInfo, NodeRole, NodeStatus, ReadCommand, Reply, ServingState, VectorFieldInfo,
 };
+use vecgraft_store::ExecuteReads;
 
 #[derive(Default)]
 struct MetricsText(String);

@@ -1,11 +1,11 @@
 //! A primary without consensus, command constructors, and a check of all derived state.
 
-use crate::keyspace::SlotAddress;
-use crate::plan::StepLimits;
 use crate::*;
 use bytes::Bytes;
 use vecgraft_graph::SlotState;
 use vecgraft_model::*;
+use vecgraft_planner::StepLimits;
+use vecgraft_state::keyspace::SlotAddress;
 use vecgraft_vectors::StorageConfig;
 
 /// Makes background work span many batches even on a few documents.
@@ -284,7 +284,7 @@ pub fn check_derived_state(store: &Store) {
     assert_eq!(state.sum_digests().vectors, state.cursor.digests.vectors);
     assert_eq!(
         state.sum_digests().links == state.cursor.digests.links,
-        state.graph_mode == store::GraphMode::Shared
+        state.holds_shared_graph()
     );
     for table in &state.tables {
         let node_ids = (0..table.get_slot_count()).map(NodeId);

@@ -1,6 +1,7 @@
 //! Tests of planning, applying and redoing, through the public API where it suffices.
 
 mod commands;
+mod expiry;
 pub(crate) mod fixture;
 mod index_lifecycle;
 mod limits;

@@ -1,12 +1,12 @@
 //! Reads that begin before a run of records and end after it.
 
 use super::fixture::*;
-use crate::pin::ReadError;
-use crate::pinned_read::PinnedSource;
 use crate::*;
 use rand::prelude::*;
 use std::ops::Bound;
 use vecgraft_model::*;
+use vecgraft_search::PinnedSource;
+use vecgraft_state::pin::ReadError;
 use vecgraft_vectors::StorageConfig;
 
 const KEY_COUNT: usize = 1500;

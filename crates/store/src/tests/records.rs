@@ -1,11 +1,11 @@
 //! Damaged records, divergence and graph epochs.
 
 use super::fixture::*;
-use crate::record::Record;
-use crate::record_check::check_proposal;
 use crate::*;
 use rand::prelude::*;
 use vecgraft_model::*;
+use vecgraft_state::record::Record;
+use vecgraft_state::record_check::check_proposal;
 
 /// Its last record has a catalog, stored and deleted keys, and inserted and released nodes.
 fn create_primary_with_history() -> Primary {

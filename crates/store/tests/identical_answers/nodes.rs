@@ -7,7 +7,10 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use std::sync::Arc;
 use vecgraft_model::*;
-use vecgraft_store::{Loader, LoaderOptions, Planner, SearchContext, Store, StoreOptions};
+use vecgraft_store::{
+    ExecuteReads, ExportSnapshot, Loader, LoaderOptions, Planner, SearchContext, Store,
+    StoreOptions,
+};
 use vecgraft_vectors::StorageConfig;
 
 const LOAD_BATCH_LENGTH: usize = 1024;

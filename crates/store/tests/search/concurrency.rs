@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use vecgraft_model::*;
-use vecgraft_store::{SearchContext, Store};
+use vecgraft_store::{ExecuteReads, SearchContext, Store};
 use vecgraft_vectors::StorageConfig;
 
 const SEARCHER_COUNT: u64 = 2;

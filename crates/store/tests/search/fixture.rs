@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use std::sync::Arc;
 use vecgraft_model::*;
-use vecgraft_store::{Calibrator, Maintenance, Planner, SearchContext, Store, StoreOptions};
+use vecgraft_store::{
+    Calibrator, ExecuteReads, Maintenance, Planner, SearchContext, Store, StoreOptions,
+};
 use vecgraft_vectors::StorageConfig;
 
 pub struct Fixture {

@@ -3,6 +3,7 @@
 use crate::fixture::*;
 use std::ops::Bound;
 use vecgraft_model::*;
+use vecgraft_store::ExecuteReads;
 use vecgraft_vectors::StorageConfig;
 
 /// Creates `d:j = (j, 0)` for j in `1..=document_count`, with `n = -j`.

@@ -3,7 +3,7 @@
 use crate::source::Source;
 use crate::{CHUNK_BYTES, create_rebuilt_store, read_chunk};
 use rand::RngExt;
-use vecgraft_store::{LinkLoader, SnapshotError, Store};
+use vecgraft_store::{AdoptGraph, ExportSnapshot, LinkLoader, SnapshotError, Store};
 
 fn load_links(source: &mut Source, mut visit: impl FnMut(&mut Source, &mut [u8])) -> LinkLoader {
     let manifest = source

@@ -3,7 +3,9 @@
 use crate::source::{Source, create_options};
 use crate::{CHUNK_BYTES, create_loader, create_rebuilt_store, finish_and_redo, read_chunk};
 use rand::RngExt;
-use vecgraft_store::{ChunkId, Damage, Loader, LoaderOptions, Manifest, SnapshotError, Store};
+use vecgraft_store::{
+    ChunkId, Damage, ExportSnapshot, Loader, LoaderOptions, Manifest, SnapshotError, Store,
+};
 
 /// Copies `source`, lets `damage` change the first chunk that it accepts, then writes more and
 /// redoes that. The writes avoid the damaged chunk's content only by chance, so they are few.

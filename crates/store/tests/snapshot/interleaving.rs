@@ -7,7 +7,7 @@ use crate::{CHUNK_BYTES, create_loader, finish_and_redo, read_chunk};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use std::sync::atomic::{AtomicBool, Ordering};
-use vecgraft_store::{ChunkId, Loader, Manifest, Store};
+use vecgraft_store::{ChunkId, ExportSnapshot, Loader, Manifest, Store};
 
 const MAX_SHARD_COUNT: u32 = 96;
 

@@ -6,7 +6,7 @@ mod interleaving;
 mod source;
 
 use source::{Source, create_options};
-use vecgraft_store::{ChunkId, Loader, LoaderOptions, Manifest, Store};
+use vecgraft_store::{ChunkId, ExportSnapshot, Loader, LoaderOptions, Manifest, Store};
 
 const CHUNK_BYTES: u32 = 1024;
 

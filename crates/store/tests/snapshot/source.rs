@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::ops::Bound;
 use vecgraft_model::*;
-use vecgraft_store::{Maintenance, Planner, Store, StoreOptions};
+use vecgraft_store::{ExecuteReads, Maintenance, Planner, Store, StoreOptions};
 
 const DEFAULT_DIMENSION: u32 = 8;
 const INDEX_NAMES: [&str; 3] = ["first", "second", "third"];
@@ -164,7 +164,11 @@ impl Source {
         }
         let [expected, actual] = [&*self.store, replica].map(|store| store.read(&commands).replies);
         for ((command, expected), actual) in commands.iter().zip(expected).zip(actual) {
-            assert_eq!(actual, expected, "{command:?}");
+            assert_eq!(
+                omit_local_status(actual),
+                omit_local_status(expected),
+                "{command:?}"
+            );
         }
     }
 
@@ -292,4 +296,12 @@ fn create_search(index_name: &'static str, filter: Filter, knn: Option<KnnClause
         offset: 0,
         limit: 100_000,
     }))
+}
+
+/// Only the node that plans links knows of a running audit.
+fn omit_local_status(mut reply: Reply) -> Reply {
+    if let Reply::IndexInfo(info) = &mut reply {
+        (info.vector_fields.iter_mut()).for_each(|field| field.has_background_work = false);
+    }
+    reply
 }

@@ -10,7 +10,9 @@ use source::{Source, create_options};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use vecgraft_log::LogEntry;
-use vecgraft_store::{Damage, LoadedStore, LoaderOptions, SnapshotError, Store, StoreOptions};
+use vecgraft_store::{
+    Damage, ExportSnapshot, LoadedStore, LoaderOptions, SnapshotError, Store, StoreOptions,
+};
 use vecgraft_transfer::TransferError;
 
 /// About 4 MB, in some 25 vector and link chunks.

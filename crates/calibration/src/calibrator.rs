@@ -1,0 +1,309 @@
+//! Keeps a window of recent measurements for each table, within a CPU budget.
+
+use crate::probe::{Measurement, Prober};
+use crate::selection::{Evidence, MIN_MEASUREMENT_COUNT};
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rustix::time::{ClockId, clock_gettime};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use vecgraft_graph::{Graph, SearchScratch, SlotCounts, VectorSource};
+use vecgraft_model::{NodeId, TableId};
+use vecgraft_state::Store;
+use vecgraft_state::effort::{Calibration, EffortModel, get_min_level};
+use vecgraft_state::query_sampler::push_bounded;
+use vecgraft_state::search_cost::is_traversal_useful;
+use vecgraft_state::table::Table;
+use vecgraft_state::value_check::check_vector;
+
+/// Measurements kept of each kind. The mean recall of 1,024 has a standard error of about 0.003.
+const STORED_WINDOW_LENGTH: usize = 512;
+const QUERY_WINDOW_LENGTH: usize = 1024;
+/// A measurement is urgent to repeat once the table's size has changed by this factor.
+const URGENT_SIZE_RATIO: f64 = 1.25;
+/// With more than one dead node per this many live ones, the repair of a mass delete is under way. A
+/// steady stream of deletes leaves less than half as many.
+const LIVE_NODES_PER_DEAD_NODE: u32 = 8;
+/// CPU time of one step, after which the level is selected again.
+const STEP_DURATION: Duration = Duration::from_millis(20);
+/// The pause after a step, as a multiple of its CPU time: half a core, or a tenth.
+const URGENT_PAUSE_FACTOR: u32 = 1;
+const ROUTINE_PAUSE_FACTOR: u32 = 9;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Priority {
+    /// Searches are exact until the table has a calibration.
+    First,
+    /// A window is not full, or describes a table of another size.
+    Urgent,
+    /// The graph has changed, or new queries have arrived.
+    Routine,
+}
+
+/// The state of a table at one instant.
+struct Observation {
+    table: Arc<Table>,
+    graph: Arc<Graph>,
+    model: EffortModel,
+    version: GraphVersion,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct GraphVersion {
+    digest: u64,
+    counts: SlotCounts,
+}
+
+impl GraphVersion {
+    fn is_under_repair(self) -> bool {
+        self.counts.dead_count > self.counts.live_count / LIVE_NODES_PER_DEAD_NODE
+    }
+
+    fn has_more_nodes(self, other: Self) -> bool {
+        f64::from(self.counts.live_count) > URGENT_SIZE_RATIO * f64::from(other.counts.live_count)
+    }
+}
+
+struct Probe {
+    /// Empty for a stored vector, which is replaced and not measured again.
+    query: Bytes,
+    version: GraphVersion,
+    measurement: Measurement,
+}
+
+/// Each queue has its oldest element first.
+#[derive(Default)]
+struct TableState {
+    stored_probes: VecDeque<Probe>,
+    query_probes: VecDeque<Probe>,
+    new_queries: VecDeque<Bytes>,
+    last_step_time: Option<Instant>,
+}
+
+pub struct CalibrationStep {
+    /// Set if it should replace the current one.
+    pub calibration: Option<Calibration>,
+    /// The time to wait before the next step, to stay within the CPU budget.
+    pub pause: Duration,
+}
+
+/// Measures the tables of one store.
+pub struct Calibrator {
+    tables: BTreeMap<TableId, TableState>,
+    random: SmallRng,
+    scratch: SearchScratch,
+}
+
+impl Default for Calibrator {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Calibrator {
+    pub fn new() -> Self {
+        Self {
+            tables: BTreeMap::new(),
+            random: SmallRng::seed_from_u64(0),
+            scratch: SearchScratch::default(),
+        }
+    }
+
+    /// Measures the table that needs it most. Returns `None` if none does.
+    pub fn run_step(&mut self, store: &Store) -> Option<CalibrationStep> {
+        let observations = observe_tables(store);
+        self.tables.retain(|id, _| observations.contains_key(id));
+        for sample in store.query_sampler.take_calibration_samples() {
+            if let Some(Observation { table, .. }) = observations.get(&sample.table_id)
+                && check_vector(&table.options, &sample.vector).is_ok()
+            {
+                let state = self.tables.entry(table.id).or_default();
+                state.add_query(sample.vector);
+            }
+        }
+        let (priority, _, observation) = (observations.into_values())
+            .filter_map(|observation| {
+                let state = self.tables.entry(observation.table.id).or_default();
+                let priority = state.compute_priority(&observation)?;
+                // Tables take turns, except that a first calibration is completed before the next.
+                let time = state.last_step_time.filter(|_| priority != Priority::First);
+                Some((priority, time, observation))
+            })
+            .min_by_key(|(priority, time, _)| (*priority != Priority::First, *time))?;
+        let start_cpu_time = get_thread_cpu_time();
+        let result = self.measure_table(&observation, priority);
+        let pause_factor = match priority {
+            Priority::Routine => ROUTINE_PAUSE_FACTOR,
+            _ => URGENT_PAUSE_FACTOR,
+        };
+        let pause = get_thread_cpu_time().saturating_sub(start_cpu_time) * pause_factor;
+        if let Some(calibration) = result
+            && observation.model.calibration.map(|old| old.level) != Some(calibration.level)
+        {
+            tracing::info!(?calibration, "new search effort");
+        }
+        Some(CalibrationStep {
+            calibration: result,
+            pause,
+        })
+    }
+
+    fn measure_table(
+        &mut self,
+        observation: &Observation,
+        priority: Priority,
+    ) -> Option<Calibration> {
+        let Observation {
+            table,
+            graph,
+            model,
+            version,
+        } = observation;
+        let (state, version) = (self.tables.get_mut(&table.id)?, *version);
+        let target_recall = table.options.target_recall;
+        let min_level = get_min_level(target_recall);
+        let mut prober = Prober {
+            table,
+            graph,
+            first_level: min_level,
+            current_level: model.get_level(target_recall).unwrap_or(min_level),
+            scratch: &mut self.scratch,
+            // A thread that does not yield keeps a core for a whole scheduler slice, which shows in
+            // the tail latency of searches. One that does gets almost no time on a saturated machine.
+            pause: match priority {
+                Priority::Routine => std::thread::yield_now,
+                _ => || {},
+            },
+        };
+        let (end_cpu_time, mut buffer) = (get_thread_cpu_time() + STEP_DURATION, Vec::new());
+        while get_thread_cpu_time() < end_cpu_time {
+            let query = state.take_due_query(version);
+            // The first queries say more than further stored vectors.
+            let defers_stored_probe = query.is_some()
+                && priority != Priority::First
+                && state.query_probes.len() < MIN_MEASUREMENT_COUNT;
+            let needs_stored_probe = !defers_stored_probe && state.needs_stored_probe(version);
+            if query.is_none() && !needs_stored_probe {
+                break;
+            }
+            let create_probe = |query, measurement| Probe {
+                query,
+                version,
+                measurement,
+            };
+            if let Some(query) = query
+                && let Some(measurement) = prober.measure_vector(&query, None)
+            {
+                let probe = create_probe(query, measurement);
+                push_bounded(&mut state.query_probes, probe, QUERY_WINDOW_LENGTH);
+            }
+            if needs_stored_probe
+                && let Some(node) = draw_node(table, &mut self.random)
+                && let vector = table.read_vector(node, &mut buffer).to_vec()
+                && let Some(measurement) = prober.measure_vector(&vector, Some(node))
+            {
+                let probe = create_probe(Bytes::new(), measurement);
+                push_bounded(&mut state.stored_probes, probe, STORED_WINDOW_LENGTH);
+            }
+        }
+        state.last_step_time = Some(Instant::now());
+        let list_measurements =
+            |probes: &VecDeque<Probe>| probes.iter().map(|probe| probe.measurement).collect();
+        let evidence = Evidence {
+            table_id: table.id,
+            target_recall,
+            stored: list_measurements(&state.stored_probes),
+            queries: list_measurements(&state.query_probes),
+            precedes_mass_delete: state.precedes_mass_delete(version),
+        };
+        evidence.select_calibration(model)
+    }
+}
+
+impl TableState {
+    /// A repeated query counts once.
+    fn add_query(&mut self, query: Bytes) {
+        let measured_queries = self.query_probes.iter().map(|probe| &probe.query);
+        if !(measured_queries.chain(&self.new_queries)).any(|other| *other == query) {
+            push_bounded(&mut self.new_queries, query, QUERY_WINDOW_LENGTH);
+        }
+    }
+
+    /// Returns the newest query that is not measured, or else the oldest one if it is outdated.
+    fn take_due_query(&mut self, version: GraphVersion) -> Option<Bytes> {
+        self.new_queries.pop_back().or_else(|| {
+            let probe = (self.query_probes).pop_front_if(|probe| probe.version != version)?;
+            Some(probe.query)
+        })
+    }
+
+    fn needs_stored_probe(&self, version: GraphVersion) -> bool {
+        self.stored_probes.len() < STORED_WINDOW_LENGTH || self.stored_probes[0].version != version
+    }
+
+    /// Lists the graph versions of the oldest measurement of each kind.
+    fn list_oldest_versions(&self) -> impl Iterator<Item = GraphVersion> {
+        let probes = [&self.stored_probes, &self.query_probes].map(VecDeque::front);
+        probes.into_iter().flatten().map(|probe| probe.version)
+    }
+
+    /// Returns whether some measurements are from before the end of a mass delete and its repair.
+    fn precedes_mass_delete(&self, version: GraphVersion) -> bool {
+        version.is_under_repair()
+            || (self.list_oldest_versions())
+                .any(|old| old.is_under_repair() || old.has_more_nodes(version))
+    }
+
+    /// Returns `None` if there is nothing to measure.
+    fn compute_priority(&self, observation: &Observation) -> Option<Priority> {
+        let (version, has_new_queries) = (observation.version, !self.new_queries.is_empty());
+        let is_window_open = self.stored_probes.len() < STORED_WINDOW_LENGTH
+            || has_new_queries && self.query_probes.len() < QUERY_WINDOW_LENGTH;
+        let has_graph_changed = self.list_oldest_versions().any(|old| old != version);
+        let has_grown = (self.list_oldest_versions()).any(|old| version.has_more_nodes(old));
+        if observation.model.calibration.is_none() {
+            Some(Priority::First)
+        } else if is_window_open
+            || has_grown
+            || has_graph_changed && self.precedes_mass_delete(version)
+        {
+            Some(Priority::Urgent)
+        } else {
+            (has_new_queries || has_graph_changed).then_some(Priority::Routine)
+        }
+    }
+}
+
+/// Returns a uniformly drawn live node, or `None` if almost all slots are free.
+fn draw_node(table: &Table, random: &mut SmallRng) -> Option<NodeId> {
+    let slot_count = table.get_slot_count();
+    let mut nodes = (0..slot_count).map(|_| NodeId(random.random_range(0..slot_count)));
+    nodes.find(|&node| table.get_label(node).is_some())
+}
+
+fn get_thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+/// Lists the tables that are large enough for a traversal.
+fn observe_tables(store: &Store) -> BTreeMap<TableId, Observation> {
+    let state = store.state.read();
+    let observe_table = |table: &Arc<Table>| {
+        let graph = table.graph.load_full()?;
+        let counts = graph.get_counts();
+        let observation =
+            is_traversal_useful(table, counts.live_count, 0.0).then(|| Observation {
+                table: table.clone(),
+                model: state.get_effort_model(table),
+                version: GraphVersion {
+                    digest: graph.get_digest(),
+                    counts,
+                },
+                graph,
+            })?;
+        Some((table.id, observation))
+    };
+    state.tables.iter().filter_map(observe_table).collect()
+}

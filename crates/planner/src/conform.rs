@@ -1,0 +1,93 @@
+//! Brings a document up to the current catalog version.
+
+use std::sync::Arc;
+use vecgraft_model::FieldKind;
+use vecgraft_state::catalog::{Catalog, IndexEntry};
+use vecgraft_state::decoded_document::DecodedDocument;
+use vecgraft_state::document::Exclusion;
+use vecgraft_state::overlay::Overlay;
+use vecgraft_state::table::Table;
+use vecgraft_state::value_check::check_value;
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub enum Writer {
+    Client,
+    /// A rewrite that no client asked for. It adds nothing to a `SKIPINITIALSCAN` index.
+    Sweep,
+}
+
+/// Sets the version of `document` to that of `catalog`, and decides which indexes exclude it.
+///
+/// Afterwards every value that an index has yet to copy into its table, or that it needs inline, is
+/// loaded. An index that contained the document still does, because written values were checked.
+pub fn conform_document(
+    document: &mut DecodedDocument,
+    catalog: &Catalog,
+    tables: &[Arc<Table>],
+    writer: Writer,
+) {
+    if document.catalog_version == catalog.version && document.exclusions.is_empty() {
+        return;
+    }
+    let membership = document.compute_membership(catalog);
+    document.catalog_version = catalog.version;
+    document.exclusions.clear();
+    for index in catalog.list_matching_indexes(document.key) {
+        if membership.contains_index(index.id) {
+            continue;
+        }
+        let (index_id, was_invalid) = (index.id, membership.is_invalid_for(index.id));
+        if writer == Writer::Sweep && index.definition.skips_initial_scan {
+            document.exclusions.push(Exclusion {
+                index_id,
+                is_invalid: was_invalid,
+            });
+        } else if !load_indexed_values(document, index, tables) {
+            document.exclusions.push(Exclusion {
+                index_id,
+                is_invalid: true,
+            });
+        }
+    }
+}
+
+/// Brings documents that were written before a catalog change of this batch up to date.
+pub fn conform_entries(overlay: &mut Overlay) {
+    let catalog = &overlay.catalog;
+    for entry in overlay.entries.iter_mut().filter(|entry| entry.is_written) {
+        let Some(document) = entry
+            .current
+            .as_mut()
+            .filter(|document| document.catalog_version < catalog.version)
+        else {
+            continue;
+        };
+        match document.compute_membership(catalog).is_deleted(catalog) {
+            true => entry.current = None,
+            false => conform_document(document, catalog, &overlay.state.tables, Writer::Sweep),
+        }
+    }
+}
+
+/// Loads the values that `index` reads, and returns whether all are valid.
+fn load_indexed_values(
+    document: &mut DecodedDocument,
+    index: &IndexEntry,
+    tables: &[Arc<Table>],
+) -> bool {
+    index.definition.fields.iter().all(|definition| {
+        let Some(field) = document
+            .fields
+            .iter_mut()
+            .find(|field| field.name == definition.identifier)
+        else {
+            return true;
+        };
+        let is_valid = check_value(&definition.kind, field.load_value(tables)).is_ok();
+        if !matches!(definition.kind, FieldKind::Vector(_)) {
+            // Only tables of dropped indexes can hold it: `FT.CREATE` refuses conflicting types.
+            field.references.clear();
+        }
+        is_valid
+    })
+}

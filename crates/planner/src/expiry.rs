@@ -1,0 +1,162 @@
+//! Key expiry. Only the primary reads the clock, and all keys that are due vanish at one position.
+//!
+//! A few are deleted there. If they are more, the catalog's `expired_through_unix_ms` hides them, and
+//! later batches delete them in small steps.
+
+use crate::BatchPlan;
+use std::ops::RangeInclusive;
+use vecgraft_model::*;
+use vecgraft_state::document::Document;
+use vecgraft_state::store::State;
+
+/// Deleting a graph node costs as much as deleting this many keys, because it advances the repair.
+const NODE_COST: usize = 64;
+/// A step is this many times shorter when clients wait for its batch.
+const BUSY_STEP_DIVISOR: usize = 4;
+/// A step is this many times longer at the memory limit, where writes need the space that it frees.
+const URGENT_STEP_FACTOR: usize = 16;
+/// Keys that a step deletes in addition for each `EXPIRE` of its batch, so that it outpaces any load.
+const KEYS_PER_EXPIRE_COMMAND: usize = 2;
+
+pub fn has_expired_keys(state: &State, now_unix_ms: u64) -> bool {
+    state.catalog.has_expired_documents() || list_documents(state, 1..=now_unix_ms).next().is_some()
+}
+
+/// Lists the stored documents that expire within `times`.
+fn list_documents(state: &State, times: RangeInclusive<u64>) -> impl Iterator<Item = Document<'_>> {
+    state.keyspace.stripes.iter().flat_map(move |stripe| {
+        let entries = stripe.get_expiries().list_entries(times.clone());
+        entries.filter_map(|(_, slot_index)| stripe.get_documents().get_document(slot_index))
+    })
+}
+
+/// The deletes that one batch may still make.
+#[derive(Clone, Copy)]
+struct StepBudget {
+    /// Keys of any cost.
+    key_count: usize,
+    /// A key costs 1, and `NODE_COST` for each of its vectors.
+    cost: usize,
+}
+
+impl StepBudget {
+    /// Returns false if the budget was used up before.
+    fn charge_document(&mut self, document: Document) -> bool {
+        if self.key_count > 0 {
+            self.key_count -= 1;
+            return true;
+        }
+        let has_budget = self.cost > 0;
+        let cost = 1 + NODE_COST * document.get_vector_references().count();
+        self.cost = self.cost.saturating_sub(cost);
+        has_budget
+    }
+}
+
+impl<'a> BatchPlan<'a> {
+    /// Makes all keys that are due absent, and deletes a bounded number of expired keys.
+    pub(crate) fn expire_keys(&mut self, transactions: &[Transaction]) {
+        let state = self.overlay.state;
+        let old_unix_ms = state.catalog.expired_through_unix_ms;
+        let due_times = old_unix_ms + 1..=self.now_unix_ms;
+        let step_cost = match self.limits.expired_key_count {
+            cost if self.memory.is_exhausted() => cost * URGENT_STEP_FACTOR,
+            cost if transactions.is_empty() => cost,
+            cost => cost.div_ceil(BUSY_STEP_DIVISOR),
+        };
+        let expire_commands = (transactions.iter().flatten())
+            .filter(|command| matches!(command, DataCommand::Write(WriteCommand::Expire { .. })));
+        let mut budget = StepBudget {
+            key_count: KEYS_PER_EXPIRE_COMMAND * expire_commands.count(),
+            cost: step_cost,
+        };
+        let mut remaining_budget = budget;
+        if list_documents(state, due_times.clone()).all(|due| remaining_budget.charge_document(due))
+        {
+            list_documents(state, due_times).for_each(|due| self.remove_key(due.get_key()));
+            budget = remaining_budget;
+            if old_unix_ms > 0 && list_documents(state, 1..=old_unix_ms).next().is_none() {
+                self.edit_catalog().expired_through_unix_ms = 0;
+            }
+        } else {
+            // The last expiry time, not the clock, so that a clock that ran ahead affects no later key.
+            let last_entries = (state.keyspace.stripes.iter()).filter_map(|stripe| {
+                stripe
+                    .get_expiries()
+                    .list_entries(due_times.clone())
+                    .next_back()
+            });
+            let last_unix_ms = last_entries.map(|(unix_ms, _)| unix_ms).fold(0, u64::max);
+            self.edit_catalog().expired_through_unix_ms = last_unix_ms;
+        }
+        list_documents(state, 1..=old_unix_ms)
+            .take_while(|&expired| budget.charge_document(expired))
+            .for_each(|expired| self.remove_key(expired.get_key()));
+        self.take_position();
+    }
+
+    pub(crate) fn set_expiry(
+        &mut self,
+        key: &'a [u8],
+        time: ExpiryTime,
+        conditions: ExpiryConditions,
+    ) -> Result<Reply, CommandError> {
+        let now_unix_ms = self.now_unix_ms as i64;
+        let expiry_unix_ms = match time {
+            ExpiryTime::UnixMs(unix_ms) => unix_ms,
+            ExpiryTime::RelativeMs(delay_ms) => {
+                (now_unix_ms.checked_add(delay_ms)).ok_or_else(|| {
+                    CommandError::Invalid(format!("invalid expire time {delay_ms} ms"))
+                })?
+            }
+        };
+        let Some(old_expiry) = self
+            .overlay
+            .find_document(key)
+            .map(|document| document.expiry_unix_ms)
+        else {
+            return Ok(Reply::Integer(0));
+        };
+        let old_expiry = old_expiry.map(|unix_ms| unix_ms as i64);
+        let is_allowed = match old_expiry {
+            None => !conditions.if_present && !conditions.if_greater,
+            Some(old_unix_ms) => {
+                !conditions.if_absent
+                    && (!conditions.if_greater || expiry_unix_ms > old_unix_ms)
+                    && (!conditions.if_less || expiry_unix_ms < old_unix_ms)
+            }
+        };
+        if is_allowed && expiry_unix_ms <= now_unix_ms {
+            self.delete_key(key);
+        } else if is_allowed {
+            // After the clock has stepped back, the key expires late instead of at once.
+            let min_unix_ms = self.overlay.catalog.expired_through_unix_ms + 1;
+            self.replace_expiry(key, Some(min_unix_ms.max(expiry_unix_ms as u64)));
+        }
+        Ok(Reply::Integer(is_allowed.into()))
+    }
+
+    pub(crate) fn clear_expiry(&mut self, key: &'a [u8]) -> Reply {
+        Reply::Integer(self.replace_expiry(key, None).into())
+    }
+
+    /// Returns whether the key exists and had another expiry.
+    fn replace_expiry(&mut self, key: &'a [u8], expiry_unix_ms: Option<u64>) -> bool {
+        let entry_index = self.overlay.load_entry(key);
+        let document = self.overlay.entries[entry_index].current.as_mut();
+        let Some(document) = document.filter(|document| document.expiry_unix_ms != expiry_unix_ms)
+        else {
+            return false;
+        };
+        document.expiry_unix_ms = expiry_unix_ms;
+        self.mark_written(entry_index);
+        true
+    }
+
+    /// Deletes a stored key, whether or not clients still see it.
+    fn remove_key(&mut self, key: &'a [u8]) {
+        let entry_index = self.overlay.load_entry(key);
+        self.overlay.entries[entry_index].current = None;
+        self.mark_written(entry_index);
+    }
+}

@@ -1,0 +1,314 @@
+//! Derives a record from the final overlay of a batch: assigns slots to new vectors, encodes the
+//! documents, plans the graphs, and computes the digests that the record will produce.
+//!
+//! Only the last version of each key is recorded, so rewriting a hot key costs one graph insert.
+
+use crate::clearing::SlotClearer;
+use crate::lookahead::RecentNodes;
+use crate::record_size::MAX_BATCH_BYTES;
+use crate::training::Trainer;
+use crate::{BatchPlan, NeighborHints, RepairSteps, TableRepairs};
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::Arc;
+use vecgraft_graph::{Graph, GraphError, PlanRequest, RepairStep, Training};
+use vecgraft_model::{Digests, NodeId, TableId};
+use vecgraft_state::catalog::{Catalog, TableEntry};
+use vecgraft_state::decoded_document::DecodedDocument;
+use vecgraft_state::document::{Document, DocumentBuilder, ReferenceList, VectorReference};
+use vecgraft_state::overlay::Overlay;
+use vecgraft_state::record::{DocumentChange, Record, TableChange};
+use vecgraft_state::table::Table;
+use vecgraft_vectors::StorageConfig;
+
+/// The results of the work that runs beside the plans.
+pub(crate) struct GraphInputs<'a> {
+    pub hints: &'a NeighborHints,
+    pub repairs: &'a TableRepairs,
+    pub trainer: &'a Trainer,
+    pub clearer: &'a mut SlotClearer,
+    pub recent_nodes: &'a mut RecentNodes,
+}
+
+/// The changes of one table.
+struct TablePlan<'a> {
+    table: &'a Table,
+    /// `None` if the table has no graph after this record.
+    graph: Option<&'a Graph>,
+    /// Created on first use.
+    free_slots: Option<Box<dyn Iterator<Item = NodeId> + 'a>>,
+    inserts: Vec<(NodeId, &'a [u8])>,
+    releases: Vec<NodeId>,
+    cleared_slots: Vec<Range<u32>>,
+    graph_delta: Vec<u8>,
+    next_repair_step: Option<RepairStep>,
+}
+
+impl BatchPlan<'_> {
+    /// The record is `None` if the batch changes nothing. Adds its inserts to `inputs.recent_nodes`.
+    pub(crate) fn build_record(
+        self,
+        storage: &StorageConfig,
+        sweep_percent: u8,
+        inputs: &mut GraphInputs<'_>,
+    ) -> Result<(Option<Vec<u8>>, RepairSteps), GraphError> {
+        let (state, catalog) = (self.overlay.state, &*self.overlay.catalog);
+        let tables = state.list_tables(catalog, storage);
+        let load_graph = |(table, entry): (&Arc<Table>, &TableEntry)| {
+            table.graph.load_full().filter(|_| entry.is_indexed)
+        };
+        let graphs: Vec<_> = tables.iter().zip(&catalog.tables).map(load_graph).collect();
+        let mut plans: Vec<_> = (tables.iter().zip(&graphs))
+            .map(|(table, graph)| TablePlan::new(table, graph.as_deref()))
+            .collect();
+
+        let mut digests = Digests {
+            documents: if self.overlay.is_flushed {
+                0
+            } else {
+                state.cursor.digests.documents
+            },
+            vectors: 0,
+            links: if self.may_change_graphs() {
+                0
+            } else {
+                state.cursor.digests.links
+            },
+        };
+        let mut document_bytes = Vec::new();
+        let changes = encode_entries(
+            &self.overlay,
+            &mut plans,
+            &mut document_bytes,
+            &mut digests.documents,
+        );
+        let mut delta_bytes = 0;
+        for plan in &mut plans {
+            if self.may_change_graphs() {
+                plan.cleared_slots = inputs.clearer.plan_step(state, plan.table, &plan.inserts);
+            }
+            digests.vectors = digests.vectors.wrapping_add(plan.compute_vector_digest());
+            if self.may_change_graphs() {
+                let link_digest = plan.plan_graph(inputs, delta_bytes < MAX_BATCH_BYTES)?;
+                digests.links = digests.links.wrapping_add(link_digest);
+                delta_bytes += plan.graph_delta.len();
+            }
+        }
+        let mut repair_steps = RepairSteps::default();
+        for ((plan, table), graph) in plans.iter_mut().zip(&tables).zip(&graphs) {
+            if let (Some(step), Some(graph)) = (plan.next_repair_step.take(), graph) {
+                repair_steps.0.push((table.clone(), graph.clone(), step));
+            }
+        }
+        let mut record = Record {
+            parent_hash: state.cursor.record_hash,
+            position: self.position,
+            digests,
+            sweep_percent,
+            clears_keyspace: self.overlay.is_flushed,
+            epoch_links_digest: self.begins_graph_epoch.then(|| state.sum_link_digests()),
+            catalog: matches!(self.overlay.catalog, Cow::Owned(_))
+                .then(|| Arc::new(catalog.clone())),
+            changes,
+            table_changes: plans
+                .iter_mut()
+                .filter_map(TablePlan::take_change)
+                .collect(),
+        };
+        inputs.recent_nodes.push_batch(&record.table_changes);
+        if record.position == state.cursor.position {
+            if record.catalog.is_none()
+                && record.changes.is_empty()
+                && record.table_changes.is_empty()
+            {
+                return Ok((None, repair_steps));
+            }
+            // Background work alone takes a position, so that equal positions have equal digests.
+            record.position.0 += 1;
+        }
+        Ok((Some(record.encode_record()), repair_steps))
+    }
+}
+
+/// Encodes the written documents into `output`, and adds their vector changes to `plans`.
+fn encode_entries<'a: 'o, 'o>(
+    overlay: &'a Overlay,
+    plans: &mut [TablePlan<'a>],
+    output: &'o mut Vec<u8>,
+    digest: &mut u64,
+) -> Vec<DocumentChange<'o>> {
+    let mut changes: Vec<(&[u8], Range<usize>)> = Vec::with_capacity(overlay.entries.len());
+    for entry in overlay.entries.iter().filter(|entry| entry.is_written) {
+        let start = output.len();
+        let document = entry.current.as_ref().map(|document| {
+            encode_document(document, &overlay.catalog, plans, output);
+            Document::from_valid_bytes(&output[start..])
+        });
+        if document == entry.stored {
+            continue;
+        }
+        let [old_digest, new_digest] =
+            [entry.stored, document].map(|document| document.map_or(0, Document::compute_digest));
+        *digest = digest.wrapping_sub(old_digest).wrapping_add(new_digest);
+        for VectorReference { table_id, node_id } in entry
+            .stored
+            .into_iter()
+            .flat_map(Document::get_vector_references)
+        {
+            if document.and_then(|document| document.find_node_id(table_id)) != Some(node_id) {
+                find_plan(plans, table_id).releases.push(node_id);
+            }
+        }
+        changes.push((entry.key, start..output.len()));
+    }
+    let to_change = |(key, range): (_, Range<usize>)| match range.is_empty() {
+        true => DocumentChange::Delete { key },
+        false => DocumentChange::Store(Document::from_valid_bytes(&output[range])),
+    };
+    changes.into_iter().map(to_change).collect()
+}
+
+/// A field refers to the table of every index that contains the document and has it as a vector.
+/// If there is none, it stays where it is: inline, or in the table of a dropped index.
+fn encode_document<'a>(
+    document: &'a DecodedDocument,
+    catalog: &Catalog,
+    plans: &mut [TablePlan<'a>],
+    output: &mut Vec<u8>,
+) {
+    let is_excluded = |index_id| {
+        document
+            .exclusions
+            .iter()
+            .any(|exclusion| exclusion.index_id == index_id)
+    };
+    let vector_fields: smallvec::SmallVec<[(&[u8], TableId); 2]> = (catalog
+        .list_matching_indexes(document.key))
+    .filter(|index| !is_excluded(index.id))
+    .flat_map(|index| index.definition.fields.iter().zip(&index.table_ids))
+    .filter_map(|(definition, table_id)| Some((&definition.identifier[..], (*table_id)?)))
+    .collect();
+    let mut builder = DocumentBuilder::begin_document(
+        output,
+        document.key,
+        document.catalog_version,
+        document.expiry_unix_ms,
+        &document.exclusions,
+    );
+    for field in &document.fields {
+        let get_value = || {
+            field
+                .value
+                .as_deref()
+                .expect("conform_document must have loaded the value")
+        };
+        let mut references = ReferenceList::new();
+        for &(_, table_id) in vector_fields.iter().filter(|(name, _)| *name == field.name) {
+            let stored = field
+                .references
+                .iter()
+                .find(|reference| reference.table_id == table_id);
+            references.push(
+                stored
+                    .copied()
+                    .unwrap_or_else(|| find_plan(plans, table_id).insert_vector(get_value())),
+            );
+        }
+        if references.is_empty() {
+            references.extend(field.references.first().copied());
+        }
+        match references.is_empty() {
+            true => builder.push_inline_field(field.name, get_value()),
+            false => builder.push_vector_field(field.name, &references),
+        }
+    }
+}
+
+fn find_plan<'p, 'a>(plans: &'p mut [TablePlan<'a>], table_id: TableId) -> &'p mut TablePlan<'a> {
+    let index = plans.binary_search_by_key(&table_id, |plan| plan.table.id);
+    &mut plans[index.expect("a table must exist while a document or an index refers to it")]
+}
+
+impl<'a> TablePlan<'a> {
+    fn new(table: &'a Table, graph: Option<&'a Graph>) -> Self {
+        Self {
+            table,
+            graph,
+            free_slots: None,
+            inserts: Vec::new(),
+            releases: Vec::new(),
+            cleared_slots: Vec::new(),
+            graph_delta: Vec::new(),
+            next_repair_step: None,
+        }
+    }
+
+    fn insert_vector(&mut self, vector: &'a [u8]) -> VectorReference {
+        let graph = self.graph.expect("the table of an index must have a graph");
+        let free_slots = self
+            .free_slots
+            .get_or_insert_with(|| Box::new(graph.list_free_slots()));
+        let node_id = free_slots
+            .next()
+            .expect("a table must have fewer than 2^32 slots");
+        self.inserts.push((node_id, vector));
+        VectorReference {
+            table_id: self.table.id,
+            node_id,
+        }
+    }
+
+    fn compute_vector_digest(&self) -> u64 {
+        let vectors = &self.table.vectors;
+        let cleared_digest = (self.cleared_slots.iter().cloned().flatten())
+            .map(|slot| vectors.compute_clearing_delta(NodeId(slot)))
+            .fold(vectors.get_digest(), u64::wrapping_add);
+        (self.inserts.iter()).fold(cleared_digest, |digest, &(node_id, vector)| {
+            digest.wrapping_add(vectors.compute_digest_delta(node_id, vector))
+        })
+    }
+
+    /// Returns the link digest after the planned delta. Without `has_space`, the graph's background
+    /// work waits for a later record, so that thousands of graphs cannot overfill this one.
+    fn plan_graph(&mut self, inputs: &GraphInputs<'_>, has_space: bool) -> Result<u64, GraphError> {
+        self.free_slots = None;
+        let Some(graph) = self.graph else {
+            return Ok(0);
+        };
+        if !has_space && self.inserts.is_empty() && self.releases.is_empty() {
+            return Ok(graph.get_digest());
+        }
+        let hints = inputs.hints.find_hints(self.table.id, &self.inserts);
+        let request = PlanRequest {
+            inserts: &self.inserts,
+            hints: &hints,
+            training: match has_space {
+                true => inputs.trainer.get_training(self.table.id),
+                false => Training::Deferred,
+            },
+            recent_nodes: &inputs.recent_nodes.list_nodes(self.table.id),
+            repairs: inputs.repairs.0.get(&self.table.id),
+            deletes: &self.releases,
+        };
+        let Some(delta) = graph.plan(request, self.table)? else {
+            return Ok(graph.get_digest());
+        };
+        (self.graph_delta, self.next_repair_step) = (delta.bytes, delta.next_repair_step);
+        Ok(delta.digest)
+    }
+
+    fn take_change(&mut self) -> Option<TableChange<'_>> {
+        let slot_ends = self.inserts.iter().map(|(node_id, _)| node_id.0 + 1);
+        let change = TableChange {
+            table_id: self.table.id,
+            slot_count: slot_ends.fold(self.table.get_slot_count(), u32::max),
+            inserts: std::mem::take(&mut self.inserts),
+            releases: std::mem::take(&mut self.releases),
+            graph_delta: &self.graph_delta,
+            cleared_slots: std::mem::take(&mut self.cleared_slots),
+        };
+        (change.inserts.len() + change.releases.len() + change.graph_delta.len() > 0
+            || !change.cleared_slots.is_empty())
+        .then_some(change)
+    }
+}

@@ -1,0 +1,366 @@
+//! Turns transactions and background work into one record, without changing the store.
+//!
+//! A batch runs in this order: maintenance, expiry, transactions, one step of the sweep. All of
+//! them edit an [`Overlay`], from which `finalize` derives document, vector and graph changes.
+//!
+//! An overlay has no undo. If a transaction reaches a resource limit, the overlay is discarded and
+//! the transactions before it are planned again; it is refused once it fails as the first of a batch.
+
+mod catalog_commands;
+mod clearing;
+mod conform;
+mod expiry;
+mod finalize;
+mod key_commands;
+mod lookahead;
+mod memory;
+mod record_size;
+mod repairs;
+mod sweep;
+mod training;
+mod transaction;
+
+pub use lookahead::{NeighborFinder, NeighborHints};
+pub use repairs::{RepairSteps, TableRepairs};
+
+use bytes::Bytes;
+use finalize::GraphInputs;
+use memory::{MemoryEstimator, MemoryUse};
+use record_size::{MAX_RECORD_BYTES, check_record_bytes};
+use std::mem::take;
+use std::time::{Duration, Instant};
+use sweep::Sweep;
+use vecgraft_model::*;
+use vecgraft_state::Store;
+use vecgraft_state::effort::Calibration;
+use vecgraft_state::overlay::Overlay;
+use vecgraft_state::record::compute_record_hash;
+use vecgraft_state::record_check::check_proposal;
+use vecgraft_state::store::State;
+
+/// After a batch could not be planned, background work waits this long instead of failing in a loop.
+const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
+
+/// A change that the node itself requests.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Maintenance {
+    /// The first record of a primary. A forced one skips every position of the old history.
+    BeginLeadership {
+        nonce: u64,
+        is_forced: bool,
+    },
+    /// Makes this node's graph the shared one. Planning a transaction on a local graph implies it.
+    BeginGraphEpoch,
+    Calibration(Calibration),
+}
+
+pub struct PlannedBatch {
+    /// `None` if nothing changes.
+    pub record: Option<Bytes>,
+    /// One for each transaction of a prefix, which is empty only if there is no transaction. They
+    /// hold only if the record is applied, not skipped. The rest must start the next batch.
+    pub results: Vec<TransactionResult>,
+    pub repair_steps: RepairSteps,
+}
+
+/// One per leadership term. Plan the next batch only after the last one was applied or abandoned.
+#[derive(Default)]
+pub struct Planner {
+    /// The sweep before and after the last batch, each with the record hash at which it is valid.
+    sweeps: [(u64, Option<Sweep>); 2],
+    recent_nodes: lookahead::RecentNodes,
+    /// Used by the next plan, which clears them unless it defers a transaction.
+    pub hints: NeighborHints,
+    /// Used and cleared by the next plan.
+    pub repairs: TableRepairs,
+    trainer: training::Trainer,
+    clearer: clearing::SlotClearer,
+    memory: MemoryEstimator,
+    last_failure_time: Option<Instant>,
+    pub limits: StepLimits,
+}
+
+/// Bounds on the background work in one batch. By default each takes 2 to 30 ms.
+#[derive(Clone, Copy)]
+pub struct StepLimits {
+    pub expired_key_count: usize,
+    pub scanned_slot_count: usize,
+    pub swept_document_count: usize,
+    pub inserts_per_thread: usize,
+    pub rewritten_bytes: usize,
+}
+
+impl Default for StepLimits {
+    fn default() -> Self {
+        Self {
+            expired_key_count: 2048,
+            scanned_slot_count: 1 << 17,
+            swept_document_count: 8192,
+            inserts_per_thread: 96,
+            rewritten_bytes: 8 << 20,
+        }
+    }
+}
+
+/// Why an attempt to plan a batch yielded no record.
+enum PlanError {
+    /// The transactions reached a resource limit, which the first `fitting_count` may not reach.
+    Limit {
+        fitting_count: usize,
+        error: CommandError,
+    },
+    /// The store is damaged or the planner is wrong.
+    Internal(String),
+}
+
+/// The state of one attempt to plan a batch.
+struct BatchPlan<'a> {
+    overlay: Overlay<'a>,
+    now_unix_ms: u64,
+    /// Last position taken so far.
+    position: Position,
+    /// Set by a step that changes something, and cleared when a position is taken for it.
+    has_change: bool,
+    begins_graph_epoch: bool,
+    /// The sum of `Entry::record_bytes`.
+    record_bytes: usize,
+    memory: MemoryUse,
+    limits: StepLimits,
+}
+
+impl Planner {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Returns a planner whose batches do not wait for the training of a quantizer. While one runs,
+    /// it does not count as pending work.
+    pub fn with_background_training() -> Self {
+        let mut planner = Self::new();
+        planner.trainer.is_enabled = true;
+        planner
+    }
+
+    /// Plans `maintenance`, a prefix of `transactions` and a bounded step of background work.
+    pub fn plan(
+        &mut self,
+        store: &Store,
+        transactions: &[Transaction],
+        maintenance: &[Maintenance],
+        now_unix_ms: u64,
+    ) -> PlannedBatch {
+        let _gate = store.apply_gate.read();
+        let state = store.state.read();
+        self.trainer.update_jobs(&state.tables);
+        let position = state.cursor.position;
+        let (mut results, mut end) = (Vec::new(), transactions.len());
+        let mut planned = loop {
+            let candidates = &transactions[results.len()..end];
+            let reason = match self.try_plan(store, &state, candidates, maintenance, now_unix_ms) {
+                Ok(planned) => break planned,
+                Err(PlanError::Limit { error, .. }) if candidates.is_empty() => error.to_string(),
+                Err(PlanError::Limit {
+                    fitting_count: 0,
+                    error,
+                }) => {
+                    results.push(refuse_transaction(position, &candidates[0], &error));
+                    end = transactions.len();
+                    continue;
+                }
+                Err(PlanError::Limit { fitting_count, .. }) => {
+                    end = results.len() + fitting_count;
+                    continue;
+                }
+                Err(PlanError::Internal(reason)) => reason,
+            };
+            self.last_failure_time = Some(Instant::now());
+            break refuse_batch(&state, candidates, reason);
+        };
+        planned.results.splice(..0, results);
+        self.repairs = TableRepairs::default();
+        if planned.results.len() == transactions.len() {
+            self.hints = NeighborHints::default();
+            self.recent_nodes.finish_batch();
+        }
+        planned
+    }
+
+    fn try_plan(
+        &mut self,
+        store: &Store,
+        state: &State,
+        transactions: &[Transaction],
+        maintenance: &[Maintenance],
+        now_unix_ms: u64,
+    ) -> Result<PlannedBatch, PlanError> {
+        let parent_hash = state.cursor.record_hash;
+        let old_sweep = (self.sweeps.iter().rev())
+            .find(|(record_hash, _)| *record_hash == parent_hash)
+            .and_then(|(_, sweep)| sweep.clone());
+        let mut sweep = old_sweep.clone();
+        let mut batch = BatchPlan {
+            overlay: Overlay::new(state, transactions.len()),
+            now_unix_ms,
+            position: state.cursor.position,
+            has_change: false,
+            begins_graph_epoch: false,
+            record_bytes: 0,
+            memory: self.memory.estimate_memory(store, state),
+            limits: self.limits,
+        };
+        maintenance
+            .iter()
+            .for_each(|request| batch.execute_maintenance(request));
+        if !state.holds_shared_graph() && !transactions.is_empty() {
+            batch.begin_graph_epoch();
+        }
+        let mut results = Vec::new();
+        if batch.may_change_graphs() {
+            batch.expire_keys(transactions);
+            results = batch.execute_transactions(transactions)?;
+            conform::conform_entries(&mut batch.overlay);
+            if batch.overlay.catalog.version > state.catalog.version {
+                batch.update_all_estimates();
+                check_batch_bytes(batch.record_bytes, results.len())?;
+            }
+            // The sweep may rewrite a document of the maximum size, which must fit too.
+            if batch.record_bytes < MAX_RECORD_BYTES / 4 {
+                batch.run_sweep_step(&mut sweep, !transactions.is_empty());
+            }
+        } else if !transactions.is_empty() {
+            return Err(PlanError::Internal("the graph must be rebuilt".to_owned()));
+        }
+        let sweep_percent = sweep.as_ref().map_or(0, |sweep| sweep.get_percent(state));
+        let mut inputs = GraphInputs {
+            hints: &self.hints,
+            repairs: &self.repairs,
+            trainer: &self.trainer,
+            clearer: &mut self.clearer,
+            recent_nodes: &mut self.recent_nodes,
+        };
+        let record = batch.build_record(&store.options.vector_storage, sweep_percent, &mut inputs);
+        // A failed disk read yields zeros, which must reach neither a record nor a reply.
+        if let Some(damage) = state.get_damage() {
+            return Err(PlanError::Internal(damage.to_string()));
+        }
+        let (record, repair_steps) =
+            record.map_err(|error| PlanError::Internal(error.to_string()))?;
+        let record_bytes = record.as_deref().unwrap_or_default();
+        if record_bytes.len() > MAX_RECORD_BYTES && !take(&mut self.repairs).0.is_empty() {
+            // The length of the prepared repairs follows from the preceding batch, not from this one.
+            return self.try_plan(store, state, transactions, maintenance, now_unix_ms);
+        }
+        check_batch_bytes(record_bytes.len(), results.len())?;
+        if let Some(record) = &record {
+            check_proposal(record, state, &store.options.vector_storage)
+                .map_err(|error| PlanError::Internal(error.to_string()))?;
+        }
+        self.memory.add_record(record_bytes);
+        let record_hash = record.as_deref().map_or(parent_hash, compute_record_hash);
+        self.sweeps = [(parent_hash, old_sweep), (record_hash, sweep)];
+        Ok(PlannedBatch {
+            record: record.map(Bytes::from),
+            results,
+            repair_steps,
+        })
+    }
+
+    /// Returns whether an empty batch would make progress on repair, backfill, a drop or expiry.
+    /// Such a batch may still yield no record.
+    pub fn has_pending_work(&self, store: &Store, now_unix_ms: u64) -> bool {
+        let state = store.state.read();
+        let needs_repair = || {
+            (state.tables.iter()).any(|table| {
+                table.graph.load().as_ref().is_some_and(|graph| {
+                    graph.has_pending_work_with(self.trainer.get_training(table.id))
+                })
+            })
+        };
+        state.holds_shared_graph()
+            && state.get_damage().is_none()
+            && (self.last_failure_time).is_none_or(|time| time.elapsed() >= FAILURE_BACKOFF)
+            && (expiry::has_expired_keys(&state, now_unix_ms)
+                || needs_repair()
+                || self.clearer.has_pending_work(&state)
+                || sweep::has_pending_work(&state, || self.memory.measure_store(store, &state)))
+    }
+}
+
+/// Any of the transactions can be the cause of an oversized record, so the next attempt takes half.
+fn check_batch_bytes(record_bytes: usize, transaction_count: usize) -> Result<(), PlanError> {
+    check_record_bytes(record_bytes).map_err(|error| PlanError::Limit {
+        fitting_count: transaction_count / 2,
+        error,
+    })
+}
+
+fn refuse_batch(state: &State, transactions: &[Transaction], reason: String) -> PlannedBatch {
+    tracing::error!(reason, "a batch cannot be planned");
+    let error = CommandError::Loading(format!("the write was not applied: {reason}"));
+    let refuse = |transaction| refuse_transaction(state.cursor.position, transaction, &error);
+    PlannedBatch {
+        record: None,
+        results: transactions.iter().map(refuse).collect(),
+        repair_steps: RepairSteps::default(),
+    }
+}
+
+fn refuse_transaction(
+    position: Position,
+    transaction: &Transaction,
+    error: &CommandError,
+) -> TransactionResult {
+    TransactionResult {
+        position,
+        replies: vec![Reply::Error(error.clone()); transaction.len()],
+    }
+}
+
+impl BatchPlan<'_> {
+    /// Returns whether this batch's link edits will be valid on the nodes that apply them.
+    fn may_change_graphs(&self) -> bool {
+        self.overlay.state.holds_shared_graph() || self.begins_graph_epoch
+    }
+
+    /// Takes the next position if something changed since the last one.
+    fn take_position(&mut self) {
+        self.position.0 += u64::from(take(&mut self.has_change));
+    }
+
+    fn execute_maintenance(&mut self, request: &Maintenance) {
+        match request {
+            &Maintenance::BeginLeadership { nonce, is_forced } => {
+                let parent_position = self.position;
+                self.edit_catalog().lineage.push_term(LeadershipTerm {
+                    nonce,
+                    parent_position,
+                    is_forced,
+                });
+                if is_forced {
+                    self.position.0 =
+                        (parent_position.0 + (1 << 32)).max(self.now_unix_ms * 1024) - 1;
+                }
+            }
+            Maintenance::BeginGraphEpoch => self.begin_graph_epoch(),
+            Maintenance::Calibration(calibration) => {
+                let table_index = self.overlay.catalog.tables.iter().position(|table| {
+                    table.id == calibration.table_id
+                        && table.is_indexed
+                        && table.calibration.as_ref() != Some(calibration)
+                });
+                if let Some(table_index) = table_index {
+                    self.edit_catalog().tables[table_index].calibration = Some(*calibration);
+                }
+            }
+        }
+        self.take_position();
+    }
+
+    fn begin_graph_epoch(&mut self) {
+        if !self.begins_graph_epoch && self.overlay.state.has_usable_graph() {
+            self.begins_graph_epoch = true;
+            self.edit_catalog().graph_epoch += 1;
+            self.take_position();
+        }
+    }
+}

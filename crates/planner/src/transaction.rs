@@ -1,0 +1,192 @@
+//! Executes the transactions of a batch on its overlay.
+//!
+//! As in Redis, a command with bad input fails alone. A resource limit fails the whole transaction.
+
+use crate::record_size::{MAX_BATCH_BYTES, check_record_bytes};
+use crate::{BatchPlan, MemoryUse, PlanError, refuse_transaction};
+use bytes::Bytes;
+use vecgraft_model::*;
+use vecgraft_state::keyspace::PREFETCH_GROUP_SIZE;
+use vecgraft_state::read::Reader;
+
+impl<'a> BatchPlan<'a> {
+    /// Executes a prefix of `transactions`, which ends once the record or the replies reach
+    /// [`MAX_BATCH_BYTES`]. After an error the overlay holds a part of a transaction.
+    pub(crate) fn execute_transactions(
+        &mut self,
+        transactions: &'a [Transaction],
+    ) -> Result<Vec<TransactionResult>, PlanError> {
+        let mut results = Vec::with_capacity(transactions.len());
+        let mut reply_bytes = 0;
+        for (index, transaction) in transactions.iter().enumerate() {
+            if index > 0 && self.record_bytes.max(reply_bytes) >= MAX_BATCH_BYTES {
+                break;
+            }
+            if index % PREFETCH_GROUP_SIZE == 0 {
+                self.prefetch_keys(&transactions[index..]);
+            }
+            let result = self.execute_transaction(transaction);
+            let result = result.map_err(|error| PlanError::Limit {
+                fitting_count: index,
+                error,
+            })?;
+            reply_bytes += result.replies.iter().map(count_reply_bytes).sum::<usize>();
+            results.push(result);
+        }
+        Ok(results)
+    }
+
+    fn prefetch_keys(&self, transactions: &[Transaction]) {
+        let keyspace = &self.overlay.state.keyspace;
+        let locations: smallvec::SmallVec<[_; PREFETCH_GROUP_SIZE]> = (transactions.iter())
+            .take(PREFETCH_GROUP_SIZE)
+            .filter_map(|transaction| list_written_keys(transaction).next())
+            .map(|key| keyspace.layout.locate_key(key))
+            .collect();
+        keyspace.prefetch_lookups(locations.iter().copied());
+    }
+
+    /// Fails with the first resource limit that a command reaches.
+    fn execute_transaction(
+        &mut self,
+        transaction: &'a Transaction,
+    ) -> Result<TransactionResult, CommandError> {
+        if self.memory.is_exhausted() && transaction.iter().any(adds_data) {
+            let MemoryUse {
+                used_bytes,
+                limit_bytes,
+            } = self.memory;
+            let error = CommandError::OutOfMemory(format!(
+                "the store uses {used_bytes} bytes and its memory limit is {limit_bytes} bytes"
+            ));
+            return Ok(refuse_transaction(self.position, transaction, &error));
+        }
+        let mut reader = Reader::new(Some(self.now_unix_ms));
+        let mut replies = Vec::with_capacity(transaction.len());
+        for command in transaction {
+            let reply = match command {
+                DataCommand::Read(command) => reader.execute_read(&self.overlay, command),
+                DataCommand::Write(command) => {
+                    self.execute_write(command).unwrap_or_else(Reply::Error)
+                }
+            };
+            if let Reply::Error(
+                error @ (CommandError::LimitExceeded(_) | CommandError::OutOfMemory(_)),
+            ) = reply
+            {
+                return Err(error);
+            }
+            check_record_bytes(self.record_bytes)?;
+            replies.push(reply);
+        }
+        self.take_position();
+        Ok(TransactionResult {
+            position: self.position,
+            replies,
+        })
+    }
+
+    /// A command that returns an error has changed nothing.
+    fn execute_write(&mut self, command: &'a WriteCommand) -> Result<Reply, CommandError> {
+        let reply_integer = |count: usize| Reply::Integer(count as i64);
+        match command {
+            WriteCommand::HashSet {
+                key,
+                fields,
+                replies_ok,
+            } => {
+                let fields = fields
+                    .iter()
+                    .map(|(name, value)| (&name[..], value[..].into()));
+                let added_count = self.set_fields(key, fields)?;
+                Ok(if *replies_ok {
+                    Reply::OK
+                } else {
+                    reply_integer(added_count)
+                })
+            }
+            WriteCommand::HashSetIfAbsent { key, field, value } => {
+                self.set_absent_field(key, field, value).map(reply_integer)
+            }
+            WriteCommand::HashDelete { key, fields } => {
+                Ok(reply_integer(self.delete_fields(key, fields)))
+            }
+            WriteCommand::HashIncrement {
+                key,
+                field,
+                increment,
+            } => self.increment_integer(key, field, *increment),
+            WriteCommand::HashIncrementFloat {
+                key,
+                field,
+                increment,
+            } => self.increment_float(key, field, *increment),
+            WriteCommand::Delete { keys } => Ok(reply_integer(
+                keys.iter().filter(|key| self.delete_key(key)).count(),
+            )),
+            WriteCommand::Expire {
+                key,
+                time,
+                conditions,
+            } => self.set_expiry(key, *time, *conditions),
+            WriteCommand::Persist { key } => Ok(self.clear_expiry(key)),
+            WriteCommand::FlushAll => Ok(self.flush_all()),
+            WriteCommand::CreateIndex(definition) => self.create_index(definition),
+            WriteCommand::DropIndex {
+                index_name,
+                deletes_documents,
+            } => self.drop_index(index_name, *deletes_documents),
+            WriteCommand::SetAlias {
+                alias,
+                index_name,
+                may_replace,
+            } => self.set_alias(alias, index_name, *may_replace),
+            WriteCommand::DeleteAlias { alias } => self.delete_alias(alias),
+        }
+    }
+}
+
+/// Unlike the disk limit, the memory limit admits changes of expiry times and aliases.
+fn adds_data(command: &DataCommand) -> bool {
+    use WriteCommand::*;
+    matches!(
+        command,
+        DataCommand::Write(
+            HashSet { .. }
+                | HashSetIfAbsent { .. }
+                | HashIncrement { .. }
+                | HashIncrementFloat { .. }
+                | CreateIndex(_)
+        )
+    )
+}
+
+pub(crate) fn list_written_keys(transaction: &Transaction) -> impl Iterator<Item = &Bytes> {
+    use WriteCommand::*;
+    transaction.iter().flat_map(|command| match command {
+        DataCommand::Write(
+            HashSet { key, .. }
+            | HashSetIfAbsent { key, .. }
+            | HashDelete { key, .. }
+            | HashIncrement { key, .. }
+            | HashIncrementFloat { key, .. }
+            | Expire { key, .. }
+            | Persist { key },
+        ) => std::slice::from_ref(key),
+        DataCommand::Write(Delete { keys }) => keys,
+        _ => &[],
+    })
+}
+
+/// Returns the memory that `reply` holds until it is sent.
+fn count_reply_bytes(reply: &Reply) -> usize {
+    size_of::<Reply>()
+        + match reply {
+            Reply::Bulk(bytes) => bytes.len(),
+            Reply::Array(elements) => elements.iter().map(count_reply_bytes).sum(),
+            Reply::Map(pairs) => (pairs.iter())
+                .map(|(name, value)| count_reply_bytes(name) + count_reply_bytes(value))
+                .sum(),
+            _ => 0,
+        }
+}

@@ -1,0 +1,138 @@
+//! Finds the nearest nodes among those that match a filter, by traversal or by a scan of the matches.
+
+use crate::exact::NearestCollector;
+use crate::nearest::NearestQuery;
+use crate::plan::SearchPlan;
+use crate::range::RangeMatches;
+use crate::view::{MatchScan, PartitionReader};
+use crate::{Interruption, Search};
+use std::ops::ControlFlow;
+use vecgraft_graph::{Neighbor, NodeFilter};
+use vecgraft_model::NodeId;
+use vecgraft_state::Store;
+use vecgraft_state::search_cost::{MAX_EXACT_NODE_COUNT, compute_traversal_budget};
+
+/// A scan ranks its nodes in batches of about this many, which bounds its memory.
+const SCAN_BATCH_NODE_COUNT: usize = 1 << 17;
+
+struct MatchFilter<'a> {
+    store: &'a Store,
+    plan: &'a SearchPlan,
+    ranges: &'a [RangeMatches],
+    /// Set if the index was dropped during the traversal.
+    interruption: Option<Interruption>,
+}
+
+impl NodeFilter for MatchFilter<'_> {
+    fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
+        let check_nodes = |mut reader: PartitionReader| {
+            (self.plan.filter).retain_matches(&mut reader, nodes, |node| node.0);
+            self.plan.find_index(&reader.state).map(drop)
+        };
+        // After an error, the nodes stay accepted, which ends the traversal soon.
+        let result =
+            PartitionReader::open_reader(self.store, self.plan, self.ranges).and_then(check_nodes);
+        self.interruption = self.interruption.take().or(result.err());
+    }
+}
+
+impl Search<'_> {
+    /// Returns fewer than `result_count` neighbors only if no more match.
+    pub(crate) fn find_nearest_matches(
+        &mut self,
+        query: NearestQuery,
+        neighbors: &mut Vec<Neighbor>,
+    ) -> Result<(), Interruption> {
+        if let Some((graph, traversal)) = query.approximation {
+            let (store, plan, ranges, table) = (
+                self.store,
+                self.plan,
+                &self.ranges[..],
+                &*query.clause.table,
+            );
+            let match_count = (plan.filter)
+                .estimate_match_count(&mut PartitionReader::open_reader(store, plan, ranges)?);
+            let term_count = self.request.filter.count_terms();
+            if let Some(max_distance_count) =
+                compute_traversal_budget(&traversal, match_count, term_count)
+            {
+                let mut filter = MatchFilter {
+                    store,
+                    plan,
+                    ranges,
+                    interruption: None,
+                };
+                let scratch = &mut self.context.graph_scratch;
+                let found = graph.search_filtered(
+                    traversal,
+                    &mut filter,
+                    max_distance_count,
+                    table,
+                    scratch,
+                );
+                filter.interruption.map_or(Ok(()), Err)?;
+                if let Some(found) = found.filter(|found| found.len() >= query.result_count) {
+                    neighbors.extend_from_slice(found);
+                    return Ok(());
+                }
+            }
+        }
+        self.scan_matches(query, neighbors)
+    }
+
+    /// Ranks every match: by code and then exactly, or only exactly if `query` says so.
+    pub(crate) fn scan_matches(
+        &mut self,
+        query: NearestQuery,
+        neighbors: &mut Vec<Neighbor>,
+    ) -> Result<(), Interruption> {
+        let NearestQuery {
+            clause,
+            result_count,
+            ..
+        } = query;
+        let context = &mut *self.context;
+        context.set_exact_query(clause);
+        let mut collector = NearestCollector::new(neighbors, result_count);
+        let mut scan = MatchScan::default();
+        loop {
+            let node_ids = &mut context.node_ids;
+            node_ids.clear();
+            let progress = scan.visit_segments(
+                self.store,
+                self.plan,
+                &self.ranges,
+                |partition, segment_index| {
+                    (self.plan.filter).append_matches(partition, segment_index, NodeId, node_ids);
+                    if node_ids.len() < SCAN_BATCH_NODE_COUNT {
+                        ControlFlow::Continue(())
+                    } else {
+                        ControlFlow::Break(())
+                    }
+                },
+            )?;
+            let found = (query.approximation)
+                .filter(|_| node_ids.len() > MAX_EXACT_NODE_COUNT.max(result_count))
+                .map(|(graph, traversal)| {
+                    graph.scan(
+                        traversal,
+                        node_ids,
+                        &*clause.table,
+                        &mut context.graph_scratch,
+                    )
+                });
+            // The graph omits a result that is deleted during its scan, without a replacement.
+            match found.filter(|found| found.len() >= result_count) {
+                Some(found) => {
+                    (found.iter()).for_each(|&neighbor| collector.add_neighbor(neighbor))
+                }
+                None => context
+                    .measure_nodes(&clause.table, |neighbor| collector.add_neighbor(neighbor))?,
+            }
+            if progress.is_continue() {
+                collector.discard_far_neighbors();
+                return Ok(());
+            }
+        }
+    }
+}

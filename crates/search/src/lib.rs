@@ -1,0 +1,182 @@
+//! Search execution.
+//!
+//! A search answers at the position that it pins when it begins, and never makes `apply` wait for
+//! more than one bounded hold of the publish lock:
+//! 1. `plan` validates the request against the pinned catalog.
+//! 2. `range`, `nearest` and `selection` propose hits while writes go on. A proposal is right about
+//!    every document that has not changed since the position, and may be wrong about the others.
+//! 3. `resolve` decides on those others from the undo log, and writes the response. If too few
+//!    proposed hits are left, the search proposes more.
+
+mod exact;
+mod filtered;
+mod nearest;
+mod order;
+mod pinned_read;
+mod plan;
+mod projection;
+mod range;
+mod resolve;
+mod selection;
+mod unsorted;
+mod view;
+
+pub use pinned_read::{ExecuteReads, PinnedSource};
+
+use plan::SearchPlan;
+use range::RangeMatches;
+use std::ops::Range;
+use vecgraft_distance::ExactQuery;
+use vecgraft_graph::{Neighbor, SearchScratch};
+use vecgraft_model::{NodeId, SearchRequest, SearchResponse};
+use vecgraft_state::Store;
+use vecgraft_state::catalog::{Catalog, IndexEntry};
+use vecgraft_state::keyspace::DocumentId;
+use vecgraft_state::pin::{Pin, ReadError, UndoReader};
+use vecgraft_vectors::AlignedBuffer;
+use view::RowLayout;
+
+/// Scratch vectors above this length are freed after a search.
+const MAX_RETAINED_LENGTH: usize = 1 << 19;
+/// Each restart multiplies the spare hits by this, so all attempts cost a third more than the last.
+const SPARE_GROWTH_FACTOR: usize = 4;
+
+/// Per-thread scratch memory.
+#[derive(Default)]
+pub struct SearchContext {
+    graph_scratch: SearchScratch,
+    exact_query: ExactQuery,
+    vector_buffer: AlignedBuffer,
+    node_ids: Vec<NodeId>,
+    neighbors: Vec<Neighbor>,
+    hits: Vec<Hit>,
+    changed_ids: Vec<DocumentId>,
+    /// For each clause in turn, the distance of each of `changed_ids`.
+    changed_distances: Vec<Option<f32>>,
+    /// Hits at one distance, each with the range of its key in `tied_keys`.
+    tied_hits: Vec<(Range<usize>, Hit)>,
+    tied_keys: Vec<u8>,
+    score_name: Vec<u8>,
+}
+
+/// A document that may be returned.
+#[derive(Clone, Copy)]
+struct Hit {
+    document_id: DocumentId,
+    /// Distance to the KNN query; zero without one.
+    distance: f32,
+}
+
+/// Why an attempt ended without an answer.
+enum Interruption {
+    /// Concurrent writes left too few of the proposed hits.
+    Restart,
+    Read(ReadError),
+}
+
+impl<Error: Into<ReadError>> From<Error> for Interruption {
+    fn from(error: Error) -> Self {
+        Self::Read(error.into())
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    /// Hits proposed beyond those needed, as a multiple of their number. It grows with each
+    /// restart, so a late attempt proposes all matches and cannot restart.
+    spare_factor: usize,
+}
+
+impl Attempt {
+    fn add_spare_hits(self, hit_count: usize) -> usize {
+        hit_count.saturating_add(hit_count.max(16).saturating_mul(self.spare_factor))
+    }
+}
+
+/// One attempt at one request.
+struct Search<'a> {
+    store: &'a Store,
+    request: &'a SearchRequest,
+    plan: &'a SearchPlan,
+    /// The catalog at the pinned position, and the request's index in it.
+    catalog: &'a Catalog,
+    index: &'a IndexEntry,
+    undo: &'a mut UndoReader,
+    attempt: Attempt,
+    context: &'a mut SearchContext,
+    /// One for each `VECTOR_RANGE` term.
+    ranges: Vec<RangeMatches>,
+}
+
+fn search_at_pin(
+    store: &Store,
+    pin: &mut Pin,
+    request: &SearchRequest,
+    context: &mut SearchContext,
+    response: &mut SearchResponse,
+) -> Result<(), ReadError> {
+    let (catalog, undo) = (&*pin.catalog, &mut pin.undo);
+    let index = &catalog.indexes[catalog.find_index_number(&request.index_name)?];
+    let plan = SearchPlan::create_plan(store, undo, catalog, index, request)?;
+    response.position = pin.position;
+    let mut attempt = Attempt { spare_factor: 0 };
+    loop {
+        let mut search = Search {
+            store,
+            request,
+            plan: &plan,
+            catalog,
+            index,
+            undo,
+            attempt,
+            context,
+            ranges: Vec::new(),
+        };
+        let result = search.run_attempt(response);
+        context.release_large_buffers();
+        match result {
+            Ok(()) => return Ok(()),
+            Err(Interruption::Read(error)) => return Err(error),
+            Err(Interruption::Restart) => {}
+        }
+        drop(undo.lock_state(store)?);
+        attempt.spare_factor = attempt
+            .spare_factor
+            .saturating_mul(SPARE_GROWTH_FACTOR)
+            .max(1);
+    }
+}
+
+impl Search<'_> {
+    fn run_attempt(&mut self, response: &mut SearchResponse) -> Result<(), Interruption> {
+        self.context.changed_ids.clear();
+        if !self.plan.clauses.is_empty() {
+            (self.context.changed_ids).extend(self.undo.list_unlinked_ids());
+        }
+        let shards = self.store.state.read().keyspace.layout;
+        let layout = RowLayout::new(self.plan, self.index, shards);
+        self.compute_ranges(layout)?;
+        let proposal = match &self.request.knn {
+            Some(knn) => self.propose_nearest(knn)?,
+            None => self.propose_selection(layout)?,
+        };
+        self.resolve_proposal(layout, proposal, response)
+    }
+}
+
+impl SearchContext {
+    fn release_large_buffers(&mut self) {
+        let lengths = [
+            self.node_ids.capacity(),
+            self.neighbors.capacity(),
+            self.hits.capacity(),
+            self.changed_ids.capacity(),
+            self.tied_keys.capacity(),
+        ];
+        if lengths.iter().any(|&length| length > MAX_RETAINED_LENGTH) {
+            (self.node_ids, self.neighbors, self.hits) = Default::default();
+            (self.changed_ids, self.changed_distances) = Default::default();
+            (self.tied_hits, self.tied_keys) = Default::default();
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Proposes the hits of a KNN search.
+
+use crate::exact::NearestCollector;
+use crate::plan::VectorClause;
+use crate::resolve::Proposal;
+use crate::{Hit, Interruption, Search};
+use vecgraft_graph::{Graph, Neighbor, SearchQuery};
+use vecgraft_model::KnnClause;
+
+/// Above this many slots per live node, listing the documents is cheaper than reading all labels.
+const MAX_SCANNED_SLOTS_PER_NODE: u32 = 32;
+
+/// What a method needs to find the nearest nodes.
+#[derive(Clone, Copy)]
+pub(crate) struct NearestQuery<'a> {
+    pub clause: &'a VectorClause,
+    /// Positive.
+    pub result_count: usize,
+    pub live_count: u32,
+    /// `None` for an exact search.
+    pub approximation: Option<(&'a Graph, SearchQuery<'a>)>,
+}
+
+impl Search<'_> {
+    /// Fills `context.hits`.
+    pub(crate) fn propose_nearest(&mut self, knn: &KnnClause) -> Result<Proposal, Interruption> {
+        self.context.hits.clear();
+        if knn.neighbor_count == 0 {
+            return Ok(Proposal::Nearest {
+                neighbor_count: 0,
+                max_distance: None,
+            });
+        }
+        let clause = self
+            .plan
+            .clauses
+            .last()
+            .expect("a KNN clause must be bound");
+        let table = &*clause.table;
+        let graph = table.graph.load();
+        let graph = graph.as_deref().ok_or(Interruption::Restart)?;
+        let result_count = self.attempt.add_spare_hits(knn.neighbor_count);
+        let live_count = graph.get_counts().live_count;
+        let traversal = clause.effort_model.plan_traversal(
+            table,
+            live_count,
+            &clause.vector,
+            result_count,
+            Some(knn),
+        );
+        if knn.ef_runtime.is_none() {
+            self.store.query_sampler.offer_query(table, &clause.vector);
+        }
+        let query = NearestQuery {
+            clause,
+            result_count,
+            live_count,
+            approximation: traversal.map(|traversal| (graph, traversal)),
+        };
+        let mut neighbors = std::mem::take(&mut self.context.neighbors);
+        neighbors.clear();
+        if self.plan.filter.matches_all_documents() {
+            self.find_nearest(query, &mut neighbors)?;
+        } else {
+            self.find_nearest_matches(query, &mut neighbors)?;
+        }
+        for neighbor in &neighbors {
+            table.prefetch_label(neighbor.node);
+        }
+        let distances = neighbors.iter().map(|neighbor| neighbor.distance);
+        let max_distance = distances
+            .reduce(f32::max)
+            .filter(|_| neighbors.len() >= result_count);
+        self.context
+            .hits
+            .extend(neighbors.iter().filter_map(|neighbor| {
+                Some(Hit {
+                    document_id: table.get_label(neighbor.node)?,
+                    distance: neighbor.distance,
+                })
+            }));
+        self.context.neighbors = neighbors;
+        Ok(Proposal::Nearest {
+            neighbor_count: knn.neighbor_count,
+            max_distance,
+        })
+    }
+
+    /// Ignores the filter. Returns fewer than `result_count` neighbors only if no more exist.
+    fn find_nearest(
+        &mut self,
+        query: NearestQuery,
+        neighbors: &mut Vec<Neighbor>,
+    ) -> Result<(), Interruption> {
+        let NearestQuery {
+            clause,
+            result_count,
+            ..
+        } = query;
+        if let Some((graph, traversal)) = query.approximation {
+            let (table, context) = (&*clause.table, &mut *self.context);
+            neighbors.extend_from_slice(graph.search(traversal, table, &mut context.graph_scratch));
+            if neighbors.len() >= result_count {
+                return Ok(());
+            }
+            neighbors.clear();
+        }
+        if clause.table.get_slot_count() / MAX_SCANNED_SLOTS_PER_NODE > query.live_count {
+            return self.scan_matches(
+                NearestQuery {
+                    approximation: None,
+                    ..query
+                },
+                neighbors,
+            );
+        }
+        let mut collector = NearestCollector::new(neighbors, result_count);
+        self.context
+            .measure_all_nodes(clause, |neighbor| collector.add_neighbor(neighbor))?;
+        collector.discard_far_neighbors();
+        Ok(())
+    }
+}

@@ -1,0 +1,322 @@
+//! Executes a read-only transaction at one pinned position, while records are applied.
+
+use crate::{SearchContext, search_at_pin};
+use bytes::Bytes;
+use hashbrown::HashMap;
+use vecgraft_model::*;
+use vecgraft_state::Store;
+use vecgraft_state::catalog::Catalog;
+use vecgraft_state::decoded_document::DecodedDocument;
+use vecgraft_state::document::{
+    Document, DocumentBuilder, FieldValue, ReferenceList, VectorReference,
+};
+use vecgraft_state::keyspace::{KeyHash, SlotAddress};
+use vecgraft_state::overlay::Overlay;
+use vecgraft_state::pin::{Pin, ReadError};
+use vecgraft_state::read::{ReadSource, Reader};
+use vecgraft_state::store::State;
+use vecgraft_vectors::AlignedBuffer;
+
+/// Looking up or listing more keys than this takes over 100 µs: too long for an event loop, and
+/// for one hold of the publish lock.
+const MAX_CHEAP_KEY_COUNT: usize = 1000;
+/// Copying this many bytes costs about as much as finding out whether they are needed.
+const MAX_CHEAP_COPY_BYTES: usize = 4096;
+
+/// Answers reads from a [`Store`].
+pub trait ExecuteReads {
+    /// Replaces the content of `response` by the answer to `request`.
+    fn search(
+        &self,
+        request: &SearchRequest,
+        context: &mut SearchContext,
+        response: &mut SearchResponse,
+    ) -> Result<(), CommandError>;
+
+    /// Executes `commands` at one position.
+    fn read(&self, commands: &[ReadCommand]) -> TransactionResult;
+
+    /// Returns whether `command` may block or take long, so that it should not run on an event loop.
+    fn is_expensive(&self, command: &ReadCommand) -> bool;
+}
+
+impl ExecuteReads for Store {
+    fn search(
+        &self,
+        request: &SearchRequest,
+        context: &mut SearchContext,
+        response: &mut SearchResponse,
+    ) -> Result<(), CommandError> {
+        self.retry_lost_pins(|| {
+            let mut pin = self.state.read().pin_position();
+            search_at_pin(self, &mut pin, request, context, response)
+        })
+    }
+
+    fn read(&self, commands: &[ReadCommand]) -> TransactionResult {
+        let result = self.retry_lost_pins(|| {
+            PinnedSource::pin_position(self, commands)?.execute_commands(commands)
+        });
+        result.unwrap_or_else(|error| TransactionResult {
+            position: self.get_cursor().position,
+            replies: vec![Reply::Error(error); commands.len()],
+        })
+    }
+
+    fn is_expensive(&self, command: &ReadCommand) -> bool {
+        match command {
+            ReadCommand::Keys { .. } | ReadCommand::Digest => true,
+            ReadCommand::Scan { count, .. } => *count > MAX_CHEAP_KEY_COUNT,
+            ReadCommand::Exists { keys } => keys.len() > MAX_CHEAP_KEY_COUNT,
+            ReadCommand::Search(request) => self.is_expensive_search(request),
+            ReadCommand::HashGet { field, .. } => may_read_disk(self, std::slice::from_ref(field)),
+            ReadCommand::HashGetMany { fields, .. } => may_read_disk(self, fields),
+            ReadCommand::HashGetAll { .. }
+            | ReadCommand::HashValues { .. }
+            | ReadCommand::HashValueLength { .. } => self.options.vector_storage.is_disk(),
+            _ => false,
+        }
+    }
+}
+
+fn may_read_disk(store: &Store, fields: &[Bytes]) -> bool {
+    store.options.vector_storage.is_disk() && store.state.read().catalog.may_hold_vectors(fields)
+}
+
+/// The undo log has no counts and digests, so those that the commands ask for are taken at once.
+pub struct PinnedSource<'a> {
+    store: &'a Store,
+    pin: Pin,
+    key_count: u64,
+    /// By index number.
+    index_infos: HashMap<usize, IndexInfo>,
+    digest: Bytes,
+}
+
+impl<'a> PinnedSource<'a> {
+    pub fn pin_position(store: &'a Store, commands: &[ReadCommand]) -> Result<Self, CommandError> {
+        let needs_digest = commands.contains(&ReadCommand::Digest);
+        let needs_key_count = commands.contains(&ReadCommand::DatabaseSize);
+        let mut index_names: Vec<_> = (commands.iter())
+            .filter_map(|command| match command {
+                ReadCommand::IndexInfo { index_name } => Some(index_name),
+                _ => None,
+            })
+            .collect();
+        index_names.sort_unstable();
+        index_names.dedup();
+        // Links match the position only between two records.
+        let _gate = needs_digest.then(|| store.apply_gate.read());
+        let state = store.state.read();
+        let mut overlay = &Overlay::new(&state, 0);
+        let mut index_infos = HashMap::new();
+        for index_name in index_names {
+            if let Ok(index_number) = state.catalog.find_index_number(index_name) {
+                index_infos.insert(index_number, overlay.describe_index(index_name)?);
+            }
+        }
+        let digest = needs_digest.then(|| {
+            let Digests {
+                documents,
+                vectors,
+                links,
+            } = state.sum_digests();
+            format!("{documents:016x}{vectors:016x}{links:016x}").into()
+        });
+        Ok(Self {
+            store,
+            pin: state.pin_position(),
+            key_count: if needs_key_count {
+                overlay.count_keys()
+            } else {
+                0
+            },
+            index_infos,
+            digest: digest.unwrap_or_default(),
+        })
+    }
+
+    /// `commands` are those that were given to `pin_position`.
+    pub fn execute_commands(
+        mut self,
+        commands: &[ReadCommand],
+    ) -> Result<TransactionResult, ReadError> {
+        let (mut reader, mut context) = (Reader::new(None), None);
+        let execute_command = |command: &ReadCommand| {
+            let result = match command {
+                ReadCommand::Search(request) => {
+                    self.search(request, context.get_or_insert_default(), &mut reader)
+                }
+                ReadCommand::Digest => Ok(Reply::Bulk(self.digest.clone())),
+                _ => reader.try_read(&mut self, command),
+            };
+            match result {
+                Err(ReadError::Failure(error)) => Ok(Reply::Error(error)),
+                result => result,
+            }
+        };
+        Ok(TransactionResult {
+            replies: (commands.iter().map(execute_command)).collect::<Result<_, _>>()?,
+            position: self.pin.position,
+        })
+    }
+
+    fn search(
+        &mut self,
+        request: &SearchRequest,
+        context: &mut SearchContext,
+        reader: &mut Reader,
+    ) -> Result<Reply, ReadError> {
+        reader.count_reply_bytes(0)?;
+        let mut response = Box::<SearchResponse>::default();
+        search_at_pin(self.store, &mut self.pin, request, context, &mut response)?;
+        reader.count_reply_bytes(response.get_byte_count())?;
+        Ok(Reply::Search(response))
+    }
+
+    fn find_document<'s>(&'s mut self, state: &'s State, key: &[u8]) -> Option<Document<'s>> {
+        let Pin { catalog, undo, .. } = &mut self.pin;
+        (undo.find_document(state, key)).filter(|&document| !catalog.is_deleted(document))
+    }
+
+    fn read_vector(&mut self, reference: VectorReference) -> Result<Vec<u8>, ReadError> {
+        let table = self
+            .store
+            .state
+            .read()
+            .find_table(reference.table_id)
+            .cloned();
+        let (table, mut value) = (table.ok_or(ReadError::PinLost)?, Vec::new());
+        let (node_ids, buffer) = ([reference.node_id], &mut AlignedBuffer::default());
+        (self.pin.undo).visit_vectors(&table, &node_ids, buffer, |_, vector| {
+            vector.clone_into(&mut value);
+        })?;
+        Ok(value)
+    }
+}
+
+impl ReadSource for PinnedSource<'_> {
+    fn get_catalog(&self) -> &Catalog {
+        &self.pin.catalog
+    }
+
+    fn visit_hash<Output>(
+        &mut self,
+        key: &[u8],
+        needs_value: impl Fn(&[u8]) -> bool,
+        visit: impl FnOnce(Option<&DecodedDocument>) -> Output,
+    ) -> Result<Output, ReadError> {
+        let state = self.pin.undo.lock_state(self.store)?;
+        let bytes = (self.find_document(&state, key)).map(|hash| copy_fields(hash, &needs_value));
+        drop(state);
+        let Some(bytes) = bytes else {
+            return Ok(visit(None));
+        };
+        let mut hash = DecodedDocument::decode_document(Document::from_valid_bytes(&bytes));
+        for field in &mut hash.fields {
+            if field.value.is_none() && needs_value(field.name) {
+                field.value = Some(self.read_vector(field.references[0])?.into());
+            }
+        }
+        Ok(visit(Some(&hash)))
+    }
+
+    fn find_expiry(&mut self, key: &[u8]) -> Result<Option<Option<u64>>, ReadError> {
+        let state = self.pin.undo.lock_state(self.store)?;
+        Ok((self.find_document(&state, key)).map(Document::get_expiry_unix_ms))
+    }
+
+    fn scan_keys(
+        &mut self,
+        mut cursor: KeyHash,
+        count: usize,
+        mut visit: impl FnMut(&[u8]),
+    ) -> Result<KeyHash, ReadError> {
+        let Pin { catalog, undo, .. } = &mut self.pin;
+        let mut remaining_count = count;
+        while remaining_count > 0 && cursor < KeyHash::END {
+            let state = undo.lock_state(self.store)?;
+            let slice_count = remaining_count.min(MAX_CHEAP_KEY_COUNT);
+            let end = (state.keyspace).scan_documents(cursor, slice_count, |document| {
+                let key = document.get_key();
+                let is_unchanged =
+                    !undo.has_changes() || undo.find_unchanged_document(&state, key).is_some();
+                if is_unchanged && !catalog.is_deleted(document) {
+                    visit(key);
+                }
+            });
+            drop(state);
+            (undo.list_changes().filter_map(|(_, document)| document))
+                .filter(|document| {
+                    (cursor..end).contains(&KeyHash::compute_hash(document.get_key()))
+                })
+                .filter(|&document| !catalog.is_deleted(document))
+                .for_each(|document| visit(document.get_key()));
+            (cursor, remaining_count) = (end, remaining_count - slice_count);
+        }
+        Ok(cursor)
+    }
+
+    /// Goes in storage order, which is several times faster than hash order.
+    fn visit_keys(&mut self, mut visit: impl FnMut(&[u8])) -> Result<(), ReadError> {
+        let Pin { catalog, undo, .. } = &mut self.pin;
+        let state = undo.lock_state(self.store)?;
+        let (layout, stripes) = (state.keyspace.layout, &state.keyspace.stripes);
+        let mut slot_counts: Vec<_> = (stripes.iter())
+            .map(|stripe| stripe.get_documents().get_slot_count())
+            .collect();
+        drop(state);
+        for (document_id, _) in undo.list_changes() {
+            let address = layout.get_slot_address(document_id);
+            let slot_count = &mut slot_counts[address.stripe_index as usize];
+            *slot_count = (*slot_count).max(address.slot_index + 1);
+        }
+        for (stripe_index, slot_count) in (0..).zip(slot_counts) {
+            for start in (0..slot_count).step_by(MAX_CHEAP_KEY_COUNT) {
+                let state = undo.lock_state(self.store)?;
+                ((start..slot_count).take(MAX_CHEAP_KEY_COUNT))
+                    .map(|slot_index| SlotAddress {
+                        stripe_index,
+                        slot_index,
+                    })
+                    .filter_map(|address| {
+                        undo.get_document(&state, layout.get_document_id(address))
+                    })
+                    .filter(|&document| !catalog.is_deleted(document))
+                    .for_each(|document| visit(document.get_key()));
+            }
+        }
+        Ok(())
+    }
+
+    fn count_keys(&mut self) -> u64 {
+        self.key_count
+    }
+
+    fn describe_index(&mut self, index_name: &[u8]) -> Result<IndexInfo, CommandError> {
+        Ok(self.index_infos[&self.pin.catalog.find_index_number(index_name)?].clone())
+    }
+}
+
+/// Encodes the fields of `document`, leaving blank the long values that `needs_value` rejects.
+fn copy_fields(document: Document, needs_value: impl Fn(&[u8]) -> bool) -> Vec<u8> {
+    if document.get_bytes().len() <= MAX_CHEAP_COPY_BYTES {
+        return document.get_bytes().to_vec();
+    }
+    let mut bytes = Vec::new();
+    let mut builder = DocumentBuilder::begin_document(&mut bytes, &[], 0, None, &[]);
+    for (name, value) in document.get_fields() {
+        match value {
+            FieldValue::Inline(value)
+                if value.len() <= MAX_CHEAP_COPY_BYTES || needs_value(name) =>
+            {
+                builder.push_inline_field(name, value);
+            }
+            FieldValue::Inline(_) => builder.push_inline_field(name, &[]),
+            FieldValue::Vector(references) => {
+                builder.push_vector_field(name, &references.collect::<ReferenceList>());
+            }
+        }
+    }
+    bytes
+}

@@ -1,0 +1,235 @@
+//! Validates a request against the catalog and binds its names to fields and tables.
+
+use crate::Interruption;
+use crate::order::{SortColumn, SortPlan};
+use bytes::Bytes;
+use smallvec::SmallVec;
+use std::sync::Arc;
+use vecgraft_filter::{CompiledFilter, find_field_index};
+use vecgraft_model::*;
+use vecgraft_state::catalog::{Catalog, IndexEntry, IndexId};
+use vecgraft_state::effort::EffortModel;
+use vecgraft_state::pin::{ReadError, UndoReader};
+use vecgraft_state::store::{State, Store};
+use vecgraft_state::table::Table;
+use vecgraft_state::value_check::check_vector;
+
+const MAX_RETURN_FIELD_COUNT: usize = 1024;
+
+/// A KNN clause or a `VECTOR_RANGE` term.
+pub(crate) struct VectorClause {
+    pub field_index: usize,
+    pub table: Arc<Table>,
+    pub vector: Bytes,
+    /// The `AS` name of the distance.
+    pub score_alias: Option<Bytes>,
+    pub effort_model: EffortModel,
+}
+
+pub(crate) struct SearchPlan {
+    index_id: IndexId,
+    pub filter: CompiledFilter,
+    /// The `VECTOR_RANGE` terms by `range_index`, then the KNN clause if there is one.
+    pub clauses: SmallVec<[VectorClause; 1]>,
+    pub sort_plan: Option<SortPlan>,
+}
+
+impl SearchPlan {
+    /// `index` is in `catalog`, which is that of `undo`'s position.
+    pub fn create_plan(
+        store: &Store,
+        undo: &mut UndoReader,
+        catalog: &Catalog,
+        index: &IndexEntry,
+        request: &SearchRequest,
+    ) -> Result<Self, ReadError> {
+        let definition = &*index.definition;
+        let mut filter = CompiledFilter::compile_filter(&request.filter, definition)?;
+        let state = undo.lock_state(store)?;
+        if !catalog.is_index_ready(index) {
+            let (name, percent) = (definition.name.escape_ascii(), state.sweep_percent);
+            return Err(ReadError::Failure(CommandError::Loading(format!(
+                "index '{name}' is being built over existing keys: {percent}% done"
+            ))));
+        }
+        locate_index(&state, index.id)?;
+        // An expired document that was deleted since the position is excluded by the resolve step.
+        if catalog.has_expired_documents() && state.has_expired_members(index.id) {
+            filter.exclude_expired(definition, catalog.expired_through_unix_ms);
+        }
+        let mut clauses = SmallVec::new();
+        for range in filter.get_ranges() {
+            clauses.push(bind_clause(
+                &state,
+                index,
+                range.field_index,
+                &range.vector,
+                &range.score_field,
+            )?);
+        }
+        if let Some(knn) = &request.knn {
+            let field_index = find_field_index(definition, &knn.attribute)?;
+            clauses.push(bind_clause(
+                &state,
+                index,
+                field_index,
+                &knn.vector,
+                &knn.score_field,
+            )?);
+        }
+        drop(state);
+        if let Projection::Fields(fields) = &request.projection
+            && fields.len() > MAX_RETURN_FIELD_COUNT
+        {
+            return Err(ReadError::Failure(CommandError::Invalid(format!(
+                "RETURN lists {} fields: expected at most {MAX_RETURN_FIELD_COUNT}",
+                fields.len()
+            ))));
+        }
+        let mut plan = Self {
+            index_id: index.id,
+            filter,
+            clauses,
+            sort_plan: None,
+        };
+        plan.check_score_aliases(definition)?;
+        plan.sort_plan = plan.bind_sort_order(request, definition)?;
+        Ok(plan)
+    }
+
+    /// Finds the plan's index in a later state.
+    pub fn find_index<'a>(&self, state: &'a State) -> Result<&'a IndexEntry, Interruption> {
+        Ok(&state.catalog.indexes[locate_index(state, self.index_id)?])
+    }
+
+    /// Returns the index in `clauses` of the distance that `name` refers to. The KNN clause wins.
+    pub fn find_score(&self, definition: &IndexDefinition, name: &[u8]) -> Option<usize> {
+        self.clauses
+            .iter()
+            .rposition(|clause| match &clause.score_alias {
+                Some(alias) => alias == name,
+                None => {
+                    let attribute = name
+                        .strip_prefix(b"__")
+                        .and_then(|name| name.strip_suffix(b"_score"));
+                    attribute == Some(&definition.fields[clause.field_index].attribute)
+                }
+            })
+    }
+
+    fn check_score_aliases(&self, definition: &IndexDefinition) -> Result<(), CommandError> {
+        for (clause_index, clause) in self.clauses.iter().enumerate() {
+            let Some(alias) = &clause.score_alias else {
+                continue;
+            };
+            let conflict = if definition
+                .fields
+                .iter()
+                .any(|field| field.attribute == alias)
+            {
+                "already exists in the schema"
+            } else if alias == POSITION_FIELD {
+                "is reserved"
+            } else if self.find_score(definition, alias) != Some(clause_index) {
+                "is specified more than once"
+            } else {
+                continue;
+            };
+            return Err(CommandError::Invalid(format!(
+                "the distance field '{}' {conflict}",
+                alias.escape_ascii()
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns `None` for the default order of KNN hits, and if there is nothing to order by.
+    fn bind_sort_order(
+        &self,
+        request: &SearchRequest,
+        definition: &IndexDefinition,
+    ) -> Result<Option<SortPlan>, CommandError> {
+        let ranges = self.filter.get_ranges();
+        let Some(SortOrder {
+            attribute,
+            is_descending,
+        }) = &request.sort_order
+        else {
+            let range_index = ranges
+                .iter()
+                .position(|range| !range.is_negated)
+                .filter(|_| request.knn.is_none());
+            return Ok(range_index.map(|range_index| SortPlan {
+                column: SortColumn::RangeDistance { range_index },
+                is_descending: false,
+            }));
+        };
+        let column = match self.find_score(definition, attribute) {
+            Some(range_index) if range_index < ranges.len() => {
+                SortColumn::RangeDistance { range_index }
+            }
+            Some(_) if !is_descending => return Ok(None),
+            Some(_) => SortColumn::KnnDistance,
+            None => {
+                let field_index = find_field_index(definition, attribute)?;
+                match definition.fields[field_index].kind {
+                    FieldKind::Numeric => SortColumn::Number { field_index },
+                    FieldKind::Tag { .. } | FieldKind::Text => SortColumn::Text { field_index },
+                    FieldKind::Vector(_) => {
+                        return Err(CommandError::Invalid(format!(
+                            "SORTBY field '{}' has type VECTOR: expected a distance or a TAG, NUMERIC or TEXT field",
+                            attribute.escape_ascii()
+                        )));
+                    }
+                }
+            }
+        };
+        Ok(Some(SortPlan {
+            column,
+            is_descending: *is_descending,
+        }))
+    }
+}
+
+/// Returns the number of the index in the current catalog, which may be newer than the pinned one.
+fn locate_index(state: &State, index_id: IndexId) -> Result<usize, ReadError> {
+    let indexes = &state.catalog.indexes;
+    let index_number = indexes.binary_search_by_key(&index_id, |index| index.id);
+    let index_number = index_number.map_err(|_| ReadError::PinLost)?;
+    if !state.has_usable_graph() {
+        let name = indexes[index_number].definition.name.escape_ascii();
+        return Err(ReadError::Failure(CommandError::Loading(format!(
+            "the graph of index '{name}' is being rebuilt"
+        ))));
+    }
+    Ok(index_number)
+}
+
+fn bind_clause(
+    state: &State,
+    index: &IndexEntry,
+    field_index: usize,
+    vector: &Bytes,
+    score_alias: &Option<Bytes>,
+) -> Result<VectorClause, CommandError> {
+    let attribute = index.definition.fields[field_index]
+        .attribute
+        .escape_ascii();
+    let Some(table) = index.table_ids[field_index].and_then(|id| state.find_table(id)) else {
+        return Err(CommandError::Invalid(format!(
+            "KNN field '{attribute}' is not a VECTOR field"
+        )));
+    };
+    if let Err(defect) = check_vector(&table.options, vector) {
+        return Err(CommandError::Invalid(format!(
+            "the query vector for field '{attribute}' {defect}"
+        )));
+    }
+    Ok(VectorClause {
+        field_index,
+        table: table.clone(),
+        vector: vector.clone(),
+        score_alias: score_alias.clone(),
+        effort_model: state.get_effort_model(table),
+    })
+}

@@ -1,0 +1,139 @@
+//! Computes the matches of each `VECTOR_RANGE` term, which the filter then treats as a bitmap.
+
+use crate::plan::VectorClause;
+use crate::view::{NODE_PARTITION_INDEX, RowLayout, RowSets};
+use crate::{Interruption, Search};
+use hashbrown::HashMap;
+use vecgraft_filter::RangeClause;
+use vecgraft_graph::{Neighbor, SearchQuery};
+use vecgraft_model::CommandError;
+use vecgraft_state::keyspace::DocumentId;
+use vecgraft_state::pin::ReadError;
+use vecgraft_state::search_cost::compute_traversal_budget;
+
+/// Bounds the memory of one term at about 100 MB.
+const MAX_RANGE_MATCH_COUNT: usize = 4_000_000;
+/// The neighbor counts that are tried on the graph, while that costs less than a scan.
+const GRAPH_RESULT_COUNTS: [usize; 5] = [32, 128, 512, 2048, 8192];
+/// These factors on the calibrated search raise its recall from 0.97 to over 0.99: see
+/// `journal/filtered-search.md`.
+const EFFORT_FACTOR: u32 = 2;
+const SLACK_FACTOR: f32 = 1.5;
+/// A scan reads the codes of this many slots at a time.
+const CODE_SCAN_SLOT_COUNT: u32 = 1 << 17;
+
+pub(crate) struct RangeMatches {
+    /// What the filter indexes read. The resolve step corrects only `distances`.
+    pub rows: RowSets,
+    pub distances: HashMap<DocumentId, f32>,
+}
+
+impl Search<'_> {
+    /// Fills `ranges`.
+    pub(crate) fn compute_ranges(&mut self, layout: RowLayout) -> Result<(), Interruption> {
+        for (range, clause) in self.plan.filter.get_ranges().iter().zip(&self.plan.clauses) {
+            let is_row_field = layout.table_id == Some(clause.table.id);
+            let mut matches = RangeMatches {
+                rows: layout.create_sets(),
+                distances: HashMap::new(),
+            };
+            let mut add_neighbor = |neighbor: Neighbor| {
+                if neighbor.distance <= range.radius
+                    && matches.distances.len() <= MAX_RANGE_MATCH_COUNT
+                    && let Some(document_id) = clause.table.get_label(neighbor.node)
+                {
+                    matches.distances.insert(document_id, neighbor.distance);
+                    if is_row_field {
+                        matches.rows[NODE_PARTITION_INDEX].insert(neighbor.node.0);
+                    }
+                }
+            };
+            self.visit_nearby_nodes(range, clause, &mut add_neighbor)?;
+            if matches.distances.len() > MAX_RANGE_MATCH_COUNT {
+                return Err(CommandError::Invalid(format!(
+                    "VECTOR_RANGE radius {} matches more than {MAX_RANGE_MATCH_COUNT} documents: use a smaller radius",
+                    range.radius
+                ))
+                .into());
+            }
+            if !is_row_field {
+                self.locate_matches(layout, &mut matches)?;
+            }
+            self.ranges.push(matches);
+        }
+        Ok(())
+    }
+
+    /// Fills `matches.rows` for a term whose nodes are not the search's rows.
+    fn locate_matches(
+        &mut self,
+        layout: RowLayout,
+        matches: &mut RangeMatches,
+    ) -> Result<(), ReadError> {
+        let ids = Vec::from_iter(matches.distances.keys().copied());
+        (self.undo).visit_documents(self.store, &ids, DocumentId::clone, |index, document, _| {
+            if let Some(address) =
+                document.and_then(|document| layout.locate_row(ids[index], document))
+            {
+                matches.rows[address.partition_index].insert(address.row);
+            }
+            Ok(())
+        })
+    }
+
+    /// Calls `visit` with the nodes within the radius, and with some beyond it.
+    fn visit_nearby_nodes(
+        &mut self,
+        range: &RangeClause,
+        clause: &VectorClause,
+        mut visit: impl FnMut(Neighbor),
+    ) -> Result<(), Interruption> {
+        let (table, context) = (&*clause.table, &mut *self.context);
+        let graph = table.graph.load();
+        let is_exact = range.is_negated || self.request.is_exact();
+        let Some(graph) = graph.as_deref().filter(|_| !is_exact) else {
+            return context.measure_all_nodes(clause, visit);
+        };
+        self.store.query_sampler.offer_query(table, &clause.vector);
+        let live_count = graph.get_counts().live_count;
+        let plan_query = |result_count| {
+            (clause.effort_model).plan_traversal(
+                table,
+                live_count,
+                &clause.vector,
+                result_count,
+                None,
+            )
+        };
+        // The last quarter of the results must lie outside the radius.
+        let is_complete = |found: &[Neighbor], result_count: usize| {
+            found.len() == result_count && found[result_count * 3 / 4].distance > range.radius
+        };
+        for query in GRAPH_RESULT_COUNTS.into_iter().map_while(plan_query) {
+            let query = SearchQuery {
+                effort: query.effort.saturating_mul(EFFORT_FACTOR),
+                slack: query.slack * SLACK_FACTOR,
+                ..query
+            };
+            if compute_traversal_budget(&query, f64::from(live_count), 0).is_none() {
+                break;
+            }
+            let found = graph.search(query, table, &mut context.graph_scratch);
+            if is_complete(found, query.result_count) {
+                found.iter().copied().for_each(visit);
+                return Ok(());
+            }
+        }
+        context.set_exact_query(clause);
+        let uses_codes = plan_query(GRAPH_RESULT_COUNTS[0]).is_some();
+        for slots in table.split_slots(CODE_SCAN_SLOT_COUNT) {
+            let (node_ids, scratch) = (&mut context.node_ids, &mut context.graph_scratch);
+            table.list_labeled_nodes(slots, node_ids);
+            if uses_codes {
+                graph.retain_range_candidates(&clause.vector, range.radius, node_ids, scratch);
+            }
+            context.measure_nodes(table, &mut visit)?;
+        }
+        Ok(())
+    }
+}

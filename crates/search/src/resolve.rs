@@ -1,0 +1,227 @@
+//! Turns a proposal into the answer at the pinned position.
+//!
+//! A document that has not changed since that position had the same fields and the same node
+//! throughout, and a node's vector is overwritten only after its document has changed. So what the
+//! proposal says about it is exact. Every other document is examined anew, as it was then.
+
+use crate::order::compute_sort_key;
+use crate::selection::{Shortlist, count_matches};
+use crate::view::{RowLayout, RowSets};
+use crate::{Hit, Interruption, Search};
+use std::ops::Range;
+use vecgraft_model::SearchResponse;
+use vecgraft_state::document::Document;
+use vecgraft_state::keyspace::DocumentId;
+use vecgraft_state::pin::ReadError;
+
+pub(crate) enum Proposal {
+    Nearest {
+        neighbor_count: usize,
+        /// Matches beyond this distance may be missing. `None` if all matches were proposed.
+        max_distance: Option<f32>,
+    },
+    Selection {
+        matches: RowSets,
+        shortlist: Shortlist,
+    },
+}
+
+impl Search<'_> {
+    /// `context.changed_ids` holds the documents that the graphs lacked when the attempt began.
+    pub(crate) fn resolve_proposal(
+        &mut self,
+        layout: RowLayout,
+        mut proposal: Proposal,
+        response: &mut SearchResponse,
+    ) -> Result<(), Interruption> {
+        drop(self.undo.lock_state(self.store)?);
+        if let Proposal::Selection { matches, .. } = &mut proposal {
+            self.remove_changed_rows(layout, matches)?;
+        }
+        let changed_ids = &mut self.context.changed_ids;
+        changed_ids.extend(self.undo.list_changes().map(|(document_id, _)| document_id));
+        if !changed_ids.is_empty() {
+            changed_ids.sort_unstable();
+            changed_ids.dedup();
+            self.measure_changes()?;
+            self.decide_changes(layout, &mut proposal)?;
+        }
+        // A graph search substitutes zeros for a vector that it cannot read.
+        let mut tables = self.plan.clauses.iter().map(|clause| &clause.table);
+        if let Some(damage) = tables.find_map(|table| table.vectors.get_damage()) {
+            return Err(damage.into());
+        }
+        let page = self.order_hits(layout, &proposal, response)?;
+        Ok(self.write_hits(page, response)?)
+    }
+
+    /// Removes the row of each version that a changed document has had since the pinned position,
+    /// because a new vector moves a document to another row. Whichever document had one of those
+    /// rows at that position is afterwards among `undo.list_changes`.
+    fn remove_changed_rows(
+        &mut self,
+        layout: RowLayout,
+        matches: &mut RowSets,
+    ) -> Result<(), ReadError> {
+        let mut remove_row = |document_id, document: Option<Document>| {
+            if let Some(address) =
+                document.and_then(|document| layout.locate_row(document_id, document))
+            {
+                matches[address.partition_index].remove(address.row);
+            }
+        };
+        let mut ids = Vec::from_iter(self.undo.list_changes().map(|(document_id, _)| document_id));
+        ids.extend_from_slice(&self.context.changed_ids);
+        (self.undo).visit_documents(self.store, &ids, DocumentId::clone, |index, _, state| {
+            remove_row(ids[index], state.keyspace.get_document(ids[index]));
+            Ok(())
+        })?;
+        for (document_id, document) in self.undo.list_replaced_documents() {
+            remove_row(document_id, Some(document));
+        }
+        Ok(())
+    }
+
+    /// Fills `context.changed_distances`.
+    fn measure_changes(&mut self) -> Result<(), ReadError> {
+        let context = &mut *self.context;
+        let change_count = context.changed_ids.len();
+        context.changed_distances.clear();
+        (context.changed_distances).resize(self.plan.clauses.len() * change_count, None);
+        let mut change_indexes = Vec::with_capacity(change_count);
+        for (clause_index, clause) in self.plan.clauses.iter().enumerate() {
+            context.set_exact_query(clause);
+            context.node_ids.clear();
+            change_indexes.clear();
+            let (ids, table) = (&context.changed_ids, &*clause.table);
+            (self.undo).visit_documents(
+                self.store,
+                ids,
+                DocumentId::clone,
+                |index, document, _| {
+                    if let Some(node_id) =
+                        document.and_then(|document| document.find_node_id(table.id))
+                    {
+                        context.node_ids.push(node_id);
+                        change_indexes.push(index);
+                    }
+                    Ok(())
+                },
+            )?;
+            let distances = &mut context.changed_distances[clause_index * change_count..];
+            let buffer = &mut context.vector_buffer;
+            (self.undo).visit_vectors(table, &context.node_ids, buffer, |index, vector| {
+                distances[change_indexes[index]] =
+                    Some(context.exact_query.compute_distance(vector));
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Replaces what `proposal`, `ranges` and `context.hits` say about `context.changed_ids`.
+    fn decide_changes(
+        &mut self,
+        layout: RowLayout,
+        proposal: &mut Proposal,
+    ) -> Result<(), ReadError> {
+        let (context, plan, index) = (&mut *self.context, self.plan, self.index);
+        let changed_ids = &context.changed_ids;
+        (context.hits).retain(|hit| changed_ids.binary_search(&hit.document_id).is_err());
+        let range_clauses = plan.filter.get_ranges();
+        let mut candidates = Vec::new();
+        for (change_index, &document_id) in changed_ids.iter().enumerate() {
+            let get_distance = |clause_index| {
+                context.changed_distances[clause_index * changed_ids.len() + change_index]
+            };
+            for (range_index, range) in self.ranges.iter_mut().enumerate() {
+                let radius = range_clauses[range_index].radius;
+                let distance = get_distance(range_index).filter(|&distance| distance <= radius);
+                match distance {
+                    Some(distance) => range.distances.insert(document_id, distance),
+                    None => range.distances.remove(&document_id),
+                };
+            }
+            let distance = match proposal {
+                Proposal::Nearest { max_distance, .. } => get_distance(range_clauses.len())
+                    .filter(|&distance| max_distance.is_none_or(|limit| distance <= limit)),
+                Proposal::Selection { .. } => Some(0.0),
+            };
+            candidates.extend(distance.map(|distance| Hit {
+                document_id,
+                distance,
+            }));
+        }
+        let (ranges, get_id) = (&self.ranges, |hit: &Hit| hit.document_id);
+        (self.undo).visit_documents(self.store, &candidates, get_id, |hit_index, document, _| {
+            let hit = candidates[hit_index];
+            let is_in_range =
+                |range_index: usize| ranges[range_index].distances.contains_key(&hit.document_id);
+            let Some(document) = document.filter(|&document| {
+                (self.catalog.compute_membership(document)).contains_index(index.id)
+                    && !self.catalog.is_deleted(document)
+                    && (plan.filter).matches_fields(&index.definition, &document, is_in_range)
+            }) else {
+                return Ok(());
+            };
+            let is_listed = match proposal {
+                Proposal::Nearest { .. } => true,
+                Proposal::Selection { matches, shortlist } => {
+                    if let Some(address) = layout.locate_row(hit.document_id, document) {
+                        matches[address.partition_index].insert(address.row);
+                    }
+                    match shortlist {
+                        Shortlist::Unordered => false,
+                        Shortlist::Complete => true,
+                        Shortlist::Through(last_key) => {
+                            compute_sort_key(plan.sort_plan, index, hit, ranges, document)
+                                <= *last_key
+                        }
+                    }
+                }
+            };
+            context.hits.extend(is_listed.then_some(hit));
+            Ok(())
+        })
+    }
+
+    /// Sorts `context.hits`, sets the total, and returns the hits of the page.
+    fn order_hits(
+        &mut self,
+        layout: RowLayout,
+        proposal: &Proposal,
+        response: &mut SearchResponse,
+    ) -> Result<Range<usize>, Interruption> {
+        let hit_count = self.context.hits.len();
+        let (offset, limit) = (self.request.offset, self.request.limit);
+        let page_end = offset.saturating_add(limit);
+        let ordered_count = match proposal {
+            Proposal::Nearest {
+                neighbor_count,
+                max_distance,
+            } => {
+                if max_distance.is_some() && hit_count < *neighbor_count {
+                    return Err(Interruption::Restart);
+                }
+                let total_count = hit_count.min(*neighbor_count);
+                self.sort_by_distance(total_count)?;
+                if self.plan.sort_plan.is_some() {
+                    self.sort_by_plan(total_count)?;
+                }
+                response.total_count = total_count as u64;
+                total_count
+            }
+            Proposal::Selection { matches, shortlist } => {
+                response.total_count = count_matches(matches);
+                if matches!(shortlist, Shortlist::Unordered) {
+                    return Ok(self.list_unsorted_page(layout, matches)?);
+                }
+                if hit_count < page_end.min(response.total_count as usize) {
+                    return Err(Interruption::Restart);
+                }
+                self.sort_by_plan(hit_count)?;
+                hit_count
+            }
+        };
+        Ok(offset.min(ordered_count)..page_end.min(ordered_count))
+    }
+}

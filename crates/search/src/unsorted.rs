@@ -1,0 +1,158 @@
+//! The order of a search that has no distance and no `SORTBY`, which is equal on every node.
+//!
+//! Few matches are ordered by key. Of more, those with the row field come first, by `NodeId`, and the
+//! others follow by key hash. Stripes are ranges of that hash, so a page reads only its own stripes.
+
+use crate::selection::count_matches;
+use crate::view::{NODE_PARTITION_INDEX, RowLayout};
+use crate::{Hit, Search};
+use hashbrown::HashMap;
+use roaring::RoaringBitmap;
+use std::ops::Range;
+use vecgraft_model::NodeId;
+use vecgraft_state::document::Document;
+use vecgraft_state::keyspace::{DocumentId, KeyHash};
+use vecgraft_state::pin::ReadError;
+
+const MAX_KEY_ORDERED_COUNT: u64 = 4096;
+/// Labels or key hashes read in one hold of the publish lock, in under 1 ms if each is a cache miss.
+const SLICE_ROW_COUNT: usize = 8192;
+
+impl Search<'_> {
+    /// Fills `context.hits` from the `matches` at the pinned position, and returns the page in them.
+    pub(crate) fn list_unsorted_page(
+        &mut self,
+        layout: RowLayout,
+        matches: &[RoaringBitmap],
+    ) -> Result<Range<usize>, ReadError> {
+        self.context.hits.clear();
+        let match_count = count_matches(matches);
+        let page_end = self
+            .request
+            .offset
+            .saturating_add(self.request.limit)
+            .min(match_count as usize);
+        let page = self.request.offset.min(page_end)..page_end;
+        if page.is_empty() {
+            return Ok(0..0);
+        }
+        let is_key_ordered = match_count <= MAX_KEY_ORDERED_COUNT;
+        let ranks = if is_key_ordered {
+            0..match_count as usize
+        } else {
+            page.clone()
+        };
+        let mut first_rank = 0;
+        for (partition_index, rows) in matches.iter().enumerate() {
+            let to_local = |rank: usize| rank.saturating_sub(first_rank).min(rows.len() as usize);
+            let local_ranks = to_local(ranks.start)..to_local(ranks.end);
+            first_rank += rows.len() as usize;
+            if local_ranks.is_empty() {
+                continue;
+            }
+            let get_id = |slot_index| layout.get_slot_id(partition_index, slot_index);
+            let document_ids = match partition_index {
+                NODE_PARTITION_INDEX => self.find_node_owners(layout, rows, local_ranks)?,
+                _ if is_key_ordered => rows.iter().map(get_id).collect(),
+                _ => self.rank_by_key_hash(layout, rows.iter().map(get_id), local_ranks)?,
+            };
+            (self.context.hits).extend(document_ids.into_iter().map(|document_id| Hit {
+                document_id,
+                distance: 0.0,
+            }));
+        }
+        if is_key_ordered {
+            self.sort_by_key(ranks)?;
+            return Ok(page);
+        }
+        Ok(0..page.len())
+    }
+
+    /// Returns the documents that had the nodes with the given `ranks` at the pinned position.
+    fn find_node_owners(
+        &mut self,
+        layout: RowLayout,
+        nodes: &RoaringBitmap,
+        ranks: Range<usize>,
+    ) -> Result<Vec<DocumentId>, ReadError> {
+        let table_id = layout.table_id.expect("only a row field has nodes");
+        let nodes = Vec::from_iter(nodes.iter().skip(ranks.start).take(ranks.len()).map(NodeId));
+        let mut labels = Vec::with_capacity(nodes.len());
+        for slice in nodes.chunks(SLICE_ROW_COUNT) {
+            let state = self.undo.lock_state(self.store)?;
+            let table = state.find_table(table_id).ok_or(ReadError::PinLost)?;
+            let find_label = |&node| {
+                table
+                    .get_label(node)
+                    .filter(|&id| !self.undo.is_changed(id))
+            };
+            labels.extend(slice.iter().map(find_label));
+        }
+        let mut old_labels = HashMap::new();
+        if labels.contains(&None) {
+            old_labels.extend(
+                self.undo
+                    .list_changes()
+                    .filter_map(|(document_id, document)| {
+                        Some((document?.find_node_id(table_id)?, document_id))
+                    }),
+            );
+        }
+        let get_owner = |(label, node): (Option<_>, _)| label.unwrap_or_else(|| old_labels[&node]);
+        Ok(labels.into_iter().zip(nodes).map(get_owner).collect())
+    }
+
+    /// Returns those of one stripe's documents that have the given `ranks` by key hash and key. It
+    /// selects by the hashes that the slots hold, and reads only the selected documents.
+    fn rank_by_key_hash(
+        &mut self,
+        layout: RowLayout,
+        document_ids: impl Iterator<Item = DocumentId>,
+        ranks: Range<usize>,
+    ) -> Result<Vec<DocumentId>, ReadError> {
+        let mut entries = Vec::from_iter(document_ids.map(|document_id| (0, document_id)));
+        for slice in entries.chunks_mut(SLICE_ROW_COUNT) {
+            let state = self.undo.lock_state(self.store)?;
+            for (stripe_hash, document_id) in slice {
+                *stripe_hash = if self.undo.is_changed(*document_id) {
+                    let key = get_matching_key(self.undo.get_document(&state, *document_id));
+                    layout.shards.locate_key(key).stripe_hash
+                } else {
+                    let address = layout.shards.get_slot_address(*document_id);
+                    let stripe = &state.keyspace.stripes[address.stripe_index as usize];
+                    stripe.get_documents().get_stripe_hash(address.slot_index)
+                };
+            }
+        }
+        let mut select_hash = |rank| {
+            entries
+                .select_nth_unstable_by_key(rank, |entry| entry.0)
+                .1
+                .0
+        };
+        let (last_hash, first_hash) = (select_hash(ranks.end - 1), select_hash(ranks.start));
+        let earlier_count = entries.iter().filter(|entry| entry.0 < first_hash).count();
+        entries.retain(|(stripe_hash, _)| (first_hash..=last_hash).contains(stripe_hash));
+        let mut keyed_ids = Vec::with_capacity(entries.len());
+        (self.undo).visit_documents(
+            self.store,
+            &entries,
+            |entry| entry.1,
+            |index, document, _| {
+                let key = get_matching_key(document);
+                keyed_ids.push((KeyHash::compute_hash(key), key.to_vec(), entries[index].1));
+                Ok(())
+            },
+        )?;
+        keyed_ids.sort_unstable();
+        let page = keyed_ids
+            .into_iter()
+            .skip(ranks.start - earlier_count)
+            .take(ranks.len());
+        Ok(page.map(|(_, _, document_id)| document_id).collect())
+    }
+}
+
+fn get_matching_key(document: Option<Document<'_>>) -> &[u8] {
+    document.expect("a match's document must exist").get_key()
+}

@@ -1,0 +1,293 @@
+//! Reads manifests and chunks from a store that is being written.
+//!
+//! Invariant: tables are copied without a lock. Documents are copied by slot index, a few at a time
+//! under the publish lock, so each is whole and an untouched one is never missed.
+
+use crate::manifest::{DocumentLayout, Extent, GraphLayout, ManifestData, TableLayout};
+use crate::sections::{LABEL_BYTES, export_table_chunk};
+use crate::{ChunkId, Manifest, SnapshotError};
+use parking_lot::RwLockReadGuard;
+use std::ops::{Deref, Range};
+use std::sync::Arc;
+use std::time::Duration;
+use vecgraft_model::{HistoryRelation, LogIndex, TableId};
+use vecgraft_state::document::Document;
+use vecgraft_state::store::{State, Store};
+use vecgraft_state::table::Table;
+use vecgraft_state::varint::push_string;
+use vecgraft_vectors::VectorTable;
+
+/// Enough chunks that 32 relaying nodes spend little of the transfer waiting for their first ones.
+const TARGET_CHUNK_COUNT: u64 = 2048;
+const MIN_CHUNK_BYTES: u64 = 128 << 10;
+/// One huge page. Larger chunks would only cost memory per connection.
+const MAX_CHUNK_BYTES: u64 = 2 << 20;
+/// Documents per stripe whose sizes determine its chunk length.
+const SIZE_SAMPLE_COUNT: u32 = 32;
+/// Documents are copied in runs of this size, each under one acquisition of the publish lock.
+const MAX_LOCKED_COPY_BYTES: usize = 16 << 10;
+const PREFETCH_SLOT_DISTANCE: u32 = 8;
+const LOCK_RETRY_DELAY: Duration = Duration::from_micros(50);
+
+/// Keeps a table's vectors alive, even after the table is dropped from its store.
+pub struct VectorTableHandle(pub(crate) Arc<Table>);
+
+impl Deref for VectorTableHandle {
+    type Target = VectorTable;
+
+    fn deref(&self) -> &VectorTable {
+        &self.0.vectors
+    }
+}
+
+/// Reads snapshots from a [`Store`].
+pub trait ExportSnapshot {
+    /// Describes the store as of its last applied entry. It waits for an `apply` in progress.
+    fn begin_snapshot(&self) -> Manifest;
+
+    /// Like [`Self::begin_snapshot`], with chunks of at most about `chunk_bytes`.
+    fn begin_snapshot_with(&self, chunk_bytes: u32) -> Manifest;
+
+    /// Returns a manifest with the same cursor, vector chunks and link chunks as `manifest`, whose
+    /// documents and labels are to come from this store.
+    fn reissue_manifest(&self, manifest: &Manifest) -> Result<Manifest, SnapshotError>;
+
+    /// Checks that this store can supply the vector and link chunks of another store's manifest:
+    /// it has wholly applied the manifest's cursor, in the same history, to the same graph.
+    fn check_manifest(&self, manifest: &Manifest) -> Result<(), SnapshotError>;
+
+    /// Replaces `output` with a chunk, and returns its upper bound. The manifest must be this
+    /// store's own or have passed [`Self::check_manifest`].
+    ///
+    /// Read documents chunks on a thread of normal priority: they are copied under the publish
+    /// lock, and a thread that is preempted there delays `apply`.
+    fn read_chunk(
+        &self,
+        manifest: &Manifest,
+        chunk_id: ChunkId,
+        output: &mut Vec<u8>,
+    ) -> Result<LogIndex, SnapshotError>;
+
+    fn get_vector_table(&self, table_id: TableId) -> Option<VectorTableHandle>;
+}
+
+impl ExportSnapshot for Store {
+    fn begin_snapshot(&self) -> Manifest {
+        let tables = self.state.read().tables.clone();
+        let total_bytes: u64 = (tables.iter())
+            .map(|table| {
+                u64::from(table.get_slot_count()) * (table.vectors.get_vector_bytes() as u64 + 128)
+            })
+            .sum();
+        let chunk_bytes = (total_bytes / TARGET_CHUNK_COUNT).next_power_of_two();
+        self.begin_snapshot_with(chunk_bytes.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) as u32)
+    }
+
+    fn begin_snapshot_with(&self, chunk_bytes: u32) -> Manifest {
+        let _gate = self.apply_gate.read();
+        let state = self.state.read();
+        let has_shared_graph = state.holds_shared_graph();
+        let tables: Vec<_> = (state.tables.iter())
+            .map(|table| describe_table(table, has_shared_graph, chunk_bytes as usize))
+            .collect();
+        let resident_vector_bytes: u64 = (state.tables.iter().zip(&tables))
+            .filter(|(table, _)| table.vectors.is_resident())
+            .map(|(table, layout)| {
+                layout.vectors.get_byte_count() - table.vectors.get_released_bytes()
+            })
+            .sum();
+        Manifest(Arc::new(ManifestData {
+            cursor: state.cursor,
+            catalog: state.catalog.clone(),
+            sweep_percent: state.sweep_percent,
+            has_shared_graph,
+            is_links_only: false,
+            index_memory_bytes: state
+                .get_memory_bytes()
+                .saturating_sub(resident_vector_bytes),
+            chunk_bytes,
+            documents: describe_documents(&state, chunk_bytes as usize),
+            tables,
+            released_slot_counts: (state.tables.iter())
+                .map(|table| table.vectors.get_released_slot_count())
+                .collect(),
+        }))
+    }
+
+    fn reissue_manifest(&self, manifest: &Manifest) -> Result<Manifest, SnapshotError> {
+        self.check_manifest(manifest)?;
+        let documents = describe_documents(&self.state.read(), manifest.0.chunk_bytes as usize);
+        Ok(Manifest(Arc::new(ManifestData {
+            documents,
+            ..(*manifest.0).clone()
+        })))
+    }
+
+    fn check_manifest(&self, manifest: &Manifest) -> Result<(), SnapshotError> {
+        self.check_memory_damage()?;
+        let _gate = self.apply_gate.read();
+        let state = self.state.read();
+        check_history(&state, manifest)?;
+        check_graph(&state, manifest)
+    }
+
+    fn read_chunk(
+        &self,
+        manifest: &Manifest,
+        chunk_id: ChunkId,
+        output: &mut Vec<u8>,
+    ) -> Result<LogIndex, SnapshotError> {
+        self.check_memory_damage()?;
+        output.clear();
+        let slots = manifest.get_slots(chunk_id)?;
+        match chunk_id {
+            ChunkId::Documents { stripe_index, .. } => {
+                (export_documents(self, stripe_index, slots, output))
+                    .ok_or(SnapshotError::UnknownChunk(chunk_id))?;
+            }
+            _ => export_table(self, manifest, chunk_id, slots, output)?,
+        }
+        Ok(self.get_started_index())
+    }
+
+    fn get_vector_table(&self, table_id: TableId) -> Option<VectorTableHandle> {
+        read_state_unqueued(self)
+            .find_table(table_id)
+            .cloned()
+            .map(VectorTableHandle)
+    }
+}
+
+fn export_table(
+    store: &Store,
+    manifest: &Manifest,
+    chunk_id: ChunkId,
+    slots: Range<u32>,
+    output: &mut Vec<u8>,
+) -> Result<(), SnapshotError> {
+    let is_links = matches!(chunk_id, ChunkId::Links { .. });
+    let state = read_state_unqueued(store);
+    if is_links {
+        check_graph(&state, manifest)?;
+    }
+    let Some(table) = chunk_id
+        .get_table_id()
+        .and_then(|id| state.find_table(id))
+        .cloned()
+    else {
+        return Ok(());
+    };
+    let graph = table.graph.load_full();
+    drop(state);
+    export_table_chunk(&table, graph.as_deref(), chunk_id, slots, output)?;
+    // A new graph epoch may have begun during the copy.
+    if is_links {
+        check_graph(&read_state_unqueued(store), manifest)?;
+    }
+    Ok(())
+}
+
+fn export_documents(
+    store: &Store,
+    stripe_index: u32,
+    mut slots: Range<u32>,
+    output: &mut Vec<u8>,
+) -> Option<()> {
+    while !slots.is_empty() {
+        output.reserve(2 * MAX_LOCKED_COPY_BYTES);
+        let end_offset = output.len() + MAX_LOCKED_COPY_BYTES;
+        let state = read_state_unqueued(store);
+        let documents = state
+            .keyspace
+            .stripes
+            .get(stripe_index as usize)?
+            .get_documents();
+        while output.len() < end_offset
+            && let Some(slot_index) = slots.next()
+        {
+            documents.prefetch_document(slot_index.saturating_add(PREFETCH_SLOT_DISTANCE));
+            push_document(output, documents.get_document(slot_index));
+        }
+    }
+    Some(())
+}
+
+/// Takes the publish lock without queueing for it. A queued thread is handed the lock while it
+/// is asleep, and would block `apply` until the scheduler ran it.
+fn read_state_unqueued(store: &Store) -> RwLockReadGuard<'_, State> {
+    loop {
+        match store.state.try_read() {
+            Some(state) => return state,
+            None => std::thread::sleep(LOCK_RETRY_DELAY),
+        }
+    }
+}
+
+pub(crate) fn check_history(state: &State, manifest: &Manifest) -> Result<(), SnapshotError> {
+    let cursor = manifest.get_cursor();
+    let (applied_index, required_index) = (state.cursor.log_index, cursor.log_index);
+    if applied_index < required_index {
+        return Err(SnapshotError::Behind {
+            applied_index,
+            required_index,
+        });
+    }
+    let relation = manifest
+        .get_lineage()
+        .compare_history(cursor.position, &state.catalog.lineage);
+    if relation != HistoryRelation::Prefix || state.cursor.position < cursor.position {
+        return Err(SnapshotError::OtherHistory);
+    }
+    Ok(())
+}
+
+fn check_graph(state: &State, manifest: &Manifest) -> Result<(), SnapshotError> {
+    let graph_epoch = manifest.0.catalog.graph_epoch;
+    let is_shared = state.holds_shared_graph() && manifest.0.has_shared_graph;
+    if !is_shared || state.catalog.graph_epoch != graph_epoch {
+        return Err(SnapshotError::OtherGraph { graph_epoch });
+    }
+    Ok(())
+}
+
+pub(crate) fn push_document(output: &mut Vec<u8>, document: Option<Document>) {
+    push_string(output, document.map_or(&[], Document::get_bytes));
+}
+
+fn describe_table(table: &Table, has_shared_graph: bool, chunk_bytes: usize) -> TableLayout {
+    let slot_count = table.get_slot_count();
+    let graph = table
+        .graph
+        .load_full()
+        .filter(|_| has_shared_graph)
+        .map(|graph| {
+            let row_count = graph.get_counts().slot_count;
+            let links = Extent::new(row_count, graph.get_row_bytes(), chunk_bytes);
+            GraphLayout {
+                header: graph.export_header(),
+                links,
+            }
+        });
+    TableLayout {
+        labels: Extent::new(slot_count, LABEL_BYTES, chunk_bytes),
+        vectors: Extent::new(slot_count, table.vectors.get_vector_bytes(), chunk_bytes),
+        graph,
+    }
+}
+
+fn describe_documents(state: &State, chunk_bytes: usize) -> DocumentLayout {
+    let stripes = state.keyspace.stripes.iter().map(|stripe| {
+        let documents = stripe.get_documents();
+        let slot_count = documents.get_slot_count();
+        let sampled_sizes: Vec<usize> = (0..slot_count)
+            .step_by(slot_count.div_ceil(SIZE_SAMPLE_COUNT).max(1) as usize)
+            .filter_map(|slot_index| Some(documents.get_document(slot_index)?.get_bytes().len()))
+            .collect();
+        let document_bytes = sampled_sizes.iter().sum::<usize>() / sampled_sizes.len().max(1);
+        Extent::new(slot_count, 1 + document_bytes, chunk_bytes)
+    });
+    DocumentLayout {
+        shard_count: state.keyspace.layout.get_shard_count(),
+        stripes: stripes.collect(),
+    }
+}

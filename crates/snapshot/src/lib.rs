@@ -1,0 +1,36 @@
+//! Copies a store chunk by chunk while writes go on, and turns the copy into an exact store.
+//!
+//! 1. [`ExportSnapshot::begin_snapshot`] fixes a [`Manifest`] at entry S.
+//! 2. [`ExportSnapshot::read_chunk`] copies a chunk. It holds every effect up to
+//!    S, possibly some up to its upper bound, and none beyond.
+//! 3. A [`Loader`] places chunks in a store with any shard count, and renumbers the labels.
+//! 4. The caller redoes the entries after S, at least through [`LoadedStore::redo_until`]. Every
+//!    effect overwrites, so whatever was copied torn, twice or not at all is repaired.
+//! 5. [`Store::verify`](vecgraft_state::Store::verify) proves the result, or classifies the [`Damage`](vecgraft_state::Damage).
+//!
+//! ```text
+//! documents chunk = string(document)*   one per slot of the stripe; empty for a free slot
+//! labels chunk    = u64le*              one per node: the origin's document id, or zero
+//! links chunk     = the graph's rows
+//! vectors chunk   = the vectors' bytes
+//! ```
+//!
+//! A document contains its key and its offset in the chunk gives its id, so a documents chunk is
+//! also the key-to-document-id map. An empty chunk of a table means that it was dropped after S.
+
+mod adopt;
+mod build_indexes;
+mod error;
+mod export;
+mod ledger;
+mod load_documents;
+mod loader;
+mod manifest;
+mod renumber;
+mod sections;
+
+pub use adopt::{AdoptGraph, LinkLoader};
+pub use error::SnapshotError;
+pub use export::{ExportSnapshot, VectorTableHandle};
+pub use loader::{LoadedStore, Loader, LoaderOptions};
+pub use manifest::{ChunkId, Manifest};

@@ -1,0 +1,88 @@
+//! Copies the chunks of one table out and in. A serving store and a loader export the same way.
+
+use crate::{ChunkId, SnapshotError};
+use std::cell::RefCell;
+use std::ops::Range;
+use vecgraft_graph::Graph;
+use vecgraft_model::NodeId;
+use vecgraft_state::table::Table;
+use vecgraft_vectors::{AlignedBuffer, ChunkImport, VectorError};
+
+pub(crate) const LABEL_BYTES: usize = size_of::<u64>();
+
+thread_local! {
+    static IMPORT_BUFFER: RefCell<AlignedBuffer> = RefCell::default();
+}
+
+/// Appends the labels, links or vectors of `slots`. Appends nothing for links without a `graph`.
+pub(crate) fn export_table_chunk(
+    table: &Table,
+    graph: Option<&Graph>,
+    chunk_id: ChunkId,
+    slots: Range<u32>,
+    output: &mut Vec<u8>,
+) -> Result<(), SnapshotError> {
+    let is_within = |slot_count| (slots.end <= slot_count).then_some(());
+    is_within(table.get_slot_count()).ok_or(SnapshotError::UnknownChunk(chunk_id))?;
+    match (chunk_id, graph) {
+        (ChunkId::Labels { .. }, _) => {
+            (table.labels).export_bytes(slots.start as usize..slots.end as usize, output);
+        }
+        (ChunkId::Links { .. }, Some(graph)) => {
+            is_within(graph.get_counts().slot_count)
+                .ok_or(SnapshotError::UnknownChunk(chunk_id))?;
+            graph.export_rows(slots, output);
+        }
+        (ChunkId::Vectors { .. }, _) => IMPORT_BUFFER
+            .with_borrow_mut(|buffer| table.vectors.append_chunk(slots, buffer, output))?,
+        (ChunkId::Links { .. } | ChunkId::Documents { .. }, _) => {}
+    }
+    Ok(())
+}
+
+/// Stores labels as the origin numbered them.
+pub(crate) fn import_labels(table: &Table, slots: Range<u32>, bytes: &[u8]) -> Result<(), String> {
+    check_byte_count(bytes, slots.len() * LABEL_BYTES)?;
+    (table.labels).import_bytes(slots.start as usize..slots.end as usize, bytes);
+    Ok(())
+}
+
+/// Stores the vectors that `fill` provides, with their digest and, if `graph` is given, their codes.
+pub(crate) fn import_vectors(
+    table: &Table,
+    graph: Option<&Graph>,
+    slots: Range<u32>,
+    fill: impl FnOnce(&mut ChunkImport) -> Result<(), VectorError>,
+) -> Result<(), VectorError> {
+    IMPORT_BUFFER.with_borrow_mut(|buffer| {
+        let mut import = table.vectors.begin_import(slots, buffer);
+        fill(&mut import)?;
+        import.finish(|first_node, vectors| {
+            graph.inspect(|graph| graph.set_codes(first_node, vectors));
+        })
+    })
+}
+
+/// Like [`import_vectors`], from the `bytes` of all `slots`.
+pub(crate) fn import_vector_bytes(
+    table: &Table,
+    graph: Option<&Graph>,
+    slots: Range<u32>,
+    bytes: &[u8],
+) -> Result<(), VectorError> {
+    IMPORT_BUFFER.with_borrow_mut(|buffer| {
+        (table.vectors).import_vectors(NodeId(slots.start), bytes, buffer, |first_node, vectors| {
+            graph.inspect(|graph| graph.set_codes(first_node, vectors));
+        })
+    })
+}
+
+pub(crate) fn check_byte_count(bytes: &[u8], expected_count: usize) -> Result<(), String> {
+    if bytes.len() != expected_count {
+        return Err(format!(
+            "byte_count is {}: expected {expected_count}",
+            bytes.len()
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,193 @@
+//! Applies one committed record to a store that may be serving.
+//!
+//! The order of the steps keeps every concurrent read exact:
+//! 1. Check the record and its document digest. A malformed one changes nothing.
+//! 2. Write vectors and codes to slots that no visible document refers to, and check their digest.
+//! 3. Under the publish lock, change the catalog, documents, labels and cursor.
+//! 4. Change the graphs. Until then searches find the new documents in the undo log.
+//!
+//! Steps 2 and 3 first copy to the undo log what a running read may still need.
+
+use crate::keyspace::KeyLocation;
+use crate::local_graph::GraphMode;
+use crate::local_graph::PendingLinks;
+use crate::record::Record;
+use crate::record_check::{check_documents, check_structure, compare_digest};
+use crate::replay::*;
+use crate::store::{State, Store};
+use crate::table::Table;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use vecgraft_graph::GraphError;
+use vecgraft_model::LogIndex;
+use vecgraft_vectors::VectorError;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum ApplyOutcome {
+    Applied,
+    /// The entry is empty, was applied before, or was planned on a state that another record has
+    /// replaced. At most `log_index` advanced.
+    Skipped,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ApplyError {
+    /// `apply` changed nothing. After `redo`, discard the store.
+    #[error("record {log_index} is malformed: {reason}")]
+    Malformed { log_index: LogIndex, reason: String },
+    /// Documents or vectors would differ from the stream's. Nothing was published. Discard the store.
+    #[error("{section} digest after record {log_index} is {actual:#x}: expected {expected:#x}")]
+    DataDiverged {
+        log_index: LogIndex,
+        section: &'static str,
+        expected: u64,
+        actual: u64,
+    },
+    /// The record was applied, but a graph is wrong. Call `rebuild_graphs` before serving again.
+    #[error("graph diverged at record {log_index}: {source}")]
+    GraphDiverged {
+        log_index: LogIndex,
+        source: GraphError,
+    },
+    /// Discard the store.
+    #[error(transparent)]
+    Storage(#[from] VectorError),
+}
+
+impl Store {
+    /// Applies the committed log entry `log_index`. An empty `record` only advances the cursor.
+    pub fn apply(&self, log_index: LogIndex, record: &[u8]) -> Result<ApplyOutcome, ApplyError> {
+        let _gate = self.apply_gate.write();
+        let mut pending_links = PendingLinks::default();
+        let outcome = self.apply_entry(log_index, record, &mut pending_links)?;
+        self.link_pending_nodes(&mut pending_links)?;
+        Ok(outcome)
+    }
+
+    /// Applies the next of `entries`. A store that plans its own links applies several, and links
+    /// their nodes together. `report_skipped` receives each entry that has a record and is skipped.
+    pub fn apply_group<'a>(
+        &self,
+        entries: &mut impl Iterator<Item = (LogIndex, &'a [u8])>,
+        mut report_skipped: impl FnMut(LogIndex),
+    ) -> Result<(), ApplyError> {
+        let _gate = self.apply_gate.write();
+        let mut pending_links = PendingLinks::default();
+        for (log_index, record) in entries {
+            let outcome = self.apply_entry(log_index, record, &mut pending_links)?;
+            if outcome == ApplyOutcome::Skipped && !record.is_empty() {
+                report_skipped(log_index);
+            }
+            if pending_links.is_empty() || pending_links.is_full() {
+                break;
+            }
+        }
+        self.link_pending_nodes(&mut pending_links)
+    }
+
+    /// The caller holds the apply gate exclusively until it has called `link_pending_nodes`.
+    pub(crate) fn apply_entry(
+        &self,
+        log_index: LogIndex,
+        bytes: &[u8],
+        pending_links: &mut PendingLinks,
+    ) -> Result<ApplyOutcome, ApplyError> {
+        let state = self.state.read();
+        if log_index <= state.cursor.log_index {
+            return Ok(ApplyOutcome::Skipped);
+        }
+        let entries = [(log_index, bytes)];
+        let run = decode_entries(&entries, state.cursor.record_hash)?;
+        let [entry @ Entry { record, .. }] = &run[..] else {
+            drop(state);
+            self.started_index.store(log_index, Ordering::SeqCst);
+            self.state.write().cursor.log_index = log_index;
+            return Ok(ApplyOutcome::Skipped);
+        };
+        if record.epoch_links_digest.is_some() && !pending_links.is_empty() {
+            // The record's graph mode depends on the digest of the complete graphs.
+            drop(state);
+            self.link_pending_nodes(pending_links)?;
+            return self.apply_entry(log_index, bytes, pending_links);
+        }
+        let tables = check_structure(log_index, record, &state, &self.options.vector_storage)?;
+        let locations = check_documents(log_index, record, &state)?;
+        let graph_mode = state.get_graph_mode_for(record);
+        let get_table = |index: usize| get_checked_table(&tables, &record.table_changes[index]);
+        let overwritten_slots = (state.undo_log)
+            .list_overwritten_slots(&record.table_changes, |index| {
+                get_table(index).vectors.get_vector_bytes()
+            });
+        drop(state);
+
+        overwritten_slots.save_vectors(get_table)?;
+        self.started_index.store(log_index, Ordering::SeqCst);
+        std::sync::atomic::fence(Ordering::SeqCst);
+        prepare_slots(record, &tables)?;
+        for change in &record.table_changes {
+            let table = get_checked_table(&tables, change);
+            // These labels are clear already. Writing them takes their page faults outside the lock.
+            (change.inserts.iter()).for_each(|(node_id, _)| table.set_label(*node_id, None));
+            (change.releases.iter()).for_each(|node_id| table.prefetch_label(*node_id));
+            let graph = table.graph.load_full();
+            write_inserts(&run, table.id, |inserts| {
+                table.write_vectors(graph.as_deref(), inserts)
+            })?;
+        }
+        let vector_digests = tables.iter().map(|table| table.get_vector_digest());
+        compare_digest(
+            log_index,
+            "vector",
+            record.digests.vectors,
+            vector_digests.fold(0, u64::wrapping_add),
+        )?;
+        {
+            let mut state = self.state.write();
+            state.begin_record(entry, &tables);
+            state.publish_changes(record, &locations);
+            state.graph_mode = graph_mode;
+        }
+        match graph_mode {
+            GraphMode::Shared => self.finish_graphs(apply_graph_deltas(record, &tables))?,
+            GraphMode::Local => pending_links.add_record(record),
+            GraphMode::Stale => self.finish_graphs(Ok(()))?,
+        }
+        Ok(ApplyOutcome::Applied)
+    }
+}
+
+impl State {
+    fn publish_changes(&mut self, record: &Record, locations: &[KeyLocation]) {
+        release_labels(record, &self.tables);
+        let mut undo_step = self.undo_log.begin_step(record.changes.len());
+        for (change, location) in record.changes.iter().zip(locations) {
+            let (key, document) = (change.get_key(), change.get_document());
+            undo_step.begin_change(|| {
+                let documents =
+                    self.keyspace.stripes[location.stripe_index as usize].get_documents();
+                Some(documents.find_document(location.stripe_hash, key)?.1)
+            });
+            let Some(document_id) =
+                (self.keyspace).write_document(&self.catalog, *location, key, document)
+            else {
+                continue;
+            };
+            if let Some(document) = document {
+                set_labels(&self.tables, document, document_id);
+            }
+            undo_step.finish_change(document_id);
+        }
+        self.undo_log.finish_step(undo_step, &record.table_changes);
+    }
+}
+
+/// Unlike `edit_graph`, this compares each graph with the digest in its delta.
+fn apply_graph_deltas(record: &Record, tables: &[Arc<Table>]) -> Result<(), GraphError> {
+    for change in (record.table_changes.iter()).filter(|change| !change.graph_delta.is_empty()) {
+        let table = get_checked_table(tables, change);
+        if let Some(graph) = &*table.graph.load() {
+            graph.apply(change.graph_delta, table)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,52 @@
+//! Collects the content of `FT.INFO` from the catalog, the keyspace and the graphs.
+
+use crate::overlay::Overlay;
+use vecgraft_model::{CommandError, FieldDefinition, IndexInfo, TableId, VectorFieldInfo};
+
+pub fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo, CommandError> {
+    let (state, catalog) = (overlay.state, &overlay.catalog);
+    let index = &catalog.indexes[catalog.find_index_number(index_name)?];
+    let describe_field = |(field, table_id): (&FieldDefinition, &Option<TableId>)| {
+        let table_id = (*table_id)?;
+        let graph = state
+            .find_table(table_id)
+            .and_then(|table| table.graph.load_full());
+        let (search_effort, measured_recall) = match graph {
+            Some(_) => state.describe_calibration(table_id),
+            None => (None, None),
+        };
+        let has_graph_work = graph
+            .as_ref()
+            .is_some_and(|graph| graph.has_background_work());
+        let slot_counts = graph.map(|graph| graph.get_counts()).unwrap_or_default();
+        let expired_count = (state.keyspace.node_filters.find_filter(table_id))
+            .filter(|_| catalog.has_expired_documents())
+            .map_or(0, |filter| {
+                filter.count_expired_rows(catalog.expired_through_unix_ms)
+            });
+        Some(VectorFieldInfo {
+            attribute: field.attribute.clone(),
+            live_count: u64::from(state.keyspace.count_references(table_id)) - expired_count,
+            dead_count: u64::from(slot_counts.dead_count) + expired_count,
+            slot_count: slot_counts.slot_count.into(),
+            has_background_work: has_graph_work || expired_count > 0,
+            search_effort,
+            measured_recall,
+        })
+    };
+    Ok(IndexInfo {
+        definition: (*index.definition).clone(),
+        document_count: overlay.count_documents(|membership| membership.contains_index(index.id)),
+        backfill_progress: (!catalog.is_index_ready(index))
+            .then_some(f64::from(state.sweep_percent) / 100.0),
+        indexing_failure_count: overlay
+            .count_documents(|membership| membership.is_invalid_for(index.id)),
+        vector_fields: index
+            .definition
+            .fields
+            .iter()
+            .zip(&index.table_ids)
+            .filter_map(describe_field)
+            .collect(),
+    })
+}

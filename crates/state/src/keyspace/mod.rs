@@ -1,0 +1,231 @@
+//! All documents of a store, partitioned by key hash into shards and their stripes.
+
+mod arena;
+mod buffer;
+mod counts;
+mod document_table;
+mod expiry_queue;
+mod layout;
+mod node_filters;
+mod slot_filters;
+mod stripe;
+
+pub use document_table::prefetch_lookups;
+pub use layout::*;
+pub use node_filters::{NodeFilters, RowLists, SegmentId, StripeChanges};
+pub use stripe::{Stripe, compute_reference_digest};
+
+use crate::catalog::{Catalog, IndexSet};
+use crate::document::{Document, VectorReference};
+use vecgraft_filter::{DocumentFields, FilterIndex};
+use vecgraft_memory::prefetch_bytes;
+use vecgraft_model::TableId;
+
+/// The number of lookups whose cache misses are overlapped.
+pub const PREFETCH_GROUP_SIZE: usize = 16;
+
+/// A prefetch loads this much of a document, which is all of a typical one.
+const PREFETCHED_DOCUMENT_BYTES: usize = 256;
+
+impl DocumentFields for Document<'_> {
+    #[inline]
+    fn get_value(&self, identifier: &[u8]) -> Option<&[u8]> {
+        self.find_inline_value(identifier)
+    }
+
+    #[inline]
+    fn has_vector(&self, identifier: &[u8]) -> bool {
+        self.find_field(identifier).is_some()
+    }
+
+    #[inline]
+    fn get_expiry_unix_ms(&self) -> Option<u64> {
+        Document::get_expiry_unix_ms(*self)
+    }
+
+    #[inline]
+    fn prefetch_fields(&self) {
+        let bytes = self.get_bytes();
+        prefetch_bytes(bytes.as_ptr(), bytes.len().min(PREFETCHED_DOCUMENT_BYTES));
+    }
+}
+
+pub struct Keyspace {
+    pub layout: ShardLayout,
+    /// The stripes of each shard are adjacent.
+    pub stripes: Vec<Stripe>,
+    pub node_filters: NodeFilters,
+}
+
+impl Keyspace {
+    pub fn new(layout: ShardLayout, catalog: &Catalog) -> Self {
+        let stripes = std::iter::repeat_with(Stripe::default).take(layout.get_stripe_count());
+        let mut node_filters = NodeFilters::default();
+        node_filters.set_catalog(catalog);
+        Self {
+            layout,
+            stripes: stripes.collect(),
+            node_filters,
+        }
+    }
+
+    /// Replaces `old_catalog`, and returns the filter indexes of the indexes that were dropped.
+    pub fn set_catalog(&mut self, old_catalog: &Catalog, catalog: &Catalog) -> Vec<FilterIndex> {
+        let mut dropped_filters = self.node_filters.set_catalog(catalog);
+        let dropped_ids = (old_catalog.indexes.iter().map(|index| index.id))
+            .filter(|id| (catalog.indexes.binary_search_by_key(id, |index| index.id)).is_err());
+        let finished_ids = (old_catalog.deletions.iter())
+            .filter(|deletion| !catalog.deletions.contains(deletion))
+            .map(|deletion| deletion.index_id);
+        let removed_ids = Vec::from_iter(dropped_ids.chain(finished_ids));
+        if !removed_ids.is_empty() {
+            for stripe in &mut self.stripes {
+                dropped_filters.extend(stripe.remove_indexes(catalog, &removed_ids));
+            }
+        }
+        let [old_unix_ms, new_unix_ms] =
+            [old_catalog, catalog].map(|catalog| catalog.expired_through_unix_ms);
+        if old_unix_ms != new_unix_ms {
+            for stripe in &mut self.stripes {
+                stripe.move_expired_time(old_unix_ms, new_unix_ms);
+            }
+        }
+        dropped_filters
+    }
+
+    /// Stores `document` under `key`, or deletes the key if it is `None`. Returns the key's id, or
+    /// `None` if there was nothing to delete.
+    #[inline]
+    pub fn write_document(
+        &mut self,
+        catalog: &Catalog,
+        location: KeyLocation,
+        key: &[u8],
+        document: Option<Document>,
+    ) -> Option<DocumentId> {
+        let KeyLocation {
+            stripe_index,
+            stripe_hash,
+        } = location;
+        let update_filters =
+            |_, old: Option<Document>| self.node_filters.update_document(old, document);
+        let stripe = &mut self.stripes[stripe_index as usize];
+        let slot_index =
+            stripe.write_document(catalog, stripe_hash, key, document, update_filters)?;
+        Some(self.layout.get_document_id(SlotAddress {
+            stripe_index,
+            slot_index,
+        }))
+    }
+
+    /// Makes the node filters of a formerly torn copy exact. `get_label` must be exact.
+    pub fn repair_node_filters(
+        &mut self,
+        get_label: impl Fn(VectorReference) -> Option<DocumentId> + Sync,
+    ) {
+        let mut node_filters = std::mem::take(&mut self.node_filters);
+        node_filters.repair_contested_rows(|reference| self.get_document(get_label(reference)?));
+        self.node_filters = node_filters;
+    }
+
+    /// Returns the stored document, which [`Catalog::is_deleted`] may hide from clients.
+    #[inline]
+    pub fn find_document(&self, hash: KeyHash, key: &[u8]) -> Option<Document<'_>> {
+        let location = self.layout.locate_hash(hash);
+        let documents = self.stripes[location.stripe_index as usize].get_documents();
+        Some(documents.find_document(location.stripe_hash, key)?.1)
+    }
+
+    /// Returns `None` if `id` is free or out of range.
+    #[inline]
+    pub fn get_document(&self, id: DocumentId) -> Option<Document<'_>> {
+        let address = self.layout.get_slot_address(id);
+        let stripe = self.stripes.get(address.stripe_index as usize)?;
+        stripe.get_documents().get_document(address.slot_index)
+    }
+
+    /// Prefetches the documents of a few ids, overlapping their cache misses.
+    #[inline]
+    pub fn prefetch_documents(&self, ids: impl Iterator<Item = DocumentId> + Clone) {
+        let slots = ids.filter_map(|id| {
+            let address = self.layout.get_slot_address(id);
+            let stripe = self.stripes.get(address.stripe_index as usize)?;
+            Some((stripe.get_documents(), address.slot_index))
+        });
+        (slots.clone()).for_each(|(documents, index)| documents.prefetch_slot(index));
+        slots.for_each(|(documents, index)| documents.prefetch_document(index));
+    }
+
+    /// Prefetches the lookups of a few keys, overlapping their cache misses.
+    #[inline]
+    pub fn prefetch_lookups(&self, locations: impl Iterator<Item = KeyLocation> + Clone) {
+        let lookups = locations.map(|location| {
+            let stripe = &self.stripes[location.stripe_index as usize];
+            (stripe.get_documents(), location.stripe_hash)
+        });
+        prefetch_lookups(lookups);
+    }
+
+    /// Visits stored documents in hash order from `cursor`, until `count` were visited or a
+    /// proportional number of buckets was empty. Returns the hash at which to continue.
+    pub fn scan_documents<'a>(
+        &'a self,
+        mut cursor: KeyHash,
+        count: usize,
+        mut visit: impl FnMut(Document<'a>),
+    ) -> KeyHash {
+        let mut visited_count = 0;
+        let mut bucket_budget = count.saturating_mul(10).saturating_add(self.stripes.len());
+        while cursor < KeyHash::END && visited_count < count && bucket_budget > 0 {
+            let location = self.layout.locate_hash(cursor);
+            let documents = self.stripes[location.stripe_index as usize].get_documents();
+            let end = documents.scan_bucket(location.stripe_hash, |document| {
+                visited_count += 1;
+                visit(document);
+            });
+            cursor = self.layout.get_first_hash(location.stripe_index, end);
+            bucket_budget -= 1;
+        }
+        cursor
+    }
+
+    /// Lists the membership and the number of the expired documents, in groups.
+    pub fn list_expired_groups(&self) -> impl Iterator<Item = (&IndexSet, u32)> {
+        (self.stripes.iter()).flat_map(|stripe| stripe.get_expiries().list_groups())
+    }
+
+    /// Returns the number of documents that satisfy `predicate`, expired ones included, without those
+    /// that a drop in `catalog` has deleted.
+    pub fn count_documents(&self, catalog: &Catalog, predicate: impl Fn(&IndexSet) -> bool) -> u64 {
+        let count_stripe =
+            |stripe: &Stripe| stripe.get_counts().count_documents(catalog, &predicate);
+        self.stripes.iter().map(count_stripe).sum()
+    }
+
+    /// Like [`Self::count_documents`] for all documents.
+    pub fn count_keys(&self, catalog: &Catalog) -> u64 {
+        if !catalog.deletions.is_empty() {
+            return self.count_documents(catalog, |_| true);
+        }
+        let count_stripe = |stripe: &Stripe| u64::from(stripe.get_documents().get_document_count());
+        self.stripes.iter().map(count_stripe).sum()
+    }
+
+    /// Returns the number of stored documents that have a vector in the table `table_id`.
+    pub fn count_references(&self, table_id: TableId) -> u32 {
+        self.stripes
+            .iter()
+            .map(|stripe| stripe.get_reference_count(table_id))
+            .sum()
+    }
+
+    pub fn sum_digests(&self) -> u64 {
+        let digests = self.stripes.iter().map(Stripe::get_digest);
+        digests.fold(0, u64::wrapping_add)
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        let stripe_bytes = self.stripes.iter().map(Stripe::get_memory_bytes);
+        stripe_bytes.sum::<usize>() + self.node_filters.get_memory_bytes()
+    }
+}

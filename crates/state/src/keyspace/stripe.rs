@@ -1,0 +1,300 @@
+//! One stripe of a shard: its documents and everything that is derived from them.
+//!
+//! Invariant: slot filters, counts, the expiry queue and the digest are pure functions of the
+//! stored documents and the catalog. They are updated from the value actually replaced, so they
+//! stay exact on a torn copy. This requires that no stored document has a catalog version above
+//! that of the catalog.
+
+use super::counts::DocumentCounts;
+use super::document_table::DocumentTable;
+use super::expiry_queue::ExpiryQueue;
+use super::slot_filters::SlotFilters;
+use crate::catalog::{Catalog, IndexId, IndexSet};
+use crate::document::{Document, VectorReference};
+use smallvec::SmallVec;
+use vecgraft_filter::{FilterIndex, RowUpdate};
+use vecgraft_model::TableId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+type ReferenceCounts = SmallVec<[(TableId, u32); 4]>;
+
+/// Threads load different stripes at once. The alignment, and storing the counters inline, keep
+/// them from writing to one cache line.
+#[derive(Default)]
+#[repr(align(128))]
+pub struct Stripe {
+    documents: DocumentTable,
+    slot_filters: SlotFilters,
+    /// The appended documents that belong in `slot_filters`, until those are built.
+    deferred_slots: Vec<u32>,
+    counts: DocumentCounts,
+    reference_counts: ReferenceCounts,
+    expiries: ExpiryQueue,
+    digest: u64,
+    /// The wrapping sum of [`compute_reference_digest`] over all vector references.
+    reference_digest: u64,
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum Write {
+    /// To a new slot, in a bulk load.
+    Append,
+    Insert,
+    Replace,
+}
+
+impl Stripe {
+    #[inline]
+    pub fn get_documents(&self) -> &DocumentTable {
+        &self.documents
+    }
+
+    /// Returns `None` if all of the index's documents in this stripe have its first vector field.
+    #[inline]
+    pub fn find_slot_filter(&self, index_id: IndexId) -> Option<&FilterIndex> {
+        self.slot_filters.find_filter(index_id)
+    }
+
+    pub fn get_counts(&self) -> &DocumentCounts {
+        &self.counts
+    }
+
+    /// Returns the number of documents that have a vector in the table `table_id`.
+    pub fn get_reference_count(&self, table_id: TableId) -> u32 {
+        let entry = self.reference_counts.iter().find(|(id, _)| *id == table_id);
+        entry.map_or(0, |(_, reference_count)| *reference_count)
+    }
+
+    pub fn get_reference_digest(&self) -> u64 {
+        self.reference_digest
+    }
+
+    pub fn get_digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn get_expiries(&self) -> &ExpiryQueue {
+        &self.expiries
+    }
+
+    /// Follows a change of the catalog's `expired_through_unix_ms`.
+    pub fn move_expired_time(&mut self, old_unix_ms: u64, new_unix_ms: u64) {
+        self.expiries.move_expired_time(old_unix_ms, new_unix_ms);
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.documents.get_memory_bytes()
+            + self.slot_filters.get_memory_bytes()
+            + self.expiries.get_memory_bytes()
+    }
+
+    /// Stores a document of a bulk load in a new slot, and returns its index. Call
+    /// [`Self::index_keys`] after the last one and before any lookup, and then
+    /// [`Self::set_slot_filters`] before any other change.
+    #[inline]
+    pub fn append_document(
+        &mut self,
+        catalog: &Catalog,
+        stripe_hash: u32,
+        document: Document,
+    ) -> u32 {
+        let slot_index = self.documents.append_document(stripe_hash, document);
+        self.update_derived_state(catalog, slot_index, Write::Append, Some(document));
+        slot_index
+    }
+
+    /// Makes the appended documents findable. Of those with equal keys, it keeps one.
+    pub fn index_keys(&mut self, catalog: &Catalog) {
+        for (stripe_hash, key) in self.documents.rebuild_key_table() {
+            self.write_document(catalog, stripe_hash, &key, None, |_, _| {});
+        }
+    }
+
+    /// Indexes the appended documents, for [`Self::set_slot_filters`].
+    pub fn build_slot_filters(&self, catalog: &Catalog) -> SlotFilters {
+        SlotFilters::build_filters(catalog, &self.documents, &self.deferred_slots)
+    }
+
+    pub fn set_slot_filters(&mut self, slot_filters: SlotFilters) {
+        (self.slot_filters, self.deferred_slots) = (slot_filters, Vec::new());
+    }
+
+    /// Adopts `catalog`, which no longer lists `removed_ids` as indexes, or no longer as deletions.
+    /// Returns their filter indexes.
+    pub fn remove_indexes(
+        &mut self,
+        catalog: &Catalog,
+        removed_ids: &[IndexId],
+    ) -> Vec<FilterIndex> {
+        self.counts.regroup_documents(catalog, removed_ids);
+        self.reference_counts
+            .retain(|(_, reference_count)| *reference_count > 0);
+        let remove_filter = |index_id: &IndexId| self.slot_filters.remove_filter(*index_id);
+        removed_ids.iter().filter_map(remove_filter).collect()
+    }
+
+    /// Loads what `write_document` will touch into the CPU cache. `slot_index` is that of the key,
+    /// if it is stored.
+    pub fn prefetch_write(&self, slot_index: Option<u32>, document: Option<Document>) {
+        self.documents.prefetch_write(slot_index, document);
+    }
+
+    /// Stores `document` under `key`, or deletes the key if it is `None`. Returns the key's slot
+    /// index, or `None` if there was nothing to delete. It passes that index and the replaced
+    /// document to `observe_write`.
+    #[inline]
+    pub fn write_document(
+        &mut self,
+        catalog: &Catalog,
+        stripe_hash: u32,
+        key: &[u8],
+        document: Option<Document>,
+        observe_write: impl FnOnce(u32, Option<Document>),
+    ) -> Option<u32> {
+        let Some((slot_index, old_document)) = self.documents.find_document(stripe_hash, key)
+        else {
+            let slot_index = self.documents.insert_document(stripe_hash, document?);
+            observe_write(slot_index, None);
+            self.update_derived_state(catalog, slot_index, Write::Insert, document);
+            return Some(slot_index);
+        };
+        observe_write(slot_index, Some(old_document));
+        self.update_derived_state(catalog, slot_index, Write::Replace, document);
+        match document {
+            Some(document) => self.documents.replace_document(slot_index, document),
+            None => self.documents.remove_document(slot_index),
+        }
+        Some(slot_index)
+    }
+
+    /// Accounts for `document` in `slot_index`.
+    #[inline(always)]
+    fn update_derived_state(
+        &mut self,
+        catalog: &Catalog,
+        slot_index: u32,
+        write: Write,
+        document: Option<Document>,
+    ) {
+        let old_document = (write == Write::Replace)
+            .then(|| self.documents.get_document(slot_index))
+            .flatten();
+        // Filled in place and read last: a wide load of what was just written stalls.
+        let (mut old_membership, mut membership) = (IndexSet::default(), IndexSet::default());
+        old_document.inspect(|&document| catalog.fill_membership(document, &mut old_membership));
+        document.inspect(|&document| catalog.fill_membership(document, &mut membership));
+        if let Some(old_document) = old_document {
+            self.digest = self.digest.wrapping_sub(old_document.compute_digest());
+            count_references(
+                &mut self.reference_counts,
+                &mut self.reference_digest,
+                old_document,
+                slot_index,
+                -1,
+            );
+            if let Some(expiry_unix_ms) = old_document.get_expiry_unix_ms() {
+                self.expiries
+                    .remove_entry(catalog, expiry_unix_ms, slot_index);
+            }
+        }
+        if let Some(document) = document {
+            self.digest = self.digest.wrapping_add(document.compute_digest());
+            count_references(
+                &mut self.reference_counts,
+                &mut self.reference_digest,
+                document,
+                slot_index,
+                1,
+            );
+            if let Some(expiry_unix_ms) = document.get_expiry_unix_ms() {
+                self.expiries
+                    .insert_entry(catalog, expiry_unix_ms, slot_index, &membership);
+            }
+        }
+        if old_document.is_some() != document.is_some() || old_membership != membership {
+            old_document.inspect(|_| self.counts.add_documents(&old_membership, -1));
+            document.inspect(|_| self.counts.add_documents(&membership, 1));
+        }
+        for index in &catalog.indexes {
+            let update = RowUpdate {
+                row: slot_index,
+                old_document: old_document.filter(|&old| index.has_slot_row(old, &old_membership)),
+                new_document: document.filter(|&new| index.has_slot_row(new, &membership)),
+            };
+            if update.old_document.is_some() || update.new_document.is_some() {
+                if write == Write::Append {
+                    return self.deferred_slots.push(slot_index);
+                }
+                self.slot_filters.update_row(index, update);
+            }
+        }
+    }
+}
+
+/// Hashes the fact that the document in `slot_index` refers to a node.
+#[inline]
+pub fn compute_reference_digest(reference: VectorReference, slot_index: u32) -> u64 {
+    let pair = u64::from(reference.node_id.0) << 32 | u64::from(slot_index);
+    xxh3_64_with_seed(&pair.to_le_bytes(), reference.table_id.0.into())
+}
+
+#[inline]
+fn count_references(
+    counts: &mut ReferenceCounts,
+    digest: &mut u64,
+    document: Document,
+    slot_index: u32,
+    increment: i32,
+) {
+    document.get_vector_references().for_each(|reference| {
+        let term = compute_reference_digest(reference, slot_index);
+        *digest = digest.wrapping_add(term.wrapping_mul(increment as u64));
+        match counts.iter_mut().find(|(id, _)| *id == reference.table_id) {
+            Some((_, count)) => *count = count.wrapping_add_signed(increment),
+            None => counts.push((reference.table_id, 1)),
+        }
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::varint::push_string;
+
+    #[test]
+    fn keep_one_of_the_appended_documents_with_equal_keys() {
+        let catalog = Catalog::default();
+        let (mut appended, mut expected) = (Stripe::default(), Stripe::default());
+        // Ten keys share each hash, and the first 200 keys are appended twice or three times.
+        let get_hash = |number: u32| (number / 10).wrapping_mul(0x9e37_79b9);
+        for number in (0..1000_u32).chain(0..200).chain(0..50) {
+            let (key, mut bytes) = (number.to_le_bytes(), Vec::new());
+            push_string(&mut bytes, &key);
+            bytes.push(0);
+            let document = Document::parse(&bytes).unwrap();
+            appended.append_document(&catalog, get_hash(number), document);
+            expected.write_document(&catalog, get_hash(number), &key, Some(document), |_, _| {});
+        }
+        appended.index_keys(&catalog);
+        assert_eq!(appended.get_digest(), expected.get_digest());
+        assert_eq!(
+            appended.get_counts().count_documents(&catalog, |_| true),
+            1000
+        );
+        for number in 0..1000_u32 {
+            let mut delete_key = || {
+                appended.write_document(
+                    &catalog,
+                    get_hash(number),
+                    &number.to_le_bytes(),
+                    None,
+                    |_, _| {},
+                )
+            };
+            assert!(
+                delete_key().is_some() && delete_key().is_none(),
+                "key {number}"
+            );
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The replicated state of a node: documents, indexes and vector tables, and the records that change them.
+//!
+//! Every node, the primary too, changes state only through [`Store::apply`] and [`Store::redo`].
+//! This crate does no I/O except through `vecgraft-vectors`, and all of its calls block.
+
+pub mod apply;
+pub mod catalog;
+pub mod decoded_document;
+pub mod document;
+pub mod effort;
+mod index_info;
+pub mod keyspace;
+mod local_graph;
+pub mod overlay;
+pub mod pin;
+mod publish_lock;
+pub mod query_sampler;
+pub mod read;
+pub mod record;
+pub mod record_check;
+mod redo;
+pub mod replay;
+pub mod reply_budget;
+mod scrub;
+pub mod search_cost;
+pub mod store;
+pub mod table;
+pub mod undo_log;
+pub mod usage;
+pub mod value_check;
+pub mod varint;
+pub mod verify;
+pub mod version_1;
+
+pub use apply::{ApplyError, ApplyOutcome};
+pub use local_graph::Rebuild;
+pub use scrub::MemoryDamage;
+pub use store::{CreateError, Store, StoreOptions};
+pub use verify::Damage;

@@ -1,0 +1,242 @@
+//! The changes of a batch that is being planned, on top of the applied state.
+//!
+//! Commands see the earlier writes of their batch through it. With no changes it is a plain view of
+//! the state, so reads have one implementation.
+
+use crate::catalog::{Catalog, IndexSet};
+use crate::decoded_document::DecodedDocument;
+use crate::document::Document;
+use crate::keyspace::{KeyHash, Stripe};
+use crate::store::State;
+use hashbrown::HashTable;
+use std::borrow::Cow;
+use std::sync::OnceLock;
+
+pub struct Overlay<'a> {
+    pub state: &'a State,
+    pub catalog: Cow<'a, Catalog>,
+    /// True after `FLUSHALL`: no stored document exists any more.
+    pub is_flushed: bool,
+    pub entries: Vec<Entry<'a>>,
+    entry_indexes: HashTable<u32>,
+    /// Set on first use, if the batch has moved `expired_through_unix_ms`.
+    expired_groups: OnceLock<Vec<(&'a IndexSet, u32)>>,
+}
+
+/// A key that the batch has touched.
+pub struct Entry<'a> {
+    pub key: &'a [u8],
+    hash: KeyHash,
+    pub stored: Option<Document<'a>>,
+    /// `None` if the key does not exist.
+    pub current: Option<DecodedDocument<'a>>,
+    /// True if the record must store `current`.
+    pub is_written: bool,
+    /// Estimate of the bytes that the entry adds to the record.
+    pub record_bytes: usize,
+}
+
+impl<'a> Overlay<'a> {
+    pub fn new(state: &'a State, entry_capacity: usize) -> Self {
+        Self {
+            state,
+            catalog: Cow::Borrowed(&state.catalog),
+            is_flushed: false,
+            entries: Vec::with_capacity(entry_capacity),
+            entry_indexes: HashTable::with_capacity(entry_capacity),
+            expired_groups: OnceLock::new(),
+        }
+    }
+
+    /// Returns the document that a client sees under `key`.
+    pub fn find_document(&self, key: &[u8]) -> Option<Cow<'_, DecodedDocument<'a>>> {
+        let hash = KeyHash::compute_hash(key);
+        match self.find_entry_index(hash, key) {
+            Some(index) => self
+                .get_visible_document(&self.entries[index])
+                .map(Cow::Borrowed),
+            None => (self.find_stored_document(hash, key))
+                .filter(|document| !self.catalog.is_deleted(*document))
+                .map(|document| Cow::Owned(DecodedDocument::decode_document(document))),
+        }
+    }
+
+    /// Returns the index of the entry for `key`, whose `current` is what a client sees.
+    pub fn load_entry(&mut self, key: &'a [u8]) -> usize {
+        let hash = KeyHash::compute_hash(key);
+        let index = self.find_entry_index(hash, key).unwrap_or_else(|| {
+            let stored = self.find_stored_document(hash, key);
+            self.entries.push(Entry {
+                key,
+                hash,
+                stored,
+                current: stored.map(DecodedDocument::decode_document),
+                is_written: false,
+                record_bytes: 0,
+            });
+            let (entries, index) = (&self.entries, self.entries.len() - 1);
+            let get_hash = |index: &u32| spread_hash(entries[*index as usize].hash);
+            self.entry_indexes
+                .insert_unique(spread_hash(hash), index as u32, get_hash);
+            index
+        });
+        if self.get_visible_document(&self.entries[index]).is_none() {
+            self.entries[index].current = None;
+        }
+        index
+    }
+
+    pub fn flush_documents(&mut self) {
+        self.is_flushed = true;
+        self.entries.clear();
+        self.entry_indexes.clear();
+    }
+
+    /// Visits visible keys from `cursor` on, as `Keyspace::scan_documents` does.
+    pub fn scan_keys(
+        &self,
+        cursor: KeyHash,
+        count: usize,
+        mut visit: impl FnMut(&[u8]),
+    ) -> KeyHash {
+        let end = match self.is_flushed {
+            true => KeyHash::END,
+            false => self
+                .state
+                .keyspace
+                .scan_documents(cursor, count, |document| {
+                    if self.is_untouched_and_visible(document) {
+                        visit(document.get_key());
+                    }
+                }),
+        };
+        self.visit_entry_keys(cursor..end, visit);
+        end
+    }
+
+    /// Visits all visible keys in storage order, which is several times faster than hash order.
+    pub fn visit_keys(&self, mut visit: impl FnMut(&[u8])) {
+        for stripe in self
+            .state
+            .keyspace
+            .stripes
+            .iter()
+            .filter(|_| !self.is_flushed)
+        {
+            let documents = stripe.get_documents();
+            (0..documents.get_slot_count())
+                .filter_map(|slot_index| documents.get_document(slot_index))
+                .filter(|document| self.is_untouched_and_visible(*document))
+                .for_each(|document| visit(document.get_key()));
+        }
+        self.visit_entry_keys(KeyHash(0)..KeyHash::END, visit);
+    }
+
+    /// Returns the number of keys that exist for clients.
+    pub fn count_visible_keys(&self) -> u64 {
+        self.adjust_count(self.state.keyspace.count_keys(&self.catalog), |_| true)
+    }
+
+    /// Returns the number of documents that exist for clients and satisfy `predicate`.
+    pub fn count_documents(&self, predicate: impl Fn(&IndexSet) -> bool) -> u64 {
+        let stored_count = self
+            .state
+            .keyspace
+            .count_documents(&self.catalog, &predicate);
+        self.adjust_count(stored_count, predicate)
+    }
+
+    /// Applies the batch's changes to the `stored_count` of the documents that satisfy `predicate`.
+    fn adjust_count(&self, stored_count: u64, predicate: impl Fn(&IndexSet) -> bool) -> u64 {
+        let catalog = &*self.catalog;
+        let is_counted =
+            |membership: IndexSet| !membership.is_deleted(catalog) && predicate(&membership);
+        let mut count = match self.is_flushed {
+            true => 0,
+            false => stored_count - self.count_expired_documents(&predicate),
+        };
+        for entry in &self.entries {
+            let current =
+                (entry.current.as_ref()).filter(|new| !catalog.is_expired(new.expiry_unix_ms));
+            let stored = (entry.stored).filter(|old| !catalog.is_expired(old.get_expiry_unix_ms()));
+            count +=
+                u64::from(current.is_some_and(|new| is_counted(new.compute_membership(catalog))));
+            count -=
+                u64::from(stored.is_some_and(|old| is_counted(catalog.compute_membership(old))));
+        }
+        count
+    }
+
+    /// Counts the stored documents that satisfy `predicate` and that only their expiry hides.
+    fn count_expired_documents(&self, predicate: impl Fn(&IndexSet) -> bool) -> u64 {
+        let (keyspace, catalog) = (&self.state.keyspace, &*self.catalog);
+        let count_group = |(membership, count): (&IndexSet, u32)| {
+            u64::from(count) * u64::from(!membership.is_deleted(catalog) && predicate(membership))
+        };
+        let old_unix_ms = self.state.catalog.expired_through_unix_ms;
+        match catalog.expired_through_unix_ms {
+            0 => 0,
+            unix_ms if unix_ms == old_unix_ms => {
+                keyspace.list_expired_groups().map(count_group).sum()
+            }
+            unix_ms => {
+                let list_groups = |stripe: &'a Stripe| {
+                    let queue = stripe.get_expiries();
+                    let counts = queue.compute_expired_counts(old_unix_ms, unix_ms);
+                    queue
+                        .list_groups()
+                        .map(|(membership, _)| membership)
+                        .zip(counts)
+                };
+                let stripes = self.state.keyspace.stripes.iter();
+                let groups =
+                    (self.expired_groups).get_or_init(|| stripes.flat_map(list_groups).collect());
+                groups.iter().copied().map(count_group).sum()
+            }
+        }
+    }
+
+    /// Returns `entry.current` unless it has expired or `FT.DROPINDEX … DD` has deleted it.
+    fn get_visible_document<'e>(&self, entry: &'e Entry<'a>) -> Option<&'e DecodedDocument<'a>> {
+        let catalog = &self.catalog;
+        entry.current.as_ref().filter(|document| {
+            !catalog.is_expired(document.expiry_unix_ms)
+                && (catalog.deletions.is_empty()
+                    || !document.compute_membership(catalog).is_deleted(catalog))
+        })
+    }
+
+    fn visit_entry_keys(&self, hashes: std::ops::Range<KeyHash>, mut visit: impl FnMut(&[u8])) {
+        (self.entries.iter())
+            .filter(|entry| {
+                hashes.contains(&entry.hash) && self.get_visible_document(entry).is_some()
+            })
+            .for_each(|entry| visit(entry.key));
+    }
+
+    fn is_untouched_and_visible(&self, document: Document) -> bool {
+        let key = document.get_key();
+        (self.entries.is_empty()
+            || self
+                .find_entry_index(KeyHash::compute_hash(key), key)
+                .is_none())
+            && !self.catalog.is_deleted(document)
+    }
+
+    fn find_entry_index(&self, hash: KeyHash, key: &[u8]) -> Option<usize> {
+        let has_key = |index: &u32| self.entries[*index as usize].key == key;
+        Some(*self.entry_indexes.find(spread_hash(hash), has_key)? as usize)
+    }
+
+    fn find_stored_document(&self, hash: KeyHash, key: &[u8]) -> Option<Document<'a>> {
+        self.state
+            .keyspace
+            .find_document(hash, key)
+            .filter(|_| !self.is_flushed)
+    }
+}
+
+/// Fills the high bits, which `HashTable` uses as a tag.
+fn spread_hash(hash: KeyHash) -> u64 {
+    hash.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}

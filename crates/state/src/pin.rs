@@ -1,0 +1,316 @@
+//! A position that one read holds while records are applied, and the documents and vectors there.
+//!
+//! A read takes the publish lock only for bounded steps. What it finds in the current state is
+//! right for every document that has not changed since its position; the undo log has the others.
+
+use crate::catalog::Catalog;
+use crate::document::{Document, VectorReference};
+use crate::keyspace::{DocumentId, PREFETCH_GROUP_SIZE, SlotAddress};
+use crate::store::{State, Store};
+use crate::table::Table;
+use crate::undo_log::Version;
+use bytes::Bytes;
+use hashbrown::HashMap;
+use parking_lot::RwLockReadGuard;
+use std::sync::Arc;
+use std::sync::atomic::{Ordering, fence};
+use vecgraft_model::{CommandError, NodeId, Position};
+use vecgraft_vectors::{AlignedBuffer, VectorError};
+
+/// A read is refused after it has lost this many positions in a row.
+const MAX_PIN_COUNT: usize = 4;
+/// Bytes of documents that a read visits in one hold of the publish lock. Splitting them into words,
+/// which is the slowest use, takes under 1 ms.
+const MAX_BYTES_PER_LOCK: usize = 128 << 10;
+/// What the cache misses of one visit count toward `MAX_BYTES_PER_LOCK`.
+const DOCUMENT_VISIT_BYTES: usize = 64;
+
+/// Why a read has no answer at its position.
+#[derive(Debug)]
+pub enum ReadError {
+    /// The state at the position is no longer known. The read must begin again at a new one.
+    PinLost,
+    Failure(CommandError),
+}
+
+impl From<CommandError> for ReadError {
+    fn from(error: CommandError) -> Self {
+        Self::Failure(error)
+    }
+}
+
+impl From<VectorError> for ReadError {
+    fn from(error: VectorError) -> Self {
+        Self::Failure(CommandError::Loading(format!(
+            "vector storage is damaged: {error}"
+        )))
+    }
+}
+
+pub struct Pin {
+    pub position: Position,
+    pub catalog: Arc<Catalog>,
+    pub undo: UndoReader,
+}
+
+impl State {
+    pub fn pin_position(&self) -> Pin {
+        Pin {
+            position: self.cursor.position,
+            catalog: self.catalog.clone(),
+            undo: UndoReader {
+                pinned_version: self.undo_log.get_newest_version().clone(),
+                later_versions: Vec::new(),
+                has_newest_vectors: false,
+                changes: HashMap::new(),
+                old_ids: HashMap::new(),
+                keyed_step_count: 0,
+                vectors: HashMap::new(),
+                remaining_cache_bytes: self.undo_log.get_byte_limit(),
+            },
+        }
+    }
+}
+
+impl Store {
+    /// Calls `read`, which pins a position, until it keeps that position to its end.
+    pub fn retry_lost_pins<Output>(
+        &self,
+        mut read: impl FnMut() -> Result<Output, ReadError>,
+    ) -> Result<Output, CommandError> {
+        for _ in 0..MAX_PIN_COUNT {
+            match read() {
+                Ok(output) => return Ok(output),
+                Err(ReadError::Failure(error)) => return Err(error),
+                Err(ReadError::PinLost) => {}
+            }
+        }
+        Err(CommandError::Timeout(format!(
+            "{MAX_PIN_COUNT} times in a row, writes replaced more than {} bytes or dropped the data while this read ran: split it into shorter reads",
+            self.state.read().undo_log.get_byte_limit()
+        )))
+    }
+}
+
+/// Locates an old document: the number of steps after the pinned version, and the change in that step.
+type ChangeAddress = (usize, usize);
+
+/// The part of the undo log that follows one position.
+pub struct UndoReader {
+    pinned_version: Arc<Version>,
+    later_versions: Vec<Arc<Version>>,
+    /// Whether `vectors` includes the overwritten vectors of the last known version.
+    has_newest_vectors: bool,
+    /// The first change of each document id.
+    changes: HashMap<DocumentId, ChangeAddress>,
+    /// The ids that the changed keys had, for the first `keyed_step_count` steps.
+    old_ids: HashMap<Box<[u8]>, DocumentId>,
+    keyed_step_count: usize,
+    /// Vectors at the position that are overwritten, or that cost a disk read.
+    vectors: HashMap<VectorReference, Bytes>,
+    remaining_cache_bytes: usize,
+}
+
+impl UndoReader {
+    /// Acquires the publish lock. While it is held, this reader knows all changes.
+    pub fn lock_state<'a>(
+        &mut self,
+        store: &'a Store,
+    ) -> Result<RwLockReadGuard<'a, State>, ReadError> {
+        self.read_new_steps()?;
+        let state = store.state.read();
+        self.read_new_steps()?;
+        Ok(state)
+    }
+
+    fn get_version(&self, step_count: usize) -> &Arc<Version> {
+        (step_count.checked_sub(1))
+            .map_or(&self.pinned_version, |index| &self.later_versions[index])
+    }
+
+    #[inline]
+    fn read_new_steps(&mut self) -> Result<(), ReadError> {
+        loop {
+            let step_index = self.later_versions.len();
+            let version = (self.later_versions.last()).unwrap_or(&self.pinned_version);
+            // Loaded first, because the vectors are set before the step.
+            let next_step = version.next_step.get();
+            if !self.has_newest_vectors
+                && let Some(vectors) = version.overwritten_vectors.get()
+            {
+                self.has_newest_vectors = true;
+                for (reference, vector) in vectors {
+                    (self.vectors.entry(*reference)).or_insert_with(|| vector.clone());
+                }
+            }
+            let Some(step) = next_step else {
+                return Ok(());
+            };
+            let next_version = &step.as_ref().ok_or(ReadError::PinLost)?.next_version;
+            self.changes.reserve(next_version.changed_ids.len());
+            for (change_index, &document_id) in next_version.changed_ids.iter().enumerate() {
+                (self.changes.entry(document_id)).or_insert((step_index, change_index));
+            }
+            self.later_versions.push(next_version.clone());
+            self.has_newest_vectors = false;
+        }
+    }
+
+    fn get_old_document(&self, (step_index, change_index): ChangeAddress) -> Option<Document<'_>> {
+        let step = self.get_version(step_index).next_step.get()?.as_ref()?;
+        step.old_documents.get_document(change_index)
+    }
+
+    /// Lists the documents of the position whose nodes the graphs do not have yet. A search that
+    /// starts afterwards finds every other document of the position in the graphs.
+    pub fn list_unlinked_ids(&self) -> impl Iterator<Item = &DocumentId> {
+        self.pinned_version
+            .list_unlinked_ids()
+            .into_iter()
+            .flatten()
+    }
+
+    #[inline]
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
+    #[inline]
+    pub fn is_changed(&self, document_id: DocumentId) -> bool {
+        self.has_changes() && self.changes.contains_key(&document_id)
+    }
+
+    /// Lists each changed id with its document at the position, in no particular order.
+    pub fn list_changes(&self) -> impl Iterator<Item = (DocumentId, Option<Document<'_>>)> {
+        (self.changes.iter()).map(|(&id, &address)| (id, self.get_old_document(address)))
+    }
+
+    /// Lists every document that a record has replaced since the position, later versions too.
+    pub fn list_replaced_documents(&self) -> impl Iterator<Item = (DocumentId, Document<'_>)> {
+        (self.later_versions.iter().enumerate()).flat_map(move |(step_index, version)| {
+            (version.changed_ids.iter().enumerate()).filter_map(move |(change_index, &id)| {
+                Some((id, self.get_old_document((step_index, change_index))?))
+            })
+        })
+    }
+
+    /// Returns the document that an id had at the position. `state` is from [`Self::lock_state`].
+    #[inline]
+    pub fn get_document<'a>(&'a self, state: &'a State, id: DocumentId) -> Option<Document<'a>> {
+        match self.has_changes().then(|| self.changes.get(&id)).flatten() {
+            Some(&address) => self.get_old_document(address),
+            None => state.keyspace.get_document(id),
+        }
+    }
+
+    /// Calls `visit(index, document, state)` with the document that each `get_id(&items[index])`
+    /// had at the position. It releases the publish lock whenever a bounded amount was visited.
+    #[inline]
+    pub fn visit_documents<Item>(
+        &mut self,
+        store: &Store,
+        items: &[Item],
+        get_id: impl Fn(&Item) -> DocumentId,
+        mut visit: impl FnMut(usize, Option<Document>, &State) -> Result<(), ReadError>,
+    ) -> Result<(), ReadError> {
+        let mut index = 0;
+        while index < items.len() {
+            let (state, mut byte_count) = (self.lock_state(store)?, 0);
+            while index < items.len() && byte_count < MAX_BYTES_PER_LOCK {
+                if index % PREFETCH_GROUP_SIZE == 0 {
+                    let group = items[index..].iter().take(PREFETCH_GROUP_SIZE);
+                    state.keyspace.prefetch_documents(group.map(&get_id));
+                }
+                let document = self.get_document(&state, get_id(&items[index]));
+                byte_count += DOCUMENT_VISIT_BYTES
+                    + document.map_or(0, |document| document.get_bytes().len());
+                visit(index, document, &state)?;
+                index += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the document that `key` had at the position. `state` is from [`Self::lock_state`].
+    pub fn find_document<'a>(&'a mut self, state: &'a State, key: &[u8]) -> Option<Document<'a>> {
+        if let Some(document) = self.find_unchanged_document(state, key) {
+            return Some(document);
+        }
+        self.index_old_keys();
+        self.get_document(state, *self.old_ids.get(key)?)
+    }
+
+    /// Returns the current document of `key`, unless it was written after the position.
+    pub fn find_unchanged_document<'a>(
+        &self,
+        state: &'a State,
+        key: &[u8],
+    ) -> Option<Document<'a>> {
+        let (layout, location) = (state.keyspace.layout, state.keyspace.layout.locate_key(key));
+        let stripe_index = location.stripe_index;
+        let documents = state.keyspace.stripes[stripe_index as usize].get_documents();
+        let (slot_index, document) = documents.find_document(location.stripe_hash, key)?;
+        let document_id = layout.get_document_id(SlotAddress {
+            stripe_index,
+            slot_index,
+        });
+        (!self.is_changed(document_id)).then_some(document)
+    }
+
+    fn index_old_keys(&mut self) {
+        let mut old_ids = std::mem::take(&mut self.old_ids);
+        for step_index in self.keyed_step_count..self.later_versions.len() {
+            let changed_ids = &self.later_versions[step_index].changed_ids;
+            for (change_index, &document_id) in changed_ids.iter().enumerate() {
+                let address = (step_index, change_index);
+                if self.changes[&document_id] == address
+                    && let Some(document) = self.get_old_document(address)
+                {
+                    old_ids.insert(document.get_key().into(), document_id);
+                }
+            }
+        }
+        (self.old_ids, self.keyed_step_count) = (old_ids, self.later_versions.len());
+    }
+
+    /// Calls `visit(index, vector)` with the vector that each `node_ids[index]` had at the position.
+    /// An index can be visited twice, and then the later call is right. Call it without the lock.
+    pub fn visit_vectors(
+        &mut self,
+        table: &Table,
+        node_ids: &[NodeId],
+        buffer: &mut AlignedBuffer,
+        mut visit: impl FnMut(usize, &[u8]),
+    ) -> Result<(), ReadError> {
+        let table_id = table.id;
+        let get_reference = |node_id| VectorReference { table_id, node_id };
+        if self.vectors.is_empty() && table.vectors.is_resident() {
+            table.vectors.visit_vectors(node_ids, buffer, &mut visit)?;
+        } else {
+            let (indexes, unknown_ids): (Vec<usize>, Vec<NodeId>) = (node_ids.iter().enumerate())
+                .filter(|&(_, &node_id)| !self.vectors.contains_key(&get_reference(node_id)))
+                .unzip();
+            let mut copies = Vec::new();
+            (table.vectors).visit_vectors(&unknown_ids, buffer, |index, vector| {
+                visit(indexes[index], vector);
+                if !table.vectors.is_resident() && vector.len() <= self.remaining_cache_bytes {
+                    self.remaining_cache_bytes -= vector.len();
+                    copies.push((unknown_ids[index], Bytes::copy_from_slice(vector)));
+                }
+            })?;
+            fence(Ordering::Acquire);
+            self.read_new_steps()?;
+            for (node_id, vector) in copies {
+                self.vectors.entry(get_reference(node_id)).or_insert(vector);
+            }
+        }
+        fence(Ordering::Acquire);
+        self.read_new_steps()?;
+        for (index, &node_id) in node_ids.iter().enumerate() {
+            if let Some(vector) = self.vectors.get(&get_reference(node_id)) {
+                visit(index, vector);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,183 @@
+//! Replays many records in parallel on a store that is not serving and may be a torn copy.
+//!
+//! Records are grouped into runs that share one catalog, and clear slots only at their start.
+//! Within a run only the order of effects on the same key, slot or link matters, so documents are
+//! partitioned by stripe and vectors by slot.
+//! Labels need no order: all released ones are cleared, then the final documents set theirs.
+//! The node filters get the net effect of the run, partitioned by segment.
+
+use crate::apply::ApplyError;
+use crate::keyspace::{KeyLocation, PREFETCH_GROUP_SIZE, SlotAddress, Stripe, StripeChanges};
+use crate::local_graph::GraphMode;
+use crate::local_graph::PendingLinks;
+use crate::record::DocumentChange;
+use crate::record_check::{check_effects, check_header, check_slot_counts};
+use crate::replay::*;
+use crate::store::{State, Store};
+use crate::table::Table;
+use bytes::Bytes;
+use rayon::prelude::*;
+use std::sync::atomic::Ordering;
+use vecgraft_model::LogIndex;
+use vecgraft_vectors::VectorError;
+
+impl Store {
+    /// Has the effect of [`Store::apply`] on each entry in order, but compares no digests.
+    pub fn redo(&self, entries: &[(LogIndex, Bytes)]) -> Result<(), ApplyError> {
+        let _gate = self.apply_gate.write();
+        let mut state = self.state.write();
+        let entries =
+            &entries[entries.partition_point(|(index, _)| *index <= state.cursor.log_index)..];
+        let Some(&(last_index, _)) = entries.last() else {
+            return Ok(());
+        };
+        state.undo_log.end_list();
+        self.started_index.store(last_index, Ordering::SeqCst);
+        let (mut run, mut resume_index) = (Vec::new(), None);
+        for entry in decode_entries(entries, state.cursor.record_hash)? {
+            let (log_index, record) = (entry.cursor.log_index, &entry.record);
+            let malformed = |reason| ApplyError::Malformed { log_index, reason };
+            check_header(record, &state.cursor, &state.catalog).map_err(malformed)?;
+            if record.catalog.is_some()
+                || record.clears_keyspace
+                || (record.table_changes.iter()).any(|change| !change.cleared_slots.is_empty())
+                || record.epoch_links_digest.is_some()
+            {
+                state.redo_run(&std::mem::take(&mut run))?;
+            }
+            match state.get_graph_mode_for(record) {
+                GraphMode::Local if !state.may_be_torn => {
+                    resume_index = Some(log_index);
+                    break;
+                }
+                GraphMode::Local => state.graph_mode = GraphMode::Stale,
+                graph_mode => state.graph_mode = graph_mode,
+            }
+            let tables = match &record.catalog {
+                Some(catalog) => state.list_tables(catalog, &self.options.vector_storage),
+                None => state.tables.clone(),
+            };
+            check_slot_counts(record, &tables).map_err(malformed)?;
+            state.begin_record(&entry, &tables);
+            prepare_slots(record, &tables)?;
+            run.push(entry);
+        }
+        state.redo_run(&run)?;
+        let Some(resume_index) = resume_index else {
+            state.cursor.log_index = last_index;
+            return Ok(());
+        };
+        drop(state);
+        let mut pending_links = PendingLinks::default();
+        for (log_index, bytes) in entries.iter().filter(|(index, _)| *index >= resume_index) {
+            self.apply_entry(*log_index, bytes, &mut pending_links)?;
+            if pending_links.is_full() {
+                self.link_pending_nodes(&mut pending_links)?;
+            }
+        }
+        self.link_pending_nodes(&mut pending_links)
+    }
+}
+
+impl State {
+    fn redo_run(&mut self, run: &[Entry]) -> Result<(), ApplyError> {
+        if run.is_empty() {
+            return Ok(());
+        }
+        run.par_iter().try_for_each(|Entry { cursor, record }| {
+            let log_index = cursor.log_index;
+            check_effects(record, &self.catalog, &self.tables)
+                .map(|()| release_labels(record, &self.tables))
+                .map_err(|reason| ApplyError::Malformed { log_index, reason })
+        })?;
+        let (tables, graph_mode) = (self.tables.clone(), self.graph_mode);
+        let (table_results, ()) = rayon::join(
+            || {
+                (tables.par_iter())
+                    .map(|table| redo_table(table, run, graph_mode))
+                    .collect::<Result<Vec<_>, _>>()
+            },
+            || self.redo_documents(run),
+        );
+        if table_results?.contains(&GraphMode::Stale) {
+            self.graph_mode = GraphMode::Stale;
+        }
+        Ok(())
+    }
+
+    fn redo_documents<'a>(&mut self, run: &[Entry<'a>]) {
+        let layout = self.keyspace.layout;
+        let partition_by_stripe = |entries: &[Entry<'a>]| {
+            let mut partitions = vec![Vec::new(); layout.get_stripe_count()];
+            for &change in entries.iter().flat_map(|entry| &entry.record.changes) {
+                let KeyLocation {
+                    stripe_index,
+                    stripe_hash,
+                } = layout.locate_key(change.get_key());
+                partitions[stripe_index as usize].push((stripe_hash, change));
+            }
+            partitions
+        };
+        let group_size = run.len().div_ceil(rayon::current_num_threads());
+        let groups: Vec<_> = run
+            .par_chunks(group_size)
+            .map(partition_by_stripe)
+            .collect();
+        let redo_stripe = |(stripe_index, stripe): (usize, &mut Stripe)| {
+            let mut net_changes = StripeChanges::default();
+            let changes = groups.iter().map(|partitions| &partitions[stripe_index]);
+            for group in changes.flat_map(|changes| changes.chunks(PREFETCH_GROUP_SIZE)) {
+                prefetch_changes(stripe, group);
+                for &(stripe_hash, change) in group {
+                    stripe.write_document(
+                        &self.catalog,
+                        stripe_hash,
+                        change.get_key(),
+                        change.get_document(),
+                        |slot_index, old_document| {
+                            net_changes.record_write(slot_index, old_document)
+                        },
+                    );
+                }
+            }
+            net_changes.finish_writes(stripe, |slot_index, document| {
+                let document_id = layout.get_document_id(SlotAddress {
+                    stripe_index: stripe_index as u32,
+                    slot_index,
+                });
+                set_labels(&self.tables, document, document_id);
+            });
+            net_changes
+        };
+        let keyspace = &mut self.keyspace;
+        let stripes = keyspace.stripes.par_iter_mut().enumerate();
+        let net_changes: Vec<_> = stripes.with_max_len(1).map(redo_stripe).collect();
+        (keyspace.node_filters).apply_changes(&keyspace.stripes, &net_changes);
+    }
+}
+
+fn prefetch_changes(stripe: &Stripe, changes: &[(u32, DocumentChange)]) {
+    let documents = stripe.get_documents();
+    let hashes = changes.iter().map(|(stripe_hash, _)| *stripe_hash);
+    crate::keyspace::prefetch_lookups(hashes.map(|stripe_hash| (documents, stripe_hash)));
+}
+
+/// Writes the vectors and link edits of one table. Returns the graph mode afterwards.
+fn redo_table(
+    table: &Table,
+    run: &[Entry],
+    graph_mode: GraphMode,
+) -> Result<GraphMode, VectorError> {
+    let graph = table
+        .graph
+        .load_full()
+        .filter(|_| graph_mode == GraphMode::Shared);
+    write_inserts(run, table.id, |inserts| {
+        table.write_vectors(graph.as_deref(), inserts)
+    })?;
+    if let Some(Err(error)) = graph.map(|graph| edit_graph(run, table, &graph)) {
+        tracing::warn!(table_id = table.id.0, %error, "link edits cannot be redone");
+        return Ok(GraphMode::Stale);
+    }
+    Ok(graph_mode)
+}

@@ -1,0 +1,53 @@
+//! Bounds the replies that all threads of the process are building at one time.
+//!
+//! A finished reply is charged to its connection. Until then only its own size limit would apply,
+//! once for each thread.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use vecgraft_model::CommandError;
+
+/// A reply is charged in multiples of this size, so a small one touches no shared memory.
+const STEP_BYTES: usize = 1 << 20;
+
+static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
+static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Without a call there is no limit.
+pub fn set_reply_budget(byte_count: usize) {
+    LIMIT_BYTES.store(byte_count, Relaxed);
+}
+
+/// The share of one reply, until it is dropped.
+#[derive(Default)]
+pub struct ReplyCharge {
+    charged_bytes: usize,
+}
+
+impl ReplyCharge {
+    /// Fails, and charges nothing more, if the budget has no room for a reply of `byte_count` bytes.
+    #[inline]
+    pub fn grow_to(&mut self, byte_count: usize) -> Result<(), CommandError> {
+        let added_bytes = (byte_count / STEP_BYTES * STEP_BYTES).saturating_sub(self.charged_bytes);
+        if added_bytes == 0 {
+            return Ok(());
+        }
+        let limit_bytes = LIMIT_BYTES.load(Relaxed);
+        let add_charge =
+            |used_bytes| Some(used_bytes + added_bytes).filter(|sum| *sum <= limit_bytes);
+        USED_BYTES.fetch_update(Relaxed, Relaxed, add_charge).map_err(|_| {
+            CommandError::OutOfMemory(format!(
+                "a reply of at least {byte_count} bytes and the others in progress exceed --max-client-memory {limit_bytes}"
+            ))
+        })?;
+        self.charged_bytes += added_bytes;
+        Ok(())
+    }
+}
+
+impl Drop for ReplyCharge {
+    fn drop(&mut self) {
+        if self.charged_bytes > 0 {
+            USED_BYTES.fetch_sub(self.charged_bytes, Relaxed);
+        }
+    }
+}

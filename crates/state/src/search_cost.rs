@@ -1,0 +1,129 @@
+//! The cost model of searches: it chooses between a traversal, a scan of codes and an exact search, and keeps long searches off
+//! the event loops.
+//!
+//! Invariant: a choice of method depends only on the request and on replicated state, never on time
+//! or on the node, so all nodes give the same answer.
+
+use crate::Store;
+use crate::store::State;
+use crate::table::Table;
+use vecgraft_filter::{FilterIndex, find_field_index};
+use vecgraft_graph::SearchQuery;
+use vecgraft_model::{Filter, KnnClause, SearchRequest, VectorAlgorithm};
+
+/// A scan of at most this many nodes skips the codes: re-ranking would read a tenth of the vectors.
+pub const MAX_EXACT_NODE_COUNT: usize = 256;
+/// A distance costs about 30 ns in a traversal, and 10 ns in a scan, whose reads are in order.
+const TRAVERSAL_COST_RATIO: f64 = 3.0;
+/// Each term of a filter adds this fraction to the cost of a traversal, which checks one measured
+/// node in seven against every term. A scan reads the terms' posting lists instead.
+const TERM_COST_FRACTION: f64 = 0.05;
+/// Distances that an unfiltered traversal computes per unit of beam width.
+const DISTANCES_PER_WIDTH: f64 = 25.0;
+/// A filtered traversal is tried if a scan costs more than this many unfiltered ones. Even a narrow
+/// filter may match everything near the query, and a traversal finds out early if it does not.
+const MIN_SCAN_COST_RATIO: f64 = 2.0;
+
+/// Nodes. Insertion into a wider beam is so slow that an exact search replaces it.
+const MAX_BEAM_WIDTH: f64 = 16_384.0;
+/// Tables with at most this many nodes, or this many bytes, are always searched exactly.
+const EXACT_NODE_COUNT: u32 = 1024;
+const EXACT_BYTE_COUNT: f64 = 512.0 * 1024.0;
+/// Costs are in bytes that an exact search reads in the same time. A shorter vector costs this much.
+const MIN_VECTOR_COST: usize = 128;
+/// The cost of a traversal per unit of beam width: a fixed part for its cache misses, and a part per
+/// dimension for the query's rotation and the re-ranking.
+const BEAM_ENTRY_COST: f64 = 4800.0;
+const BEAM_ENTRY_COST_PER_DIMENSION: f64 = 37.5;
+
+/// A search that reads more than about this many bytes should not run on an event loop.
+const EXPENSIVE_BYTE_COUNT: u64 = 8 << 20;
+/// Approximate bytes read and written per returned hit.
+const HIT_BYTES: u64 = 8 << 10;
+/// Approximate bytes read by any search but an unfiltered KNN, per document of the index.
+const DOCUMENT_BYTES: u64 = 512;
+/// The same per term of the filter: the bitmap of one segment.
+const TERM_BYTES: u64 = 32 << 10;
+
+/// Returns the width of the fixed beam that costs about as much as `query`.
+pub fn get_nominal_width(query: &SearchQuery) -> f64 {
+    let width_factor = if query.slack > 0.0 { 2.0 } else { 1.0 };
+    (f64::from(query.effort) * width_factor).max(2.0 * query.result_count as f64)
+}
+
+/// Returns whether a traversal with `beam_width` is preferable to an exact search.
+pub fn is_traversal_useful(table: &Table, live_count: u32, beam_width: f64) -> bool {
+    let vector_cost = table.vectors.get_vector_bytes().max(MIN_VECTOR_COST);
+    let scan_cost = f64::from(live_count) * vector_cost as f64;
+    let dimension = f64::from(table.options.format.dimension);
+    let traversal_cost = beam_width * (BEAM_ENTRY_COST + BEAM_ENTRY_COST_PER_DIMENSION * dimension);
+    table.options.algorithm == VectorAlgorithm::Graph
+        && live_count > EXACT_NODE_COUNT
+        && beam_width <= MAX_BEAM_WIDTH
+        && scan_cost > EXACT_BYTE_COUNT.max(traversal_cost)
+}
+
+/// Returns the distances of a traversal that cost as much as a scan of the codes of `match_count`
+/// nodes, or `None` if a traversal for `query` is not worth trying. Its filter has `term_count` terms.
+pub fn compute_traversal_budget(
+    query: &SearchQuery,
+    match_count: f64,
+    term_count: usize,
+) -> Option<usize> {
+    let cost_ratio = TRAVERSAL_COST_RATIO * (1.0 + TERM_COST_FRACTION * term_count as f64);
+    let max_distance_count = match_count / cost_ratio;
+    let unfiltered_count = get_nominal_width(query) * DISTANCES_PER_WIDTH;
+    (max_distance_count > MIN_SCAN_COST_RATIO * unfiltered_count)
+        .then_some(max_distance_count as usize)
+}
+
+impl Store {
+    /// Returns whether `request` may block or take long enough to delay an event loop.
+    pub fn is_expensive_search(&self, request: &SearchRequest) -> bool {
+        let state = self.state.read();
+        let Ok(index_number) = state.catalog.find_index_number(&request.index_name) else {
+            return false;
+        };
+        let index = &state.catalog.indexes[index_number];
+        let mut tables = (index.table_ids.iter().flatten()).filter_map(|&id| state.find_table(id));
+        if tables.any(|table| !table.vectors.is_resident()) {
+            return true;
+        }
+        let byte_count = if let (Some(knn), Filter::All) = (&request.knn, &request.filter)
+            && !state.has_expired_members(index.id)
+            && let Ok(field_index) = find_field_index(&index.definition, &knn.attribute)
+            && let Some(table) = index.table_ids[field_index].and_then(|id| state.find_table(id))
+        {
+            estimate_knn_bytes(&state, table, knn)
+        } else {
+            let keyspace = &state.keyspace;
+            let node_filters = (index.table_ids.iter().flatten())
+                .filter_map(|&table_id| keyspace.node_filters.find_filter(table_id));
+            let slot_filters =
+                (keyspace.stripes.iter()).filter_map(|stripe| stripe.find_slot_filter(index.id));
+            let term_count = request.filter.count_terms() as u64;
+            let document_count: u64 = node_filters
+                .chain(slot_filters)
+                .map(FilterIndex::get_document_count)
+                .sum();
+            document_count * DOCUMENT_BYTES + term_count * TERM_BYTES
+        };
+        byte_count > EXPENSIVE_BYTE_COUNT
+    }
+}
+
+fn estimate_knn_bytes(state: &State, table: &Table, knn: &KnnClause) -> u64 {
+    let (live_count, model) = (table.count_live_nodes(), state.get_effort_model(table));
+    let traversal = model.plan_traversal(
+        table,
+        live_count,
+        &knn.vector,
+        knn.neighbor_count,
+        Some(knn),
+    );
+    let search_bytes = match traversal {
+        Some(query) => (get_nominal_width(&query) * BEAM_ENTRY_COST) as u64,
+        None => u64::from(live_count) * table.vectors.get_vector_bytes() as u64,
+    };
+    search_bytes + knn.neighbor_count.min(live_count as usize) as u64 * HIT_BYTES
+}

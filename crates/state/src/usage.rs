@@ -1,0 +1,54 @@
+//! The memory and disk space that count toward a node's limits.
+//!
+//! Free slots that are still resident do not count, up to a bound, so that writes can fill them.
+
+use crate::store::{State, Store};
+use crate::table::Table;
+use std::sync::Arc;
+use vecgraft_vectors::WriteFailure;
+
+/// Free slots may take the memory limit divided by this, and `MIN_UNCOUNTED_BYTES`, beyond the
+/// limit. The bound is needed because a write that they admit may not use them.
+const UNCOUNTED_DIVISOR: u64 = 16;
+/// The size of a batch, by which the last admitted one can exceed the limit.
+const MIN_UNCOUNTED_BYTES: u64 = 16 << 20;
+
+impl Store {
+    /// Returns the figure that is compared with the memory limit.
+    pub fn get_used_bytes(&self) -> u64 {
+        let state = self.state.read();
+        state.keyspace.get_memory_bytes() as u64 + count_table_bytes(self, &state)
+    }
+
+    /// Returns the space in vector files that belongs to free slots and was not released.
+    pub fn get_reusable_file_bytes(&self) -> u64 {
+        let state = self.state.read();
+        let count_bytes = |table: &Arc<Table>| {
+            let slot_count = table
+                .count_free_slots()
+                .saturating_sub(table.vectors.get_released_slot_count());
+            u64::from(slot_count) * table.vectors.get_vector_bytes() as u64
+        };
+        state.tables.iter().map(count_bytes).sum()
+    }
+
+    /// Returns why new vectors cannot reach their file. A full buffer is reported first.
+    pub fn get_write_failure(&self) -> Option<WriteFailure> {
+        if !self.options.vector_storage.is_disk() {
+            return None;
+        }
+        (self.state.read().tables.iter())
+            .filter_map(|table| table.vectors.get_write_failure())
+            .max_by_key(|failure| failure.is_buffer_full)
+    }
+}
+
+pub fn count_table_bytes(store: &Store, state: &State) -> u64 {
+    let max_bytes = store.options.memory_limit_bytes / UNCOUNTED_DIVISOR + MIN_UNCOUNTED_BYTES;
+    let reusable_bytes: u64 = state
+        .tables
+        .iter()
+        .map(|table| table.get_reusable_bytes())
+        .sum();
+    (state.get_table_bytes()).saturating_sub(reusable_bytes.min(max_bytes))
+}

@@ -1,0 +1,131 @@
+//! Expired keys that are hidden but still stored.
+
+use crate::ExecuteReads;
+use crate::tests::fixture::*;
+use vecgraft_model::*;
+use vecgraft_search::PinnedSource;
+
+const KEY_COUNT: usize = 60;
+const LIVE_KEY_COUNT: u64 = 10;
+const TIME_TO_LIVE_MS: u64 = 1000;
+
+fn expire_key(key: &str, delay_ms: u64) -> WriteCommand {
+    WriteCommand::Expire {
+        key: to_bytes(key),
+        time: ExpiryTime::RelativeMs(delay_ms as i64),
+        conditions: ExpiryConditions::default(),
+    }
+}
+
+/// The keys from `p:10` on are due, but no batch has run since.
+fn create_primary_with_due_keys() -> Primary {
+    let mut primary = Primary::new(3);
+    primary.write_all([create_index("i", "p:"), create_index("ones", "p:1")]);
+    primary.write_all((0..KEY_COUNT).map(set_point));
+    let numbers = LIVE_KEY_COUNT as usize..KEY_COUNT;
+    primary.write_all(numbers.map(|number| expire_key(&format!("p:{number}"), TIME_TO_LIVE_MS)));
+    primary.finish_background_work();
+    primary.restart_planner(SMALL_LIMITS);
+    primary.now_unix_ms += TIME_TO_LIVE_MS;
+    primary
+}
+
+fn create_search(neighbor_count: Option<usize>) -> ReadCommand {
+    let create_clause = |neighbor_count| KnnClause {
+        attribute: "v".into(),
+        neighbor_count,
+        vector: encode_vector(&[30.0, 1.0]),
+        score_field: None,
+        ef_runtime: None,
+        epsilon: 0.0,
+    };
+    ReadCommand::Search(Box::new(SearchRequest {
+        index_name: "i".into(),
+        filter: Filter::All,
+        knn: neighbor_count.map(create_clause),
+        projection: Projection::AllFields,
+        sort_order: None,
+        offset: 0,
+        limit: KEY_COUNT,
+    }))
+}
+
+fn list_hit_keys(reply: &Reply) -> Vec<&[u8]> {
+    let Reply::Search(response) = reply else {
+        panic!("expected a search response, got {reply:?}");
+    };
+    Vec::from_iter((0..response.get_hit_count()).map(|index| response.get_key(index)))
+}
+
+#[test]
+fn count_only_live_keys_in_the_batch_that_hides_the_others() {
+    let mut primary = create_primary_with_due_keys();
+    let count_keys = DataCommand::Read(ReadCommand::DatabaseSize);
+    let transaction = vec![
+        count_keys.clone(),
+        DataCommand::Write(set_field("p:20", "n", "1")),
+        count_keys.clone(),
+        DataCommand::Write(drop_index("ones", true)),
+        count_keys,
+    ];
+    let replies = primary.run_batch(&[transaction], &[]).remove(0).replies;
+    let counts = [0, 2, 4].map(|index| replies[index].clone());
+    assert_eq!(counts, [10, 11, 10].map(Reply::Integer));
+    assert_eq!(get_field(&primary.store, "p:20", "v"), Reply::Nil);
+    while primary
+        .planner
+        .has_pending_work(&primary.store, primary.now_unix_ms)
+    {
+        assert_eq!(primary.store.get_key_count(), 10);
+        assert_eq!(get_index_info(&primary.store, "i").document_count, 10);
+        primary.run_batch(&[], &[]);
+    }
+    assert!(!primary.store.state.read().catalog.has_expired_documents());
+    check_derived_state(&primary.store);
+}
+
+#[test]
+fn answer_at_the_pinned_position_while_keys_are_hidden_and_deleted() {
+    let commands = [
+        create_search(Some(3)),
+        create_search(None),
+        ReadCommand::HashGetAll { key: "p:30".into() },
+    ];
+    for (batch_count, nearest_key, hit_count) in [(0, "p:30", KEY_COUNT), (1, "p:9", 10)] {
+        for later_batch_count in [1, 5, 2 * KEY_COUNT] {
+            let mut primary = create_primary_with_due_keys();
+            (0..batch_count).for_each(|_| _ = primary.run_batch(&[], &[]));
+            let follower = create_store(7);
+            follower.redo(&primary.log).unwrap();
+            let expected = primary.store.read(&commands);
+            assert_eq!(
+                list_hit_keys(&expected.replies[0])[0],
+                nearest_key.as_bytes()
+            );
+            assert_eq!(list_hit_keys(&expected.replies[1]).len(), hit_count);
+            let source = PinnedSource::pin_position(&follower, &commands).unwrap();
+            (0..later_batch_count).for_each(|_| _ = primary.run_batch(&[], &[]));
+            primary.feed_follower(&follower);
+            assert_eq!(source.execute_commands(&commands).unwrap(), expected);
+        }
+    }
+}
+
+#[test]
+fn neither_revive_nor_lose_a_key_when_the_clock_steps_back() {
+    let mut primary = create_primary_with_due_keys();
+    primary.run_batch(&[], &[]);
+    primary.now_unix_ms -= 60_000;
+    primary.write_one(expire_key("p:1", 10));
+    assert_eq!(primary.store.get_key_count(), LIVE_KEY_COUNT);
+    primary.finish_background_work();
+    assert_eq!(primary.store.get_key_count(), LIVE_KEY_COUNT);
+    // Once the hidden keys are deleted, the earlier clock no longer delays an expiry.
+    primary.write_one(expire_key("p:2", 10));
+    primary.now_unix_ms += 10;
+    primary.finish_background_work();
+    assert_eq!(primary.store.get_key_count(), LIVE_KEY_COUNT - 1);
+    primary.now_unix_ms += 60_000;
+    primary.finish_background_work();
+    assert_eq!(primary.store.get_key_count(), LIVE_KEY_COUNT - 2);
+}
