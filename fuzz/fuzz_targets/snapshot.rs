@@ -47,7 +47,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         return;
     };
     if let Err(Damage::Graph(_)) = store.verify() {
-        store.rebuild_graphs(|_, _| {});
+        store.rebuild_graphs();
     }
     if store.verify().is_ok() {
         let replies = read_everything(&store);
