@@ -1,5 +1,6 @@
 //! A group of threads that generate load or observe nodes until they are stopped.
 
+use crate::client::load::GeneratorLoad;
 use crate::client::resp::get_error_prefix;
 use crate::history::EventBuffer;
 use crate::summary::{Latencies, wait_with_progress};
@@ -44,6 +45,7 @@ pub struct TaskOutput {
     pub latencies: Latencies,
     /// By the first word of the message.
     pub errors: BTreeMap<String, ErrorCount>,
+    pub generator: GeneratorLoad,
 }
 
 impl TaskOutput {
@@ -62,6 +64,7 @@ impl TaskOutput {
     pub fn merge_from(&mut self, other: Self) {
         self.events.append_buffer(other.events);
         self.latencies.merge_from(&other.latencies);
+        self.generator.merge_from(&other.generator);
         for error in other.errors.values() {
             self.count_errors(&error.first_message, error.count);
         }

@@ -5,6 +5,7 @@
 //! late to send is counted as an error rather than silently omitted.
 
 use super::Cluster;
+use super::load::read_thread_cpu_time;
 use super::resp::{Reply, ReplyBuffer};
 use crate::history::{Event, EventKind, get_time_us};
 use crate::task::{Task, TaskControl, TaskOutput};
@@ -15,7 +16,7 @@ use std::io::{ErrorKind, Write};
 use std::net::TcpStream;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const MAX_WAIT_US: u64 = 5_000;
 const RECONNECT_DELAY: Duration = Duration::from_millis(2);
@@ -88,6 +89,7 @@ pub fn start_clients(
                 channels: Vec::new(),
                 next_channel_index: 0,
                 next_scheduled_us: start_us + index as f64 * phase_us,
+                last_blocked_us: 0,
                 is_finished: false,
                 output: TaskOutput::default(),
             };
@@ -120,6 +122,8 @@ struct Driver<'a, C: Client> {
     channels: Vec<Channel<C::Request>>,
     next_channel_index: usize,
     next_scheduled_us: f64,
+    /// The last time at which no connection could take a request.
+    last_blocked_us: u64,
     is_finished: bool,
     output: TaskOutput,
 }
@@ -128,6 +132,11 @@ impl<C: Client> Driver<'_, C> {
     fn run_until_drained(mut self) -> TaskOutput {
         // The default slack would add 50 µs to each latency measured from a scheduled time.
         let _ = nix::sys::prctl::set_timerslack(1);
+        // The schedule begins once the connections are open.
+        let (start, start_cpu_time) = (Instant::now(), read_thread_cpu_time());
+        if self.connect_channels() {
+            self.next_scheduled_us += start.elapsed().as_micros() as f64;
+        }
         loop {
             self.is_finished |= self.control.is_stopping();
             if self.is_finished
@@ -136,14 +145,20 @@ impl<C: Client> Driver<'_, C> {
                     .iter()
                     .all(|channel| channel.pending_requests.is_empty())
             {
+                self.output.generator.max_thread_cpu_share =
+                    (read_thread_cpu_time() - start_cpu_time).div_duration_f64(start.elapsed());
                 return self.output;
             }
             let mut wait_us = MAX_WAIT_US;
             if !self.is_finished && self.connect_channels() {
                 wait_us = wait_us.min(self.encode_due_requests());
             }
+            let is_blocked = self.find_channel_with_room().is_none();
             if let Err(error) = self.exchange_bytes(wait_us) {
                 self.close_channels(&format!("{error:#}"));
+            }
+            if is_blocked {
+                self.last_blocked_us = get_time_us();
             }
         }
     }
@@ -184,6 +199,17 @@ impl<C: Client> Driver<'_, C> {
         true
     }
 
+    /// Returns the next idle channel, or else the one with the fewest requests in flight.
+    fn find_channel_with_room(&self) -> Option<usize> {
+        let channel_count = self.channels.len();
+        let indexes =
+            (0..channel_count).map(|step| (self.next_channel_index + step) % channel_count);
+        let get_depth = |index: &usize| self.channels[*index].pending_requests.len();
+        let idle_index = indexes.clone().find(|index| get_depth(index) == 0);
+        (idle_index.or_else(|| indexes.min_by_key(get_depth)))
+            .filter(|index| get_depth(index) < self.options.pipeline_depth)
+    }
+
     /// Returns the time until the next request can be sent, if no reply arrives first.
     fn encode_due_requests(&mut self) -> u64 {
         let now_us = get_time_us();
@@ -204,13 +230,7 @@ impl<C: Client> Driver<'_, C> {
             if scheduled_us > now_us {
                 return scheduled_us - now_us;
             }
-            let channel_count = self.channels.len();
-            let mut indexes =
-                (0..channel_count).map(|step| (self.next_channel_index + step) % channel_count);
-            let has_room = |index: &usize| {
-                self.channels[*index].pending_requests.len() < self.options.pipeline_depth
-            };
-            let Some(index) = indexes.find(has_room) else {
+            let Some(index) = self.find_channel_with_room() else {
                 return MAX_WAIT_US;
             };
             let channel = &mut self.channels[index];
@@ -228,6 +248,12 @@ impl<C: Client> Driver<'_, C> {
                 scheduled_us,
                 sent_us: now_us,
             });
+            if interval_us.is_some() {
+                let generator = &mut self.output.generator;
+                let due_us = scheduled_us.max(self.last_blocked_us);
+                generator.send_delay.record_us(get_time_us() - due_us);
+                generator.blocked_request_count += u64::from(due_us > scheduled_us);
+            }
             self.next_channel_index = index + 1;
             self.next_scheduled_us += interval_us.unwrap_or(0.0);
         }

@@ -2,6 +2,7 @@
 
 mod connection;
 pub mod driver;
+pub mod load;
 pub mod resp;
 
 pub use connection::{Connection, Info};

@@ -20,9 +20,12 @@ const NODE: usize = 0;
 pub struct SearchCommandOptions {
     #[command(flatten)]
     connection: ConnectionOptions,
-    /// Connections to the first address, each with one request in flight
-    #[arg(long = "connections", default_value = "64", value_parser = crate::parse_positive_count)]
-    connection_count: usize,
+    /// Connections to the first address [default: 256, or 16 to 256 according to --rate]
+    #[arg(long = "connections", value_parser = crate::parse_positive_count)]
+    connection_count: Option<usize>,
+    /// Requests in flight on each connection, at most [default: 1, or one second's with --rate]
+    #[arg(long = "pipeline", value_parser = crate::parse_positive_count)]
+    pipeline_depth: Option<usize>,
     /// Searches per second, with latency counted from the scheduled time [default: a closed loop]
     #[arg(long, value_parser = crate::parse_rate)]
     rate: Option<f64>,
@@ -136,7 +139,8 @@ fn measure_under_writes(
     let start_writers =
         |rate| recording.start_writers(WriteMix::Standard, Pacing::for_writes(Some(rate)));
     let writers = options.write_rate.map(start_writers);
-    let pacing = Pacing::for_searches(options.connection_count, options.rate);
+    let mut pacing = Pacing::for_unthrottled_searches(options.connection_count, options.rate);
+    pacing.pipeline_depth = options.pipeline_depth.unwrap_or(pacing.pipeline_depth);
     let mut measurement = measure_searches(
         &mut recording,
         NODE,
@@ -146,6 +150,8 @@ fn measure_under_writes(
         options.recall_query_count,
     )?;
     let write_output = recording.collect_tasks(writers);
+    measurement.generator.warn_if_limit("searches");
+    write_output.generator.warn_if_limit("writes");
     let check_options = CheckOptions {
         recall_sample_count: options.recall_query_count as usize,
         enforces_recall: false,
@@ -162,6 +168,7 @@ fn measure_under_writes(
     summary["violations"] = serde_json::to_value(&report.violations)?;
     if options.write_rate.is_some() {
         summary["write_latency"] = serde_json::to_value(write_output.latencies)?;
+        summary["write_generator"] = serde_json::to_value(write_output.generator)?;
         summary["write_errors"] = serde_json::to_value(write_output.errors)?;
     }
     print_summary(&summary);

@@ -3,6 +3,7 @@
 //! A `truth` holds the exact neighbors of the first queries, and is valid until the next write.
 
 use crate::check::recall::compute_recall;
+use crate::client::load::GeneratorLoad;
 use crate::dataset::truth::{Neighbor, create_probes, find_exact_neighbors, list_versions};
 use crate::history::{Event, EventKind};
 use crate::summary::Latencies;
@@ -27,6 +28,7 @@ pub struct SearchMeasurement {
     pub recall: Option<f64>,
     pub latency: Latencies,
     pub errors: BTreeMap<String, ErrorCount>,
+    pub generator: GeneratorLoad,
 }
 
 /// Records the answer of `node` to each of the first `recall_query_count` queries, then times its
@@ -61,6 +63,7 @@ pub fn measure_searches(
         recall: None,
         latency: output.latencies,
         errors: output.errors,
+        generator: output.generator,
     })
 }
 

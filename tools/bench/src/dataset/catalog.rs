@@ -31,6 +31,9 @@ pub enum Stream {
     Documents,
     Queries,
     Prices,
+    Brands,
+    /// Indexed by a request's sequence number.
+    Traffic,
 }
 
 pub fn hash_row(seed: u64, stream: Stream, row: u32) -> u64 {
@@ -166,7 +169,7 @@ pub fn add_noise(vector: &mut [f32], noise_norm: f32, rng: &mut Xoshiro256PlusPl
     }
 }
 
-fn normalize_vector(vector: &mut [f32]) {
+pub fn normalize_vector(vector: &mut [f32]) {
     let scale = compute_dot_product(vector, vector).sqrt().recip();
     vector.iter_mut().for_each(|element| *element *= scale);
 }

@@ -6,7 +6,9 @@ pub mod files;
 pub mod filter;
 mod matrix;
 mod taxonomy;
+mod text;
 pub mod truth;
+mod words;
 
 pub use catalog::{NUMERIC_LIMIT, find_category};
 
@@ -20,9 +22,21 @@ use rand::rngs::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use taxonomy::TaxonomyTree;
+use text::Text;
+use words::{compute_zipf_rank, draw_words, format_title};
 
 /// Length of the noise that turns a file's row into a new vector, relative to the row's length.
 const FILE_NOISE_NORM: f32 = 0.2;
+const BRAND_COUNT: u32 = 10_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Distribution {
+    /// Low-rank vectors; queries are like documents and equally frequent
+    #[default]
+    Catalog,
+    /// Like sentence embeddings; queries are unlike documents and have Zipf frequencies
+    Text,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Metric {
@@ -60,7 +74,10 @@ pub struct DatasetSpec {
     /// Number of documents to load; with --base-file, at most the rows of the file
     #[arg(long = "rows", default_value = "1m", value_parser = crate::parse_count)]
     pub row_count: u32,
-    /// Vector dimension of the generated `catalog` distribution
+    /// Distribution of the generated vectors
+    #[arg(long, value_enum, default_value_t, conflicts_with = "base_file")]
+    pub distribution: Distribution,
+    /// Dimension of the generated vectors
     #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u32).range(1..=4096))]
     pub dimension: u32,
     /// Selects the distribution and its samples
@@ -68,7 +85,7 @@ pub struct DatasetSpec {
     pub seed: u64,
     #[arg(long, value_enum, default_value_t)]
     pub metric: Metric,
-    /// Adds the fields `cat` (TAG), `price` and `taxonomy` (NUMERIC), which filters need;
+    /// Adds the fields `cat` and `brand` (TAG), `price` and `taxonomy` (NUMERIC), and `title` (TEXT);
     /// with --base-file, `cat` and `taxonomy` follow a clustering of its vectors
     #[arg(long = "fields")]
     pub has_fields: bool,
@@ -88,6 +105,7 @@ impl DatasetSpec {
     pub fn create_catalog(row_count: u32, dimension: u32) -> Self {
         Self {
             row_count,
+            distribution: Distribution::Catalog,
             dimension,
             seed: 1,
             metric: Metric::L2,
@@ -101,6 +119,7 @@ impl DatasetSpec {
 
 enum VectorSource {
     Catalog(Catalog),
+    Text(Text),
     File(MatrixFile),
 }
 
@@ -156,7 +175,14 @@ impl Dataset {
                 spec.dimension = file.column_count as u32;
                 VectorSource::File(file)
             }
-            None => VectorSource::Catalog(Catalog::new(spec.dimension as usize, spec.seed)),
+            None => match spec.distribution {
+                Distribution::Catalog => {
+                    VectorSource::Catalog(Catalog::new(spec.dimension as usize, spec.seed))
+                }
+                Distribution::Text => {
+                    VectorSource::Text(Text::new(spec.dimension as usize, spec.seed))
+                }
+            },
         };
         let file_taxonomies = match (&source, &spec.query_file) {
             (VectorSource::File(base_file), Some(path)) if spec.has_fields => {
@@ -183,9 +209,12 @@ impl Dataset {
     /// Sets `output` to the vectors of `rows`. Panics if the base file became unreadable.
     pub fn fill_vectors(&self, rows: &[u32], output: &mut Vec<f32>) {
         output.clear();
+        let get_drift_angle = |row| self.get_drift_angle(row);
         match &self.source {
+            VectorSource::Text(text) => {
+                text.append_vectors(Stream::Documents, rows, get_drift_angle, output);
+            }
             VectorSource::Catalog(catalog) => {
-                let get_drift_angle = |row| self.get_drift_angle(row);
                 catalog.append_vectors(Stream::Documents, rows, get_drift_angle, output);
             }
             VectorSource::File(file) => {
@@ -219,6 +248,36 @@ impl Dataset {
         draw_numeric(self.spec.seed, Stream::Prices, row)
     }
 
+    /// Returns a Zipf-distributed number that is independent of the vector.
+    pub fn get_brand(&self, row: u32) -> u32 {
+        self.draw_zipf_rank(Stream::Brands, row, BRAND_COUNT)
+    }
+
+    pub fn create_title(&self, row: u32) -> String {
+        let category = find_category(self.get_taxonomy(row));
+        format_title(&draw_words(
+            self.spec.seed,
+            Stream::Documents,
+            row,
+            category,
+        ))
+    }
+
+    /// Returns the index of the query that request `request_index` of an endless series sends.
+    pub fn select_query(&self, request_index: u64, query_count: u32) -> u32 {
+        match self.spec.distribution {
+            Distribution::Catalog => (request_index % u64::from(query_count)) as u32,
+            Distribution::Text => {
+                self.draw_zipf_rank(Stream::Traffic, request_index as u32, query_count)
+            }
+        }
+    }
+
+    fn draw_zipf_rank(&self, stream: Stream, index: u32, rank_count: u32) -> u32 {
+        let uniform = hash_row(self.spec.seed, stream, index) as f64 / u64::MAX as f64;
+        compute_zipf_rank(uniform, rank_count)
+    }
+
     /// Returns up to `query_count` queries, from the distribution as it has drifted at `drift_row`.
     pub fn create_queries(&self, query_count: u32, drift_row: u32) -> Result<Queries> {
         let dimension = self.get_dimension();
@@ -226,10 +285,18 @@ impl Dataset {
         if let Some(path) = &self.spec.query_file {
             let file = open_query_file(path, dimension)?;
             file.append_rows(0, query_count.min(file.row_count) as usize, &mut elements)?;
-        } else if let VectorSource::Catalog(catalog) = &self.source {
+        } else {
             let rows: Vec<u32> = (0..query_count).collect();
             let drift_angle = self.get_drift_angle(drift_row);
-            catalog.append_vectors(Stream::Queries, &rows, |_| drift_angle, &mut elements);
+            match &self.source {
+                VectorSource::Catalog(catalog) => {
+                    catalog.append_vectors(Stream::Queries, &rows, |_| drift_angle, &mut elements);
+                }
+                VectorSource::Text(text) => {
+                    text.append_vectors(Stream::Queries, &rows, |_| drift_angle, &mut elements);
+                }
+                VectorSource::File(_) => {}
+            }
         }
         Ok(Queries {
             dimension,

@@ -33,6 +33,11 @@ use writer::Writer;
 /// Distinct queries in a recording, unless a file has fewer.
 const QUERY_COUNT: u32 = 20_000;
 const WRITE_PIPELINE_DEPTH: usize = 2048;
+/// At a fixed rate, searches queue behind one another on a connection only above 6 ms of latency.
+const SEARCHES_PER_SECOND_PER_CONNECTION: f64 = 160.0;
+/// Connection counts are multiples of this, so that several threads can share them equally.
+const CONNECTION_COUNT_STEP: usize = 16;
+const MAX_SEARCH_CONNECTION_COUNT: usize = 256;
 
 /// What the clients of one recording share.
 pub struct SharedState {
@@ -75,6 +80,27 @@ impl Pacing {
         Self {
             connection_count,
             pipeline_depth: 1,
+            requests_per_second: searches_per_second,
+        }
+    }
+
+    /// Returns the pacing of a measurement that the number of requests in flight must not limit.
+    /// At a fixed rate, the pipelines hold one second of searches.
+    pub fn for_unthrottled_searches(
+        connection_count: Option<usize>,
+        searches_per_second: Option<f64>,
+    ) -> Self {
+        let count_for_rate = |rate: f64| {
+            ((rate / SEARCHES_PER_SECOND_PER_CONNECTION).ceil() as usize)
+                .min(MAX_SEARCH_CONNECTION_COUNT)
+                .next_multiple_of(CONNECTION_COUNT_STEP)
+        };
+        let connection_count = (connection_count.or(searches_per_second.map(count_for_rate)))
+            .unwrap_or(MAX_SEARCH_CONNECTION_COUNT);
+        Self {
+            connection_count,
+            pipeline_depth: searches_per_second
+                .map_or(1, |rate| (rate / connection_count as f64).ceil() as usize),
             requests_per_second: searches_per_second,
         }
     }
@@ -173,7 +199,7 @@ impl Recording {
         start_clients(&self.cluster, options, writers.collect())
     }
 
-    /// Starts searchers that cycle through the queries, or send the first `query_limit` once.
+    /// Starts searchers that repeat the queries, or send the first `query_limit` once.
     pub fn start_searchers(
         &self,
         node: usize,
@@ -195,8 +221,8 @@ impl Recording {
             let [first_index, end] =
                 [thread_index, thread_index + 1].map(|index| query_count * index / thread_count);
             let order = match (query_limit, pacing.requests_per_second) {
-                (Some(_), _) => QueryOrder::Sequence(first_index..end),
-                (None, None) => QueryOrder::Sequence(first_index..u64::MAX),
+                (Some(_), _) => QueryOrder::Once(first_index..end),
+                (None, None) => QueryOrder::Endless(first_index..),
                 (None, Some(rate)) => QueryOrder::Clock {
                     first_index,
                     searches_per_second: rate / thread_count as f64,

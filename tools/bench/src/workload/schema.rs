@@ -6,6 +6,7 @@ use crate::dataset::filter::Filter;
 use crate::dataset::{Dataset, DatasetSpec, find_category};
 use crate::history::{ABSENT, Content, Document};
 use anyhow::{Context, Result, bail, ensure};
+use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const INDEX_NAME: &str = "products";
@@ -15,7 +16,17 @@ const SPEC_KEY: &str = "bench:dataset";
 
 /// The fields of a `Content`, in the order that `parse_content` takes. The first two are those of
 /// a `Document`.
-pub const CONTENT_FIELDS: [&[u8]; 5] = [b"row", b"price", b"v", b"cat", b"taxonomy"];
+pub const CONTENT_FIELDS: [&[u8]; 7] = [
+    b"row",
+    b"price",
+    b"v",
+    b"cat",
+    b"taxonomy",
+    b"brand",
+    b"title",
+];
+/// The fields that `format_row_fields` returns.
+const ROW_FIELDS: &[&[u8]] = CONTENT_FIELDS.split_at(3).1;
 
 pub fn format_key(key: u32) -> String {
     format!("{KEY_PREFIX}{key}")
@@ -42,7 +53,7 @@ pub fn create_index(
         "FT.CREATE {INDEX_NAME} ON HASH PREFIX 1 {KEY_PREFIX} SCHEMA v VECTOR HNSW {attribute_count} {attributes}"
     );
     if spec.has_fields {
-        command.push_str(" cat TAG price NUMERIC taxonomy NUMERIC");
+        command.push_str(" cat TAG price NUMERIC taxonomy NUMERIC brand TAG title TEXT");
     }
     connection
         .call_command(&Vec::from_iter(command.split(' ')))
@@ -59,7 +70,11 @@ pub fn store_spec(connection: &mut Connection, spec: &DatasetSpec) -> Result<()>
 pub fn fetch_spec(connection: &mut Connection) -> Result<Option<DatasetSpec>> {
     match connection.call_command(&["HGET", SPEC_KEY, "spec"])? {
         Reply::Nil => Ok(None),
-        reply => Ok(Some(serde_json::from_slice(reply.get_bytes()?)?)),
+        reply => serde_json::from_slice(reply.get_bytes()?).with_context(|| {
+            format!(
+                "{SPEC_KEY} is from another version: run `vecgraft bench load` on an empty server"
+            )
+        }),
     }
 }
 
@@ -156,58 +171,52 @@ pub fn encode_put(
     if !dataset.spec.has_fields {
         return encode_command(output, &arguments);
     }
-    let (category, taxonomy) = format_row_fields(dataset, row);
+    let values = format_row_fields(dataset, row);
     let price = dataset.get_price(row).to_string();
-    arguments.extend([
-        b"cat",
-        category.as_bytes(),
-        b"taxonomy",
-        taxonomy.as_bytes(),
-        b"price",
-        price.as_bytes(),
-    ]);
+    for (name, value) in ROW_FIELDS.iter().zip(&values) {
+        arguments.extend([name, value.as_bytes()]);
+    }
+    arguments.extend([b"price", price.as_bytes()]);
     encode_command(output, &arguments);
 }
 
-/// Returns the values of `cat` and `taxonomy`.
-fn format_row_fields(dataset: &Dataset, row: u32) -> (String, String) {
+/// Returns the values of the fields that are written only together with the vector.
+fn format_row_fields(dataset: &Dataset, row: u32) -> [String; ROW_FIELDS.len()] {
     let taxonomy = dataset.get_taxonomy(row);
-    (
+    [
         format!("c{}", find_category(taxonomy)),
         taxonomy.to_string(),
-    )
+        format!("b{}", dataset.get_brand(row)),
+        dataset.create_title(row),
+    ]
 }
 
-fn hash_fields(values: [&[u8]; 3]) -> u32 {
-    values
-        .iter()
-        .fold(0, |hash, value| xxh3_64_with_seed(value, hash)) as u32
+fn hash_fields<'a>(values: impl Iterator<Item = &'a [u8]>) -> u32 {
+    values.fold(0, |hash, value| xxh3_64_with_seed(value, hash)) as u32
 }
 
 /// Returns the `Content::row_hash` of an intact document. `vector` is empty for `ABSENT`.
 pub fn compute_row_hash(dataset: &Dataset, row: u32, vector: &[f32]) -> u32 {
     let has_fields = dataset.spec.has_fields && row != ABSENT;
-    let (category, taxonomy) = if has_fields {
+    let values = if has_fields {
         format_row_fields(dataset, row)
     } else {
         Default::default()
     };
-    hash_fields([
-        bytemuck::cast_slice(vector),
-        category.as_bytes(),
-        taxonomy.as_bytes(),
-    ])
+    hash_fields(
+        std::iter::once(bytemuck::cast_slice(vector)).chain(values.iter().map(String::as_bytes)),
+    )
 }
 
 /// Takes the values of `CONTENT_FIELDS`.
-pub fn parse_content(values: [Option<&[u8]>; 5]) -> Result<Content> {
-    let [row, price, vector, category, taxonomy] = values;
+pub fn parse_content(values: [Option<&[u8]>; CONTENT_FIELDS.len()]) -> Result<Content> {
+    let [row, price, hashed_values @ ..] = values;
     Ok(Content {
         document: Document {
             row: row.map_or(Ok(ABSENT), parse_number)?,
             price: price.map_or(Ok(ABSENT), parse_number)?,
         },
-        row_hash: hash_fields([vector, category, taxonomy].map(Option::unwrap_or_default)),
+        row_hash: hash_fields(hashed_values.into_iter().map(Option::unwrap_or_default)),
     })
 }
 
@@ -233,7 +242,7 @@ pub fn parse_read(reply: &Reply, field_count: usize) -> Result<(u64, Content)> {
         elements.len() == field_count,
         "expected {field_count} values, got {elements:?}"
     );
-    let mut values = [None; 5];
+    let mut values = [None; CONTENT_FIELDS.len()];
     for (value, element) in values.iter_mut().zip(elements) {
         *value = match element {
             Reply::Nil => None,
@@ -248,23 +257,22 @@ pub fn parse_read(reply: &Reply, field_count: usize) -> Result<(u64, Content)> {
 /// links, its key and the values of its other fields.
 pub fn compute_raw_bytes(dataset: &Dataset, documents: &[Document]) -> usize {
     let count_digits = |number: u32| number.checked_ilog10().unwrap_or(0) as usize + 1;
-    let compute_document_bytes = |(key, document): (u32, &Document)| {
+    let compute_document_bytes = |(key, document): (usize, &Document)| {
         let mut byte_count = 4 * dataset.get_dimension()
             + 128
             + KEY_PREFIX.len()
-            + count_digits(key)
+            + count_digits(key as u32)
             + count_digits(document.row);
         if dataset.spec.has_fields {
-            let taxonomy = dataset.get_taxonomy(document.row);
-            byte_count += 1
-                + count_digits(find_category(taxonomy).into())
-                + count_digits(taxonomy)
-                + count_digits(document.price);
+            let values = format_row_fields(dataset, document.row);
+            byte_count +=
+                values.iter().map(String::len).sum::<usize>() + count_digits(document.price);
         }
         byte_count
     };
-    (0..)
-        .zip(documents)
+    documents
+        .par_iter()
+        .enumerate()
         .filter(|(_, document)| document.row != ABSENT)
         .map(compute_document_bytes)
         .sum()

@@ -9,7 +9,7 @@ use crate::history::{EventKind, Hit, Search};
 use anyhow::{Context, Result, bail, ensure};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use std::ops::Range;
+use std::ops::{Range, RangeFrom};
 use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug)]
@@ -40,9 +40,10 @@ impl Default for SearchOptions {
     }
 }
 
-/// The order of a searcher's query indexes, which are taken modulo the number of queries.
+/// A searcher's request indexes. Except in `Once`, `Dataset::select_query` maps them to queries.
 pub enum QueryOrder {
-    Sequence(Range<u64>),
+    Once(Range<u64>),
+    Endless(RangeFrom<u64>),
     /// The index follows the scheduled time, so that searchers of equal rate send the same query
     /// at the same time, whenever they started. Their nodes' recalls are compared query by query.
     Clock {
@@ -62,9 +63,10 @@ pub struct Searcher {
 
 impl Searcher {
     pub fn new(shared: Arc<SharedState>, options: SearchOptions, order: QueryOrder) -> Self {
-        let (QueryOrder::Sequence(Range {
+        let (QueryOrder::Once(Range {
             start: first_index, ..
         })
+        | QueryOrder::Endless(RangeFrom { start: first_index })
         | QueryOrder::Clock { first_index, .. }) = order;
         let effort = options
             .ef_runtime
@@ -150,14 +152,17 @@ impl Client for Searcher {
         output: &mut Vec<u8>,
     ) -> Option<(Self::Request, usize)> {
         let queries = &self.shared.queries;
-        let index = match &mut self.order {
-            QueryOrder::Sequence(sequence) => sequence.next()?,
+        let select_query = |index| self.shared.dataset.select_query(index, queries.get_count());
+        let query_index = match &mut self.order {
+            QueryOrder::Once(indexes) => (indexes.next()? % u64::from(queries.get_count())) as u32,
+            QueryOrder::Endless(indexes) => select_query(indexes.next()?),
             QueryOrder::Clock {
                 first_index,
                 searches_per_second,
-            } => *first_index + (scheduled_us as f64 / 1e6 * *searches_per_second) as u64,
+            } => select_query(
+                *first_index + (scheduled_us as f64 / 1e6 * *searches_per_second) as u64,
+            ),
         };
-        let query_index = (index % u64::from(queries.get_count())) as u32;
         let filter = self
             .shared
             .dataset

@@ -1,33 +1,34 @@
 //! `bench time-to-serve`: adds replicas to a cluster under load, and times them against a raw copy.
 
 mod options;
+mod replicas;
 mod results;
+mod vector_transfer;
 
 pub use options::{ShardPair, TimeToServeOptions};
 pub use results::{ReplicaResult, TrialResult};
 
 use crate::check::{CheckOptions, check_history};
 use crate::dataset::Dataset;
-use crate::history::{Event, EventKind, get_time_us};
+use crate::history::get_time_us;
 use crate::process::{LocalCluster, NodeConfig, Placement, Signal, remove_directory};
 use crate::raw_copy::measure_raw_copy;
-use crate::summary::{create_progress_bar, print_summary, wait_with_progress};
-use crate::task::Task;
+use crate::summary::{print_summary, wait_with_progress};
 use crate::warm_memory::WarmMemory;
 use crate::workload::loader::load_dataset;
 use crate::workload::monitor::start_monitors;
 use crate::workload::{Pacing, Recording, SearchOptions, WriteMix, schema};
 use anyhow::{Result, ensure};
-use results::{Phases, ResourceUse};
+use replicas::{FREE_AHEAD_BYTES, start_replicas, wait_for_replicas, wait_for_vectors};
+use results::{Generators, Phases, ResourceUse};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use vector_transfer::TransferMonitor;
 
-/// Searches per second that look for a replica's first answer.
-const PROBE_RATE: f64 = 500.0;
-/// By then a replica has its manifest.
-const PAUSE_DELAY: Duration = Duration::from_millis(300);
-/// Warm memory is freed this far ahead of what the replicas have taken.
-const FREE_AHEAD_BYTES: usize = 1 << 30;
+/// The least part of the hold period in which the replicas have all vectors.
+const MIN_COMPLETE_DURATION: Duration = Duration::from_secs(10);
+/// Closed-loop connections to each of several replicas, which bounds the file descriptors.
+const SHARED_CONNECTION_COUNT: usize = 64;
 const DIGEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn run_time_to_serve(options: TimeToServeOptions) -> Result<()> {
@@ -131,15 +132,14 @@ fn run_trial(
     remove_replica_directories(local)?;
     let node_bytes = local.get_process(primary)?.read_resident_bytes()? as usize;
     let mut replica_memory = WarmMemory::touch_bytes(node_bytes * options.replica_count)?;
-    let search_pacing = Pacing::for_searches(16, Some(options.search_rate));
+    let search_pacing = Pacing::for_unthrottled_searches(None, Some(options.search_rate));
     let writers = recording.start_writers(
         WriteMix::Standard,
         Pacing::for_writes(Some(options.write_rate)),
     );
-    let mut tasks = vec![
-        recording.start_searchers(primary, SearchOptions::default(), search_pacing, None),
-        start_monitors(&cluster, 0..local.get_node_count()),
-    ];
+    let mut searchers =
+        vec![recording.start_searchers(primary, SearchOptions::default(), search_pacing, None)];
+    let mut observers = vec![start_monitors(&cluster, 0..local.get_node_count())];
     let baseline_start_us = get_time_us() + options.baseline_duration.as_micros() as u64 / 5;
     wait_with_progress("baseline", options.baseline_duration, String::new);
 
@@ -155,18 +155,26 @@ fn run_trial(
     let sync_start_bytes = read_sent_bytes(local)?;
     let sync_start_us = get_time_us();
     let replica_pacing = if options.saturate_replicas {
-        Pacing::for_searches(64, None)
+        Pacing::for_unthrottled_searches(
+            (options.replica_count > 4).then_some(SHARED_CONNECTION_COUNT),
+            None,
+        )
     } else {
         search_pacing
     };
     start_replicas(local, options, pair.replica, &mut recording)?;
-    tasks.extend(wait_for_replicas(
+    let start_transfer_monitor = |node| TransferMonitor::start(&cluster, node);
+    let transfers = Vec::from_iter(replicas.clone().map(start_transfer_monitor));
+    for (probe, searcher) in wait_for_replicas(
         local,
         options,
-        &mut recording,
+        &recording,
         replica_pacing,
-        replica_memory,
-    )?);
+        &mut replica_memory,
+    )? {
+        observers.push(probe);
+        searchers.push(searcher);
+    }
     let (hold_start_us, hold_start_bytes) = (get_time_us(), read_sent_bytes(local)?);
     primary_use.finish(local.get_process(primary)?)?;
     let begin_use = |node| ResourceUse::begin_after_sync(local.get_process(node)?);
@@ -174,7 +182,14 @@ fn run_trial(
         .clone()
         .map(begin_use)
         .collect::<Result<Vec<_>>>()?;
-    wait_with_progress("hold", options.hold_duration, String::new);
+    let hold_start = Instant::now();
+    if !options.has_remote_replicas() {
+        wait_for_vectors(local, options, &transfers, &mut replica_memory)?;
+    }
+    drop(replica_memory);
+    let remaining_duration = (options.hold_duration.saturating_sub(hold_start.elapsed()))
+        .max(options.hold_duration.min(MIN_COMPLETE_DURATION));
+    wait_with_progress("hold", remaining_duration, String::new);
     let phases = Phases {
         baseline_us: baseline_start_us..sync_start_us,
         sync_us: sync_start_us..hold_start_us,
@@ -186,8 +201,14 @@ fn run_trial(
         resource_use.finish(local.get_process(node)?)?;
     }
 
-    let write_errors = recording.collect_tasks([writers]).errors;
-    recording.collect_tasks(tasks);
+    let write_output = recording.collect_tasks([writers]);
+    let generators = Generators {
+        searches: recording.collect_tasks(searchers).generator,
+        writes: write_output.generator,
+    };
+    generators.searches.warn_if_limit("searches");
+    generators.writes.warn_if_limit("writes");
+    recording.collect_tasks(observers);
     recording.record_final_digests(&local.list_running_nodes(), DIGEST_TIMEOUT)?;
     recording.record_audits(&[replicas.start], false)?;
     local.stop_nodes(replicas.clone(), Signal::SIGKILL)?;
@@ -199,7 +220,7 @@ fn run_trial(
         ..CheckOptions::default()
     };
     let check = check_history(&history, check_options)?;
-    let summarize_replica = |(node, resource_use)| {
+    let summarize_replica = |(node, resource_use): (usize, _)| {
         ReplicaResult::new(
             &history.events,
             &check,
@@ -207,6 +228,7 @@ fn run_trial(
             (node, primary),
             replica_pacing,
             resource_use,
+            transfers[node - options.voter_count].get_completion(),
         )
     };
     let replica_results = replicas.zip(replica_uses).map(summarize_replica).collect();
@@ -216,15 +238,15 @@ fn run_trial(
         &phases,
         primary,
         primary_use,
-        write_errors,
+        write_output.errors,
     );
     Ok(TrialResult::new(
         pair,
-        raw_bytes,
-        raw_copy_time,
+        (raw_bytes, raw_copy_time),
         primary_result,
         replica_results,
         results::SearchTimeline::new(&history.events, &phases),
+        generators,
         check,
     ))
 }
@@ -250,94 +272,4 @@ fn measure_fastest_raw_copy(
 fn remove_replica_directories(local: &LocalCluster) -> Result<()> {
     (local.voter_count..local.get_node_count())
         .try_for_each(|node| remove_directory(&local.get_data_directory(node)))
-}
-
-/// Also carries out --pause-replicas.
-fn start_replicas(
-    local: &mut LocalCluster,
-    options: &TimeToServeOptions,
-    shard_count: u32,
-    recording: &mut Recording,
-) -> Result<()> {
-    let config = NodeConfig {
-        shard_count,
-        has_data_directory: options.replica_data_dir,
-        cores: options.replica_cores.clone(),
-        flags: options.replica_flags.clone(),
-    };
-    let replicas = local.voter_count..local.get_node_count();
-    for node in replicas.clone() {
-        (recording.events).push(Event::create_now(node, EventKind::Start));
-        local.start_node(node, &config)?;
-    }
-    if let Some(duration) = options.pause_duration {
-        std::thread::sleep(PAUSE_DELAY);
-        let send_signal = |signal| {
-            (replicas.clone()).try_for_each(|node| local.get_process(node)?.send_signal(signal))
-        };
-        send_signal(Signal::SIGSTOP)?;
-        wait_with_progress("pause", duration, String::new);
-        send_signal(Signal::SIGCONT)?;
-    }
-    Ok(())
-}
-
-/// Probes each replica until it answers, then starts its share of the searches, which it returns.
-fn wait_for_replicas(
-    local: &mut LocalCluster,
-    options: &TimeToServeOptions,
-    recording: &mut Recording,
-    pacing: Pacing,
-    mut replica_memory: WarmMemory,
-) -> Result<Vec<Task>> {
-    let start = std::time::Instant::now();
-    let probe_pacing =
-        Pacing::for_searches(1, Some(PROBE_RATE / (options.replica_count as f64).sqrt()));
-    let start_probe = |node| {
-        (
-            node,
-            recording.start_searchers(node, SearchOptions::default(), probe_pacing, None),
-        )
-    };
-    let mut probes: Vec<(usize, Task)> = (options.voter_count..local.get_node_count())
-        .map(start_probe)
-        .collect();
-    let progress = create_progress_bar("replicas serving", probes.len() as u64);
-    let (mut tasks, mut kill_delay) = (Vec::new(), options.kill_voter_delay);
-    while !probes.is_empty() {
-        ensure!(
-            start.elapsed() < options.timeout,
-            "node {} did not serve within {:?}",
-            probes[0].0,
-            options.timeout
-        );
-        local.ensure_no_exit()?;
-        let resident_bytes = local.get_process(probes[0].0)?.read_resident_bytes()? as usize;
-        replica_memory.free_up_to(resident_bytes * options.replica_count + FREE_AHEAD_BYTES);
-        if kill_delay
-            .take_if(|delay| start.elapsed() >= *delay)
-            .is_some()
-        {
-            let followers =
-                (0..options.voter_count).filter(|&node| node != local.cluster.get_primary());
-            let origin = followers.min_by_key(|&node| &local.cluster.addresses[node]);
-            local.stop_nodes(origin, Signal::SIGKILL)?;
-        }
-        for (node, probe) in probes.extract_if(.., |(_, probe)| probe.get_success_count() > 0) {
-            probe.request_stop();
-            tasks.extend([
-                probe,
-                recording.start_searchers(node, SearchOptions::default(), pacing, None),
-            ]);
-            progress.inc(1);
-        }
-        progress.tick();
-        std::thread::sleep(Duration::from_millis(2));
-    }
-    ensure!(
-        kill_delay.is_none(),
-        "the replicas served after {:.1?}, so no voter was killed: lower --kill-voter-after",
-        start.elapsed()
-    );
-    Ok(tasks)
 }

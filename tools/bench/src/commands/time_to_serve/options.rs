@@ -65,7 +65,8 @@ pub struct TimeToServeOptions {
     /// Time under load before the replicas start, which gives the primary's normal latencies
     #[arg(long = "baseline-seconds", default_value = "5", value_parser = crate::parse_seconds)]
     pub baseline_duration: Duration,
-    /// Time for which lag and search rate must hold
+    /// Time for which lag and search rate must hold; it also lasts until every vector has been
+    /// local for this long or for 10 s
     #[arg(long = "hold-seconds", default_value = "60", value_parser = crate::parse_seconds)]
     pub hold_duration: Duration,
     /// Limit for a node to start serving
@@ -99,4 +100,15 @@ pub struct TimeToServeOptions {
     pub recall_sample_count: usize,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+}
+
+impl TimeToServeOptions {
+    /// Returns true if the replicas never fetch the vectors.
+    pub fn has_remote_replicas(&self) -> bool {
+        let flags = format!("{} {}", self.local.server_flags, self.replica_flags).replace('=', " ");
+        let words = Vec::from_iter(flags.split_whitespace());
+        words
+            .windows(2)
+            .any(|pair| pair == ["--vector-storage", "remote"])
+    }
 }

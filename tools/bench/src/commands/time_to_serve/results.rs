@@ -4,7 +4,9 @@
 //! that the answer's position lacks.
 
 use super::ShardPair;
+use super::vector_transfer::{Completion, VectorTransfer};
 use crate::check::{Promise, Report};
+use crate::client::load::GeneratorLoad;
 use crate::history::timeline::{
     PositionTimeline, collect_latencies, is_acknowledged_write, is_search_on,
 };
@@ -89,6 +91,10 @@ pub struct ReplicaResult {
     /// In the first 5 s of serving, or the first half if the hold period is shorter than 10 s.
     pub early_searches_per_second: f64,
     pub later_searches_per_second: f64,
+    /// `None` if the server does not report `local_vector_percent`.
+    pub vector_transfer: Option<VectorTransfer>,
+    /// The peak resident memory since the process began, divided by that at the end of the trial.
+    pub peak_to_steady_memory: f64,
     pub hold_resources: ResourceUse,
 }
 
@@ -100,6 +106,7 @@ impl ReplicaResult {
         (node, primary): (usize, usize),
         pacing: Pacing,
         hold_resources: ResourceUse,
+        completion: Option<Completion>,
     ) -> Self {
         let acknowledged_positions = PositionTimeline::new(events, Event::get_write_position);
         let get_answer = |event: &Event| {
@@ -169,6 +176,11 @@ impl ReplicaResult {
             failed_search_count,
             early_searches_per_second: compute_rate(serving_us.start..early_end_us),
             later_searches_per_second: compute_rate(early_end_us..serving_us.end),
+            vector_transfer: VectorTransfer::from_events(
+                events, node, start_us, serving_us, completion,
+            ),
+            peak_to_steady_memory: hold_resources.peak_resident_bytes as f64
+                / hold_resources.end_resident_bytes as f64,
             hold_resources,
         }
     }
@@ -280,6 +292,12 @@ impl SearchTimeline {
 }
 
 #[derive(Serialize)]
+pub struct Generators {
+    pub searches: GeneratorLoad,
+    pub writes: GeneratorLoad,
+}
+
+#[derive(Serialize)]
 pub struct TrialResult {
     pub primary_shard_count: u32,
     pub replica_shard_count: u32,
@@ -287,30 +305,38 @@ pub struct TrialResult {
     pub primary: PrimaryResult,
     pub replicas: Vec<ReplicaResult>,
     pub search_timeline: SearchTimeline,
+    pub generator: Generators,
     pub raw_bytes: usize,
     /// The fastest of the copies made before the trial.
     pub raw_copy_seconds: f64,
     /// Of the slowest replica. `None` unless every replica held its lag and search rate.
     pub time_to_serve_seconds: Option<f64>,
     pub ratio_to_raw_copy: Option<f64>,
+    /// Of the slowest replica. `None` unless every replica reported that it holds all vectors.
+    pub all_vectors_seconds: Option<f64>,
+    pub all_vectors_ratio_to_raw_copy: Option<f64>,
 }
 
 impl TrialResult {
     pub fn new(
         pair: ShardPair,
-        raw_bytes: usize,
-        raw_copy_time: Duration,
+        (raw_bytes, raw_copy_time): (usize, Duration),
         primary: PrimaryResult,
         replicas: Vec<ReplicaResult>,
         search_timeline: SearchTimeline,
+        generator: Generators,
         check: Report,
     ) -> Self {
         let raw_copy_seconds = raw_copy_time.as_secs_f64();
-        let mut times = replicas
-            .iter()
-            .map(|replica| replica.time_to_serve_seconds.filter(|_| replica.holds));
+        let find_slowest = |get_seconds: fn(&ReplicaResult) -> Option<f64>| {
+            (replicas.iter()).try_fold(0.0, |slowest: f64, replica| {
+                Some(slowest.max(get_seconds(replica)?))
+            })
+        };
         let time_to_serve_seconds =
-            times.try_fold(0.0, |slowest: f64, seconds| Some(slowest.max(seconds?)));
+            find_slowest(|replica| replica.time_to_serve_seconds.filter(|_| replica.holds));
+        let all_vectors_seconds =
+            find_slowest(|replica| replica.vector_transfer.as_ref()?.all_vectors_seconds);
         Self {
             primary_shard_count: pair.primary,
             replica_shard_count: pair.replica,
@@ -318,10 +344,14 @@ impl TrialResult {
             primary,
             replicas,
             search_timeline,
+            generator,
             raw_bytes,
             raw_copy_seconds,
             time_to_serve_seconds,
             ratio_to_raw_copy: time_to_serve_seconds.map(|seconds| seconds / raw_copy_seconds),
+            all_vectors_seconds,
+            all_vectors_ratio_to_raw_copy: all_vectors_seconds
+                .map(|seconds| seconds / raw_copy_seconds),
         }
     }
 }
