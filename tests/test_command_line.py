@@ -107,6 +107,34 @@ def test_load_write_search_and_churn_one_dataset(primary: Node, tmp_path: Path) 
     assert turnovers[1]["nodes"][0]["recall"] >= 0.95
 
 
+def test_time_a_replica_on_text_with_fields(tmp_path: Path) -> None:
+    data = "--distribution text --fields --rows 3k --dimension 96 --shards 2:3"
+    load = "--write-rate 200 --search-rate 300 --baseline-seconds 0.5 --hold-seconds 2"
+    [trial] = run_bench(f"time-to-serve {data} {load}", tmp_path)
+    assert trial["check"]["violations"] == {}
+    # A title has 12 words of 4 to 6 letters. The key and the other fields take 12 to 34 bytes.
+    field_bytes = trial["raw_bytes"] / 3000 - (4 * 96 + 128)
+    assert 59 + 12 <= field_bytes <= 83 + 34
+    [replica] = trial["replicas"]
+    assert replica["has_primary_digest"]
+    assert replica["peak_to_steady_memory"] > 0.9
+    searches = trial["generator"]["searches"]
+    assert searches["send_delay"]["count"] >= replica["search_latency"]["count"] > 0
+    assert 0 < searches["max_thread_cpu_share"] <= 1
+
+
+def test_search_titles_and_count_blocked_requests(primary: Node, tmp_path: Path) -> None:
+    address = f"--address {primary.address}"
+    run_bench(f"load {address} --distribution text --fields --rows 2k --dimension 32", tmp_path)
+    title, brand = (primary.execute("HGET", "p:7", name).decode() for name in ["title", "brand"])
+    query = f'@brand:{{{brand}}} @title:"{title}"'
+    assert b"p:7" in primary.execute("FT.SEARCH", "products", query, "NOCONTENT")
+    options = "--rate 1m --connections 1 --pipeline 1 --seconds 0.3 --return-fields"
+    [search] = run_bench(f"search {address} {options}", tmp_path)
+    assert search["violations"] == {}
+    assert search["generator"]["blocked_request_count"] > 0
+
+
 def test_import_fbin_and_npy_files_through_a_replica(
     cluster: Cluster, primary: Node, tmp_path: Path
 ) -> None:
