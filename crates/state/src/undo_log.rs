@@ -36,7 +36,8 @@ pub struct Version {
     pub earlier_unlinked_ids: Vec<DocumentId>,
     /// True from the publication of the record until the graphs have its nodes.
     pub awaits_links: AtomicBool,
-    /// The vectors that the next record overwrites. Set before it writes them.
+    /// The vectors that the next record overwrites. Set before it writes them. One that was absent
+    /// is empty, and a read that needs it loses its pin.
     pub overwritten_vectors: OnceLock<Vec<(VectorReference, Bytes)>>,
     /// Set when the next record is published. `None` if the list ends here.
     pub next_step: OnceLock<Option<Step>>,
@@ -299,9 +300,15 @@ impl OverwrittenSlots {
         let (mut vectors, mut buffer) = (Vec::new(), AlignedBuffer::default());
         for (change_index, node_ids) in self.tables {
             let table = get_table(change_index);
-            (table.vectors).visit_vectors(&node_ids, &mut buffer, |index, vector| {
-                let (table_id, node_id) = (table.id, node_ids[index]);
-                let reference = VectorReference { table_id, node_id };
+            let get_reference = |node_id| VectorReference {
+                table_id: table.id,
+                node_id,
+            };
+            let (absent_ids, present_ids): (Vec<_>, Vec<_>) =
+                (node_ids.into_iter()).partition(|&node_id| table.vectors.is_absent(node_id));
+            vectors.extend((absent_ids.into_iter()).map(|id| (get_reference(id), Bytes::new())));
+            (table.vectors).visit_vectors(&present_ids, &mut buffer, |index, vector| {
+                let reference = get_reference(present_ids[index]);
                 vectors.push((reference, Bytes::copy_from_slice(vector)));
             })?;
         }

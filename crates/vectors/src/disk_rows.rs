@@ -66,6 +66,7 @@ impl DiskRows {
         (self.layout.get_slot_offset(slot_count)).saturating_sub(byte_count.unwrap_or(0))
     }
 
+    /// Call [`WriteBuffer::wait_for_capacity`] first.
     pub fn write_vector(
         &self,
         checksums: &Checksums,
@@ -84,7 +85,6 @@ impl DiskRows {
         }
         self.imports.forget_slot(slot);
         let vector = Arc::from(vector);
-        self.buffer.wait_for_capacity();
         let mut locked_slot = self.buffer.vectors.lock_slot(slot);
         locked_slot.insert_vector(vector);
         checksums.set_checksums(slot, [checksum]);

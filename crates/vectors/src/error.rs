@@ -1,4 +1,5 @@
-//! Errors of vector files. A table in memory fails only while it is saved or restored.
+//! Errors of vector files. A table in memory fails only on an absent slot, or while it is saved or
+//! restored.
 
 use std::io;
 use std::path::PathBuf;
@@ -6,6 +7,9 @@ use std::sync::Arc;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum VectorError {
+    /// Not damage: another node has the vector.
+    #[error("the vector of slot {slot} has not arrived on this node")]
+    Absent { slot: u32 },
     #[error("vector file I/O failed: {0}")]
     Io(Arc<io::Error>),
     #[error(

@@ -1,5 +1,6 @@
 //! Overwrites consecutive slots of a table that is being loaded.
 
+use crate::disk_rows::DiskRows;
 use crate::table::Rows;
 use crate::{VectorError, VectorTable};
 use std::ops::Range;
@@ -82,12 +83,7 @@ impl VectorTable {
         group_starts.for_each(|slot| self.mark_used(NodeId(slot)));
         let zero_runs = self.list_zero_runs(slot, bytes);
         if let (Rows::Disk(rows), false) = (&self.rows, is_in_file) {
-            let file = rows.buffer.file.allocate_slots(self.get_slot_count())?;
-            file.write_uncached(bytes, self.layout.get_slot_offset(slot.0))?;
-            for run in &zero_runs {
-                let offset = self.layout.get_slot_offset(run.start);
-                file.punch_hole(offset, run.len() * vector_bytes)?;
-            }
+            self.write_to_file(rows, slot, bytes, &zero_runs)?;
         }
         for run in bytes.chunks(RUN_BYTES.next_multiple_of(vector_bytes)) {
             let vectors = run.chunks(vector_bytes);
@@ -97,14 +93,28 @@ impl VectorTable {
                 Rows::Disk(rows) => rows.imports.record_vectors(slot, vectors),
             }
             self.checksums.set_checksums(slot, checksums);
+            let end_slot = slot.0 + (run.len() / vector_bytes) as u32;
+            (self.absent).overwrite_slots(slot.0..end_slot, |_| Ok::<_, VectorError>(()))?;
             visit(slot, run);
-            slot.0 += (run.len() / vector_bytes) as u32;
+            slot.0 = end_slot;
         }
+        (zero_runs.into_iter()).for_each(|run| self.mark_imported_zeros(run));
+        Ok(())
+    }
+
+    /// Bypasses the write buffer and the page cache, and frees the blocks of `zero_runs`.
+    pub(crate) fn write_to_file(
+        &self,
+        rows: &DiskRows,
+        first_slot: NodeId,
+        bytes: &[u8],
+        zero_runs: &[Range<u32>],
+    ) -> Result<(), VectorError> {
+        let file = rows.buffer.file.allocate_slots(self.get_slot_count())?;
+        file.write_uncached(bytes, self.layout.get_slot_offset(first_slot.0))?;
         for run in zero_runs {
-            if let Rows::Memory(rows) = &self.rows {
-                rows.clear_rows(run.start as usize..run.end as usize);
-            }
-            self.mark_released(run);
+            let offset = self.layout.get_slot_offset(run.start);
+            file.punch_hole(offset, run.len() * self.layout.vector_bytes)?;
         }
         Ok(())
     }

@@ -1,8 +1,10 @@
 //! Full-precision vectors by [`NodeId`](vecgraft_model::NodeId), in memory or on disk.
 //!
 //! This crate knows nothing of element types, liveness or the log: a vector is a byte string of
-//! fixed length, and a slot keeps its bytes until it is overwritten.
+//! fixed length, and a slot keeps its bytes until it is overwritten. A slot that was loaded with
+//! its checksum alone is *absent*: reading it fails until its vector is written or installed.
 
+mod absent_slots;
 mod buffered_vectors;
 mod checksums;
 mod config;
@@ -10,6 +12,7 @@ mod disk_rows;
 mod error;
 mod import;
 mod imported_slots;
+mod install;
 mod lazy_file;
 mod memory_rows;
 mod released_groups;

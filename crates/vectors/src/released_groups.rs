@@ -8,8 +8,8 @@
 use crate::table::Rows;
 use crate::{VectorError, VectorTable};
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
+use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, fence};
 use vecgraft_disk::BLOCK_BYTES;
 use vecgraft_memory::AtomicTable;
 use vecgraft_model::NodeId;
@@ -83,15 +83,23 @@ impl VectorTable {
     pub fn release_slots(&self, slots: Range<u32>) -> Result<(), VectorError> {
         match &self.rows {
             Rows::Memory(rows) => {
+                // After this, no late vector can be installed in the rows that are cleared below.
+                self.absent.overwrite_slots(slots.clone(), |part| {
+                    (self.checksums).set_checksums(NodeId(part.start), part.map(|_| 0));
+                    Ok::<_, VectorError>(())
+                })?;
+                fence(Release);
                 let indexes = slots.start as usize..slots.end as usize;
                 rows.clear_rows(indexes.clone());
                 rows.mark_rows_dirty(indexes);
-                (self.checksums).set_checksums(NodeId(slots.start), slots.clone().map(|_| 0));
             }
             Rows::Disk(rows) => {
                 let zeros = vec![0; self.layout.vector_bytes];
-                for slot in slots.clone().map(NodeId) {
-                    rows.write_vector(&self.checksums, slot, &zeros)?;
+                for slot in slots.clone() {
+                    rows.buffer.wait_for_capacity();
+                    self.absent.overwrite_slots(slot..slot + 1, |_| {
+                        rows.write_vector(&self.checksums, NodeId(slot), &zeros)
+                    })?;
                 }
             }
         }
@@ -101,20 +109,39 @@ impl VectorTable {
 
     /// Lists the runs of whole groups that are zero among `bytes`, the vectors from `first_slot` on.
     pub(crate) fn list_zero_runs(&self, first_slot: NodeId, bytes: &[u8]) -> Vec<Range<u32>> {
-        let (slot_count, vector_bytes) = (self.released.group_slot_count, self.layout.vector_bytes);
-        let start = first_slot.0.next_multiple_of(slot_count);
-        let aligned_bytes = bytes.get((start - first_slot.0) as usize * vector_bytes..);
-        let groups =
-            (aligned_bytes.unwrap_or_default()).chunks_exact(slot_count as usize * vector_bytes);
+        let vector_bytes = self.layout.vector_bytes;
+        let get_offset = |slot: u32| (slot - first_slot.0) as usize * vector_bytes;
+        let slots = first_slot.0..first_slot.0 + (bytes.len() / vector_bytes) as u32;
+        self.list_group_runs(slots, |group| {
+            is_zero(&bytes[get_offset(group.start)..get_offset(group.end)])
+        })
+    }
+
+    /// Lists the runs of whole groups in `slots` for which `is_selected` is true.
+    pub(crate) fn list_group_runs(
+        &self,
+        slots: Range<u32>,
+        is_selected: impl Fn(Range<u32>) -> bool,
+    ) -> Vec<Range<u32>> {
+        let slot_count = self.released.group_slot_count;
         let mut runs = Vec::<Range<u32>>::new();
-        for (group, slot) in groups.zip((start..).step_by(slot_count as usize)) {
-            match (is_zero(group), runs.last_mut()) {
+        for group_index in slots.start.div_ceil(slot_count)..slots.end / slot_count {
+            let group = group_index * slot_count..(group_index + 1) * slot_count;
+            match (is_selected(group.clone()), runs.last_mut()) {
                 (false, _) => {}
-                (true, Some(run)) if run.end == slot => run.end += slot_count,
-                (true, _) => runs.push(slot..slot + slot_count),
+                (true, Some(run)) if run.end == group.start => run.end = group.end,
+                (true, _) => runs.push(group),
             }
         }
         runs
+    }
+
+    /// Releases whole groups of a table that is being loaded.
+    pub(crate) fn mark_imported_zeros(&self, slots: Range<u32>) {
+        if let Rows::Memory(rows) = &self.rows {
+            rows.clear_rows(slots.start as usize..slots.end as usize);
+        }
+        self.mark_released(slots);
     }
 
     pub(crate) fn mark_released(&self, slots: Range<u32>) {

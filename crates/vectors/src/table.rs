@@ -1,8 +1,10 @@
 //! One table of vectors: writes, reads and bulk copies, for either storage mode.
 //!
 //! Invariants: a slot has one writer at a time. A read that overlaps a write of the same slot
-//! returns unspecified bytes, which the caller must discard.
+//! returns unspecified bytes, which the caller must discard. A write stores the checksum first, so
+//! such a reader finds the new checksum after an `Acquire` fence.
 
+use crate::absent_slots::AbsentSlots;
 use crate::checksums::Checksums;
 use crate::disk_rows::DiskRows;
 use crate::memory_rows::MemoryRows;
@@ -11,8 +13,8 @@ use crate::vector_file::FileLayout;
 use crate::{StorageConfig, VectorError, WriteFailure};
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::{AcqRel, Acquire};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
+use std::sync::atomic::{AtomicU32, fence};
 use vecgraft_disk::AlignedBuffer;
 use vecgraft_distance::ExactQuery;
 use vecgraft_memory::load_shared_bytes;
@@ -36,6 +38,7 @@ pub struct VectorTable {
     pub(crate) saved_slot_count: AtomicU32,
     pub(crate) checksums: Checksums,
     pub(crate) released: ReleasedGroups,
+    pub(crate) absent: AbsentSlots,
     slot_count: AtomicU32,
 }
 
@@ -64,6 +67,7 @@ impl VectorTable {
             saved_slot_count: AtomicU32::new(0),
             checksums: Checksums::new(table_id, vector_bytes),
             released: ReleasedGroups::new(vector_bytes),
+            absent: AbsentSlots::new(),
             slot_count: AtomicU32::new(0),
         }
     }
@@ -77,7 +81,7 @@ impl VectorTable {
         self.layout.vector_bytes
     }
 
-    /// Returns whether the vectors are in memory, where a read never blocks or fails.
+    /// Returns whether the vectors are in memory, where a read never blocks.
     #[inline]
     pub fn is_resident(&self) -> bool {
         matches!(self.rows, Rows::Memory(_))
@@ -133,20 +137,27 @@ impl VectorTable {
     /// Panics if `vector` has the wrong length.
     pub fn write_vector(&self, slot: NodeId, vector: &[u8]) -> Result<(), VectorError> {
         self.reserve_slots(slot.0 + 1);
-        self.mark_used(slot);
-        match &self.rows {
-            Rows::Memory(rows) => {
-                rows.write_row(slot.to_index(), vector);
-                self.checksums
-                    .set_checksums(slot, [self.checksums.compute_checksum(vector)]);
-                Ok(())
-            }
-            Rows::Disk(rows) => rows.write_vector(&self.checksums, slot, vector),
+        if let Rows::Disk(rows) = &self.rows {
+            rows.buffer.wait_for_capacity();
         }
+        self.absent.overwrite_slots(slot.0..slot.0 + 1, |_| {
+            self.mark_used(slot);
+            match &self.rows {
+                Rows::Memory(rows) => {
+                    self.checksums
+                        .set_checksums(slot, [self.checksums.compute_checksum(vector)]);
+                    fence(Release);
+                    rows.write_row(slot.to_index(), vector);
+                    Ok(())
+                }
+                Rows::Disk(rows) => rows.write_vector(&self.checksums, slot, vector),
+            }
+        })
     }
 
     /// Calls `visit(index, vector)` for each `slots[index]` in order, with memory prefetches or
-    /// disk reads overlapped. `vector` is aligned for its element type.
+    /// disk reads overlapped. `vector` is aligned for its element type. If a slot is absent, it fails
+    /// before the first call.
     #[inline]
     pub fn visit_vectors(
         &self,
@@ -154,6 +165,7 @@ impl VectorTable {
         buffer: &mut AlignedBuffer,
         mut visit: impl FnMut(usize, &[u8]),
     ) -> Result<(), VectorError> {
+        self.check_presence(slots)?;
         let vector = buffer.get_bytes_mut(self.layout.vector_bytes);
         match &self.rows {
             Rows::Memory(rows) => rows.visit_rows(slots, |index, row| {
@@ -179,6 +191,7 @@ impl VectorTable {
                 visit(index, query.compute_distance(vector));
             });
         };
+        self.check_presence(slots)?;
         rows.visit_rows(slots, |index, row| {
             visit(index, query.compute_shared_distance(row))
         });
@@ -217,6 +230,7 @@ impl VectorTable {
 
     #[inline]
     fn copy_vector(&self, slot: NodeId, vector: &mut [u8]) -> Result<(), VectorError> {
+        self.check_presence(&[slot])?;
         match &self.rows {
             Rows::Memory(rows) => load_shared_bytes(rows.get_row(slot.to_index()), vector),
             Rows::Disk(rows) => {
@@ -233,6 +247,7 @@ impl VectorTable {
         slots: Range<u32>,
         buffer: &'a mut AlignedBuffer,
     ) -> Result<&'a [u8], VectorError> {
+        self.report_absence(self.find_absent_slot(slots.clone()))?;
         self.reserve_slots(slots.end);
         let vector_bytes = self.layout.vector_bytes;
         let bytes = buffer.get_bytes_mut(slots.len() * vector_bytes);
@@ -251,6 +266,7 @@ impl VectorTable {
         output: &mut Vec<u8>,
     ) -> Result<(), VectorError> {
         if let Rows::Memory(rows) = &self.rows {
+            self.report_absence(self.find_absent_slot(slots.clone()))?;
             self.reserve_slots(slots.end);
             let vector_bytes = self.layout.vector_bytes;
             let offset = slots.start as usize * vector_bytes;

@@ -114,6 +114,11 @@ impl WriteBuffer {
         }
     }
 
+    /// While the guard exists, only its holder writes to the file, and no slot leaves the buffer.
+    pub fn pause_flushes(&self) -> MutexGuard<'_, Option<VectorError>> {
+        self.flush_lock.lock()
+    }
+
     pub fn close(&self) {
         self.state.lock().is_closed = true;
         self.flush_requested.notify_one();

@@ -1,0 +1,162 @@
+//! Vectors that arrive after their checksums, while the table is read and written.
+//!
+//! Invariant: a vector is installed only in an absent slot whose checksum it matches, so it never
+//! replaces a newer one and never changes the digest.
+
+use crate::absent_slots::split_by_word;
+use crate::disk_rows::DiskRows;
+use crate::released_groups::is_zero;
+use crate::table::Rows;
+use crate::{VectorError, VectorTable};
+use std::ops::Range;
+use vecgraft_disk::AlignedBuffer;
+use vecgraft_model::NodeId;
+
+impl VectorTable {
+    /// Returns the checksum of the slot's vector, which may be absent.
+    #[inline]
+    pub fn get_checksum(&self, slot: NodeId) -> u32 {
+        self.checksums.get_checksum(slot)
+    }
+
+    #[inline]
+    pub fn compute_checksum(&self, vector: &[u8]) -> u32 {
+        self.checksums.compute_checksum(vector)
+    }
+
+    /// Once this is false for a slot of a loaded table, it stays false.
+    #[inline]
+    pub fn is_absent(&self, slot: NodeId) -> bool {
+        self.absent.contains_slot(slot)
+    }
+
+    #[inline]
+    pub fn count_absent_slots(&self) -> u32 {
+        self.absent.count_slots()
+    }
+
+    pub fn find_absent_slot(&self, slots: Range<u32>) -> Option<NodeId> {
+        self.absent.find_slot(slots).map(NodeId)
+    }
+
+    /// Sets the checksums of the slots from `first_slot` on, and makes them absent. Only for a table
+    /// that is being loaded.
+    pub fn import_checksums(&self, first_slot: NodeId, checksums: &[u32]) {
+        let slots = first_slot.0..first_slot.0 + checksums.len() as u32;
+        self.reserve_slots(slots.end);
+        (self.checksums).set_checksums(first_slot, checksums.iter().copied());
+        self.absent.mark_absent(slots.clone());
+        // A vector that is not zero although its checksum is will be marked as used when it arrives.
+        let has_zero_checksums =
+            |mut group: Range<u32>| group.all(|slot| checksums[(slot - slots.start) as usize] == 0);
+        for run in self.list_group_runs(slots.clone(), has_zero_checksums) {
+            self.mark_imported_zeros(run);
+        }
+    }
+
+    /// Installs one vector if its slot is absent and has its checksum. It does not wait for the disk.
+    pub fn install_vector(&self, slot: NodeId, vector: &[u8]) -> Result<(), VectorError> {
+        let Rows::Disk(rows) = &self.rows else {
+            return self.install_vectors(slot, vector, &mut AlignedBuffer::default());
+        };
+        let checksum = self.compute_checksum(vector);
+        rows.buffer.wait_for_capacity();
+        let word = self.absent.lock_word(slot.0);
+        if self.is_absent(slot) && checksum == self.get_checksum(slot) {
+            self.mark_used(slot);
+            rows.write_vector(&self.checksums, slot, vector)?;
+            word.mark_present(slot.0..slot.0 + 1);
+        }
+        Ok(())
+    }
+
+    /// Installs those of `vectors` whose slots, from `first_slot` on, are absent and have their
+    /// checksums. They must not cross a multiple of 65,536 slots. Only disk mode uses `buffer`.
+    pub fn install_vectors(
+        &self,
+        first_slot: NodeId,
+        vectors: &[u8],
+        buffer: &mut AlignedBuffer,
+    ) -> Result<(), VectorError> {
+        let vector_bytes = self.layout.vector_bytes;
+        let slots = first_slot.0..first_slot.0 + (vectors.len() / vector_bytes) as u32;
+        if self.absent.find_slot(slots.clone()).is_none() {
+            return Ok(());
+        }
+        let get_vector =
+            |slot: u32| &vectors[(slot - first_slot.0) as usize * vector_bytes..][..vector_bytes];
+        let mut matches = Vec::with_capacity(slots.len());
+        let has_checksum =
+            |slot| self.compute_checksum(get_vector(slot)) == self.get_checksum(NodeId(slot));
+        let _flush_guard = match &self.rows {
+            Rows::Memory(_) => None,
+            Rows::Disk(rows) => {
+                let bytes = buffer.get_bytes_mut(vectors.len());
+                bytes.copy_from_slice(vectors);
+                matches.extend(slots.clone().map(has_checksum));
+                // A slot that is written from here on stays in the write buffer, and no other call
+                // writes to the file until these slots are marked as present.
+                let flush_guard = rows.buffer.pause_flushes();
+                self.write_late_vectors(rows, first_slot, bytes)?;
+                Some(flush_guard)
+            }
+        };
+        for part in split_by_word(slots) {
+            if self.is_resident() {
+                // One word at a time, so that the copy below finds the vectors in the CPU cache.
+                matches.extend(part.clone().map(has_checksum));
+            }
+            // A slot that is still absent has had the same checksum since the table was loaded.
+            let word = self.absent.lock_word(part.start);
+            for slot in part.map(NodeId) {
+                if !matches[(slot.0 - first_slot.0) as usize] || !self.is_absent(slot) {
+                    continue;
+                }
+                let vector = get_vector(slot.0);
+                if !(self.is_slot_released(slot) && is_zero(vector)) {
+                    self.mark_used(slot);
+                    if let Rows::Memory(rows) = &self.rows {
+                        rows.write_rows(slot.to_index(), vector);
+                    }
+                }
+                word.mark_present(slot.0..slot.0 + 1);
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes `bytes` to the file in one request, after it has replaced each vector that differs from
+    /// a present one.
+    fn write_late_vectors(
+        &self,
+        rows: &DiskRows,
+        first_slot: NodeId,
+        bytes: &mut [u8],
+    ) -> Result<(), VectorError> {
+        let slots = (first_slot.0..).map(NodeId);
+        for (vector, slot) in bytes.chunks_mut(self.layout.vector_bytes).zip(slots) {
+            if !self.is_absent(slot) && self.compute_checksum(vector) != self.get_checksum(slot) {
+                rows.visit_vectors(&self.checksums, &[slot], vector, &mut |_, _| {})?;
+            }
+        }
+        self.write_to_file(
+            rows,
+            first_slot,
+            bytes,
+            &self.list_zero_runs(first_slot, bytes),
+        )
+    }
+
+    /// Fails if one of `slots` is absent.
+    #[inline]
+    pub(crate) fn check_presence(&self, slots: &[NodeId]) -> Result<(), VectorError> {
+        if self.count_absent_slots() == 0 {
+            return Ok(());
+        }
+        self.report_absence(slots.iter().copied().find(|slot| self.is_absent(*slot)))
+    }
+
+    pub(crate) fn report_absence(&self, slot: Option<NodeId>) -> Result<(), VectorError> {
+        slot.map_or(Ok(()), |slot| Err(VectorError::Absent { slot: slot.0 }))
+    }
+}

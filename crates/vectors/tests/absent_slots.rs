@@ -1,0 +1,123 @@
+//! Tests of tables whose vectors arrive after their checksums, in both storage modes.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, RngExt, SeedableRng};
+use std::thread;
+use tempfile::TempDir;
+use vecgraft_model::{NodeId, TableId};
+use vecgraft_vectors::{AlignedBuffer, StorageConfig, VectorError, VectorTable, WriteBarrier};
+
+const SLOT_COUNT: u32 = 4096;
+
+fn create_vector(seed: u32, vector_bytes: usize) -> Vec<u8> {
+    let mut vector = vec![0; vector_bytes];
+    SmallRng::seed_from_u64(seed.into()).fill_bytes(&mut vector);
+    vector
+}
+
+fn export_vectors(table: &VectorTable) -> Vec<u8> {
+    let buffer = &mut AlignedBuffer::default();
+    table.export_chunk(0..SLOT_COUNT, buffer).unwrap().to_vec()
+}
+
+/// Calls `test` with a full table, whose slots 1024..2048 are released, and one with its checksums.
+fn run_in_both_modes(test: impl Fn(&VectorTable, &VectorTable)) {
+    let directory = TempDir::new().unwrap();
+    let disk_config = StorageConfig::Disk {
+        directory: directory.path().to_owned(),
+        write_barrier: WriteBarrier::default(),
+        min_vector_bytes: 0,
+    };
+    for config in [StorageConfig::Memory, disk_config] {
+        for vector_bytes in [300, 3072] {
+            let source = VectorTable::new(&StorageConfig::Memory, TableId(1), vector_bytes);
+            for slot in 0..SLOT_COUNT {
+                (source.write_vector(NodeId(slot), &create_vector(slot, vector_bytes))).unwrap();
+            }
+            source.release_slots(1024..2048).unwrap();
+            let table = VectorTable::new(&config, TableId(1), vector_bytes);
+            let checksums = (0..SLOT_COUNT).map(|slot| source.get_checksum(NodeId(slot)));
+            table.import_checksums(NodeId(0), &Vec::from_iter(checksums));
+            test(&source, &table);
+            assert!(table.get_damage().is_none());
+        }
+    }
+}
+
+#[test]
+fn fail_every_read_of_an_absent_slot() {
+    run_in_both_modes(|source, table| {
+        assert_eq!(table.get_digest(), source.get_digest());
+        let (buffer, vector) = (
+            &mut AlignedBuffer::default(),
+            create_vector(0, table.get_vector_bytes()),
+        );
+        table.install_vector(NodeId(0), &vector).unwrap();
+        table.install_vector(NodeId(1), &vector).unwrap();
+        assert_eq!(table.count_absent_slots(), SLOT_COUNT - 1);
+        assert_eq!(table.read_vector(NodeId(0), buffer).unwrap(), vector);
+        for result in [
+            table.read_vector(NodeId(1), buffer).map(drop),
+            table.visit_vectors(&[NodeId(0), NodeId(1)], buffer, |_, _| panic!()),
+            table.export_chunk(0..100, buffer).map(drop),
+            table.append_chunk(0..100, buffer, &mut Vec::new()),
+        ] {
+            assert!(matches!(result, Err(VectorError::Absent { slot: 1 })));
+        }
+    });
+}
+
+#[test]
+fn install_only_the_vectors_that_match_an_absent_slot() {
+    run_in_both_modes(|source, table| {
+        let (buffer, vector_bytes) = (&mut AlignedBuffer::default(), table.get_vector_bytes());
+        let old_vectors = export_vectors(source);
+        let new_vector = create_vector(u32::MAX, vector_bytes);
+        for table in [source, table] {
+            table.write_vector(NodeId(7), &new_vector).unwrap();
+            table.release_slots(2048..3072).unwrap();
+        }
+        let mut vectors = old_vectors.clone();
+        vectors[9 * vector_bytes] ^= 1;
+        table.install_vectors(NodeId(0), &vectors, buffer).unwrap();
+        assert_eq!(table.count_absent_slots(), 1);
+        assert_eq!(table.find_absent_slot(0..SLOT_COUNT), Some(NodeId(9)));
+        vectors = old_vectors;
+        vectors[10 * vector_bytes] ^= 1;
+        table.install_vectors(NodeId(0), &vectors, buffer).unwrap();
+        assert!(export_vectors(table) == export_vectors(source));
+        assert_eq!(table.get_digest(), source.get_digest());
+        assert_eq!(table.get_released_slot_count(), 2048);
+    });
+}
+
+#[test]
+fn keep_the_newer_vector_when_writes_race_with_installs() {
+    run_in_both_modes(|source, table| {
+        let vector_bytes = table.get_vector_bytes();
+        let old_vectors = export_vectors(source);
+        thread::scope(|scope| {
+            for chunk_slot_count in [100, 1024] {
+                let chunks = old_vectors.chunks(chunk_slot_count * vector_bytes);
+                scope.spawn(move || {
+                    let buffer = &mut AlignedBuffer::default();
+                    for (chunk, slot) in chunks.zip((0..).step_by(chunk_slot_count)) {
+                        table.install_vectors(NodeId(slot), chunk, buffer).unwrap();
+                    }
+                });
+            }
+            let (mut rng, buffer) = (SmallRng::seed_from_u64(1), &mut AlignedBuffer::default());
+            for write_index in 0..3000 {
+                let slot = NodeId(rng.random_range(0..SLOT_COUNT));
+                if let Ok(vector) = table.read_vector(slot, buffer) {
+                    assert_eq!(table.compute_checksum(vector), source.get_checksum(slot));
+                }
+                let vector = create_vector(SLOT_COUNT + write_index, vector_bytes);
+                table.write_vector(slot, &vector).unwrap();
+                source.write_vector(slot, &vector).unwrap();
+            }
+        });
+        assert!(export_vectors(table) == export_vectors(source));
+        assert_eq!(table.get_digest(), source.get_digest());
+    });
+}
