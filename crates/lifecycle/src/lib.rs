@@ -4,6 +4,7 @@
 //! reports its outcome. The node and the simulation run this same machine on different stores.
 
 mod catch_up;
+mod lag;
 mod machine;
 mod messages;
 mod queries;
@@ -11,5 +12,6 @@ mod queries;
 mod tests;
 
 pub use catch_up::{CatchUpTarget, ClusterView, MAX_LAG, PrimaryView};
+pub use lag::{LagTracker, POLL_INTERVAL};
 pub use machine::{Lifecycle, State};
 pub use messages::{Action, Event, FollowerAction, HostState, Progress};

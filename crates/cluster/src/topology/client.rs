@@ -3,8 +3,8 @@
 //! Invariant: a node neither registers with, nor publishes the view of, a primary whose history has
 //! lost writes that the node holds.
 
+use super::copy_history;
 use super::messages::{Poll, PollReply, Redirect, Report};
-use super::{POLL_INTERVAL, copy_history};
 use crate::context::Context;
 use crate::local_state::Event;
 use futures_util::StreamExt;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::time::{MissedTickBehavior, sleep};
 use vecgraft_consensus::Role;
-use vecgraft_lifecycle::PrimaryView;
+use vecgraft_lifecycle::{POLL_INTERVAL, PrimaryView};
 use vecgraft_model::{HistoryRelation, NodeAddress, NodeRole, NodeStatus, Position};
 use vecgraft_transport::{PeerConnection, Service, TransportError};
 

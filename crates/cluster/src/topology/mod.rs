@@ -5,7 +5,6 @@
 
 mod client;
 mod directory;
-mod lag;
 mod messages;
 mod registry;
 mod server;
@@ -16,16 +15,13 @@ pub(crate) use server::answer_polls;
 
 use crate::context::Context;
 use directory::Directory;
-use lag::LagTracker;
 use parking_lot::Mutex;
 use registry::Registry;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
-use vecgraft_lifecycle::{MAX_LAG, PrimaryView};
+use vecgraft_lifecycle::{LagTracker, PrimaryView};
 use vecgraft_model::{Lineage, LogIndex, NodeAddress, NodeRole, NodeStatus, Position};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 fn copy_history(context: &Context) -> Option<(Lineage, Position)> {
     let lifecycle = context.local.get_lifecycle();
@@ -86,7 +82,7 @@ impl Topology {
 
     /// Returns the least log index whose lag is within `MAX_LAG`.
     pub fn get_recent_index(&self) -> Option<LogIndex> {
-        self.lag.lock().find_index(Instant::now(), MAX_LAG)
+        self.lag.lock().find_recent_index(Instant::now())
     }
 
     pub fn get_problem(&self) -> Option<String> {

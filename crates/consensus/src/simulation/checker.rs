@@ -2,14 +2,13 @@
 //!
 //! Each forced failover starts a history of its own, identified by the time of the failover.
 
-use super::disk::Store;
 use crate::entry::{Header, History};
 use crate::membership::{finish_change, list_addresses};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use vecgraft_log::LogEntry;
-use vecgraft_model::LogIndex;
+use vecgraft_model::{LogIndex, Position};
 
 pub fn decode_header(entry: &LogEntry) -> Header {
     Header::decode(entry.index, &entry.header).unwrap()
@@ -26,6 +25,8 @@ pub struct Checker {
     synced_nodes: BTreeMap<Bytes, BTreeSet<usize>>,
     /// When each node was last verified and recoverable.
     pub usable_at: BTreeMap<usize, Duration>,
+    /// The last position that each node has served in each history, in any process.
+    shown_positions: BTreeMap<(usize, u64), Position>,
     pub acknowledged: Vec<LogEntry>,
     /// For each forced history, its predecessor and the forced node's commit index. Up to that
     /// index the two are one history.
@@ -82,6 +83,17 @@ impl Checker {
         self.committed_records
             .entry(entry.record.clone())
             .or_insert(key);
+    }
+
+    pub fn check_position(&mut self, node: usize, history: u64, position: Position) {
+        let previous = self
+            .shown_positions
+            .insert((node, history), position)
+            .unwrap_or_default();
+        assert!(
+            position >= previous,
+            "safety: node {node} serves below a position shown before: {position} after {previous}"
+        );
     }
 
     pub fn check_refusal(&mut self, record: Bytes) {
@@ -160,7 +172,7 @@ impl Checker {
     }
 
     /// Checks that `store` has every acknowledged entry of the histories from `min_history` on.
-    pub fn check_store(&self, store: &Store, min_history: u64) {
+    pub fn check_store(&self, store: &[LogEntry], min_history: u64) {
         for entry in &self.acknowledged {
             let is_required = decode_header(entry).history.forced_at_unix_ms >= min_history;
             let is_present = store.get(entry.index as usize - 1) == Some(entry);

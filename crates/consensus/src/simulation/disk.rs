@@ -5,6 +5,7 @@
 
 use super::checker::{Checker, decode_header};
 use super::scheduler::{draw_bool, draw_duration, draw_number};
+use super::store::Store;
 use super::world::{Defect, Settings};
 use crate::storage::{EntryLog, StateFile};
 use futures_util::FutureExt;
@@ -17,9 +18,6 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use vecgraft_log::{LogBounds, LogEntry};
 use vecgraft_model::LogIndex;
-
-/// The model of a store: every entry that it has applied, from index 1.
-pub type Store = Vec<LogEntry>;
 
 #[derive(Clone, Default)]
 pub struct DiskImage {

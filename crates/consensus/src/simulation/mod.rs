@@ -1,6 +1,7 @@
-//! A seeded, deterministic simulation of this crate and openraft, on a virtual clock.
+//! A seeded, deterministic simulation of this crate, openraft and the lifecycle, on a virtual clock.
 //!
-//! The disk, the network and the host are models; everything else is the production code.
+//! The store, the disk, the network and the code that performs the lifecycle's actions on them
+//! are models; every decision of consensus and of the lifecycle is the production code's.
 //!
 //! ```text
 //! cargo test -p vecgraft-consensus --lib                              # quick
@@ -8,11 +9,15 @@
 //! SIMULATION_SEEDS=17..18 RUST_LOG=info cargo test -p vecgraft-consensus --lib random_faults -- --nocapture
 //! ```
 
+mod applier;
 mod checker;
 mod disk;
+mod follower;
 mod host;
 mod network;
 mod random_faults;
 mod scenarios;
 pub mod scheduler;
+mod store;
 mod world;
+mod writes;

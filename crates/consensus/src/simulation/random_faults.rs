@@ -7,6 +7,7 @@ use super::disk::DiskImage;
 use super::scheduler::{
     ROOT_PROCESS, draw_bool, draw_duration, draw_number, get_elapsed, run_simulation, spawn_in,
 };
+use super::store::Damage;
 use super::world::{Defect, Settings, World};
 use crate::OperatorError;
 use futures_util::FutureExt;
@@ -71,6 +72,7 @@ impl FaultInjector {
             }
             9 => world.faults.lock().has_unreliable_network = true,
             10 => world.disks[node].set_log_failed(true),
+            11 if draw_bool(0.5) => self.damage_store(node, Damage::Graph),
             11 => world
                 .get_process(node)
                 .into_iter()
@@ -89,6 +91,12 @@ impl FaultInjector {
             [0..20, 0..300, 0..1500, 0..3000][draw_number(0..4)].clone(),
         ))
         .await;
+    }
+
+    fn damage_store(&self, node: usize, damage: Damage) {
+        if let Some(process) = self.world.get_process(node) {
+            process.damage_store(damage);
+        }
     }
 
     fn restart_node(&self, node: usize) {
@@ -132,12 +140,7 @@ impl FaultInjector {
                 image.damage_state_file();
                 world.replace_disk(node, image);
             }
-            0 => {
-                return world
-                    .get_process(node)
-                    .into_iter()
-                    .for_each(|process| process.damage_store());
-            }
+            0 => return self.damage_store(node, Damage::Data),
             1 | 2 if !images.is_empty() => {
                 world.replace_disk(node, images[draw_number(0..images.len())].clone())
             }
@@ -245,6 +248,11 @@ async fn run_random_faults(defect: Option<Defect>) -> String {
         retained_entry_count: [0, 20, 100_000][draw_number(0..3)],
         max_write_interval_ms: [30, 100, 500][draw_number(0..3)],
         has_slow_io: draw_bool(0.5),
+        // A forced node has no other node to fetch from, so its damaged data would be lost data.
+        copy_damages: match profile {
+            Profile::Force => &[Damage::Graph],
+            _ => &[Damage::Graph, Damage::Data],
+        },
         defect,
     };
     tracing::info!(?profile, ?settings);
@@ -337,15 +345,18 @@ fn repeat_a_run_exactly_from_its_seed() {
 #[test]
 fn catch_planted_defects_with_random_faults() {
     use Defect::*;
-    for defect in [
-        SkipSyncWait,
-        CountUnverifiedVoter,
-        ConfirmWithoutQuorum,
-        FormWithoutAllVoters,
+    for (defect, expected_message) in [
+        (SkipSyncWait, "safety: "),
+        (CountUnverifiedVoter, "safety: "),
+        (ConfirmWithoutQuorum, "safety: "),
+        (FormWithoutAllVoters, "safety: "),
+        (ServeUnverified, "serves an unverified store"),
+        (ServeUnconfirmed, "committed before its start"),
+        (VoteBeforeRecoverable, "may vote, but is not recoverable"),
     ] {
         let mut failures =
             (0..500).filter_map(|seed| run_simulation(seed, run_random_faults(Some(defect))).err());
-        let failure = failures.find(|failure| failure.contains("safety: "));
+        let failure = failures.find(|failure| failure.contains(expected_message));
         println!(
             "{defect:?}: {}",
             failure.unwrap_or_else(|| panic!("{defect:?} was not caught"))

@@ -2,6 +2,7 @@
 
 use super::disk::DiskImage;
 use super::scheduler::{draw_duration, get_elapsed, run_simulation};
+use super::store::Damage;
 use super::world::{Defect, Settings, World};
 use crate::storage::EntryLog;
 use crate::{OperatorError, ProposeError, Role};
@@ -143,6 +144,50 @@ fn catch_planted_defects_when_the_primary_returns_empty() {
         let failure = try_scenario(settings, scenario).unwrap_err();
         assert!(failure.contains("safety: "), "{defect:?}: {failure}");
     }
+}
+
+/// The primary's confirmed index is old and the donors lag by less than `MAX_LAG`, so only the
+/// replica's own memory of its positions keeps it from going backward.
+async fn resync_a_replica_from_lagging_donors(world: Arc<World>, leader: usize) {
+    let replica = world.get_process(3).unwrap();
+    let set_donors_stopped = |is_stopped| {
+        for node in [(leader + 1) % 3, (leader + 2) % 3] {
+            world
+                .get_process(node)
+                .unwrap()
+                .memory
+                .lock()
+                .is_applier_stopped = is_stopped;
+        }
+    };
+    for _ in 0..30 {
+        set_donors_stopped(true);
+        sleep(Duration::from_millis(150)).await;
+        replica.damage_store(Damage::Data);
+        sleep(Duration::from_millis(500)).await;
+        set_donors_stopped(false);
+        world
+            .wait_until("the replica serves", || replica.is_serving())
+            .await;
+    }
+}
+
+#[test]
+fn never_serve_below_a_shown_position_after_a_resync() {
+    run_scenario(create_settings(3, 1), resync_a_replica_from_lagging_donors);
+}
+
+#[test]
+fn catch_a_replica_that_forgets_its_shown_position() {
+    let settings = Settings {
+        defect: Some(Defect::ServeBelowShownPosition),
+        ..create_settings(3, 1)
+    };
+    let failure = try_scenario(settings, resync_a_replica_from_lagging_donors).unwrap_err();
+    assert!(
+        failure.contains("serves below a position shown before"),
+        "{failure}"
+    );
 }
 
 #[test]

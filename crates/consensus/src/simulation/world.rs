@@ -5,16 +5,17 @@ use super::disk::{Disk, DiskImage};
 use super::host::Process;
 use super::network::Endpoint;
 use super::scheduler::{self, create_id, draw_bool, get_elapsed, run_in, spawn_in};
+use super::store::Damage;
 use crate::context::Environment;
 use crate::entry::get_generation;
 use crate::runtime::spawn_detached;
 use crate::session::Session;
 use crate::storage::EntryLog;
-use crate::{Consensus, ConsensusConfig, Host, ProposeError, Role};
+use crate::{Consensus, ConsensusConfig, ProposeError, Role};
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use vecgraft_model::LogIndex;
@@ -30,6 +31,10 @@ pub enum Defect {
     FormWithoutAllVoters,
     /// What plain Raft does: a restarted voter goes on under its old id.
     ReuseSessionId,
+    ServeUnverified,
+    ServeUnconfirmed,
+    ServeBelowShownPosition,
+    VoteBeforeRecoverable,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +44,8 @@ pub struct Settings {
     pub retained_entry_count: u64,
     pub max_write_interval_ms: usize,
     pub has_slow_io: bool,
+    /// What some snapshots arrive with. Some checkpoints have the graph damage too.
+    pub copy_damages: &'static [Damage],
     pub defect: Option<Defect>,
 }
 
@@ -50,6 +57,7 @@ impl Default for Settings {
             retained_entry_count: 100_000,
             max_write_interval_ms: 40,
             has_slow_io: false,
+            copy_damages: &[],
             defect: None,
         }
     }
@@ -146,14 +154,7 @@ impl World {
         }
         tracing::info!(node, "FAULT: start");
         let disk = self.disks[node].clone();
-        let process = Arc::new(Process {
-            id: create_id(),
-            node,
-            world: self.clone(),
-            disk: disk.clone(),
-            consensus: OnceLock::new(),
-            memory: Mutex::default(),
-        });
+        let process = Arc::new(Process::new(create_id(), node, self.clone()));
         self.processes.lock()[node] = Arc::downgrade(&process);
         let voter_count = if node < self.settings.voter_count {
             self.settings.voter_count
@@ -344,15 +345,17 @@ impl World {
         let has_converged = || {
             let index = self.get_commit_index();
             self.list_leaders().len() == 1
-                && self
-                    .list_nodes()
-                    .all(|node| self.has_recovered(node, index))
+                && self.list_nodes().all(|node| {
+                    self.has_recovered(node, index) && self.get_process(node).unwrap().is_serving()
+                })
         };
         self.wait_until("all nodes have recovered", has_converged)
             .await;
         for process in self.list_nodes().filter_map(|node| self.get_process(node)) {
-            let store = process.memory.lock().store.clone().unwrap();
-            self.checker.lock().check_store(&store, min_history);
+            let store = process.get_lifecycle().store.unwrap();
+            self.checker
+                .lock()
+                .check_store(&store.lock().entries, min_history);
         }
         self.faults.lock().is_writing = true;
         self.list_leaders()[0].node
@@ -364,7 +367,13 @@ impl World {
             let status = process
                 .as_ref()
                 .and_then(|process| Some(process.consensus.get()?.watch_status().borrow().clone()));
-            let state = process.map(|process| process.get_state());
+            let state = process.map(|process| {
+                (
+                    process.get_lifecycle().state,
+                    process.get_state(),
+                    process.memory.lock().primary.is_some(),
+                )
+            });
             format!(
                 "  node{node}: {status:?}\n    {:?}\n    {state:?}\n",
                 self.disks[node].get_bounds()

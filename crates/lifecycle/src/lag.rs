@@ -1,11 +1,13 @@
 //! Replication lag from samples of the primary's commit index. It uses the local clock only, and
 //! counts time spent in any queue on the way.
 
-use super::POLL_INTERVAL;
+use crate::MAX_LAG;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 use vecgraft_model::LogIndex;
 
+/// How often a node asks the primary for its commit index.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Beyond this count, a new sample replaces the newest one.
 const MAX_SAMPLE_COUNT: usize = 16_384;
 
@@ -15,7 +17,7 @@ struct Sample {
     commit_index: LogIndex,
 }
 
-pub(super) struct LagTracker {
+pub struct LagTracker {
     /// Ordered by time, and never empty.
     samples: VecDeque<Sample>,
 }
@@ -46,9 +48,9 @@ impl LagTracker {
         }
     }
 
-    /// Returns the least log index for which `get_lag` is at most `max_lag`.
-    pub fn find_index(&self, now: Instant, max_lag: Duration) -> Option<LogIndex> {
-        let is_old = |sample: &Sample| now.duration_since(sample.time) > max_lag + POLL_INTERVAL;
+    /// Returns the least log index for which `get_lag` is at most `MAX_LAG`.
+    pub fn find_recent_index(&self, now: Instant) -> Option<LogIndex> {
+        let is_old = |sample: &Sample| now.duration_since(sample.time) > MAX_LAG + POLL_INTERVAL;
         let sample = self.samples.get(self.samples.partition_point(is_old))?;
         Some(sample.commit_index)
     }
@@ -80,8 +82,11 @@ mod tests {
         assert_eq!(get_lag(5), Duration::from_secs(3));
         assert_eq!(get_lag(25), Duration::from_secs(1));
         assert_eq!(tracker.get_lag(get_time(3), 30), Duration::ZERO);
-        let find_index = |seconds| tracker.find_index(get_time(seconds), Duration::from_secs(1));
-        assert_eq!([3, 4, 5].map(find_index), [Some(20), Some(30), None]);
+        let times = [2, 3, 4].map(|seconds| get_time(seconds) + MAX_LAG);
+        assert_eq!(
+            times.map(|time| tracker.find_recent_index(time)),
+            [Some(20), Some(30), None]
+        );
     }
 
     #[test]

@@ -1,0 +1,64 @@
+//! The model of a store: the entries that it has applied, and what is wrong with it.
+
+use super::checker::decode_header;
+use super::scheduler::{create_id, get_elapsed};
+use bytes::Bytes;
+use std::sync::Arc;
+use vecgraft_log::LogEntry;
+use vecgraft_model::{LeadershipTerm, Lineage, LogIndex, Position};
+
+const LEADERSHIP_PREFIX: &[u8] = b"leadership ";
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Damage {
+    Data,
+    Graph,
+}
+
+#[derive(Clone, Default)]
+pub struct Store {
+    /// Every entry from index 1.
+    pub entries: Vec<LogEntry>,
+    pub lineage: Arc<Lineage>,
+    pub position: Position,
+    /// The copy is torn until this entry is applied.
+    pub exact_index: LogIndex,
+    /// Damage that came with the copy. Only a verification finds it.
+    pub hidden_damage: Option<Damage>,
+}
+
+/// Returns the first record of a primary. It holds its nonce and, if forced, its position.
+pub fn create_leadership_record(is_forced: bool) -> Bytes {
+    let forced_position = u64::from(is_forced) * ((get_elapsed().as_millis() as u64) << 32);
+    let numbers = [create_id(), forced_position].map(u64::to_le_bytes);
+    [LEADERSHIP_PREFIX, numbers.as_flattened()].concat().into()
+}
+
+impl Store {
+    pub fn get_applied_index(&self) -> LogIndex {
+        self.entries.len() as u64
+    }
+
+    pub fn get_history(&self) -> u64 {
+        (self.entries.last()).map_or(0, |entry| decode_header(entry).history.forced_at_unix_ms)
+    }
+
+    pub fn is_exact(&self) -> bool {
+        self.get_applied_index() >= self.exact_index && self.hidden_damage.is_none()
+    }
+
+    pub fn apply_entry(&mut self, entry: LogEntry) {
+        if let Some(bytes) = entry.record.strip_prefix(LEADERSHIP_PREFIX) {
+            let [nonce, forced_position] =
+                [0, 1].map(|i| u64::from_le_bytes(bytes.as_chunks().0[i]));
+            Arc::make_mut(&mut self.lineage).push_term(LeadershipTerm {
+                nonce,
+                parent_position: self.position,
+                is_forced: forced_position > 0,
+            });
+            self.position.0 = self.position.0.max(forced_position);
+        }
+        self.position.0 += u64::from(!entry.record.is_empty());
+        self.entries.push(entry);
+    }
+}
