@@ -6,14 +6,12 @@
 use crate::context::Context;
 use crate::entry::{LogId, Membership, Payload, SessionId};
 use crate::error::OperatorError;
-use crate::leadership::{commit_barrier, wait_for_quorum_loss};
 use crate::log_relation::{LogRelation, compare_log};
 use crate::membership::{begin_change, finish_change, is_joint, list_addresses};
 use crate::message::Verdict;
 use crate::peer_state::PeerState;
 use crate::session::Session;
 use openraft::Precondition;
-use std::io;
 use tokio::time::Instant;
 
 /// True if `address` is a voter once the current membership change, if any, has ended.
@@ -23,25 +21,19 @@ pub fn is_configured(session: &Session, address: &str) -> bool {
 
 pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict, OperatorError> {
     let session = context.get_leading_session()?;
-    let refuse = |error: io::Error| OperatorError::Refused(error.to_string());
-    let own = context.read_peer_state().await.map_err(refuse)?;
+    let own = context.read_peer_state().await?;
     if peer.conflicts_with(own.history) || peer.supersedes(own.history) {
         return Err(OperatorError::Refused(format!(
             "{} follows another history",
             peer.address
         )));
     }
-    let relation = compare_log(context, &own, peer).await.map_err(refuse)?;
+    let relation = compare_log(context, &own, peer).await?;
     // A peer that is alone in its log of this history has formed a group of its own.
     let has_forked =
         peer.is_alone() && peer.history == own.history && relation != LogRelation::Continuable;
-    if relation == LogRelation::Diverged || has_forked {
-        // This proves that the verdict comes from the current leader.
-        if has_forked && peer.is_voter {
-            commit_barrier(&session)
-                .await
-                .map_err(|_| OperatorError::NotLeader)?;
-        }
+    let is_diverged = relation == LogRelation::Diverged || has_forked;
+    if is_diverged && !(has_forked && peer.is_voter) {
         return Ok(Verdict::Diverged);
     }
     let is_expected = || {
@@ -49,6 +41,7 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
             || session.invited_addresses.lock().contains(&peer.address)
     };
     let verdict = match peer.session {
+        _ if is_diverged => Verdict::Diverged,
         _ if !is_expected() => Verdict::NotVoter,
         _ if peer.is_following => return Ok(Verdict::Follow),
         _ if peer.needs_following || relation == LogRelation::Disconnected => Verdict::Follow,
@@ -67,9 +60,9 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
         }
         _ => return Ok(Verdict::StartSession),
     };
-    commit_barrier(&session)
-        .await
-        .map_err(|_| OperatorError::NotLeader)?;
+    // This proves that the verdict comes from the current leader.
+    let barrier = session.commit_barrier().await;
+    barrier.map_err(|_| OperatorError::NotLeader)?;
     Ok(verdict)
 }
 
@@ -119,6 +112,6 @@ async fn commit_membership(
             Ok(response) => Ok(response.log_id),
             Err(error) => Err(OperatorError::Interrupted(error.to_string())),
         },
-        () = wait_for_quorum_loss(session) => Err(OperatorError::Interrupted("the quorum was lost".to_owned())),
+        () = session.wait_for_quorum_loss() => Err(OperatorError::Interrupted("the quorum was lost".to_owned())),
     }
 }

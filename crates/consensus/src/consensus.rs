@@ -1,12 +1,12 @@
 //! The public handle. Its methods can be awaited from any tokio runtime.
 
-use crate::context::{Context, Environment};
+use crate::context::{Command, Context, Environment};
 use crate::durable_state::DurableState;
 use crate::leadership;
+use crate::main_loop::run_supervisor;
 use crate::proposal::{self, Origin};
 use crate::runtime::Task;
 use crate::storage::{DiskLog, DiskStateFile};
-use crate::supervisor::{Command, run_supervisor};
 use crate::tcp::{TcpNetwork, serve_peer};
 use crate::{
     ConsensusConfig, ConsensusStatus, ForcedHistory, Host, OperatorError, ProposeError, StartError,
@@ -110,27 +110,31 @@ impl Consensus {
         proposal::check_write_quorum(&self.context)
     }
 
-    /// Appends a record with client writes, if this node is the leader of `term`. Resolves once
+    /// Appends a record with client writes, if this node still has `leadership_id`. Resolves once
     /// the log's commit index has reached the entry, and it is fsynced here and on enough
     /// caught-up voters to make a majority.
-    pub async fn propose(&self, term: u64, record: Bytes) -> Result<LogIndex, ProposeError> {
-        proposal::propose(&self.context, term, record, Origin::Client).await
+    pub async fn propose(
+        &self,
+        leadership_id: u64,
+        record: Bytes,
+    ) -> Result<LogIndex, ProposeError> {
+        proposal::propose(&self.context, leadership_id, record, Origin::Client).await
     }
 
     /// Like `propose`, for a record whose commit no client is told of. It needs no caught-up
     /// voter, and `requires_durable` does not apply.
     pub async fn propose_maintenance(
         &self,
-        term: u64,
+        leadership_id: u64,
         record: Bytes,
     ) -> Result<LogIndex, ProposeError> {
-        proposal::propose(&self.context, term, record, Origin::Maintenance).await
+        proposal::propose(&self.context, leadership_id, record, Origin::Maintenance).await
     }
 
-    /// For client writes that were planned in `term` and change nothing. Succeeds only if the
+    /// For client writes that were planned under `leadership_id` and change nothing. Succeeds only if the
     /// state that they saw is still the latest and is as durable as `propose` would make it.
-    pub async fn confirm_unchanged(&self, term: u64) -> Result<(), ProposeError> {
-        proposal::confirm_unchanged(&self.context, term).await
+    pub async fn confirm_unchanged(&self, leadership_id: u64) -> Result<(), ProposeError> {
+        proposal::confirm_unchanged(&self.context, leadership_id).await
     }
 
     /// Returns a committed index at or above every entry that any node considered committed

@@ -2,28 +2,41 @@
 //!
 //! Invariant: only the supervisor changes `session` and `is_following`, and never has both.
 
-use crate::durable_state::{Addresses, DurableState};
+use crate::durable_state::DurableState;
+use crate::entry::History;
 use crate::error::OperatorError;
 use crate::host::Host;
-use crate::membership::{finish_change, list_addresses};
-use crate::message::{Request, Response};
+use crate::membership::{Addresses, finish_change, list_addresses};
+use crate::message::{Fitness, Request, Response};
 use crate::network::{CallResult, Channel, Network, describe_failure};
 use crate::peer_state::PeerState;
 use crate::session::Session;
-use crate::status::{ConsensusConfig, ConsensusStatus, Role};
+use crate::status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role};
 use crate::storage::{EntryLog, StateFile};
-use crate::supervisor::Command;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::io;
+use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use vecgraft_model::NodeAddress;
 
 /// A node that does not describe itself within this time is taken to be unreachable.
 pub const PROBE_TIMEOUT: Duration = Duration::from_millis(600);
+
+/// A request to the supervisor.
+pub enum Command {
+    Prepare {
+        term: u64,
+        history: Option<History>,
+        reply: oneshot::Sender<io::Result<PeerState>>,
+    },
+    ContactLeader(Box<PeerState>),
+    ForceNewHistory(oneshot::Sender<Result<ForcedHistory, OperatorError>>),
+    Stop(oneshot::Sender<()>),
+}
 
 pub struct Environment {
     pub log: Arc<dyn EntryLog>,
@@ -40,7 +53,7 @@ pub struct Context {
     pub commands: mpsc::Sender<Command>,
     pub status: watch::Sender<ConsensusStatus>,
     pub volatile: Mutex<VolatileState>,
-    /// The `term` of the latest `Role::Leader`.
+    /// The `leadership_id` of the latest `Role::Leader`.
     pub leadership_count: AtomicU64,
     durable: Mutex<DurableState>,
     state_file: tokio::sync::Mutex<Arc<dyn StateFile>>,
@@ -88,6 +101,21 @@ impl Context {
     pub fn get_leading_session(&self) -> Result<Arc<Session>, OperatorError> {
         let session = self.get_session().filter(|session| session.is_leading());
         session.ok_or(OperatorError::NotLeader)
+    }
+
+    pub fn get_fitness(&self, session: &Session) -> Fitness {
+        let (host, bounds) = (self.host.get_state(), self.log.get_bounds());
+        let volatile = self.volatile.lock();
+        session.get_fitness(
+            host,
+            bounds,
+            volatile.needs_following || volatile.is_stopping,
+        )
+    }
+
+    pub fn end_leadership(&self, session: &Session, id: u64) {
+        (session.leadership).send_if_modified(|current| current.take_if(|l| l.id == id).is_some());
+        self.publish_status();
     }
 
     pub fn is_voter(&self) -> bool {
@@ -194,7 +222,7 @@ impl Context {
         {
             Some(session) => ConsensusStatus {
                 role: match *session.leadership.borrow() {
-                    Some(leadership) => leadership.get_role(),
+                    Some(leadership) => leadership.role,
                     None if session.has_joined() => Role::Follower,
                     None => Role::Recovering,
                 },
@@ -215,21 +243,20 @@ impl Context {
                 detail: volatile.detail.clone(),
             },
         };
-        self.status.send_if_modified(|current| {
-            let is_modified = *current != status;
-            if is_modified {
-                let ConsensusStatus {
-                    role,
-                    leader_address,
-                    voters,
-                    detail,
-                } = &status;
-                let leader = leader_address.as_deref().unwrap_or("none");
-                tracing::info!(?role, leader, ?voters, detail, "consensus status changed");
-                *current = status;
-            }
-            is_modified
-        });
+        if self
+            .status
+            .send_if_modified(|current| replace(current, status.clone()) != status)
+        {
+            let (role, voters) = (status.role, &status.voters);
+            let leader = status.leader_address.as_deref().unwrap_or("none");
+            tracing::info!(
+                ?role,
+                leader,
+                ?voters,
+                detail = status.detail,
+                "consensus status changed"
+            );
+        }
     }
 }
 

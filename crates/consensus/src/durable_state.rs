@@ -9,17 +9,14 @@
 
 use crate::entry::Header;
 use crate::error::StartError;
-use crate::membership::list_addresses;
+use crate::membership::{Addresses, list_addresses};
 use crate::status::ConsensusConfig;
 use crate::storage::STATE_FILE_NAME;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 use std::io;
 use vecgraft_model::{LogIndex, NodeAddress};
 
 const STATE_VERSION: u8 = 1;
-
-pub type Addresses = BTreeSet<NodeAddress>;
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct DurableState {

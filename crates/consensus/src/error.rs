@@ -46,7 +46,7 @@ pub enum ProposeError {
     /// The record was not appended.
     #[error("too few voters are reachable and caught up")]
     NoQuorum,
-    /// The record was appended and may still be committed. The role for that term has ended, so
+    /// The record was appended and may still be committed. The leadership has ended, so
     /// the caller must wait for the next `Role::Leader` before it plans again.
     #[error("the primary lost its quorum before the write was committed")]
     Unknown,
@@ -68,6 +68,12 @@ pub enum OperatorError {
     /// The operation may still take effect.
     #[error("{operation} did not complete within {timeout_ms} ms")]
     Timeout { operation: String, timeout_ms: u64 },
+}
+
+impl From<std::io::Error> for OperatorError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Refused(error.to_string())
+    }
 }
 
 impl OperatorError {

@@ -20,8 +20,7 @@ impl Supervisor {
     /// Forms a group of this node alone, in a history that supersedes the current one.
     pub async fn force_new_history(&mut self) -> Result<ForcedHistory, OperatorError> {
         let context = self.context.clone();
-        let refuse = |error: io::Error| OperatorError::Refused(error.to_string());
-        let own = context.read_peer_state().await.map_err(refuse)?;
+        let own = context.read_peer_state().await?;
         let durable = context.get_durable_state();
         let mut addresses = own.voters.clone();
         addresses.extend(

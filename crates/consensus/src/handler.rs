@@ -4,11 +4,10 @@
 //! the first poll, so that pipelined requests keep their order.
 
 use crate::admission::admit_voter;
-use crate::context::Context;
+use crate::context::{Command, Context};
 use crate::entry::{Entry, SessionId};
 use crate::leadership::confirm_commit_index;
 use crate::message::{AppendOutcome, RaftRequest, Request, Response};
-use crate::supervisor::Command;
 use crate::voter_commands::remove_voter;
 use openraft::raft::{AppendEntriesRequest, AppendError};
 use std::error::Error;
@@ -92,7 +91,7 @@ async fn handle_raft_request(
             };
             Response::Append {
                 outcome,
-                fitness: session.get_fitness(context),
+                fitness: context.get_fitness(&session),
             }
         }
         RaftRequest::Vote(request) => Response::Vote(session.raft.vote(request).await?),

@@ -55,7 +55,7 @@ fn choose_successor(session: &Session) -> Option<(SessionId, bool)> {
 
 /// Decides whether this node should lead, `elapsed` after its election.
 pub fn plan_handover(context: &Context, session: &Session, elapsed: Duration) -> Plan {
-    let own = session.get_fitness(context);
+    let own = context.get_fitness(session);
     let is_available = own.readiness != Readiness::Unavailable;
     match choose_successor(session) {
         Some((id, _)) if !is_available && elapsed >= VERIFICATION_GRACE_PERIOD => {
@@ -136,7 +136,7 @@ pub async fn transfer_leadership(
             }
         }
     };
-    let own = session.get_fitness(context);
+    let own = context.get_fitness(&session);
     if !holds_shared_graph && own.holds_shared_graph && own.readiness != Readiness::Unavailable {
         return refuse(
             "the successor has rebuilt its graph and would hand leadership back".to_owned(),

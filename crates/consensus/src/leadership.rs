@@ -4,48 +4,18 @@
 
 use crate::admission::finish_membership_change;
 use crate::context::Context;
-use crate::entry::LeaderId;
 use crate::error::ProposeError;
 use crate::handover::{Plan, hand_over, plan_handover};
-use crate::session::{CONTACT_TIMEOUT, Session, TICK_INTERVAL};
+use crate::session::{CONTACT_TIMEOUT, Leadership, Session};
 use crate::status::Role;
 use openraft::ReadPolicy;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use vecgraft_model::LogIndex;
 
 const HANDOVER_RETRY_INTERVAL: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Copy, Debug)]
-pub struct Leadership {
-    /// Local sequence number. One Raft term has several if the quorum was lost and regained.
-    pub term: u64,
-    pub leader_id: LeaderId,
-    first_index: LogIndex,
-    pub is_forced: bool,
-    pub started_at: Instant,
-}
-
-impl Leadership {
-    pub fn get_role(&self) -> Role {
-        Role::Leader {
-            term: self.term,
-            is_forced: self.is_forced,
-            first_index: self.first_index,
-        }
-    }
-
-    pub fn end(&self, context: &Context, session: &Session) {
-        session.leadership.send_if_modified(|current| {
-            current
-                .take_if(|current| current.term == self.term)
-                .is_some()
-        });
-        context.publish_status();
-    }
-}
 
 /// While this node is Raft's leader: hands over to a better voter, or begins a leadership.
 pub async fn run_leadership(context: Arc<Context>, session: Arc<Session>) {
@@ -56,7 +26,7 @@ pub async fn run_leadership(context: Arc<Context>, session: Arc<Session>) {
         }
         // The commit makes a new leader's followers report, and waits for them without a tick.
         let elected_at = Instant::now();
-        let mut is_leading = commit_barrier(&session).await.is_ok();
+        let mut is_leading = session.commit_barrier().await.is_ok();
         while is_leading {
             let may_hand_over = Instant::now() >= handover_retry_at;
             match plan_handover(&context, &session, elected_at.elapsed()) {
@@ -84,44 +54,24 @@ async fn begin_leadership(context: &Context, session: &Session) -> Result<(), Pr
         return Ok(());
     }
     let _guard = session.proposal_lock.write().await;
-    let (leader_id, first_index) = commit_barrier(session).await?;
+    let (leader_id, first_index) = session.commit_barrier().await?;
     let header = context.log.read_header(first_index).await;
     let history = header.map_err(|_| ProposeError::NotLeader)?.history;
     let pending_unix_ms = context.get_durable_state().pending_forced_at_unix_ms;
+    let id = context.leadership_count.fetch_add(1, Ordering::Relaxed) + 1;
+    let is_forced = pending_unix_ms == Some(history.forced_at_unix_ms);
     session.leadership.send_replace(Some(Leadership {
-        term: context.leadership_count.fetch_add(1, Ordering::Relaxed) + 1,
+        id,
+        role: Role::Leader {
+            leadership_id: id,
+            is_forced,
+            first_index,
+        },
         leader_id,
-        first_index,
-        is_forced: pending_unix_ms == Some(history.forced_at_unix_ms),
         started_at: Instant::now(),
     }));
     context.publish_status();
     Ok(())
-}
-
-/// Commits an entry without a record. Afterwards a quorum of running sessions holds every entry
-/// that was committed before, or ever will be from an earlier term.
-pub async fn commit_barrier(session: &Session) -> Result<(LeaderId, LogIndex), ProposeError> {
-    let commit = async {
-        // A new leader refuses entries until a quorum has answered it.
-        let linearizer = session.raft.get_read_linearizer(ReadPolicy::ReadIndex);
-        drop(linearizer.await.map_err(|_| ProposeError::NoQuorum)?);
-        let response = session.raft.write_blank().await;
-        let log_id = response.map_err(|_| ProposeError::NotLeader)?.log_id;
-        Ok((log_id.leader_id, log_id.index))
-    };
-    tokio::select! {
-        biased;
-        result = commit => result,
-        () = wait_for_quorum_loss(session) => Err(ProposeError::NoQuorum),
-    }
-}
-
-pub async fn wait_for_quorum_loss(session: &Session) {
-    sleep(CONTACT_TIMEOUT).await;
-    while session.is_leading() {
-        sleep(TICK_INTERVAL).await;
-    }
 }
 
 pub async fn confirm_commit_index(context: &Context) -> Result<LogIndex, ProposeError> {

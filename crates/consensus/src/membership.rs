@@ -5,12 +5,12 @@
 //! formation in which fewer than a majority can continue the log: the others are Raft learners
 //! until enough have caught up, and no write is acknowledged meanwhile.
 
-use crate::durable_state::Addresses;
 use crate::entry::{Membership, SessionId};
 use std::collections::{BTreeMap, BTreeSet};
 use vecgraft_model::NodeAddress;
 
-type Nodes = BTreeMap<SessionId, NodeAddress>;
+pub type Addresses = BTreeSet<NodeAddress>;
+type AddressesById = BTreeMap<SessionId, NodeAddress>;
 
 pub fn list_addresses(membership: &Membership) -> Addresses {
     membership
@@ -43,7 +43,7 @@ pub fn is_write_quorum(membership: &Membership, is_counted: impl Fn(SessionId) -
 }
 
 /// Returns a membership of `nodes` in which at least `voter_ids` vote.
-pub fn create_membership(nodes: Nodes, mut voter_ids: BTreeSet<SessionId>) -> Membership {
+pub fn create_membership(nodes: AddressesById, mut voter_ids: BTreeSet<SessionId>) -> Membership {
     if voter_ids.len() > nodes.len() / 2 {
         voter_ids = nodes.keys().copied().collect();
     }
@@ -82,7 +82,7 @@ pub fn finish_change(current: &Membership) -> Membership {
     Membership::new(vec![voter_ids], nodes).expect("nodes holds the last voter set")
 }
 
-fn copy_nodes(membership: &Membership, is_kept: impl Fn(SessionId, &str) -> bool) -> Nodes {
+fn copy_nodes(membership: &Membership, is_kept: impl Fn(SessionId, &str) -> bool) -> AddressesById {
     let nodes = membership
         .nodes()
         .filter(|(id, address)| is_kept(**id, address));

@@ -1,7 +1,7 @@
 //! What a node tells others about its log and its session.
 
-use crate::durable_state::Addresses;
 use crate::entry::{History, LogId, SessionId};
+use crate::membership::Addresses;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use vecgraft_model::{LogIndex, NodeAddress};

@@ -8,11 +8,12 @@
 use crate::context::Context;
 use crate::entry::{LeaderId, Record};
 use crate::error::ProposeError;
-use crate::leadership::{Leadership, confirm_commit_index};
+use crate::leadership::confirm_commit_index;
 use crate::membership::is_write_quorum;
 use crate::message::Readiness;
 use crate::raft_network::Report;
-use crate::session::{CONTACT_TIMEOUT, Session, TICK_INTERVAL};
+use crate::session::{CONTACT_TIMEOUT, Leadership, Session, TICK_INTERVAL};
+use crate::status::Role;
 use bytes::Bytes;
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
@@ -73,7 +74,7 @@ pub fn check_write_quorum(context: &Context) -> Result<(), ProposeError> {
 
 pub async fn propose(
     context: &Context,
-    term: u64,
+    leadership_id: u64,
     record: Bytes,
     origin: Origin,
 ) -> Result<LogIndex, ProposeError> {
@@ -88,7 +89,7 @@ pub async fn propose(
     let _guard = session.proposal_lock.read().await;
     let mut leaderships = session.leadership.subscribe();
     let is_current = |leadership: &Option<Leadership>| {
-        leadership.is_some_and(|leadership| leadership.term == term)
+        leadership.is_some_and(|leadership| leadership.id == leadership_id)
     };
     let leadership = Some(*leaderships.borrow())
         .filter(is_current)
@@ -111,8 +112,8 @@ pub async fn propose(
         return Err(ProposeError::NoQuorum);
     }
     match result {
-        Err(ProposeError::Unknown) => leadership.end(context, &session),
-        Ok(_) if leadership.is_forced => {
+        Err(ProposeError::Unknown) => context.end_leadership(&session, leadership_id),
+        Ok(_) if matches!(leadership.role, Role::Leader { is_forced, .. } if is_forced) => {
             // If this write fails, the next leadership is reported as forced too, which is safe.
             drop(
                 context
@@ -197,14 +198,14 @@ async fn wait_for_caught_up_quorum(session: &Session, index: LogIndex) {
     }
 }
 
-/// Gives a write that changes nothing the guarantees of a proposal in `term`.
-pub async fn confirm_unchanged(context: &Context, term: u64) -> Result<(), ProposeError> {
+/// Gives a write that changes nothing the guarantees of a proposal under `leadership_id`.
+pub async fn confirm_unchanged(context: &Context, leadership_id: u64) -> Result<(), ProposeError> {
     check_write_quorum(context)?;
     let session = context.get_session().ok_or(ProposeError::NotLeader)?;
     let leadership = session
         .leadership
         .borrow()
-        .filter(|leadership| leadership.term == term);
+        .filter(|leadership| leadership.id == leadership_id);
     let leadership = leadership.ok_or(ProposeError::NotLeader)?;
     let index = confirm_commit_index(context).await?;
     // After a re-election, the index could cover another leader's writes that the plan missed.

@@ -3,28 +3,29 @@
 //! Invariant: once `stop` has returned, the id never votes, acknowledges or writes to the log
 //! again, and no later session takes it.
 
-use crate::context::Context;
-use crate::control_channels::{ControlChannels, PING_INTERVAL};
-use crate::durable_state::Addresses;
+use crate::control_channels::ControlChannels;
 use crate::entry::{LeaderId, SessionId, StoredMembership};
-use crate::leadership::Leadership;
-use crate::membership::{is_joint, is_raft_quorum, list_addresses};
+use crate::error::ProposeError;
+use crate::membership::{Addresses, is_joint, is_raft_quorum, list_addresses};
 use crate::message::{Fitness, Readiness};
+use crate::network::Network;
 use crate::peer_state::SessionState;
 use crate::raft_network::{RaftNetwork, Report, Reports};
 use crate::raft_storage::{Raft, StateMachine, open_storage};
+use crate::status::Role;
+use crate::storage::EntryLog;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Config, Instant as _, SnapshotPolicy};
+use openraft::{Config, Instant as _, ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{RwLock, watch};
-use tokio::time::{Instant, timeout};
-use vecgraft_lifecycle::{CatchUpTarget, MAX_LAG};
+use tokio::time::{Instant, sleep, timeout};
+use vecgraft_lifecycle::{CatchUpTarget, HostState, MAX_LAG};
 use vecgraft_log::LogBounds;
-use vecgraft_model::NodeAddress;
+use vecgraft_model::{LogIndex, NodeAddress};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 50;
 /// A follower starts an election after the maximum, which is the leader's lease, plus a random
@@ -36,6 +37,16 @@ pub const CONTACT_TIMEOUT: Duration = Duration::from_millis(2 * MAX_ELECTION_TIM
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A voter whose applier or fsync is this far behind is unavailable.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A period in which this node reports `Role::Leader`. One Raft term has several if the quorum was
+/// lost and regained.
+#[derive(Clone, Copy, Debug)]
+pub struct Leadership {
+    pub id: u64,
+    pub role: Role,
+    pub leader_id: LeaderId,
+    pub started_at: Instant,
+}
 
 pub struct Session {
     pub id: SessionId,
@@ -50,7 +61,7 @@ pub struct Session {
     pub invited_addresses: Mutex<Addresses>,
     /// When this node last began to change the voters.
     pub membership_changed_at: Mutex<Option<Instant>>,
-    control_channels: Arc<ControlChannels>,
+    pub control_channels: Arc<ControlChannels>,
     state_machine: StateMachine,
     /// Term and time of the latest answer from a quorum. Raft forgets it when a voter is added.
     quorum_contact: Mutex<Option<(u64, Instant)>>,
@@ -75,13 +86,18 @@ fn create_raft_config() -> Config {
 }
 
 impl Session {
-    pub async fn start(context: &Context, id: SessionId, generation: u32) -> io::Result<Self> {
+    pub async fn start(
+        log: &Arc<dyn EntryLog>,
+        network: &Arc<dyn Network>,
+        id: SessionId,
+        generation: u32,
+    ) -> io::Result<Self> {
         let (storage, state_machine) =
-            open_storage(context.log.clone(), u64::from(generation) << 32).await?;
+            open_storage(log.clone(), u64::from(generation) << 32).await?;
         let reports = Reports::default();
-        let control_channels = Arc::new(ControlChannels::new(context.network.clone()));
+        let control_channels = Arc::new(ControlChannels::new(network.clone()));
         let network = RaftNetwork {
-            network: context.network.clone(),
+            network: network.clone(),
             control_channels: control_channels.clone(),
             reports: reports.clone(),
         };
@@ -100,7 +116,7 @@ impl Session {
             state_machine,
             membership_changed_at: Mutex::default(),
             quorum_contact: Mutex::default(),
-            bounds_samples: Mutex::new([(Instant::now(), context.log.get_bounds())].into()),
+            bounds_samples: Mutex::new([(Instant::now(), log.get_bounds())].into()),
         })
     }
 
@@ -207,15 +223,9 @@ impl Session {
         (is_recent && report.term == self.get_leader_id().term).then_some(report)
     }
 
-    pub fn get_fitness(&self, context: &Context) -> Fitness {
-        let host = context.host.get_state();
-        let is_leaving = {
-            let volatile = context.volatile.lock();
-            volatile.needs_following || volatile.is_stopping
-        };
+    pub fn get_fitness(&self, host: HostState, bounds: LogBounds, is_leaving: bool) -> Fitness {
         let samples = self.bounds_samples.lock();
         let (oldest_time, oldest_bounds) = samples[0];
-        let bounds = context.log.get_bounds();
         let is_stalled = oldest_time.elapsed() >= STALL_TIMEOUT
             && (host.applied_index < oldest_bounds.commit_index
                 || bounds.synced_index < oldest_bounds.last_index.min(bounds.last_index));
@@ -240,11 +250,36 @@ impl Session {
         let mut metrics = self.raft.server_metrics();
         drop(metrics.borrow_and_update());
         if let Ok(Err(_)) = timeout(TICK_INTERVAL, metrics.changed()).await {
-            tokio::time::sleep(TICK_INTERVAL).await;
+            sleep(TICK_INTERVAL).await;
         }
     }
 
-    fn sample_bounds(&self, bounds: LogBounds) {
+    /// Commits an entry without a record. Afterwards a quorum of running sessions holds every entry
+    /// that was committed before, or ever will be from an earlier term.
+    pub async fn commit_barrier(&self) -> Result<(LeaderId, LogIndex), ProposeError> {
+        let commit = async {
+            // A new leader refuses entries until a quorum has answered it.
+            let linearizer = self.raft.get_read_linearizer(ReadPolicy::ReadIndex);
+            drop(linearizer.await.map_err(|_| ProposeError::NoQuorum)?);
+            let response = self.raft.write_blank().await;
+            let log_id = response.map_err(|_| ProposeError::NotLeader)?.log_id;
+            Ok((log_id.leader_id, log_id.index))
+        };
+        tokio::select! {
+            biased;
+            result = commit => result,
+            () = self.wait_for_quorum_loss() => Err(ProposeError::NoQuorum),
+        }
+    }
+
+    pub async fn wait_for_quorum_loss(&self) {
+        sleep(CONTACT_TIMEOUT).await;
+        while self.is_leading() {
+            sleep(TICK_INTERVAL).await;
+        }
+    }
+
+    pub fn sample_bounds(&self, bounds: LogBounds) {
         let mut samples = self.bounds_samples.lock();
         samples.push_back((Instant::now(), bounds));
         // After a pause of the process, even the new sample can be that old.
@@ -254,7 +289,7 @@ impl Session {
     }
 
     /// Tells Raft what the host has purged, so that it stops offering those entries.
-    async fn forward_purges(&self, bounds: LogBounds) {
+    pub async fn forward_purges(&self, bounds: LogBounds) {
         let purged_index = self
             .raft
             .metrics()
@@ -266,40 +301,5 @@ impl Session {
             drop(self.raft.trigger().snapshot().await);
             drop(self.raft.trigger().purge_log(bounds.first_index - 1).await);
         }
-    }
-}
-
-/// Keeps the control channels to the other voters, and to the invited ones, connected.
-pub async fn run_pings(context: Arc<Context>, session: Arc<Session>) {
-    let list_peers = || {
-        let mut addresses = list_addresses(session.get_membership().membership());
-        addresses.extend(session.invited_addresses.lock().iter().cloned());
-        addresses.remove(&context.config.address);
-        addresses
-    };
-    loop {
-        let addresses = list_peers();
-        session.control_channels.ping_nodes(&addresses);
-        let next_ping_time = Instant::now() + PING_INTERVAL;
-        while Instant::now() < next_ping_time && list_peers() == addresses {
-            session.wait_for_change().await;
-        }
-    }
-}
-
-/// Keeps the published status, the lag samples and Raft's view of the log current.
-pub async fn monitor_session(context: Arc<Context>, session: Arc<Session>) {
-    loop {
-        let leadership = *session.leadership.borrow();
-        if let Some(leadership) = leadership
-            && !(session.is_leading() && session.get_leader_id() == leadership.leader_id)
-        {
-            leadership.end(&context, &session);
-        }
-        context.publish_status();
-        let bounds = context.log.get_bounds();
-        session.sample_bounds(bounds);
-        session.forward_purges(bounds).await;
-        session.wait_for_change().await;
     }
 }

@@ -18,15 +18,15 @@ pub struct ConsensusConfig {
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub enum Role {
-    /// Elected, and an entry of `term` is committed. A leader without the shared graph reports
+    /// Elected, and an entry of its term is committed. A leader without the shared graph reports
     /// this role only if no voter with the shared graph can lead.
     Leader {
         /// Differs between any two periods of leadership in one process.
-        term: u64,
-        /// True if `force_new_history` started the term.
+        leadership_id: u64,
+        /// True if `force_new_history` started the leadership.
         is_forced: bool,
         /// The log's commit index has reached this entry, and entries after it are proposals of
-        /// this term or carry no record. Apply through it before planning.
+        /// this leadership or carry no record. Apply through it before planning.
         first_index: LogIndex,
     },
     /// A voter that receives entries through Raft.

@@ -112,13 +112,13 @@ async fn wait_until<T>(mut find_value: impl FnMut() -> Option<T>) -> T {
     }
 }
 
-/// Returns the leader's offset in `nodes`, and its term.
+/// Returns the leader's offset in `nodes`, and its leadership_id.
 async fn wait_for_leader(nodes: &[Node]) -> (usize, u64) {
-    let find_term = |(offset, node): (usize, &Node)| match node.get_role() {
-        Role::Leader { term, .. } => Some((offset, term)),
+    let find_leadership_id = |(offset, node): (usize, &Node)| match node.get_role() {
+        Role::Leader { leadership_id, .. } => Some((offset, leadership_id)),
         _ => None,
     };
-    wait_until(|| nodes.iter().enumerate().find_map(find_term)).await
+    wait_until(|| nodes.iter().enumerate().find_map(find_leadership_id)).await
 }
 
 async fn start_group(directory: &Path, voter_count: usize) -> Vec<Node> {
@@ -144,15 +144,18 @@ async fn replicate_small_and_large_records_across_a_handover() {
     let nodes = start_group(directory.path(), 3).await;
     let mut committed = Vec::new();
     for byte_count in [1, 40_000, 16 << 20] {
-        let (offset, term) = wait_for_leader(&nodes).await;
+        let (offset, leadership_id) = wait_for_leader(&nodes).await;
         let (consensus, record) = (&nodes[offset].consensus, create_record(byte_count));
         committed.push((
-            consensus.propose(term, record.clone()).await.unwrap(),
+            consensus
+                .propose(leadership_id, record.clone())
+                .await
+                .unwrap(),
             record,
         ));
         consensus.transfer_leadership(None).await.unwrap();
         assert_eq!(
-            consensus.propose(term, create_record(1)).await,
+            consensus.propose(leadership_id, create_record(1)).await,
             Err(ProposeError::NotLeader)
         );
     }
@@ -175,11 +178,11 @@ async fn restart_a_lone_primary_with_or_without_its_state_file_or_address() {
         let nodes = [Node::start(&listeners[offset], voters, directory.path())
             .await
             .unwrap()];
-        let (_, term) = wait_for_leader(&nodes).await;
+        let (_, leadership_id) = wait_for_leader(&nodes).await;
         assert!(nodes[0].consensus.confirm_commit_index().await.unwrap() > last_index);
         last_index = nodes[0]
             .consensus
-            .propose(term, create_record(9))
+            .propose(leadership_id, create_record(9))
             .await
             .unwrap();
         nodes[0].stop().await;
@@ -209,7 +212,7 @@ async fn measure_commit_latency() {
     for voter_count in [1, 3] {
         let directory = tempfile::tempdir().unwrap();
         let nodes = start_group(directory.path(), voter_count).await;
-        let (offset, term) = wait_for_leader(&nodes).await;
+        let (offset, leadership_id) = wait_for_leader(&nodes).await;
         for (byte_count, sample_count) in [
             (1 << 10, 2000),
             (64 << 10, 1000),
@@ -222,7 +225,7 @@ async fn measure_commit_latency() {
                 let started_at = Instant::now();
                 nodes[offset]
                     .consensus
-                    .propose(term, record.clone())
+                    .propose(leadership_id, record.clone())
                     .await
                     .unwrap();
                 latencies.push(started_at.elapsed());

@@ -7,6 +7,7 @@ use std::future::pending;
 use vecgraft_log::LogEntry;
 use vecgraft_model::LogIndex;
 use vecgraft_store::{Damage, Store};
+use vecgraft_threads::roles::REDO_READER;
 
 /// A redo holds several times its batch, so a batch is the memory limit divided by this.
 const MEMORY_LIMIT_DIVISOR: u64 = 64;
@@ -25,7 +26,9 @@ impl Applier {
         let mut entries = self.read_entries(store, batch_bytes)?;
         while let Some(last_index) = entries.last().map(|entry| entry.index) {
             let next_entries = std::thread::scope(|scope| {
-                let reader = scope.spawn(|| self.read_log(last_index, batch_bytes));
+                let reader =
+                    REDO_READER.spawn_scoped(scope, || self.read_log(last_index, batch_bytes));
+                let reader = reader.expect("cannot start the redo reader thread");
                 store
                     .redo(&list_records(&entries))
                     .map_err(report_data_damage)?;

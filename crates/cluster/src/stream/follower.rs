@@ -153,7 +153,9 @@ async fn follow_history(context: &Context, snapshot: Option<&SnapshotStart>) {
             is_log_refused,
         );
         match action {
-            FollowerAction::Stream => is_log_refused = stream_term(context, &primary, origin).await,
+            FollowerAction::Stream => {
+                is_log_refused = stream_from_primary(context, &primary, origin).await
+            }
             FollowerAction::WaitForApplier => {
                 local.wait_for_cursor(|c| c.log_index >= commit_index).await;
             }
@@ -176,7 +178,7 @@ async fn follow_history(context: &Context, snapshot: Option<&SnapshotStart>) {
 
 /// Streams until `primary` is replaced or a connection fails. Returns true if not even the primary
 /// can continue the local log.
-async fn stream_term(
+async fn stream_from_primary(
     context: &Context,
     primary: &PrimaryView,
     origin: Option<&NodeAddress>,
@@ -191,7 +193,7 @@ async fn stream_term(
             end = stream.receive_entries(context) => {
                 return report_end(context, &upstream, primary, end);
             }
-            () = context.topology.wait_for_next_term(primary) => return false,
+            () = context.topology.wait_for_next_leadership(primary) => return false,
             next_stream = open_assigned_stream(context, primary, &upstream) => stream = next_stream,
         }
     }

@@ -14,8 +14,8 @@ pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) struct StreamRequest {
     /// The receiver's last committed entry, if it has one, so that it can compare the two copies.
     pub first_index: LogIndex,
-    /// The latest leadership term in the history that the receiver accepted.
-    pub term_nonce: Option<u64>,
+    /// The latest leadership in the history that the receiver accepted.
+    pub leadership_nonce: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -32,7 +32,7 @@ pub(super) enum StreamEnd {
 pub(super) struct Stream {
     connection: PeerConnection,
     pub upstream: String,
-    term_nonce: Option<u64>,
+    leadership_nonce: Option<u64>,
 }
 
 impl Stream {
@@ -47,12 +47,12 @@ impl Stream {
         let mut stream = Self {
             connection: connection.map_err(NodeError::from)?,
             upstream: upstream.to_owned(),
-            term_nonce: primary.lineage.get_latest_nonce(),
+            leadership_nonce: primary.lineage.get_latest_nonce(),
         };
         let bounds = context.log.get_bounds();
         let request = StreamRequest {
             first_index: bounds.commit_index.max(bounds.first_index),
-            term_nonce: stream.term_nonce,
+            leadership_nonce: stream.leadership_nonce,
         };
         let connection = &mut stream.connection;
         connection.send(&request).await.map_err(NodeError::from)?;
@@ -62,7 +62,7 @@ impl Stream {
 
     /// Appends entries until the stream ends. After dropping the future, drop the stream too.
     pub async fn receive_entries(&mut self, context: &Context) -> StreamEnd {
-        context.handle_event(Event::StreamAccepted(self.term_nonce));
+        context.handle_event(Event::StreamAccepted(self.leadership_nonce));
         let diagnostics = &context.local.diagnostics;
         diagnostics.lock().upstream = Some(self.upstream.clone());
         diagnostics.lock().stream_problem = None;

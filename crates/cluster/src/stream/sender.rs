@@ -30,7 +30,7 @@ pub(crate) async fn send_stream(
     if !context
         .local
         .get_lifecycle()
-        .is_on_history(request.term_nonce)
+        .is_on_history(request.leadership_nonce)
         || request.first_index > log.get_bounds().commit_index
     {
         return Ok(connection

@@ -46,7 +46,7 @@ enum PollError {
 }
 
 /// A connection to a primary whose history this node accepted.
-struct Session {
+struct PrimaryLink {
     connection: PeerConnection,
     view: Option<PrimaryView>,
     nodes: Option<Vec<NodeStatus>>,
@@ -64,8 +64,8 @@ pub(crate) async fn run_client(context: Arc<Context>) {
                 *context.topology.problem.lock() = None;
                 std::future::pending::<()>().await;
             }
-            let session = find_primary(&context, &mut candidates).await;
-            let error = poll_primary(&context, session, &mut candidates).await;
+            let link = find_primary(&context, &mut candidates).await;
+            let error = poll_primary(&context, link, &mut candidates).await;
             tracing::info!(%error, "lost the primary");
         };
         let leader_changed = status.wait_for(|status| {
@@ -88,7 +88,7 @@ pub(crate) async fn run_client(context: Arc<Context>) {
 }
 
 /// Probes all known addresses at once, so that a paused node delays nothing.
-async fn find_primary(context: &Context, candidates: &mut BTreeSet<NodeAddress>) -> Session {
+async fn find_primary(context: &Context, candidates: &mut BTreeSet<NodeAddress>) -> PrimaryLink {
     let probe_after = async |address: NodeAddress, delay: Duration| {
         if !delay.is_zero() {
             sleep(delay).await;
@@ -111,7 +111,7 @@ async fn find_primary(context: &Context, candidates: &mut BTreeSet<NodeAddress>)
             return std::future::pending().await;
         };
         let error = match result {
-            Ok(session) => return session,
+            Ok(link) => return link,
             Err(error) => error,
         };
         match error {
@@ -166,9 +166,9 @@ fn report_problem(context: &Context, address: &str, error: &PollError) {
     }
 }
 
-async fn probe_node(context: &Context, address: &str) -> Result<Session, PollError> {
+async fn probe_node(context: &Context, address: &str) -> Result<PrimaryLink, PollError> {
     let transport = &context.config.transport;
-    let mut session = Session {
+    let mut link = PrimaryLink {
         connection: transport
             .connect_to_any_node(address, Service::Topology)
             .await?,
@@ -180,13 +180,13 @@ async fn probe_node(context: &Context, address: &str) -> Result<Session, PollErr
         needs_nodes: true,
         ..Poll::default()
     };
-    session.send_poll(context, &poll).await?;
-    Ok(session)
+    link.send_poll(context, &poll).await?;
+    Ok(link)
 }
 
 async fn poll_primary(
     context: &Context,
-    mut session: Session,
+    mut link: PrimaryLink,
     candidates: &mut BTreeSet<NodeAddress>,
 ) -> PollError {
     let topology = &context.topology;
@@ -196,17 +196,17 @@ async fn poll_primary(
     let mut node_list_time = Instant::now();
     let mut accepts_writes = false;
     loop {
-        if let Some(nodes) = session.nodes.take() {
+        if let Some(nodes) = link.nodes.take() {
             node_list_time = Instant::now();
             accepts_writes = nodes.iter().any(|node| node.role == NodeRole::Primary);
-            candidates.extend(session.voters.iter().cloned());
+            candidates.extend(link.voters.iter().cloned());
             let mut directory = topology.directory.lock();
             directory.replace_statuses(nodes, node_list_time);
-            directory.voters.clone_from(&session.voters);
+            directory.voters.clone_from(&link.voters);
         }
         topology
             .primary
-            .send_replace(session.view.clone().map(Arc::new));
+            .send_replace(link.view.clone().map(Arc::new));
         context.handle_event(Event::Tick);
         ticks.tick().await;
         let log_lag = topology.get_lag(context.log.get_bounds().commit_index);
@@ -220,13 +220,13 @@ async fn poll_primary(
             needs_nodes: !accepts_writes || node_list_time.elapsed() >= NODE_LIST_INTERVAL,
             query_samples: store.map_or_else(Vec::new, |store| store.take_query_samples()),
         };
-        if let Err(error) = session.send_poll(context, &poll).await {
+        if let Err(error) = link.send_poll(context, &poll).await {
             return error;
         }
     }
 }
 
-impl Session {
+impl PrimaryLink {
     async fn send_poll(&mut self, context: &Context, poll: &Poll) -> Result<(), PollError> {
         // The local history is read first, so it is never ahead of the reply of its own primary.
         let history = copy_history(context);

@@ -60,8 +60,8 @@ impl Topology {
         primary.expect("self holds the sender")
     }
 
-    /// Resolves once a primary reports another leadership term than `current`.
-    pub async fn wait_for_next_term(&self, current: &PrimaryView) {
+    /// Resolves once a primary reports another leadership than `current`.
+    pub async fn wait_for_next_leadership(&self, current: &PrimaryView) {
         let nonce = current.lineage.get_latest_nonce();
         let is_next = |view: &PrimaryView| view.lineage.get_latest_nonce() != nonce;
         let mut receiver = self.primary.subscribe();

@@ -1,5 +1,6 @@
 //! The path of a write on the primary: queue, neighbor search, plan, commit, apply, reply.
 
+mod admission;
 mod backlog;
 mod lookahead;
 mod pipeline;

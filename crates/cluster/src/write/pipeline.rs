@@ -4,6 +4,7 @@
 //! acknowledged only after its record is committed and has taken effect here. An error other than
 //! `TIMEOUT` is sent only for a write that can never take effect.
 
+use super::admission::{Admission, Resources};
 use super::backlog::Batch;
 use crate::context::Context;
 use crate::local_state::{Event, Lifecycle};
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use vecgraft_consensus::{ProposeError, Role};
-use vecgraft_model::{CommandError, LogIndex, TransactionResult};
+use vecgraft_model::{CommandError, TransactionResult};
 use vecgraft_store::{Maintenance, PlannedBatch, Planner, Store, TableRepairs, get_unix_ms};
 
 /// How often an idle pipeline looks for a role change or background work such as expiry.
@@ -25,21 +26,11 @@ const SLOW_BATCH_THRESHOLD: Duration = Duration::from_millis(250);
 
 pub(crate) fn run_pipeline(context: Arc<Context>) {
     while !context.shutdown.is_cancelled() {
-        let Role::Leader {
-            term,
-            is_forced,
-            first_index,
-        } = context.get_role()
-        else {
-            let batch = context.writes.take_batch(IDLE_INTERVAL);
-            batch.fail_writes(context.describe_write_refusal());
-            continue;
-        };
-        if let Some(mut leadership) = Leadership::begin(&context, term, first_index, is_forced) {
-            tracing::info!(position = %leadership.store.get_cursor().position, "accepting writes");
+        if let Some(mut pipeline) = Pipeline::begin(&context) {
+            tracing::info!(position = %pipeline.store.get_cursor().position, "accepting writes");
             context.writes.set_accepting(true);
             context.handle_event(Event::Tick);
-            while leadership.is_current() && leadership.process_batch() {}
+            while pipeline.is_current() && pipeline.process_batch() {}
             context.writes.set_accepting(false);
             tracing::info!("no longer accepting writes");
         } else {
@@ -50,10 +41,10 @@ pub(crate) fn run_pipeline(context: Arc<Context>) {
     }
 }
 
-/// One term of this node as the primary.
-struct Leadership<'a> {
+/// The state of one leadership of this node.
+struct Pipeline<'a> {
     context: &'a Context,
-    term: u64,
+    leadership_id: u64,
     store: Arc<Store>,
     /// The generation of `store` in the node's lifecycle.
     generation: u64,
@@ -61,14 +52,19 @@ struct Leadership<'a> {
     last_reply_time: Instant,
 }
 
-impl<'a> Leadership<'a> {
-    /// Waits until every committed record is applied, then records the term in the lineage.
-    fn begin(
-        context: &'a Context,
-        term: u64,
-        first_index: LogIndex,
-        is_forced: bool,
-    ) -> Option<Self> {
+impl<'a> Pipeline<'a> {
+    /// Waits until every committed record is applied, then records the leadership in the lineage.
+    fn begin(context: &'a Context) -> Option<Self> {
+        let role = context.get_role();
+        let Role::Leader {
+            leadership_id,
+            is_forced,
+            first_index,
+        } = role
+        else {
+            return None;
+        };
+        let mut status = context.get_consensus().watch_status();
         let local = &context.local;
         let catch_up = async {
             let confirmed_index = context.get_consensus().confirm_commit_index().await.ok()?;
@@ -79,13 +75,14 @@ impl<'a> Leadership<'a> {
         };
         let lifecycle = context.runtime.block_on(async {
             tokio::select! {
-                lifecycle = catch_up => lifecycle,
-                () = wait_for_term_end(context, term) => None,
-            }
+                            lifecycle = catch_up => lifecycle,
+            // An error means that consensus has stopped, which ends the leadership too.
+                            _ = status.wait_for(|status| status.role != role) => None,
+                        }
         })?;
-        let mut leadership = Self {
+        let mut pipeline = Self {
             context,
-            term,
+            leadership_id,
             store: lifecycle.store?,
             generation: lifecycle.generation,
             planner: Planner::with_background_training(),
@@ -96,19 +93,20 @@ impl<'a> Leadership<'a> {
             maintenance: vec![Maintenance::BeginLeadership { nonce, is_forced }],
             ..Batch::default()
         };
-        leadership.commit_batch(batch).then_some(leadership)
+        pipeline.commit_batch(batch).then_some(pipeline)
     }
 
     fn is_current(&self) -> bool {
         let lifecycle = self.context.local.get_lifecycle();
-        let is_same_term = is_leader_of_term(self.context.get_role(), self.term);
-        is_same_term && lifecycle.is_verified() && lifecycle.generation == self.generation
+        matches!(self.context.get_role(), Role::Leader { leadership_id, .. } if leadership_id == self.leadership_id)
+            && lifecycle.is_verified()
+            && lifecycle.generation == self.generation
     }
 
-    /// Returns false if the pipeline must begin a term again before it plans.
+    /// Returns false if the pipeline must begin again before it plans.
     fn process_batch(&mut self) -> bool {
         let context = self.context;
-        let has_pending_work = self.check_writable().is_ok()
+        let has_pending_work = !matches!(self.decide_admission(), Admission::Nothing(_))
             && self.planner.has_pending_work(&self.store, get_unix_ms());
         let timeout = match has_pending_work {
             true => BACKGROUND_DELAY.saturating_sub(self.last_reply_time.elapsed()),
@@ -121,14 +119,16 @@ impl<'a> Leadership<'a> {
         if !self.store.holds_shared_graph() {
             batch.maintenance.insert(0, Maintenance::BeginGraphEpoch);
         }
-        if let Err(error) = self.check_writable() {
-            batch.fail_writes(error);
-            return true;
-        }
-        let growth = self.check_growth();
-        self.planner.set_growth_paused(growth.is_err());
-        if let Err(error) = growth {
-            batch.fail_writes_that_add_data(error);
+        let admission = self.decide_admission();
+        self.planner
+            .set_growth_paused(admission != Admission::Everything);
+        match admission {
+            Admission::Everything => {}
+            Admission::NoGrowth(error) => batch.fail_writes_that_add_data(error),
+            Admission::Nothing(error) => {
+                batch.fail_writes(error);
+                return true;
+            }
         }
         if batch.transactions.is_empty() && batch.maintenance.is_empty() && !has_pending_work {
             return true;
@@ -136,37 +136,18 @@ impl<'a> Leadership<'a> {
         self.commit_batch(batch)
     }
 
-    fn check_writable(&self) -> Result<(), CommandError> {
-        let context = self.context;
-        let write_failure = self.store.get_write_failure();
-        if context.log.is_space_exhausted() || write_failure.is_some_and(|f| f.is_buffer_full) {
-            return Err(self.describe_full_disk());
-        }
+    fn decide_admission(&self) -> Admission {
+        let (context, failure) = (self.context, self.store.get_write_failure());
         let quorum = context.get_consensus().check_write_quorum();
-        quorum.map_err(|error| self.describe_error(error))
-    }
-
-    /// Fails while the node has room only for deletes, and for the background work that frees space.
-    fn check_growth(&self) -> Result<(), CommandError> {
-        if !self.context.log.has_space() {
-            return Err(self.describe_full_disk());
-        }
-        let reason = match self.store.get_write_failure() {
-            Some(failure) => Some(failure.error.to_string()),
-            None => self.context.local.memory_shortage.lock().clone(),
+        let resources = Resources {
+            is_disk_full: context.log.is_space_exhausted()
+                || failure.as_ref().is_some_and(|f| f.is_buffer_full),
+            is_disk_low: !context.log.has_space(),
+            quorum_error: quorum.err().map(|error| self.describe_error(error)),
+            shortage: (failure.map(|failure| failure.error.to_string()))
+                .or_else(|| context.local.memory_shortage.lock().clone()),
         };
-        reason.map_or(Ok(()), |reason| {
-            Err(CommandError::OutOfMemory(format!(
-                "{reason}; the write was not applied"
-            )))
-        })
-    }
-
-    fn describe_full_disk(&self) -> CommandError {
-        CommandError::OutOfMemory(format!(
-            "the disk that holds {} is full; the write was not applied",
-            self.context.directory.display()
-        ))
+        resources.decide_admission(&context.directory)
     }
 
     /// Plans, commits and answers a prefix of `batch`, and defers the rest. Returns false if the
@@ -225,7 +206,10 @@ impl<'a> Leadership<'a> {
                 None if batch.transactions.is_empty() => Ok(()),
                 // On a deposed primary, "nothing to change" could be stale.
                 None => {
-                    let confirmation = self.context.get_consensus().confirm_unchanged(self.term);
+                    let confirmation = self
+                        .context
+                        .get_consensus()
+                        .confirm_unchanged(self.leadership_id);
                     confirmation
                         .await
                         .map_err(|error| self.describe_error(error))
@@ -250,8 +234,12 @@ impl<'a> Leadership<'a> {
         let context = self.context;
         let consensus = context.get_consensus();
         let proposal = match batch.transactions.is_empty() {
-            true => consensus.propose_maintenance(self.term, record).await,
-            false => consensus.propose(self.term, record).await,
+            true => {
+                consensus
+                    .propose_maintenance(self.leadership_id, record)
+                    .await
+            }
+            false => consensus.propose(self.leadership_id, record).await,
         };
         let log_index = proposal.map_err(|error| self.describe_error(error))?;
         let local = &context.local;
@@ -275,16 +263,4 @@ impl<'a> Leadership<'a> {
             }
         }
     }
-}
-
-fn is_leader_of_term(role: Role, expected_term: u64) -> bool {
-    matches!(role, Role::Leader { term, .. } if term == expected_term)
-}
-
-async fn wait_for_term_end(context: &Context, term: u64) {
-    let mut status = context.get_consensus().watch_status();
-    // An error means that consensus has stopped, which ends the term too.
-    let _ = status
-        .wait_for(|status| !is_leader_of_term(status.role, term))
-        .await;
 }

@@ -395,8 +395,13 @@ async fn resume_old_session(process: &Process) {
     };
     let mut nodes = header.membership.nodes();
     if let Some((id, _)) = nodes.find(|(_, address)| **address == context.config.address)
-        && let Ok(session) =
-            Session::start(context, *id, get_generation(header.log_id.leader_id.term)).await
+        && let Ok(session) = Session::start(
+            &context.log,
+            &context.network,
+            *id,
+            get_generation(header.log_id.leader_id.term),
+        )
+        .await
     {
         let mut volatile = context.volatile.lock();
         if volatile.session.is_none() && !volatile.is_following {

@@ -12,10 +12,13 @@ use vecgraft_model::LogIndex;
 
 impl Process {
     /// Proposes one write as a client would, and checks the outcome.
-    pub async fn write_record(&self, term: u64) -> Result<LogIndex, ProposeError> {
+    pub async fn write_record(&self, leadership_id: u64) -> Result<LogIndex, ProposeError> {
         let record = Bytes::from(create_id().to_string());
         let proposed_at = get_elapsed();
-        let result = self.get_consensus().propose(term, record.clone()).await;
+        let result = self
+            .get_consensus()
+            .propose(leadership_id, record.clone())
+            .await;
         let mut checker = self.disk.checker.lock();
         match result {
             Ok(index) => checker.check_acknowledgement(self.node, &record, index, proposed_at),
@@ -30,10 +33,15 @@ impl Process {
     }
 
     /// Checks that a write that changes nothing is acknowledged only on the latest state.
-    async fn write_nothing(&self, term: u64, last_written_index: LogIndex) {
+    async fn write_nothing(&self, leadership_id: u64, last_written_index: LogIndex) {
         let history = self.get_history();
         let latest_index = self.disk.checker.lock().find_last_record(history);
-        if self.get_consensus().confirm_unchanged(term).await.is_ok() {
+        if self
+            .get_consensus()
+            .confirm_unchanged(leadership_id)
+            .await
+            .is_ok()
+        {
             assert!(
                 latest_index <= last_written_index,
                 "safety: a plan missed entry {latest_index}"
@@ -53,7 +61,7 @@ impl Process {
     async fn run_leadership(self: &Arc<Self>) -> Option<()> {
         let role = self.get_role();
         let Role::Leader {
-            term,
+            leadership_id,
             is_forced,
             first_index,
         } = role
@@ -73,7 +81,7 @@ impl Process {
         let record = create_leadership_record(is_forced);
         let mut last_written_index = self
             .get_consensus()
-            .propose_maintenance(term, record)
+            .propose_maintenance(leadership_id, record)
             .await
             .ok()?;
         // A rebuilt leader's first record is its graph epoch.
@@ -89,9 +97,12 @@ impl Process {
                 continue;
             }
             if draw_bool(0.1) {
-                self.write_nothing(term, last_written_index).await;
+                self.write_nothing(leadership_id, last_written_index).await;
             } else {
-                last_written_index = self.write_record(term).await.unwrap_or(last_written_index);
+                last_written_index = self
+                    .write_record(leadership_id)
+                    .await
+                    .unwrap_or(last_written_index);
             }
         }
     }

@@ -1,0 +1,82 @@
+//! The supervisor's task: it moves the node toward its role, and executes commands in between.
+
+use crate::context::{Command, Context};
+use crate::session::TICK_INTERVAL;
+use crate::supervisor::Supervisor;
+use std::io;
+use std::sync::Arc;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+pub async fn run_supervisor(context: Arc<Context>, mut commands: mpsc::Receiver<Command>) {
+    let mut supervisor = Supervisor {
+        context: context.clone(),
+        session_tasks: Vec::new(),
+        progressed_at: Instant::now(),
+        discovered_voters: Default::default(),
+    };
+    loop {
+        let detail = supervisor
+            .run_step()
+            .await
+            .unwrap_or_else(|error| error.to_string());
+        context.volatile.lock().detail = detail;
+        context.publish_status();
+        let deadline = Instant::now() + TICK_INTERVAL;
+        while let Ok(Some(command)) = timeout_at(deadline, commands.recv()).await {
+            match command {
+                // The coordinator has given up, so ending the session would only cause an outage.
+                Command::Prepare { reply, .. } if reply.is_closed() => {}
+                Command::Prepare {
+                    term,
+                    history,
+                    reply,
+                } => drop(reply.send(supervisor.prepare_formation(term, history).await)),
+                Command::ContactLeader(leader) => {
+                    drop(supervisor.handle_announcement(&leader).await)
+                }
+                Command::ForceNewHistory(reply) => {
+                    drop(reply.send(supervisor.force_new_history().await))
+                }
+                Command::Stop(_reply) => return supervisor.release_log().await,
+            }
+            context.publish_status();
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+    }
+}
+
+impl Supervisor {
+    /// Moves the node toward its role, and returns what it is waiting for.
+    async fn run_step(&mut self) -> io::Result<String> {
+        let context = self.context.clone();
+        if let Some(failure) = context.log.get_failure() {
+            self.stop_session().await;
+            context.volatile.lock().leader_address = None;
+            return Ok(format!("the log has failed: {failure}"));
+        }
+        if !context.is_voter() {
+            self.start_following().await;
+            return Ok(String::new());
+        }
+        if let Some(session) = context.get_session() {
+            let leader_address = session.get_leader_address().filter(|_| session.is_member());
+            if let Some(failure) = session.get_failure() {
+                tracing::error!(failure, "Raft has stopped; rejoining under a new id");
+                self.stop_session().await;
+            } else if leader_address.is_some()
+                && !session.raft.is_leader()
+                && context.volatile.lock().needs_following
+            {
+                self.stop_session().await;
+            } else if leader_address.is_some() {
+                self.progressed_at = Instant::now();
+                self.discovered_voters.clear();
+                return Ok(String::new());
+            }
+        }
+        self.recover_voter().await
+    }
+}

@@ -1,0 +1,43 @@
+//! The periodic tasks of a session.
+
+use crate::context::Context;
+use crate::control_channels::PING_INTERVAL;
+use crate::membership::list_addresses;
+use crate::session::Session;
+use std::sync::Arc;
+use tokio::time::Instant;
+
+/// Keeps the control channels to the other voters, and to the invited ones, connected.
+pub async fn run_pings(context: Arc<Context>, session: Arc<Session>) {
+    let list_peers = || {
+        let mut addresses = list_addresses(session.get_membership().membership());
+        addresses.extend(session.invited_addresses.lock().iter().cloned());
+        addresses.remove(&context.config.address);
+        addresses
+    };
+    loop {
+        let addresses = list_peers();
+        session.control_channels.ping_nodes(&addresses);
+        let next_ping_time = Instant::now() + PING_INTERVAL;
+        while Instant::now() < next_ping_time && list_peers() == addresses {
+            session.wait_for_change().await;
+        }
+    }
+}
+
+/// Keeps the published status, the lag samples and Raft's view of the log current.
+pub async fn monitor_session(context: Arc<Context>, session: Arc<Session>) {
+    loop {
+        let leadership = *session.leadership.borrow();
+        if let Some(leadership) = leadership
+            && !(session.is_leading() && session.get_leader_id() == leadership.leader_id)
+        {
+            context.end_leadership(&session, leadership.id);
+        }
+        context.publish_status();
+        let bounds = context.log.get_bounds();
+        session.sample_bounds(bounds);
+        session.forward_purges(bounds).await;
+        session.wait_for_change().await;
+    }
+}
