@@ -49,10 +49,11 @@ impl Context {
     pub fn handle_event(&self, event: Event) {
         let local = &self.local;
         local.lifecycle.send_if_modified(|lifecycle| {
-            let cluster = ClusterView {
+let consensus = self.get_consensus_status();
+            let cluster = ClusterView {joined_index: consensus.joined_index,
                 primary: self.topology.get_primary(),
                 recent_index: self.topology.get_recent_index(),
-                has_role: self.get_role() != Role::Recovering && !self.is_forced_history_pending(),
+                has_role: consensus.role != Role::Recovering && !self.is_forced_history_pending(),
             };
             let previous = (lifecycle.state, lifecycle.progress.holds_shared_graph);
             lifecycle.handle_event(event, &cluster);

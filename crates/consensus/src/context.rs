@@ -223,9 +223,10 @@ impl Context {
             Some(session) => ConsensusStatus {
                 role: match *session.leadership.borrow() {
                     Some(leadership) => leadership.role,
-                    None if session.has_joined() => Role::Follower,
+                    None if session.get_joined_index().is_some() => Role::Follower,
                     None => Role::Recovering,
                 },
+                joined_index: session.get_joined_index(),
                 leader_address: session.get_leader_address(),
                 voters: list_addresses(&finish_change(session.get_membership().membership()))
                     .into_iter()
@@ -238,6 +239,7 @@ impl Context {
                 } else {
                     Role::Observer
                 },
+                joined_index: None,
                 leader_address: volatile.leader_address.clone().filter(|_| is_voter),
                 voters: volatile.voters.iter().cloned().collect(),
                 detail: volatile.detail.clone(),

@@ -160,14 +160,13 @@ impl Session {
         self.get_membership().get_node(&self.id).is_some()
     }
 
-    /// True once the change that admitted this session has ended, so another voter may fail.
-    pub fn has_joined(&self) -> bool {
+    /// Returns the index of the committed membership once the change that admitted this session
+    /// has ended, so that another voter may fail.
+    pub fn get_joined_index(&self) -> Option<LogIndex> {
         let metrics = self.raft.metrics();
         let membership = &metrics.borrow_watched().committed_membership_config;
-        membership
-            .get_joint_config()
-            .first()
-            .is_some_and(|voter_ids| voter_ids.contains(&self.id))
+        let has_joined = membership.get_joint_config().first()?.contains(&self.id);
+        has_joined.then_some(membership.log_id().as_ref()?.index)
     }
 
     /// True if `address` is a voter in the committed membership, and no change is under way there.

@@ -161,9 +161,7 @@ impl<Store> Lifecycle<Store> {
             }
             (Event::DamageDescribed(detail), _) => self.damage = Some(detail),
         }
-        if self.is_caught_up(cluster) {
-            self.advance_caught_up_store(cluster);
-        }
+        self.advance_store(cluster);
     }
 
     fn drop_store(&mut self, damage: Option<String>) {
@@ -174,28 +172,31 @@ impl<Store> Lifecycle<Store> {
         self.generation += 1;
     }
 
-    fn is_caught_up(&self, cluster: &ClusterView) -> bool {
-        let Progress {
-            cursor, lineage, ..
-        } = &self.progress;
+    fn get_target(&self, cluster: &ClusterView) -> CatchUpTarget {
+        let (lineage, position) = (&self.progress.lineage, self.progress.cursor.position);
         let (confirmed_index, recent_index) = match (self.own_confirmed_index, &cluster.primary) {
             (Some(index), _) => (Some(index), Some(index)),
             (None, Some(primary))
-                if primary.relate_history(lineage, cursor.position) == HistoryRelation::Prefix =>
+                if primary.relate_history(lineage, position) == HistoryRelation::Prefix =>
             {
                 (primary.confirmed_index, cluster.recent_index)
             }
+            // A leader without a store answers no poll, and hands over only to a verified voter.
+            (None, None) if self.is_redoing() => (cluster.joined_index, cluster.joined_index),
             _ => (None, None),
         };
-        let target = CatchUpTarget {
+        CatchUpTarget {
             confirmed_index,
             recent_index,
-        };
-        self.store.is_some() && target.is_caught_up(cursor.log_index)
+        }
     }
 
-    fn advance_caught_up_store(&mut self, cluster: &ClusterView) {
+    /// Makes the transitions that wait for the store to be caught up.
+    fn advance_store(&mut self, cluster: &ClusterView) {
         let cursor = self.progress.cursor;
+        if self.store.is_none() || !self.get_target(cluster).is_caught_up(cursor.log_index) {
+            return;
+        }
         let primary_nonce = (cluster.primary.as_ref()).and_then(|p| p.lineage.get_latest_nonce());
         self.has_caught_up_by_stream |=
             primary_nonce.is_some() && primary_nonce == self.accepted_nonce;

@@ -52,6 +52,7 @@ impl Fixture {
         let cluster = ClusterView {
             primary: Some(Arc::new(create_primary(&[(NONCE, 0, false)]))),
             recent_index: Some(CONFIRMED_INDEX),
+            joined_index: None,
             has_role: true,
         };
         Self {
@@ -154,6 +155,19 @@ fn serve_as_the_primary_from_its_own_confirmed_index_once_it_has_its_role() {
     assert_eq!(node.send_event(Event::Succeeded), State::CatchingUp);
     node.cluster.has_role = true;
     assert_eq!(node.send_event(Event::Tick), State::Serving);
+}
+
+#[test]
+fn verify_but_do_not_serve_as_a_voter_whose_leader_answers_no_poll() {
+    let mut node = Fixture::new(false);
+    (node.cluster.primary, node.cluster.joined_index) = (None, Some(7));
+    assert!(matches!(
+        node.load_store(SyncMode::Resume, 6),
+        State::Redoing { .. }
+    ));
+    assert_eq!(node.apply_through(7), State::Verifying);
+    assert_eq!(node.send_event(Event::Succeeded), State::CatchingUp);
+    assert!(node.lifecycle.get_host_state().may_vote);
 }
 
 #[test]

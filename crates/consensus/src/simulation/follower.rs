@@ -25,8 +25,7 @@ impl Process {
     fn find_leader(&self) -> Option<Arc<Process>> {
         let mut leaders = self.world.list_leaders();
         leaders.retain(|leader| {
-            leader.node != self.node
-                && self.world.is_reachable(self.node, leader.node)
+            self.world.is_reachable(self.node, leader.node)
                 && leader.get_history() >= self.get_history()
         });
         let offset = draw_number(0..leaders.len().max(1));
@@ -34,6 +33,16 @@ impl Process {
         leaders
             .into_iter()
             .max_by_key(|leader| leader.get_history())
+    }
+
+    /// Checks confirmations more often than the polls need them, also on an isolated leader.
+    pub async fn run_confirmations(self: Arc<Self>) {
+        loop {
+            if let Some(leader) = self.find_leader() {
+                confirm_commit_index(leader).await;
+            }
+            sleep(draw_duration(50..500)).await;
+        }
     }
 
     pub async fn run_polls(self: Arc<Self>) {
@@ -48,7 +57,7 @@ impl Process {
     async fn poll_primary(&self) -> Option<(Weak<Process>, PrimaryView)> {
         let leader = self
             .find_leader()
-            .filter(|leader| !leader.is_forced_history_pending())?;
+            .filter(|leader| leader.node != self.node && !leader.is_forced_history_pending())?;
         let (send_time, own) = (Instant::now().into_std(), self.get_lifecycle());
         let lifecycle =
             Some(leader.get_lifecycle()).filter(|lifecycle| lifecycle.store.is_some())?;

@@ -90,6 +90,7 @@ impl Process {
         spawn_detached(self.clone().run_writes());
         spawn_detached(self.clone().run_checkpoints());
         spawn_detached(self.clone().run_polls());
+        spawn_detached(self.clone().run_confirmations());
         self.run_applier().await;
     }
 
@@ -127,6 +128,7 @@ impl Process {
     pub fn handle_event(&self, event: Event) {
         let primary = (self.memory.lock().primary.clone()).map(|(_, view)| view);
         let cluster = ClusterView {
+            joined_index: self.get_consensus().watch_status().borrow().joined_index,
             primary,
             recent_index: self.lag.lock().find_recent_index(Instant::now().into_std()),
             has_role: self.get_role() != Role::Recovering && !self.is_forced_history_pending(),

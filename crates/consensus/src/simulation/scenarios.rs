@@ -204,6 +204,20 @@ fn wait_for_all_voters_after_all_have_restarted() {
 }
 
 #[test]
+fn recover_from_a_restart_of_all_voters_when_the_latest_log_has_no_checkpoint() {
+    let settings = Settings {
+        retained_entry_count: 0,
+        ..Settings::default()
+    };
+    run_scenario(settings, |world, leader| async move {
+        world.isolate_node(leader);
+        sleep(Duration::from_millis(200)).await;
+        world.list_nodes().for_each(|node| world.crash_node(node));
+        world.disks[leader].image.lock().checkpoint = None;
+    });
+}
+
+#[test]
 fn recover_two_voters_when_either_returns_empty() {
     run_scenario(
         Settings {
