@@ -8,6 +8,7 @@ product as it is.
 
 - [Shipping the graph: link edits, slot ids and a torn copy](shipping-the-graph.md)
 - [One log and one applier on every node](one-log-one-applier.md)
+- [The lifecycle as one state machine](lifecycle-state-machine.md)
 - [Which Raft, and how much of it](raft-library.md)
 - [A restarted voter takes a new Raft id, always](voter-recovery.md)
 - [Where "caught up" is enforced](caught-up-voters.md)

@@ -57,6 +57,26 @@ def test_recover_after_all_voters_are_killed(cluster: Cluster, disk: str) -> Non
     load.check_nodes(cluster.nodes)
 
 
+def test_recover_when_the_voter_with_the_latest_log_has_a_damaged_checkpoint(
+    cluster: Cluster,
+) -> None:
+    voters = cluster.start_voters()
+    primary, *followers = voters
+    load_products(primary)
+    primary.execute("SAVE")
+    for follower in followers:
+        follower.kill()
+    # The entry of this write makes the primary's log the latest.
+    assert try_write(primary) != "OK"
+    primary.kill()
+    (primary.data_directory / "checkpoint" / "manifest").write_bytes(b"damaged" * 10)
+    for voter in voters:
+        voter.start()
+    assert cluster.wait_for_primary(timeout_s=30).execute("DBSIZE") >= 20
+    wait_for_voters(voters)
+    wait_for_convergence(voters)
+
+
 def test_wait_for_the_third_voter_after_all_were_killed(cluster: Cluster) -> None:
     primary, *followers = cluster.start_voters()
     load_products(primary)

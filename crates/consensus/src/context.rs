@@ -2,19 +2,19 @@
 //!
 //! Invariant: only the supervisor changes `session` and `is_following`, and never has both.
 
+use crate::control_channels::ControlChannels;
 use crate::durable_state::DurableState;
 use crate::entry::History;
 use crate::error::OperatorError;
 use crate::host::Host;
 use crate::membership::{Addresses, finish_change, list_addresses};
 use crate::message::{Fitness, Request, Response};
-use crate::network::{CallResult, Channel, Network, describe_failure};
+use crate::network::{CallResult, Network, describe_failure};
 use crate::peer_state::PeerState;
 use crate::session::Session;
 use crate::status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role};
 use crate::storage::{EntryLog, StateFile};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
 use std::io;
 use std::mem::replace;
 use std::sync::Arc;
@@ -57,7 +57,7 @@ pub struct Context {
     pub leadership_count: AtomicU64,
     durable: Mutex<DurableState>,
     state_file: tokio::sync::Mutex<Arc<dyn StateFile>>,
-    channels: Mutex<BTreeMap<NodeAddress, Arc<dyn Channel>>>,
+    channels: ControlChannels,
 }
 
 #[derive(Default)]
@@ -82,6 +82,7 @@ impl Context {
         Self {
             config,
             log: environment.log,
+            channels: ControlChannels::new(environment.network.clone()),
             network: environment.network,
             host: environment.host,
             commands,
@@ -90,7 +91,6 @@ impl Context {
             leadership_count: AtomicU64::new(0),
             durable: Mutex::new(durable),
             state_file: tokio::sync::Mutex::new(environment.state_file),
-            channels: Mutex::default(),
         }
     }
 
@@ -184,13 +184,7 @@ impl Context {
         request: Request,
         timeout: Duration,
     ) -> CallResult {
-        let call = {
-            let mut channels = self.channels.lock();
-            let channel = channels.entry(address.to_owned());
-            channel
-                .or_insert_with(|| self.network.open_channel(address))
-                .call(request, timeout)
-        };
+        let call = self.channels.get_channel(address).call(request, timeout);
         let result = tokio::time::timeout(timeout, call).await;
         result.unwrap_or_else(|_| Err(format!("no response within {timeout:?}")))
     }

@@ -47,12 +47,17 @@ impl Supervisor {
             ));
         }
         // An empty node would only supersede the data of the others with nothing.
-        let check_state = || match context.host.get_state().has_store && own.commit_log_id.is_some()
-        {
-            true => Ok(()),
-            false => Err(OperatorError::Refused(
-                "this node has not loaded a complete copy of the data".to_owned(),
-            )),
+        let check_state = || {
+            let (host, last_index) = (
+                context.host.get_state(),
+                context.log.get_bounds().last_index,
+            );
+            let is_complete =
+                host.has_store && host.redo_until <= last_index && own.commit_log_id.is_some();
+            let reason = "this node has not loaded a complete copy of the data";
+            is_complete
+                .then_some(())
+                .ok_or_else(|| OperatorError::Refused(reason.to_owned()))
         };
         check_state()?;
         self.release_log().await;

@@ -83,6 +83,8 @@ pub struct HostState {
     pub applied_index: LogIndex,
     /// A store, which may be empty or unverified, is being fed from the log.
     pub has_store: bool,
+    /// The store is a torn copy until the log has been redone through this entry.
+    pub redo_until: LogIndex,
     /// The store is verified, and the checkpoint and the log rebuild it after a crash.
     pub may_vote: bool,
     /// `may_vote`, and the node has caught up through the stream since it began to follow.

@@ -55,6 +55,10 @@ impl<Store> Lifecycle<Store> {
         HostState {
             applied_index: self.progress.cursor.log_index,
             has_store: self.store.is_some(),
+            redo_until: match self.state {
+                State::Redoing { redo_until } => redo_until,
+                _ => 0,
+            },
             may_vote,
             may_stop_following: may_vote && self.has_caught_up_by_stream,
             holds_shared_graph: self.progress.holds_shared_graph,

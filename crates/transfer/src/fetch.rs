@@ -6,7 +6,7 @@
 use crate::connection_budget::ConnectionBudget;
 use crate::protocol::{JoinRequest, RECEIVE_TIMEOUT, SourceRole};
 use crate::round::{ChunkSink, Round, Source};
-use crate::transfer::JoinedSession;
+use crate::transfer::JoinedSwarm;
 use crate::worker::run_worker;
 use crate::{Transfer, TransferError};
 use parking_lot::RwLock;
@@ -26,7 +26,7 @@ const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(5);
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// A failing origin gets this long to recover before its documents are discarded.
 const ORIGIN_TIMEOUT: Duration = Duration::from_millis(100);
-/// An origin that still has the session, but refuses chunk connections, is asked again after this
+/// An origin that still has the swarm, but refuses chunk connections, is asked again after this
 /// time. Each request keeps a thread on it for the grace period of its lease.
 const REJOIN_INTERVAL: Duration = Duration::from_secs(1);
 /// Serving nodes to stripe across.
@@ -41,16 +41,16 @@ pub struct Fetch {
     earlier_rounds_received_bytes: u64,
     next_rejoin_time: Instant,
     /// The origin counts this node as a member, and pins its log, while this is open.
-    membership_connection: PeerConnection,
+    join_connection: PeerConnection,
 }
 
 impl Fetch {
-    pub(crate) fn new(transfer: Arc<Transfer>, session: JoinedSession, sink: ChunkSink) -> Self {
+    pub(crate) fn new(transfer: Arc<Transfer>, swarm: JoinedSwarm, sink: ChunkSink) -> Self {
         let sink = Arc::new(RwLock::new(sink));
         let round = Round::new(
             &transfer.address,
-            &session.origin_address,
-            session.membership,
+            &swarm.origin_address,
+            swarm.grant,
             sink.clone(),
         );
         let fetch = Self {
@@ -60,7 +60,7 @@ impl Fetch {
             start_time: Instant::now(),
             earlier_rounds_received_bytes: 0,
             next_rejoin_time: Instant::now(),
-            membership_connection: session.connection,
+            join_connection: swarm.connection,
         };
         fetch.transfer.publish_round(&fetch.round, fetch.start_time);
         fetch
@@ -182,7 +182,7 @@ impl Fetch {
     fn has_lost_origin(&self) -> bool {
         let origin = &self.round.sources.lock()[0];
         let is_lost = match origin.role {
-            // A node that has restarted, or forgotten the session, answers as a mere donor.
+            // A node that has restarted, or forgotten the swarm, answers as a mere donor.
             Some(role) => role != SourceRole::Origin,
             None => origin
                 .failure_time
@@ -195,25 +195,21 @@ impl Fetch {
     async fn replace_origin(&mut self) -> Result<(), TransferError> {
         let old_address = self.get_origin_address();
         let request = JoinRequest::Resume(self.round.manifest.clone());
-        let Ok(session) = self
-            .transfer
-            .join_session(request, Some(&old_address))
-            .await
-        else {
+        let Ok(swarm) = self.transfer.join_swarm(request, Some(&old_address)).await else {
             return Ok(());
         };
-        self.membership_connection = session.connection;
-        if session.membership.session_id == self.round.session_id {
+        self.join_connection = swarm.connection;
+        if swarm.grant.swarm_id == self.round.swarm_id {
             self.next_rejoin_time = Instant::now() + REJOIN_INTERVAL;
             return Ok(());
         }
         tracing::warn!(
             old_origin = old_address,
-            new_origin = session.origin_address,
+            new_origin = swarm.origin_address,
             "lost the snapshot's origin: fetching documents and labels again"
         );
         self.round.cancellation.cancel();
-        let (sink, manifest) = (self.sink.clone(), session.membership.manifest.clone());
+        let (sink, manifest) = (self.sink.clone(), swarm.grant.manifest.clone());
         let restart = tokio::task::spawn_blocking(move || match &mut *sink.write() {
             ChunkSink::Snapshot(loader) => loader.restart_documents(manifest),
             _ => Ok(()),
@@ -223,8 +219,8 @@ impl Fetch {
         let (address, sink) = (&self.transfer.address, self.sink.clone());
         self.round = Arc::new(Round::new(
             address,
-            &session.origin_address,
-            session.membership,
+            &swarm.origin_address,
+            swarm.grant,
             sink,
         ));
         self.transfer.publish_round(&self.round, self.start_time);

@@ -4,7 +4,7 @@
 //!   shard layout, so no other serving node can supply them.
 //! * A *donor* is any serving node on the same history. It supplies vectors and links.
 //! * A *relay* is a syncing node. It supplies every chunk that it has loaded.
-//! * A *session* is one manifest and the syncing nodes, its *members*, that share it.
+//! * A *swarm* is one manifest and the syncing nodes, its *members*, that share it.
 //!
 //! Every connection has its own thread and at most one chunk buffer; nothing else is buffered. This
 //! crate knows nothing of what a chunk holds, and does not move log entries.
@@ -23,7 +23,7 @@ mod round;
 mod schedule;
 mod scrub;
 mod serve;
-mod session;
+mod swarm;
 mod transfer;
 mod unfair_mutex;
 mod worker;

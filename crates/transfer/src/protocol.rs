@@ -1,7 +1,7 @@
 //! Messages of the transfer service. The transport's wire version covers them.
 //!
 //! ```text
-//! membership connection:  Hello::Join -> JoinReply, then silence until the member is finished
+//! join connection:        Hello::Join -> JoinReply, then silence until the member is finished
 //! chunk connection:       Hello::Read -> ReadReply, then repeatedly
 //!                         ChunkRequest -> ChunkReply, followed by the chunk's bytes if it has any
 //! scrub connection:       Hello::Scrub -> ScrubReply
@@ -25,7 +25,7 @@ pub const SEND_TIMEOUT: Duration = Duration::from_secs(15);
 /// The receive buffer grows by at most this much ahead of the bytes that have arrived.
 const MAX_BUFFER_GROWTH_BYTES: usize = 4 << 20;
 
-pub type SessionId = u64;
+pub type SwarmId = u64;
 
 #[derive(Serialize, Deserialize)]
 pub enum Hello {
@@ -35,7 +35,7 @@ pub enum Hello {
     },
     Read {
         address: NodeAddress,
-        session_id: SessionId,
+        swarm_id: SwarmId,
         manifest: Manifest,
     },
     /// The sender loaded a snapshot that was damaged although every chunk passed its checksum.
@@ -55,14 +55,14 @@ pub enum JoinRequest {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Membership {
-    pub session_id: SessionId,
+pub struct JoinGrant {
+    pub swarm_id: SwarmId,
     pub manifest: Manifest,
     /// The members that joined earlier. Later ones introduce themselves with [`Hello::Read`].
     pub members: Vec<NodeAddress>,
 }
 
-pub type JoinReply = Result<Membership, Refusal>;
+pub type JoinReply = Result<JoinGrant, Refusal>;
 pub type ReadReply = Result<SourceRole, Refusal>;
 pub type ScrubReply = Result<(), Refusal>;
 

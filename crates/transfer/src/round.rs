@@ -1,4 +1,4 @@
-//! What the connections of one fetch share while it belongs to one session. A fetch starts another
+//! What the connections of one fetch share while it belongs to one swarm. A fetch starts another
 //! round, over the same loader, when it loses its origin.
 //!
 //! Invariant: once a round has ended and the loader's write lock has been taken, none of the
@@ -6,7 +6,7 @@
 
 use crate::TransferError;
 use crate::buffer_pool::BufferPool;
-use crate::protocol::{Membership, Refusal, SessionId, SourceRole};
+use crate::protocol::{JoinGrant, Refusal, SourceRole, SwarmId};
 use crate::schedule::{Schedule, SourceIndex};
 use crate::unfair_mutex::UnfairMutex;
 use parking_lot::RwLock;
@@ -40,7 +40,7 @@ pub struct Source {
     pub address: NodeAddress,
     /// `None` while no connection is established.
     pub role: Option<SourceRole>,
-    /// True while the node is believed to be fetching its share of this session's chunks.
+    /// True while the node is believed to be fetching its share of this swarm's chunks.
     pub is_member: bool,
     /// Includes the connections that are still being opened.
     pub connection_count: usize,
@@ -65,7 +65,7 @@ impl Source {
 
 pub struct Round {
     pub own_address: NodeAddress,
-    pub session_id: SessionId,
+    pub swarm_id: SwarmId,
     pub manifest: Manifest,
     /// All members derive the same order from the manifest.
     pub chunk_ids: Vec<ChunkId>,
@@ -90,10 +90,10 @@ impl Round {
     pub fn new(
         own_address: &str,
         origin_address: &str,
-        membership: Membership,
+        grant: JoinGrant,
         sink: Arc<RwLock<ChunkSink>>,
     ) -> Self {
-        let manifest = membership.manifest;
+        let manifest = grant.manifest;
         let chunk_ids = order_chunks(&manifest);
         let flags = chunk_ids
             .iter()
@@ -110,7 +110,7 @@ impl Round {
         }
         let round = Self {
             own_address: own_address.to_owned(),
-            session_id: membership.session_id,
+            swarm_id: grant.swarm_id,
             manifest,
             chunk_ids,
             schedule: UnfairMutex::new(schedule),
@@ -126,7 +126,7 @@ impl Round {
             sink,
         };
         round.add_source(origin_address, false);
-        for address in &membership.members {
+        for address in &grant.members {
             round.add_member(address);
         }
         round

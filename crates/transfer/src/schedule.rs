@@ -1,6 +1,6 @@
 //! Decides which chunk to request from which source. It does no I/O and reads no clock.
 //!
-//! The members of a session split the chunks into shares without coordination: chunk `i` belongs
+//! The members of a swarm split the chunks into shares without coordination: chunk `i` belongs
 //! to the member of rank `i % member_count`. A member asks serving nodes for, in order,
 //!
 //! 1. its own share,

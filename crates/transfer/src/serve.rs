@@ -7,10 +7,10 @@ use crate::delay_probe::answer_probes;
 use crate::packing::{is_packable, pack_chunk};
 use crate::protocol::{
     ChunkHeader, ChunkReply, ChunkRequest, Hello, JoinReply, JoinRequest, ReadReply, Refusal,
-    SEND_TIMEOUT, SessionId, SourceRole, limit_duration, send_chunk_bytes,
+    SEND_TIMEOUT, SourceRole, SwarmId, limit_duration, send_chunk_bytes,
 };
 use crate::round::Round;
-use crate::session::Session;
+use crate::swarm::Swarm;
 use crate::{Transfer, TransferError};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -33,7 +33,7 @@ enum ChunkSource {
         store: Weak<Store>,
         manifest: Box<Manifest>,
         /// Present on the origin.
-        session: Option<Arc<Session>>,
+        swarm: Option<Arc<Swarm>>,
         _lease: Option<Lease>,
         _permit: OwnedSemaphorePermit,
     },
@@ -53,10 +53,10 @@ pub async fn serve_peer(transfer: &Transfer, peer: IncomingPeer) -> Result<(), T
         Hello::Probe => answer_probes(connection, &transfer.pacer.donor_share_sum).await,
         Hello::Read {
             address,
-            session_id,
+            swarm_id,
             manifest,
         } => {
-            let source = open_source(transfer, &address, session_id, manifest);
+            let source = open_source(transfer, &address, swarm_id, manifest);
             let reply: ReadReply = source
                 .as_ref()
                 .map(ChunkSource::get_role)
@@ -81,26 +81,26 @@ async fn serve_member(
 ) -> Result<(), TransferError> {
     let joined = (transfer.host.get_donor_store().ok_or(Refusal::NotServing)).and_then(|store| {
         transfer
-            .sessions
-            .join_session(address, request, &store, &transfer.log)
+            .swarms
+            .join_swarm(address, request, &store, &transfer.log)
     });
-    let (session, membership) = match joined {
+    let (swarm, grant) = match joined {
         Ok(joined) => joined,
         Err(refusal) => return Ok(connection.send(&JoinReply::Err(refusal)).await?),
     };
     tracing::info!(
         member = address,
-        position = %membership.manifest.get_cursor().position,
-        total_bytes = membership.manifest.get_total_bytes(),
-        member_count = membership.members.len() + 1,
+        position = %grant.manifest.get_cursor().position,
+        total_bytes = grant.manifest.get_total_bytes(),
+        member_count = grant.members.len() + 1,
         "sending a snapshot"
     );
-    let result = limit_duration(SEND_TIMEOUT, connection.send(&JoinReply::Ok(membership))).await;
+    let result = limit_duration(SEND_TIMEOUT, connection.send(&JoinReply::Ok(grant))).await;
     if result.is_ok() {
         // The member sends nothing more, so this returns when the connection ends.
         let _ = connection.receive::<()>().await;
     }
-    session.remove_member(address);
+    swarm.remove_member(address);
     tokio::time::sleep(LEASE_GRACE_PERIOD).await;
     result
 }
@@ -108,12 +108,12 @@ async fn serve_member(
 fn open_source(
     transfer: &Transfer,
     address: &str,
-    session_id: SessionId,
+    swarm_id: SwarmId,
     manifest: Manifest,
 ) -> Result<ChunkSource, Refusal> {
     if let Some(round) = transfer
         .get_round()
-        .filter(|round| round.session_id == session_id)
+        .filter(|round| round.swarm_id == swarm_id)
     {
         round.add_member(address);
         return Ok(ChunkSource::Relay {
@@ -133,7 +133,7 @@ fn open_source(
         _lease: transfer
             .log
             .acquire_lease(manifest.get_cursor().log_index.max(1)),
-        session: transfer.sessions.find_session(session_id, &store),
+        swarm: transfer.swarms.find_swarm(swarm_id, &store),
         store: Arc::downgrade(&store),
         manifest: Box::new(manifest),
     })
@@ -196,9 +196,7 @@ fn mark_bulk_traffic(connection: &PeerConnection) {
 impl ChunkSource {
     fn get_role(&self) -> SourceRole {
         match self {
-            Self::Store {
-                session: Some(_), ..
-            } => SourceRole::Origin,
+            Self::Store { swarm: Some(_), .. } => SourceRole::Origin,
             Self::Store { .. } => SourceRole::Donor,
             Self::Relay { .. } => SourceRole::Relay,
         }
@@ -217,21 +215,21 @@ impl ChunkSource {
         chunk_id: ChunkId,
         buffer: &mut Vec<u8>,
     ) -> Result<LogIndex, Refusal> {
-        let (store, manifest, session) = match self {
+        let (store, manifest, swarm) = match self {
             Self::Relay { round, .. } => return round.read_chunk(chunk_id, buffer),
             Self::Store {
                 store,
                 manifest,
-                session,
+                swarm,
                 ..
-            } => (store, manifest, session),
+            } => (store, manifest, swarm),
         };
         // The host withdraws a store that has turned out to be damaged.
         let store = (transfer.host.get_donor_store())
             .filter(|current_store| std::ptr::eq(Arc::as_ptr(current_store), store.as_ptr()))
             .ok_or(Refusal::NotServing)?;
-        match session {
-            Some(session) => session.record_activity(),
+        match swarm {
+            Some(swarm) => swarm.record_activity(),
             None if chunk_id.is_origin_specific() => {
                 let reason = format!("only the origin can send {chunk_id:?}");
                 return Err(Refusal::Unavailable(reason));

@@ -1,10 +1,10 @@
 //! A node's entry point for sending and fetching snapshots.
 
 use crate::pacer::Pacer;
-use crate::protocol::{Hello, JoinReply, JoinRequest, Membership, RECEIVE_TIMEOUT, limit_duration};
+use crate::protocol::{Hello, JoinGrant, JoinReply, JoinRequest, RECEIVE_TIMEOUT, limit_duration};
 use crate::round::{ChunkSink, Round};
 use crate::serve::{MAX_DONOR_CONNECTION_COUNT, serve_peer};
-use crate::session::SessionRegistry;
+use crate::swarm::SwarmRegistry;
 use crate::{Fetch, TransferError};
 use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
@@ -32,7 +32,7 @@ pub struct Transfer {
     pub(crate) transport: Arc<Transport>,
     pub(crate) log: Arc<Log>,
     pub(crate) host: Arc<dyn TransferHost>,
-    pub(crate) sessions: SessionRegistry,
+    pub(crate) swarms: SwarmRegistry,
     pub(crate) connection_permits: Arc<Semaphore>,
     pub(crate) document_export_pool: rayon::ThreadPool,
     pub(crate) pacer: Pacer,
@@ -41,9 +41,9 @@ pub struct Transfer {
     round: Mutex<(Weak<Round>, Instant)>,
 }
 
-pub(crate) struct JoinedSession {
+pub(crate) struct JoinedSwarm {
     pub origin_address: NodeAddress,
-    pub membership: Membership,
+    pub grant: JoinGrant,
     pub connection: PeerConnection,
 }
 
@@ -62,7 +62,7 @@ impl Transfer {
             transport,
             log,
             host,
-            sessions: SessionRegistry::default(),
+            swarms: SwarmRegistry::default(),
             connection_permits: Arc::new(Semaphore::new(MAX_DONOR_CONNECTION_COUNT)),
             document_export_pool: export_pool.expect("cannot start the document export threads"),
             scrub_lock: Mutex::default(),
@@ -90,13 +90,13 @@ impl Transfer {
         store_options: StoreOptions,
         loader_options: LoaderOptions,
     ) -> Result<Fetch, TransferError> {
-        let session = self.join_session(JoinRequest::Snapshot, None).await?;
-        let manifest = session.membership.manifest.clone();
+        let swarm = self.join_swarm(JoinRequest::Snapshot, None).await?;
+        let manifest = swarm.grant.manifest.clone();
         manifest.check_memory_limit(&store_options)?;
         let loader = Loader::new(store_options, loader_options, manifest)?;
         Ok(Fetch::new(
             self.clone(),
-            session,
+            swarm,
             ChunkSink::Snapshot(Box::new(loader)),
         ))
     }
@@ -124,7 +124,7 @@ impl Transfer {
     }
 
     /// Lists serving nodes in order of preference as the origin. Nodes that start together see the
-    /// same order, so they meet in one session. Voters come first because they are never behind
+    /// same order, so they meet in one swarm. Voters come first because they are never behind
     /// for long and the set rarely changes; among them the primary, the busiest, comes last.
     pub(crate) fn list_donors(&self) -> Vec<NodeAddress> {
         let mut nodes = self.host.list_nodes();
@@ -146,11 +146,11 @@ impl Transfer {
     }
 
     /// Joins at the first serving node that accepts. `suspect_address` is tried last.
-    pub(crate) async fn join_session(
+    pub(crate) async fn join_swarm(
         &self,
         request: JoinRequest,
         suspect_address: Option<&str>,
-    ) -> Result<JoinedSession, TransferError> {
+    ) -> Result<JoinedSwarm, TransferError> {
         let hello = Hello::Join {
             address: self.address.clone(),
             request,
@@ -159,8 +159,8 @@ impl Transfer {
         addresses.sort_by_key(|address| Some(address.as_str()) == suspect_address);
         let mut last_error = TransferError::NoDonor;
         for address in addresses {
-            match self.join_session_at(&address, &hello).await {
-                Ok(session) => return Ok(session),
+            match self.join_swarm_at(&address, &hello).await {
+                Ok(swarm) => return Ok(swarm),
                 Err(error) => {
                     tracing::debug!(address, %error, "cannot obtain a manifest");
                     last_error = error;
@@ -170,17 +170,17 @@ impl Transfer {
         Err(last_error)
     }
 
-    async fn join_session_at(
+    async fn join_swarm_at(
         &self,
         address: &str,
         hello: &Hello,
-    ) -> Result<JoinedSession, TransferError> {
+    ) -> Result<JoinedSwarm, TransferError> {
         let mut connection = self.transport.connect(address, Service::Transfer).await?;
         limit_duration(RECEIVE_TIMEOUT, connection.send(hello)).await?;
         let reply: JoinReply = connection.receive_unless_idle(RECEIVE_TIMEOUT).await?;
-        Ok(JoinedSession {
+        Ok(JoinedSwarm {
             origin_address: address.to_owned(),
-            membership: reply.map_err(TransferError::Refused)?,
+            grant: reply.map_err(TransferError::Refused)?,
             connection,
         })
     }

@@ -64,7 +64,7 @@ impl<'round> Worker<'round> {
         let mut connection = transport.connect(&address, Service::Transfer).await?;
         let hello = Hello::Read {
             address: round.own_address.clone(),
-            session_id: round.session_id,
+            swarm_id: round.swarm_id,
             manifest: round.manifest.clone(),
         };
         limit_duration(RECEIVE_TIMEOUT, connection.send(&hello)).await?;

@@ -146,10 +146,8 @@ impl Process {
         drop(donor);
         let mut store = Store::default();
         let entries = donor_store.lock().entries.clone();
-        let entry_count = entries
-            .len()
-            .saturating_sub(draw_number(0..MAX_MANIFEST_AGE))
-            .max(1);
+        let age = usize::from(draw_bool(0.5)) * draw_number(0..MAX_MANIFEST_AGE);
+        let entry_count = entries.len().saturating_sub(age).max(1);
         entries
             .into_iter()
             .take(entry_count)
@@ -179,7 +177,7 @@ impl Process {
             std::future::pending().await
         };
         let follow_stream = async {
-            sleep(draw_duration(0..300)).await;
+            sleep(draw_duration(10..300)).await;
             self.follow_history(generation, Some((&lineage, position)))
                 .await;
         };

@@ -164,7 +164,13 @@ async fn resync_a_replica_from_lagging_donors(world: Arc<World>, leader: usize) 
         set_donors_stopped(true);
         sleep(Duration::from_millis(150)).await;
         replica.damage_store(Damage::Data);
-        sleep(Duration::from_millis(500)).await;
+        // The stream would deliver the missing entries before the snapshot has arrived.
+        let is_log_reset =
+            || replica.disk.get_bounds().last_index < replica.disk.get_bounds().first_index;
+        world.wait_until("the fetch starts", is_log_reset).await;
+        replica.memory.lock().is_follower_stopped = true;
+        sleep(Duration::from_millis(300)).await;
+        replica.memory.lock().is_follower_stopped = false;
         set_donors_stopped(false);
         world
             .wait_until("the replica serves", || replica.is_serving())
@@ -382,6 +388,36 @@ fn force_the_survivor_of_two_voters_without_losing_writes() {
                 ..
             })
         ));
+    });
+}
+
+#[test]
+fn refuse_to_force_a_replica_whose_log_cannot_make_its_snapshot_exact() {
+    run_scenario(create_settings(1, 1), |world, _| async move {
+        let replica = world.get_process(1).unwrap();
+        let is_torn = || {
+            let (state, bounds) = (replica.get_state(), replica.disk.get_bounds());
+            state.redo_until > bounds.last_index && bounds.last_index >= bounds.first_index
+        };
+        // One stream batch arrives, and the snapshot holds later writes.
+        while !is_torn() {
+            replica.memory.lock().is_follower_stopped = false;
+            world
+                .wait_until("the replica serves", || replica.is_serving())
+                .await;
+            replica.damage_store(Damage::Data);
+            let has_log = || {
+                world.disks[1].get_bounds().last_index >= world.disks[1].get_bounds().first_index
+            };
+            world.wait_until("the log is reset", || !has_log()).await;
+            world.wait_until("the stream starts", has_log).await;
+            replica.memory.lock().is_follower_stopped = true;
+            sleep(Duration::from_secs(1)).await;
+        }
+        world.isolate_node(0);
+        let result = world.call_node(1, |consensus| consensus.force_new_history().boxed());
+        assert!(matches!(result.await, Some(Err(OperatorError::Refused(_)))));
+        replica.memory.lock().is_follower_stopped = false;
     });
 }
 

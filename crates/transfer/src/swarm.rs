@@ -1,9 +1,9 @@
 //! The manifests that this node has issued as an origin.
 //!
-//! Invariant: a session pins the log from its manifest's cursor, and holds no data. It ends when
+//! Invariant: a swarm pins the log from its manifest's cursor, and holds no data. It ends when
 //! its last connection does.
 
-use crate::protocol::{JoinRequest, Membership, Refusal, SessionId};
+use crate::protocol::{JoinGrant, JoinRequest, Refusal, SwarmId};
 use parking_lot::Mutex;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -11,16 +11,16 @@ use vecgraft_log::{Lease, Log};
 use vecgraft_model::NodeAddress;
 use vecgraft_store::{ExportSnapshot, Manifest, Store};
 
-/// Every member connects to every other, so a further joiner starts another session.
+/// Every member connects to every other, so a further joiner starts another swarm.
 const MAX_MEMBER_COUNT: usize = 32;
-/// A joiner must redo all writes since the session began. That is cheaper than a second copy
-/// from the origin only while the session is young and its members are advancing.
+/// A joiner must redo all writes since the swarm began. That is cheaper than a second copy
+/// from the origin only while the swarm is young and its members are advancing.
 const MAX_JOINABLE_AGE: Duration = Duration::from_secs(600);
 /// Members that have fetched nothing for this long count as not advancing.
 const MAX_JOINABLE_IDLE_TIME: Duration = Duration::from_secs(2);
 
-pub struct Session {
-    pub id: SessionId,
+pub struct Swarm {
+    pub id: SwarmId,
     manifest: Manifest,
     /// Document ids are valid only for this instance of the store.
     store: Weak<Store>,
@@ -31,7 +31,7 @@ pub struct Session {
     _lease: Option<Lease>,
 }
 
-impl Session {
+impl Swarm {
     pub fn record_activity(&self) {
         *self.last_activity_time.lock() = Instant::now();
     }
@@ -43,16 +43,16 @@ impl Session {
         }
     }
 
-    fn add_member(&self, address: &str) -> Membership {
+    fn add_member(&self, address: &str) -> JoinGrant {
         self.record_activity();
         let mut members = self.members.lock();
-        let membership = Membership {
-            session_id: self.id,
+        let grant = JoinGrant {
+            swarm_id: self.id,
             manifest: self.manifest.clone(),
             members: members.clone(),
         };
         members.push(address.to_owned());
-        membership
+        grant
     }
 
     fn is_joinable(&self, store: &Store, log: &Log) -> bool {
@@ -70,55 +70,55 @@ impl Session {
 }
 
 #[derive(Default)]
-pub struct SessionRegistry {
-    sessions: Mutex<Vec<Weak<Session>>>,
+pub struct SwarmRegistry {
+    swarms: Mutex<Vec<Weak<Swarm>>>,
 }
 
-impl SessionRegistry {
-    pub fn find_session(&self, id: SessionId, store: &Arc<Store>) -> Option<Arc<Session>> {
-        let sessions = self.sessions.lock();
-        let mut sessions = sessions.iter().filter_map(Weak::upgrade);
-        sessions.find(|session| session.id == id && session.is_for_store(store))
+impl SwarmRegistry {
+    pub fn find_swarm(&self, id: SwarmId, store: &Arc<Store>) -> Option<Arc<Swarm>> {
+        let swarms = self.swarms.lock();
+        let mut swarms = swarms.iter().filter_map(Weak::upgrade);
+        swarms.find(|swarm| swarm.id == id && swarm.is_for_store(store))
     }
 
-    /// Adds `address` to a session that satisfies `request`, starting one if there is none.
-    pub fn join_session(
+    /// Adds `address` to a swarm that satisfies `request`, starting one if there is none.
+    pub fn join_swarm(
         &self,
         address: &str,
         request: &JoinRequest,
         store: &Arc<Store>,
         log: &Arc<Log>,
-    ) -> Result<(Arc<Session>, Membership), Refusal> {
-        let mut sessions = self.sessions.lock();
-        sessions.retain(|session| session.strong_count() > 0);
-        let existing_session = sessions.iter().filter_map(Weak::upgrade).find(|session| {
-            session.is_for_store(store)
+    ) -> Result<(Arc<Swarm>, JoinGrant), Refusal> {
+        let mut swarms = self.swarms.lock();
+        swarms.retain(|swarm| swarm.strong_count() > 0);
+        let existing_swarm = swarms.iter().filter_map(Weak::upgrade).find(|swarm| {
+            swarm.is_for_store(store)
                 && match request {
-                    JoinRequest::Snapshot => session.is_joinable(store, log),
+                    JoinRequest::Snapshot => swarm.is_joinable(store, log),
                     JoinRequest::Links => false,
                     JoinRequest::Resume(manifest) => {
-                        session.is_shared && session.manifest.get_cursor() == manifest.get_cursor()
+                        swarm.is_shared && swarm.manifest.get_cursor() == manifest.get_cursor()
                     }
                 }
         });
-        let session = match existing_session {
-            Some(session) => session,
+        let swarm = match existing_swarm {
+            Some(swarm) => swarm,
             None => {
-                let session = Arc::new(start_session(request, store, log)?);
-                sessions.push(Arc::downgrade(&session));
-                session
+                let swarm = Arc::new(start_swarm(request, store, log)?);
+                swarms.push(Arc::downgrade(&swarm));
+                swarm
             }
         };
-        let membership = session.add_member(address);
-        Ok((session, membership))
+        let grant = swarm.add_member(address);
+        Ok((swarm, grant))
     }
 }
 
-fn start_session(
+fn start_swarm(
     request: &JoinRequest,
     store: &Arc<Store>,
     log: &Arc<Log>,
-) -> Result<Session, Refusal> {
+) -> Result<Swarm, Refusal> {
     // The lease precedes the manifest, so no entry after the manifest's cursor is purged.
     let lease = log.acquire_lease(store.get_cursor().log_index.max(1));
     let manifest = match request {
@@ -127,7 +127,7 @@ fn start_session(
         JoinRequest::Resume(manifest) => store.reissue_manifest(manifest)?,
     };
     store.check_manifest(&manifest)?;
-    Ok(Session {
+    Ok(Swarm {
         id: rand::random(),
         manifest,
         store: Arc::downgrade(store),
