@@ -249,6 +249,7 @@ impl Context {
                 ?role,
                 leader,
                 ?voters,
+                joined_index = status.joined_index,
                 detail = status.detail,
                 "consensus status changed"
             );

@@ -8,8 +8,9 @@ use crate::handover::transfer_leadership;
 use crate::membership::{begin_change, finish_change, is_write_quorum};
 use crate::message::{Readiness, Request, Response};
 use crate::network::describe_failure;
+use crate::session::CONTACT_TIMEOUT;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use vecgraft_model::NodeAddress;
 
 /// A new voter must write a checkpoint first. It still joins if that takes longer.
@@ -91,8 +92,13 @@ pub async fn remove_voter(context: &Context, address: NodeAddress) -> Result<(),
                 .get_report(id)
                 .is_some_and(|report| report.fitness.readiness != Readiness::Unavailable)
     };
-    if !is_write_quorum(&remaining, is_available) {
-        return Err(refuse("too few of the remaining voters are caught up"));
+    // A leader that was elected just now has not had a report from every voter yet.
+    let deadline = Instant::now() + CONTACT_TIMEOUT;
+    while !is_write_quorum(&remaining, is_available) {
+        if Instant::now() >= deadline || remaining.nodes().count() == 0 {
+            return Err(refuse("too few of the remaining voters are caught up"));
+        }
+        session.wait_for_change().await;
     }
     if address == context.config.address {
         drop(guard);

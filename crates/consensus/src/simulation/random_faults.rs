@@ -275,7 +275,7 @@ async fn run_random_faults(defect: Option<Defect>) -> String {
     format!("{:?}", world.outcomes.lock())
 }
 
-fn install_logging() {
+pub fn install_logging() {
     struct VirtualTime;
     impl tracing_subscriber::fmt::time::FormatTime for VirtualTime {
         fn format_time(

@@ -18,6 +18,7 @@ fn try_scenario<F>(settings: Settings, scenario: fn(Arc<World>, usize) -> F) -> 
 where
     F: Future<Output = ()> + Send + 'static,
 {
+    super::random_faults::install_logging();
     (0..SEED_COUNT).try_for_each(|seed| {
         run_simulation(seed, async move {
             let world = World::start(settings);
