@@ -2,7 +2,7 @@
 
 ## Problem
 
-Whether a node served, voted or replaced its data was decided in eight files, from a stage, nine
+Whether a node served, voted or replaced its data was decided in eight files, from a stage, its
 flags and three tests for "caught up", joined by a 2 ms poll. The simulation replaced all of it with
 a model that was verified as soon as it was loaded, so no seed could reach those decisions. A node
 that serves without its vectors would add a condition to each of them.
@@ -36,11 +36,14 @@ These were compared on paper; only the third was built.
 A forced node whose snapshot then fails verification has no node to fetch from. That is lost data, so
 seeds that force a failover damage only graphs.
 
+Removing one condition at a time from the machine's source is caught too: verification by 41 of the 64
+default seeds, the confirmed index by 58, recoverability by 39, and the shown position by its scripted case.
+
 ## Wrong guesses
 
 - Random faults did not catch "serves below a position shown before" in 500 seeds. The fault needs a
   donor that lags, and a whole resync within the 500 ms that "caught up" allows. A scripted case does.
 - Confirming commit indexes only where the node does hid the planted "confirms without a quorum" for
-  more than 100 seeds. The simulation also confirms on a timer, and catches it at seed 12.
+  over a minute of seeds. The simulation also confirms on a timer, and catches it at seed 12.
 - The machine was expected to shorten the code. It took about 310 lines out of `cluster` and added
   about 575 of its own: the events, actions and queries have names and comments that the flags lacked.

@@ -14,6 +14,7 @@ mod checker;
 mod disk;
 mod follower;
 mod host;
+mod lifecycle_scenarios;
 mod network;
 mod random_faults;
 mod scenarios;

@@ -2,7 +2,6 @@
 
 use super::disk::DiskImage;
 use super::scheduler::{draw_duration, get_elapsed, run_simulation};
-use super::store::Damage;
 use super::world::{Defect, Settings, World};
 use crate::storage::EntryLog;
 use crate::{OperatorError, ProposeError, Role};
@@ -14,7 +13,10 @@ use tokio::time::sleep;
 const SEED_COUNT: u64 = 8;
 
 /// Runs `scenario` with a started cluster and its leader, then checks that the cluster recovers.
-fn try_scenario<F>(settings: Settings, scenario: fn(Arc<World>, usize) -> F) -> Result<(), String>
+pub fn try_scenario<F>(
+    settings: Settings,
+    scenario: fn(Arc<World>, usize) -> F,
+) -> Result<(), String>
 where
     F: Future<Output = ()> + Send + 'static,
 {
@@ -31,14 +33,14 @@ where
     })
 }
 
-fn run_scenario<F>(settings: Settings, scenario: fn(Arc<World>, usize) -> F)
+pub fn run_scenario<F>(settings: Settings, scenario: fn(Arc<World>, usize) -> F)
 where
     F: Future<Output = ()> + Send + 'static,
 {
     try_scenario(settings, scenario).unwrap_or_else(|failure| panic!("{failure}"));
 }
 
-fn create_settings(voter_count: usize, replica_count: usize) -> Settings {
+pub fn create_settings(voter_count: usize, replica_count: usize) -> Settings {
     Settings {
         voter_count,
         replica_count,
@@ -147,56 +149,6 @@ fn catch_planted_defects_when_the_primary_returns_empty() {
     }
 }
 
-/// The primary's confirmed index is old and the donors lag by less than `MAX_LAG`, so only the
-/// replica's own memory of its positions keeps it from going backward.
-async fn resync_a_replica_from_lagging_donors(world: Arc<World>, leader: usize) {
-    let replica = world.get_process(3).unwrap();
-    let set_donors_stopped = |is_stopped| {
-        for node in [(leader + 1) % 3, (leader + 2) % 3] {
-            world
-                .get_process(node)
-                .unwrap()
-                .memory
-                .lock()
-                .is_applier_stopped = is_stopped;
-        }
-    };
-    for _ in 0..30 {
-        set_donors_stopped(true);
-        sleep(Duration::from_millis(150)).await;
-        replica.damage_store(Damage::Data);
-        // The stream would deliver the missing entries before the snapshot has arrived.
-        let is_log_reset =
-            || replica.disk.get_bounds().last_index < replica.disk.get_bounds().first_index;
-        world.wait_until("the fetch starts", is_log_reset).await;
-        replica.memory.lock().is_follower_stopped = true;
-        sleep(Duration::from_millis(300)).await;
-        replica.memory.lock().is_follower_stopped = false;
-        set_donors_stopped(false);
-        world
-            .wait_until("the replica serves", || replica.is_serving())
-            .await;
-    }
-}
-
-#[test]
-fn never_serve_below_a_shown_position_after_a_resync() {
-    run_scenario(create_settings(3, 1), resync_a_replica_from_lagging_donors);
-}
-
-#[test]
-fn catch_a_replica_that_forgets_its_shown_position() {
-    let settings = Settings {
-        defect: Some(Defect::ServeBelowShownPosition),
-        ..create_settings(3, 1)
-    };
-    let failure = try_scenario(settings, resync_a_replica_from_lagging_donors).unwrap_err();
-    assert!(
-        failure.contains("serves below a position shown before"),
-        "{failure}"
-    );
-}
-
 #[test]
 fn wait_for_all_voters_after_all_have_restarted() {
     run_scenario(Settings::default(), |world, leader| async move {
@@ -207,20 +159,6 @@ fn wait_for_all_voters_after_all_have_restarted() {
             .for_each(|node| world.start_node(node));
         expect_no_writes(&world, Duration::from_secs(20)).await;
         assert_eq!(world.get_role((leader + 1) % 3), Some(Role::Recovering));
-    });
-}
-
-#[test]
-fn recover_from_a_restart_of_all_voters_when_the_latest_log_has_no_checkpoint() {
-    let settings = Settings {
-        retained_entry_count: 0,
-        ..Settings::default()
-    };
-    run_scenario(settings, |world, leader| async move {
-        world.isolate_node(leader);
-        sleep(Duration::from_millis(200)).await;
-        world.list_nodes().for_each(|node| world.crash_node(node));
-        world.disks[leader].image.lock().checkpoint = None;
     });
 }
 
@@ -389,36 +327,6 @@ fn force_the_survivor_of_two_voters_without_losing_writes() {
                 ..
             })
         ));
-    });
-}
-
-#[test]
-fn refuse_to_force_a_replica_whose_log_cannot_make_its_snapshot_exact() {
-    run_scenario(create_settings(1, 1), |world, _| async move {
-        let replica = world.get_process(1).unwrap();
-        let is_torn = || {
-            let (state, bounds) = (replica.get_state(), replica.disk.get_bounds());
-            state.redo_until > bounds.last_index && bounds.last_index >= bounds.first_index
-        };
-        // One stream batch arrives, and the snapshot holds later writes.
-        while !is_torn() {
-            replica.memory.lock().is_follower_stopped = false;
-            world
-                .wait_until("the replica serves", || replica.is_serving())
-                .await;
-            replica.damage_store(Damage::Data);
-            let has_log = || {
-                world.disks[1].get_bounds().last_index >= world.disks[1].get_bounds().first_index
-            };
-            world.wait_until("the log is reset", || !has_log()).await;
-            world.wait_until("the stream starts", has_log).await;
-            replica.memory.lock().is_follower_stopped = true;
-            sleep(Duration::from_secs(1)).await;
-        }
-        world.isolate_node(0);
-        let result = world.call_node(1, |consensus| consensus.force_new_history().boxed());
-        assert!(matches!(result.await, Some(Err(OperatorError::Refused(_)))));
-        replica.memory.lock().is_follower_stopped = false;
     });
 }
 
