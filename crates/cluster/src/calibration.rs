@@ -21,7 +21,7 @@ pub(crate) fn run_calibration(context: Arc<Context>) {
         }
         let lifecycle = context.local.get_lifecycle();
         let is_primary = context.writes.is_accepting();
-        let store = lifecycle.get_verified_store();
+        let store = lifecycle.get_complete_store();
         let Some(store) = store.filter(|store| is_primary || !store.holds_shared_graph()) else {
             calibrator = None;
             next_step_time = Instant::now() + IDLE_INTERVAL;

@@ -69,7 +69,7 @@ pub(crate) fn write_checkpoint(
 ) -> Result<(), NodeError> {
     let checkpoints = context.checkpoints.lock();
     let lifecycle = context.local.get_lifecycle();
-    let (Some(checkpoints), Some(store)) = (&*checkpoints, lifecycle.get_verified_store()) else {
+    let (Some(checkpoints), Some(store)) = (&*checkpoints, lifecycle.get_complete_store()) else {
         return Err(NodeError::StateReplaced);
     };
     let version = lifecycle.get_version();

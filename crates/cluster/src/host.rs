@@ -57,7 +57,7 @@ impl TransferHost for NodeHost {
         self.context
             .local
             .get_lifecycle()
-            .get_verified_store()
+            .get_complete_store()
             .cloned()
     }
 

@@ -33,11 +33,13 @@ pub(crate) struct Diagnostics {
     pub disk_problem: Option<String>,
     pub upstream: Option<NodeAddress>,
     pub stream_problem: Option<String>,
+    /// Why the second stage of a sync is not advancing.
+    pub vector_problem: Option<String>,
 }
 
 pub(crate) struct LocalState {
     serving_store: ArcSwapOption<Store>,
-    /// Notifies when `state` or `holds_shared_graph` changes.
+    /// Notifies when `state`, `holds_shared_graph` or `local_vector_percent` changes.
     lifecycle: watch::Sender<Lifecycle>,
     cursor: watch::Sender<Cursor>,
     pub diagnostics: Mutex<Diagnostics>,
@@ -55,7 +57,10 @@ let consensus = self.get_consensus_status();
                 recent_index: self.topology.get_recent_index(),
                 has_role: consensus.role != Role::Recovering && !self.is_forced_history_pending(),
             };
-            let previous = (lifecycle.state, lifecycle.progress.holds_shared_graph);
+            let get_summary = |Lifecycle { state, progress, .. }: &Lifecycle| {
+                (*state, progress.holds_shared_graph, progress.local_vector_percent)
+            };
+            let previous = get_summary(lifecycle);
             lifecycle.handle_event(event, &cluster);
             let cursor = lifecycle.progress.cursor;
             if lifecycle.state != previous.0 {
@@ -65,7 +70,7 @@ let consensus = self.get_consensus_status();
 tracing::info!(state = ?lifecycle.state, position = %cursor.position, "state changed");
             }
             (local.cursor).send_if_modified(|old| std::mem::replace(old, cursor) != cursor);
-            previous != (lifecycle.state, lifecycle.progress.holds_shared_graph)
+            previous != get_summary(lifecycle)
         });
     }
 }

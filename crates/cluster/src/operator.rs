@@ -9,6 +9,8 @@ use vecgraft_model::{CommandError, NodeAddress, NodeRole, Position};
 
 const MAX_BACKUP_NAME_BYTES: usize = 100;
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Spares a script that has waited for `serving` a retry, unless the data set is large.
+const VECTOR_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Node {
     /// Hands leadership to `target`, or to any voter that is caught up, and returns its address.
@@ -58,7 +60,7 @@ impl Node {
     /// Writes a checkpoint that holds every write acknowledged before the call.
     pub async fn write_checkpoint(&self) -> Result<(), CommandError> {
         self.get_data_directory("SAVE")?;
-        self.get_serving_store()?;
+        self.wait_for_vectors("SAVE").await?;
         let context = self.context.clone();
         self.run_blocking(move || write_checkpoint(&context, &|| false))
             .await
@@ -81,6 +83,7 @@ impl Node {
             .get_data_directory("BACKUP")?
             .join(vecgraft_persistence::BACKUP_DIRECTORY)
             .join(name);
+        self.wait_for_vectors("BACKUP").await?;
         let store = self.get_serving_store()?.clone();
         let log = self.context.log.clone();
         self.run_blocking(move || {
@@ -89,6 +92,20 @@ impl Node {
             Ok((directory, position))
         })
         .await
+    }
+
+    /// Fails unless the node serves, and has all vectors within `VECTOR_TIMEOUT`.
+    async fn wait_for_vectors(&self, command: &str) -> Result<(), CommandError> {
+        self.get_serving_store()?;
+        let local = &self.context.local;
+        let has_ended = local.wait_for_lifecycle(|lifecycle| !lifecycle.needs_vectors());
+        drop(tokio::time::timeout(VECTOR_TIMEOUT, has_ended).await);
+        match self.get_serving_store()?.get_local_vector_percent() {
+            100 => Ok(()),
+            percent => Err(CommandError::Loading(format!(
+                "{command} needs all vectors: local_vector_percent is {percent}"
+            ))),
+        }
     }
 
     fn get_data_directory(&self, command: &str) -> Result<&PathBuf, CommandError> {

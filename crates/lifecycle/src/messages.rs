@@ -9,6 +9,14 @@ pub struct Progress {
     pub cursor: Cursor,
     pub lineage: Arc<Lineage>,
     pub holds_shared_graph: bool,
+    /// Below 100 until the second stage of a sync has ended. It then stays 100 for this store.
+    pub local_vector_percent: u8,
+}
+
+impl Progress {
+    pub fn has_all_vectors(&self) -> bool {
+        self.local_vector_percent == 100
+    }
 }
 
 pub enum Event<Store> {
@@ -52,6 +60,8 @@ pub enum Action<Store> {
     ReceiveSnapshot,
     Redo(Store),
     Verify(Store),
+    /// Follow the log without a graph, until the store has the vectors to replace it.
+    AwaitVectors(Store),
     FetchGraph(Store),
     RebuildGraph(Store),
     RemoveCheckpoint,
@@ -81,11 +91,11 @@ pub enum FollowerAction {
 pub struct HostState {
     /// Last log entry that was applied or redone.
     pub applied_index: LogIndex,
-    /// A store, which may be empty or unverified, is being fed from the log.
+    /// A store, which may be empty or unverified, is being fed from the log and has all vectors.
     pub has_store: bool,
     /// The store is a torn copy until the log has been redone through this entry.
     pub redo_until: LogIndex,
-    /// The store is verified, and the checkpoint and the log rebuild it after a crash.
+    /// The store is complete, and the checkpoint and the log rebuild it after a crash.
     pub may_vote: bool,
     /// `may_vote`, and the node has caught up through the stream since it began to follow.
     pub may_stop_following: bool,

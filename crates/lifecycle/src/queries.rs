@@ -12,6 +12,9 @@ impl<Store> Lifecycle<Store> {
             State::Empty => Action::ReceiveSnapshot,
             State::Redoing { .. } => Action::Redo(get_store()),
             State::Verifying => Action::Verify(get_store()),
+            State::FetchingGraph | State::Rebuilding if !self.progress.has_all_vectors() => {
+                Action::AwaitVectors(get_store())
+            }
             State::FetchingGraph => Action::FetchGraph(get_store()),
             State::Rebuilding => Action::RebuildGraph(get_store()),
             State::RemovingCheckpoint => Action::RemoveCheckpoint,
@@ -51,10 +54,10 @@ impl<Store> Lifecycle<Store> {
     }
 
     pub fn get_host_state(&self) -> HostState {
-        let may_vote = self.is_verified() && self.is_recoverable && self.has_data_directory;
+        let may_vote = self.is_complete() && self.is_recoverable && self.has_data_directory;
         HostState {
             applied_index: self.progress.cursor.log_index,
-            has_store: self.store.is_some(),
+            has_store: self.store.is_some() && self.progress.has_all_vectors(),
             redo_until: match self.state {
                 State::Redoing { redo_until } => redo_until,
                 _ => 0,
@@ -80,14 +83,26 @@ impl<Store> Lifecycle<Store> {
         matches!(self.state, State::CatchingUp | State::Serving)
     }
 
+    pub fn is_complete(&self) -> bool {
+        self.is_verified() && self.progress.has_all_vectors()
+    }
+
+    /// True while the second stage of a sync should run. The redo and the verification come first,
+    /// because serving waits for them.
+    pub fn needs_vectors(&self) -> bool {
+        self.store.is_some()
+            && !self.progress.has_all_vectors()
+            && !matches!(self.state, State::Redoing { .. } | State::Verifying)
+    }
+
     /// True while a store is being made exact, other than by a rebuild.
     pub fn is_redoing(&self) -> bool {
         self.store.is_some() && !self.is_verified() && self.state != State::Rebuilding
     }
 
     /// Returns the store if it may be donated, checkpointed or planned on.
-    pub fn get_verified_store(&self) -> Option<&Store> {
-        self.store.as_ref().filter(|_| self.is_verified())
+    pub fn get_complete_store(&self) -> Option<&Store> {
+        self.store.as_ref().filter(|_| self.is_complete())
     }
 
     pub fn get_serving_store(&self) -> Option<&Store> {
@@ -113,7 +128,8 @@ impl<Store> Lifecycle<Store> {
     /// `is_due` says whether the log calls for a checkpoint. A read replica serves first.
     pub fn needs_checkpoint(&self, is_read_replica: bool, is_due: impl FnOnce() -> bool) -> bool {
         let can_add_links = self.checkpoint_lacks_links && self.progress.holds_shared_graph;
-        (self.state == State::Serving || (self.is_verified() && !is_read_replica))
+        self.is_complete()
+            && (self.state == State::Serving || !is_read_replica)
             && (!self.is_recoverable || can_add_links || is_due())
     }
 }

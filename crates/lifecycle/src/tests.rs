@@ -39,6 +39,7 @@ fn create_progress(log_index: u64) -> Progress {
         },
         lineage: create_lineage(&[(NONCE, 0, false)]),
         holds_shared_graph: true,
+        local_vector_percent: 100,
     }
 }
 
@@ -111,7 +112,7 @@ fn redo_and_verify_a_snapshot_before_serving() {
     assert_eq!(node.apply_through(19), redoing);
     assert_eq!(node.apply_through(20), State::Verifying);
     assert_eq!(node.lifecycle.get_action(), Action::Verify(&()));
-    assert_eq!(node.lifecycle.get_verified_store(), None);
+    assert_eq!(node.lifecycle.get_complete_store(), None);
     assert_eq!(node.send_event(Event::Succeeded), State::Serving);
 }
 
@@ -367,4 +368,40 @@ fn stream_without_a_store_only_from_the_start_of_a_snapshot() {
         fork_position: None,
     };
     assert_eq!(node.get_follower_action(&primary, 9, false), expected);
+}
+
+fn load_first_stage() -> Fixture {
+    let mut node = Fixture::new(false);
+    let progress = Progress {
+        local_vector_percent: 0,
+        ..create_progress(CONFIRMED_INDEX)
+    };
+    node.send_event(Event::Loaded((), progress, SyncMode::Graph, 0));
+    assert!(!node.lifecycle.needs_vectors());
+    node
+}
+
+#[test]
+fn serve_but_neither_donate_nor_save_nor_lead_without_all_vectors() {
+    let mut node = load_first_stage();
+    assert_eq!(node.send_event(Event::Succeeded), State::Serving);
+    for is_complete in [false, true] {
+        let lifecycle = &node.lifecycle;
+        assert_eq!(lifecycle.needs_vectors(), !is_complete);
+        assert_eq!(lifecycle.get_complete_store().is_some(), is_complete);
+        assert_eq!(lifecycle.needs_checkpoint(false, || true), is_complete);
+        assert_eq!(lifecycle.get_host_state().has_store, is_complete);
+        assert!(!lifecycle.get_host_state().may_vote);
+        node.apply_through(CONFIRMED_INDEX);
+    }
+}
+
+#[test]
+fn wait_for_all_vectors_before_a_rebuild() {
+    let mut node = load_first_stage();
+    node.send_event(Event::GraphDamaged("renumbering failed".into()));
+    assert_eq!(node.lifecycle.get_action(), Action::AwaitVectors(&()));
+    assert!(node.lifecycle.needs_vectors());
+    node.apply_through(CONFIRMED_INDEX);
+    assert_eq!(node.lifecycle.get_action(), Action::RebuildGraph(&()));
 }

@@ -61,7 +61,7 @@ impl SyncMode {
     }
 }
 
-/// Progress of a snapshot transfer, or of loading a checkpoint.
+/// Progress of either stage of a sync, or of loading a checkpoint.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct SyncProgress {
     pub received_bytes: u64,
@@ -103,6 +103,8 @@ pub struct NodeStatus {
     pub rebuild_count: u64,
     /// False on a node that plans its own links after a rebuild.
     pub holds_shared_graph: bool,
+    /// The share of the full-precision vectors that the node holds, rounded down. 0 without a store.
+    pub local_vector_percent: u8,
     /// True if the cluster has two or more voters.
     pub is_durable: bool,
     pub primary_address: Option<NodeAddress>,
@@ -119,6 +121,10 @@ impl NodeStatus {
 
     pub fn is_reachable(&self) -> bool {
         self.state != ServingState::Unreachable
+    }
+
+    pub fn has_all_vectors(&self) -> bool {
+        self.local_vector_percent == 100
     }
 
     /// True for a voter that runs and has recovered.

@@ -113,6 +113,12 @@ impl Store {
         let tables = check_structure(log_index, record, &state, &self.options.vector_storage)?;
         let locations = check_documents(log_index, record, &state)?;
         let graph_mode = state.get_graph_mode_for(record);
+        let epoch_error = (record.epoch_links_digest)
+            .filter(|_| graph_mode == GraphMode::Stale && state.has_usable_graph())
+            .map(|expected| GraphError::Diverged {
+                expected,
+                actual: state.sum_link_digests(),
+            });
         let get_table = |index: usize| get_checked_table(&tables, &record.table_changes[index]);
         let overwritten_slots = (state.undo_log)
             .list_overwritten_slots(&record.table_changes, |index| {
@@ -150,7 +156,7 @@ impl Store {
         match graph_mode {
             GraphMode::Shared => self.finish_graphs(apply_graph_deltas(record, &tables))?,
             GraphMode::Local => pending_links.add_record(record),
-            GraphMode::Stale => self.finish_graphs(Ok(()))?,
+            GraphMode::Stale => self.finish_graphs(epoch_error.map_or(Ok(()), Err))?,
         }
         Ok(ApplyOutcome::Applied)
     }

@@ -94,6 +94,10 @@ impl State {
             .find_map(|table| table.vectors.get_damage())
     }
 
+    pub fn has_all_vectors(&self) -> bool {
+        (self.tables.iter()).all(|table| table.vectors.count_absent_slots() == 0)
+    }
+
     pub fn get_memory_bytes(&self) -> u64 {
         self.keyspace.get_memory_bytes() as u64 + self.get_table_bytes()
     }
@@ -187,6 +191,23 @@ impl Store {
     /// fetched again.
     pub fn get_damage(&self) -> Option<VectorError> {
         self.state.read().get_damage()
+    }
+
+    /// Returns the bytes of the absent vectors, and of all vectors.
+    pub fn count_vector_bytes(&self) -> (u64, u64) {
+        let (mut absent_bytes, mut total_bytes) = (0, 0);
+        for table in &self.state.read().tables {
+            let vector_bytes = table.vectors.get_vector_bytes() as u64;
+            absent_bytes += u64::from(table.vectors.count_absent_slots()) * vector_bytes;
+            total_bytes += u64::from(table.get_slot_count()) * vector_bytes;
+        }
+        (absent_bytes, total_bytes)
+    }
+
+    /// Returns the share of the vectors' bytes that is present. It is 100 only if none is absent.
+    pub fn get_local_vector_percent(&self) -> u8 {
+        let (absent_bytes, total_bytes) = self.count_vector_bytes();
+        100 - (100 * absent_bytes).div_ceil(total_bytes.max(1)) as u8
     }
 
     /// Returns false on a node that plans its own links.

@@ -60,6 +60,11 @@ fn print_result(result: &TrialResult) {
         result.raw_bytes / 1_000_000,
         result.raw_copy_seconds
     );
+    let transfer = replica.vector_transfer.as_ref();
+    println!(
+        "all vectors local  {} s (until then the primary supplies exact distances)",
+        format_number(transfer.and_then(|transfer| transfer.all_vectors_seconds))
+    );
     println!(
         "lag and rate held  {}",
         if replica.holds { "yes" } else { "no" }

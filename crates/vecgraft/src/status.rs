@@ -126,6 +126,10 @@ fn format_row(node: &NodeStatus, depth: usize) -> Row {
             progress.elapsed_ms as f64 / 1e3
         )
     });
+    let vector_text = match node.state == ServingState::Serving && !node.has_all_vectors() {
+        true => format!("{}% of the vectors ", node.local_vector_percent),
+        false => String::new(),
+    };
     let indent = depth
         .checked_sub(1)
         .map(|level| format!("{}└ ", "  ".repeat(level)));
@@ -147,7 +151,7 @@ fn format_row(node: &NodeStatus, depth: usize) -> Row {
         format_if_reachable(&node.searches_per_second),
         format_if_reachable(&node.last_sync_mode.get_name()),
         format!("{:.1} s", node.age_ms as f64 / 1e3),
-        progress.unwrap_or_default() + &node.detail,
+        vector_text + &progress.unwrap_or_default() + &node.detail,
     ]
 }
 

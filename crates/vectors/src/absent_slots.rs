@@ -13,7 +13,7 @@ use vecgraft_model::NodeId;
 
 const SLOTS_PER_WORD: u32 = u64::BITS;
 /// Separate locks, so that `apply` seldom waits for an installing thread.
-const LOCK_COUNT: usize = 256;
+const LOCK_COUNT: usize = 4096;
 
 pub(crate) struct AbsentSlots {
     words: AtomicTable<AtomicU64>,

@@ -4,6 +4,7 @@ use super::redo::list_records;
 use super::{APPLY_BATCH_BYTES, Applier, Outcome, report_data_damage};
 use crate::graph_adoption::fetch_shared_graph;
 use crate::local_state::Event;
+use std::future::pending;
 use std::sync::Arc;
 use tokio_util::task::AbortOnDropHandle;
 use vecgraft_store::{ApplyError, Store};
@@ -19,8 +20,32 @@ impl Applier {
         Ok(is_due && store.maintain_local_graphs()?)
     }
 
+    /// Keeps the store current, so that the arriving vectors match its checksums.
+    pub(super) fn await_vectors(&mut self, store: &Store, reason: &str) -> Outcome {
+        tracing::warn!(%reason, "the graph is unusable; waiting for the vectors");
+        store.repair_labels();
+        while store.get_local_vector_percent() < 100 {
+            self.wait_for_entries(store, pending::<()>());
+            self.apply_without_graph(store)?;
+        }
+        Ok(Event::Tick)
+    }
+
+    fn apply_without_graph(&mut self, store: &Store) -> Outcome<()> {
+        let entries = self.read_entries(store, APPLY_BATCH_BYTES)?;
+        for entry in &entries {
+            match store.apply(entry.index, &entry.record) {
+                // The store's graph mode reflects a divergence.
+                Ok(_) | Err(ApplyError::GraphDiverged { .. }) => {}
+                Err(error) => return Err(report_data_damage(error)),
+            }
+        }
+        self.report_progress(store);
+        self.check_memory(store, &entries)
+    }
+
     /// Fetches another node's graphs, which takes a fraction of the time of a rebuild.
-    pub(super) fn fetch_graph(&self, store: &Arc<Store>, reason: &str) -> Outcome {
+    pub(super) fn fetch_graph(&mut self, store: &Arc<Store>, reason: &str) -> Outcome {
         tracing::warn!(%reason, "the local graph is unusable");
         store.repair_labels();
         let adoption = fetch_shared_graph(self.context.clone(), store.clone());
@@ -28,13 +53,7 @@ impl Applier {
         // The adoption waits for the store to pass the upper bound of the fetched links.
         while !adoption.is_finished() {
             self.wait_for_entries(store, &mut adoption);
-            for entry in self.read_entries(store, APPLY_BATCH_BYTES)? {
-                match store.apply(entry.index, &entry.record) {
-                    // The graph mode below reflects a divergence.
-                    Ok(_) | Err(ApplyError::GraphDiverged { .. }) => self.report_progress(store),
-                    Err(error) => return Err(report_data_damage(error)),
-                }
-            }
+            self.apply_without_graph(store)?;
         }
         match store.holds_shared_graph() {
             true => Ok(Event::Succeeded),

@@ -1,6 +1,6 @@
 //! The thread that performs the actions of the lifecycle, and reports their outcomes to it.
 //!
-//! Invariant: no other thread changes the store's documents, vectors or cursor.
+//! Invariant: no other thread changes the store's documents, vector checksums or cursor.
 
 mod damaged_graphs;
 mod limits;
@@ -74,6 +74,7 @@ impl Applier {
             }
             Action::Redo(store) => self.redo_log(store),
             Action::Verify(store) => Ok(redo::verify_store(store)),
+            Action::AwaitVectors(store) => self.await_vectors(store, damage),
             Action::FetchGraph(store) => self.fetch_graph(store, damage),
             Action::RebuildGraph(store) => self.rebuild_graph(store, damage),
             Action::RemoveCheckpoint => Ok(self.remove_checkpoint()),
@@ -156,6 +157,7 @@ fn get_progress(store: &Store) -> Progress {
         cursor: store.get_cursor(),
         lineage: Arc::new(store.get_lineage()),
         holds_shared_graph: store.holds_shared_graph(),
+        local_vector_percent: store.get_local_vector_percent(),
     }
 }
 

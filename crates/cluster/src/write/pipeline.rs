@@ -71,7 +71,7 @@ impl<'a> Pipeline<'a> {
             let log_index = confirmed_index.max(first_index);
             context.handle_event(Event::LeadershipConfirmed(Some(log_index)));
             local.wait_for_cursor(|c| c.log_index >= log_index).await;
-            Some(local.wait_for_lifecycle(Lifecycle::is_verified).await)
+            Some(local.wait_for_lifecycle(Lifecycle::is_complete).await)
         };
         let lifecycle = context.runtime.block_on(async {
             tokio::select! {
@@ -99,7 +99,7 @@ impl<'a> Pipeline<'a> {
     fn is_current(&self) -> bool {
         let lifecycle = self.context.local.get_lifecycle();
         matches!(self.context.get_role(), Role::Leader { leadership_id, .. } if leadership_id == self.leadership_id)
-            && lifecycle.is_verified()
+            && lifecycle.is_complete()
             && lifecycle.generation == self.generation
     }
 

@@ -32,7 +32,9 @@ impl Process {
                     let snapshot = self.memory.lock().snapshot.take();
                     snapshot.map_or(Event::Tick, |store| self.load_store(store, SyncMode::Graph))
                 }
-                Action::Redo(store) | Action::Apply(store) => self.apply_entries(store).await,
+                Action::Redo(store) | Action::Apply(store) | Action::AwaitVectors(store) => {
+                    self.apply_entries(store).await
+                }
                 Action::Verify(store) => self.verify_store(store).await,
                 Action::FetchGraph(store) if draw_bool(0.5) => {
                     self.replace_graph(store, false).await
@@ -76,6 +78,7 @@ impl Process {
             },
             lineage: store.lineage.clone(),
             holds_shared_graph: !self.memory.lock().has_rebuilt_graph,
+            local_vector_percent: if store.lacks_vectors { 50 } else { 100 },
         }
     }
 
@@ -142,6 +145,7 @@ impl Process {
     }
 
     async fn replace_graph(&self, store: &SharedStore, is_rebuild: bool) -> Event {
+        self.check_vectors(&store.lock(), "replaces its graph");
         sleep(draw_duration(10..1000)).await;
         store.lock().hidden_damage = None;
         self.memory.lock().has_rebuilt_graph = is_rebuild;
@@ -156,6 +160,7 @@ impl Process {
                 continue;
             }
             let store = lifecycle.store.as_ref().unwrap().lock().clone();
+            self.check_vectors(&store, "writes a checkpoint");
             let (version, has_links) = (
                 lifecycle.get_version(),
                 lifecycle.progress.holds_shared_graph,

@@ -1,7 +1,7 @@
 //! Models of the polls, the stream and the snapshot transfer. The production lifecycle decides
 //! when to stream and when to replace the data.
 
-use super::host::{Event, Process};
+use super::host::{Event, Lifecycle, Process};
 use super::scheduler::{draw_bool, draw_duration, draw_number, run_in};
 use super::store::Store;
 use super::world::Defect;
@@ -142,9 +142,13 @@ impl Process {
         let donor = (self.world.get_process(donor_node)).filter(|_| {
             donor_node != self.node && self.world.is_reachable(self.node, donor_node)
         })?;
-        let donor_store = donor.get_lifecycle().get_verified_store()?.clone();
+        let donor_store = donor.get_lifecycle().get_complete_store()?.clone();
         drop(donor);
-        let mut store = Store::default();
+        self.check_vectors(&donor_store.lock(), "fetches from a donor");
+        let mut store = Store {
+            lacks_vectors: true,
+            ..Store::default()
+        };
         let entries = donor_store.lock().entries.clone();
         let age = usize::from(draw_bool(0.5)) * draw_number(0..MAX_MANIFEST_AGE);
         let entry_count = entries.len().saturating_sub(age).max(1);
@@ -188,6 +192,23 @@ impl Process {
         }
         self.memory.lock().snapshot = None;
         Some(())
+    }
+
+    /// Completes a store once a node with all vectors has been reachable after a transfer's time.
+    pub async fn run_second_stage(self: Arc<Self>) {
+        loop {
+            self.wait_for_lifecycle(Lifecycle::needs_vectors).await;
+            let store = self.get_lifecycle().store;
+            sleep(draw_duration(if draw_bool(0.8) { 1..100 } else { 1..1000 })).await;
+            let is_donor = |node| {
+                let process = self.world.get_process(node);
+                self.world.is_reachable(self.node, node)
+                    && process.is_some_and(|p| p.is_serving() && p.lifecycle.borrow().is_complete())
+            };
+            if let Some(store) = store.filter(|_| self.world.list_nodes().any(is_donor)) {
+                store.lock().lacks_vectors = false;
+            }
+        }
     }
 
     /// Returns when the node needs a snapshot, or the store of `generation` was dropped.

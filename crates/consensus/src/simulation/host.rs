@@ -89,6 +89,7 @@ impl Process {
     pub async fn run_host(self: Arc<Self>) {
         spawn_detached(self.clone().run_writes());
         spawn_detached(self.clone().run_checkpoints());
+        spawn_detached(self.clone().run_second_stage());
         spawn_detached(self.clone().run_polls());
         spawn_detached(self.clone().run_confirmations());
         self.run_applier().await;
@@ -161,6 +162,14 @@ impl Process {
         (self.disk.checker.lock()).check_position(node, history, store.position);
     }
 
+    pub fn check_vectors(&self, store: &Store, action: &str) {
+        let node = self.node;
+        assert!(
+            !store.lacks_vectors,
+            "safety: node {node} {action} without all vectors"
+        );
+    }
+
     pub fn get_state(&self) -> HostState {
         let lifecycle = self.lifecycle.borrow();
         let mut state = lifecycle.get_host_state();
@@ -171,6 +180,7 @@ impl Process {
                 is_exact,
                 "safety: node {node} may vote with an unverified store"
             );
+            self.check_vectors(&lifecycle.store.as_ref().unwrap().lock(), "may vote");
             let has_checkpoint = self.disk.image.lock().checkpoint.is_some();
             assert!(
                 has_checkpoint || self.disk.get_bounds().first_index == 1,

@@ -25,6 +25,8 @@ pub struct Store {
     pub exact_index: LogIndex,
     /// Damage that came with the copy. Only a verification finds it.
     pub hidden_damage: Option<Damage>,
+    /// True until the second stage of its sync has ended.
+    pub lacks_vectors: bool,
 }
 
 /// Returns the first record of a primary. It holds its nonce and, if forced, its position.

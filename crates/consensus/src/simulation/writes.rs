@@ -69,7 +69,7 @@ impl Process {
             return None;
         };
         let wait_until_applied = async |index| {
-            while !self.lifecycle.borrow().is_verified() || self.get_state().applied_index < index {
+            while !self.lifecycle.borrow().is_complete() || self.get_state().applied_index < index {
                 sleep(draw_duration(1..10)).await;
                 (self.get_role() == role).then_some(())?;
             }
@@ -92,7 +92,7 @@ impl Process {
         self.memory.lock().is_accepting_writes = true;
         loop {
             sleep(draw_duration(1..self.world.settings.max_write_interval_ms)).await;
-            (self.get_role() == role && self.lifecycle.borrow().is_verified()).then_some(())?;
+            (self.get_role() == role && self.lifecycle.borrow().is_complete()).then_some(())?;
             if !self.world.faults.lock().is_writing {
                 continue;
             }

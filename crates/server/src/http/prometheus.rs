@@ -98,13 +98,18 @@ fn write_replication_metrics(text: &mut MetricsText, server: &Server) {
         ("shards", "Shard count.", status.shard_count.into()),
         ("keys", "Key count.", status.key_count),
         (
+            "local_vector_percent",
+            "Share of the full-precision vectors that this node holds.",
+            status.local_vector_percent.into(),
+        ),
+        (
             "sync_received_bytes",
-            "Bytes received by the sync in progress.",
+            "Bytes received by the sync stage in progress.",
             progress.received_bytes,
         ),
         (
             "sync_expected_bytes",
-            "Size of the sync in progress.",
+            "Size of the sync stage in progress.",
             progress.total_bytes,
         ),
         (

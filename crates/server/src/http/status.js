@@ -61,11 +61,15 @@ function createRow([node, branch]) {
   addNumberCell(formatCount(node.searches_per_second));
   addCell(`${(node.age_ms / 1000).toFixed(1)} s`, "number");
   const progress = node.sync_progress;
-  const syncCell = addCell(node.detail || SYNC_MODE_NAMES[node.last_sync_mode], "sync");
+  const needsVectors = node.state !== "syncing" && node.local_vector_percent < 100;
+  const vectorText = needsVectors ? `, ${node.local_vector_percent}% of the vectors` : "";
+  const syncText = SYNC_MODE_NAMES[node.last_sync_mode] + vectorText;
+  const syncCell = addCell(node.detail || syncText, "sync");
   if (progress) {
     const bar = document.createElement("progress");
     Object.assign(bar, { max: progress.total_bytes || 1, value: progress.received_bytes });
-    syncCell.replaceChildren(bar, formatProgress(progress));
+    const stage = needsVectors ? "vectors: " : "";
+    syncCell.replaceChildren(bar, stage + formatProgress(progress));
   }
   return row;
 }

@@ -47,14 +47,16 @@ impl State {
     }
 
     /// Returns the mode in which `record` is applied. In a new graph epoch, the shared graph is
-    /// whichever has the digest of the graph that the record was planned on.
+    /// whichever has the digest of the graph that the record was planned on. A store can plan its
+    /// own links only if it is exact and has all vectors.
     pub(crate) fn get_graph_mode_for(&self, record: &Record) -> GraphMode {
         match record.epoch_links_digest {
             Some(digest) if self.graph_mode != GraphMode::Stale => {
-                match (digest == self.sum_link_digests(), self.may_be_torn) {
+                let can_plan_links = !self.may_be_torn && self.has_all_vectors();
+                match (digest == self.sum_link_digests(), can_plan_links) {
                     (true, _) => GraphMode::Shared,
-                    (false, false) => GraphMode::Local,
-                    (false, true) => GraphMode::Stale,
+                    (false, true) => GraphMode::Local,
+                    (false, false) => GraphMode::Stale,
                 }
             }
             _ => self.graph_mode,
