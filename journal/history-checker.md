@@ -284,3 +284,7 @@ Violations on 3d7dd7d (`--binary`), one run each:
 My guess that `--max-memory` would tear a transaction between a `DEL` and an `HSET` was wrong: that version already
 tested the memory limit once for a whole transaction. Only the limit of 256 MiB of changed documents tore one. That is
 too heavy for a default run, so `--large-document-bytes` selects it.
+
+After the fixes, 11 runs on five commits up to c71af94 had no violation, unforced rebuild or failed search on a surviving
+node: 232 faults, 3.5M writes and 2.7M searches, with 10,000 to 70,000 rows of 16 to 768 dimensions on 8 shared cores. The
+workload deletes no large part of the dataset at once, so it does not test cleared slots under faults.
