@@ -45,7 +45,7 @@ unsafe impl AtomicCell for CodeLine {}
 
 impl CodeLine {
     #[inline(always)]
-    fn load_bytes(&self) -> [u8; LINE_BYTES] {
+    pub fn load_bytes(&self) -> [u8; LINE_BYTES] {
         bytemuck::cast(self.0.each_ref().map(|word| word.load(Relaxed).to_le()))
     }
 

@@ -2,13 +2,16 @@
 //!
 //! Invariant: a delta is decoded and checked in full before anything is written.
 
+use crate::code_digests::{CodeDigests, hash_code, hash_new_code};
 use crate::codes::CodeTable;
 use crate::delta::Delta;
 use crate::graph::View;
 use crate::rows::{Edit, FREE, STATE_COLUMN};
 use crate::{Graph, GraphError, VectorSource};
 use rayon::prelude::*;
+use std::ops::Range;
 use std::sync::Arc;
+use vecgraft_model::NodeId;
 
 /// Below this number of edits, waking other threads costs more than it saves.
 const MIN_PARALLEL_EDIT_COUNT: usize = 1 << 14;
@@ -18,23 +21,87 @@ const MIN_PARTITION_EDIT_COUNT: usize = 1 << 10;
 /// A large delta is distributed in slices of this many edits.
 const SLICE_EDIT_COUNT: usize = 1 << 12;
 
+/// The slots to which one delta gives replacement codes.
+struct RecodeStep<'a> {
+    codes: Arc<CodeTable>,
+    slots: Range<u32>,
+    /// `None` in version 1.
+    bytes: Option<&'a [u8]>,
+}
+
+impl<'a> RecodeStep<'a> {
+    /// `view` precedes `delta`.
+    fn find(delta: &Delta<'a>, view: &View) -> Result<Option<Self>, GraphError> {
+        let Some((codes, slots)) = view.find_recoded_slots(&delta.preamble.header) else {
+            return Ok(None);
+        };
+        let bytes = delta
+            .code_change
+            .as_ref()
+            .map(|change| change.recoded_bytes);
+        bytes.map_or(Ok(()), |bytes| codes.check_byte_count(&slots, bytes))?;
+        let codes = codes.clone();
+        Ok(Some(Self {
+            codes,
+            slots,
+            bytes,
+        }))
+    }
+}
+
 impl Graph {
-    /// Applies a delta and compares the digest with the planned one.
+    /// Applies a delta and compares the digests with the planned ones. Only a delta of version 1
+    /// reads `vectors`.
     pub fn apply(&self, delta: &[u8], vectors: &dyn VectorSource) -> Result<(), GraphError> {
         let delta = Delta::decode_bytes(delta, self.config.row_width)?;
-        let expected = delta.digest;
+        let (expected, old_view) = (delta.digest, self.view.load_full());
         self.discard_outdated_audits(expected);
-        self.apply_decoded(&[delta], vectors)?;
-        match self.get_digest() {
-            actual if actual == expected => Ok(()),
-            actual => Err(GraphError::Diverged { expected, actual }),
+        let code_digests = (delta.get_code_digests())
+            .map(|expected| (expected, self.count_state_edits(&delta, &old_view)));
+        self.apply_decoded(std::slice::from_ref(&delta), vectors)?;
+        let actual = self.get_digest();
+        if actual != expected {
+            return Err(GraphError::Diverged { expected, actual });
         }
+        let Some((expected, digests)) = code_digests else {
+            return Ok(());
+        };
+        let recoded_digest = (old_view.find_recoded_slots(&delta.preamble.header))
+            .map_or(0, |(codes, slots)| self.hash_used_slots(codes, slots));
+        let quantizer_change = delta.preamble.quantizer_change.as_ref();
+        (digests.finish_delta(recoded_digest, quantizer_change)).compare_digests(expected)
     }
 
-    /// Fails if [`Self::apply`] would, and otherwise returns the digest after `delta`.
-    pub fn check_delta(&self, delta: &[u8]) -> Result<u64, GraphError> {
+    /// Returns the code digests of `view` after the slots that `delta` adds and frees.
+    fn count_state_edits(&self, delta: &Delta, view: &View) -> CodeDigests {
+        let mut digests = self.get_code_digests();
+        for &Edit {
+            node,
+            column,
+            value,
+        } in &delta.edits
+        {
+            let is_added = value != u32::from(FREE);
+            if column == STATE_COLUMN && is_added == (self.rows.get_state(node) == FREE) {
+                digests.count_slot(view, node, is_added, |codes| {
+                    codes.reserve_slots(node + 1);
+                    hash_code(node, codes.get_code(node))
+                });
+            }
+        }
+        digests
+    }
+
+    /// Fails if [`Self::apply`] would after `set_code` for each of `inserts`, and otherwise returns
+    /// the digest after `delta`.
+    pub fn check_delta(
+        &self,
+        delta: &[u8],
+        inserts: &[(NodeId, &[u8])],
+    ) -> Result<u64, GraphError> {
         let delta = Delta::decode_bytes(delta, self.config.row_width)?;
         let mut view = View::clone(&self.view.load());
+        self.check_code_change(&delta, &view, inserts)?;
         delta.preamble.update_view(&mut view, &self.config)?;
         let is_same_row = |left: &Edit, right: &Edit| left.node == right.node;
         let compute_change = |edits| self.compute_row_digest_change(edits);
@@ -54,6 +121,31 @@ impl Graph {
         }
     }
 
+    fn check_code_change(
+        &self,
+        delta: &Delta,
+        view: &View,
+        inserts: &[(NodeId, &[u8])],
+    ) -> Result<(), GraphError> {
+        let recoded_bytes = RecodeStep::find(delta, view)?.and_then(|step| step.bytes);
+        let Some(expected) = delta.get_code_digests() else {
+            return Ok(());
+        };
+        let released_nodes: Vec<u32> = (delta.edits.iter())
+            .filter(|edit| edit.column == STATE_COLUMN && edit.value == u32::from(FREE))
+            .map(|edit| edit.node)
+            .collect();
+        let actual = self.preview_code_digests(
+            view,
+            &delta.preamble,
+            recoded_bytes.unwrap_or_default(),
+            &released_nodes,
+            inserts,
+            |codes, index| hash_new_code(codes, inserts[index].0, inserts[index].1),
+        );
+        actual.compare_digests(expected)
+    }
+
     fn compute_row_digest_change(&self, edits: &[Edit]) -> u64 {
         let effective_edits = match edits {
             // Freeing a slot clears its row, whatever the earlier edits wrote.
@@ -68,7 +160,7 @@ impl Graph {
     }
 
     /// Applies consecutive deltas in parallel to a copy that may be torn, without comparing digests.
-    /// Write the vectors of the same records and call `set_code` first.
+    /// Afterwards call `set_codes` for the inserts of the same records, in their order.
     pub fn redo(&self, deltas: &[&[u8]], vectors: &dyn VectorSource) -> Result<(), GraphError> {
         let decoded = deltas
             .par_iter()
@@ -81,32 +173,25 @@ impl Graph {
         deltas: &[Delta],
         vectors: &dyn VectorSource,
     ) -> Result<(), GraphError> {
-        let old_view = self.view.load_full();
-        let mut view = View::clone(&old_view);
+        let mut view = View::clone(&self.view.load());
+        let mut recode_steps = Vec::new();
         for delta in deltas {
+            recode_steps.extend(RecodeStep::find(delta, &view)?);
             delta.preamble.update_view(&mut view, &self.config)?;
         }
-        let slot_count = view.header.counts.slot_count;
         self.reserve_slots(&view);
-        self.apply_row_edits(deltas, slot_count);
-
-        let count_encoded_slots = |codes: &Arc<CodeTable>| {
-            let is_same = |old: &Option<_>| old.as_ref().is_some_and(|old| Arc::ptr_eq(old, codes));
-            if is_same(&old_view.codes) {
-                slot_count
-            } else if is_same(&old_view.next_codes) {
-                old_view.header.training.recode_cursor
-            } else {
-                0
-            }
-        };
-        for (codes, end) in [
-            (&view.codes, slot_count),
-            (&view.next_codes, view.header.training.recode_cursor),
-        ] {
-            if let Some(codes) = codes {
-                codes.encode_slots(count_encoded_slots(codes)..end, &self.rows, vectors);
-            }
+        self.apply_row_edits(deltas, view.header.counts.slot_count);
+        recode_steps
+            .retain(|step| (view.list_code_tables()).any(|codes| Arc::ptr_eq(codes, &step.codes)));
+        // The steps of one table cover distinct slots.
+        recode_steps
+            .into_par_iter()
+            .for_each(|step| match step.bytes {
+                Some(bytes) => step.codes.import_codes(step.slots, bytes),
+                None => step.codes.encode_slots(step.slots, &self.rows, vectors),
+            });
+        if let Some(delta) = deltas.last() {
+            self.store_code_digests(delta.get_code_digests());
         }
         self.view.store(Arc::new(view));
         Ok(())

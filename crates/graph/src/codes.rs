@@ -82,6 +82,34 @@ impl CodeTable {
         }
     }
 
+    /// Returns space for one code.
+    pub fn create_code_buffer(&self) -> Vec<CodeLine> {
+        let lines = std::iter::repeat_with(CodeLine::default);
+        lines.take(self.quantizer.get_line_count()).collect()
+    }
+
+    /// Appends the codes of `slots` to `output`. Panics if they exceed the capacity.
+    pub fn export_codes(&self, slots: Range<u32>, output: &mut Vec<u8>) {
+        (self.lines).export_bytes(slots.start as usize..slots.end as usize, output);
+    }
+
+    /// Fails unless `bytes` has the length of the codes of `slots`.
+    pub fn check_byte_count(&self, slots: &Range<u32>, bytes: &[u8]) -> Result<(), GraphError> {
+        let (byte_count, code_bytes) = (bytes.len(), self.get_code_bytes());
+        match byte_count == slots.len() * code_bytes {
+            true => Ok(()),
+            false => Err(GraphError::from_malformed(format!(
+                "{byte_count} bytes are not the codes of slots {slots:?} with code_bytes {code_bytes}"
+            ))),
+        }
+    }
+
+    /// Overwrites the codes of `slots`. `bytes` must have passed `check_byte_count`.
+    pub fn import_codes(&self, slots: Range<u32>, bytes: &[u8]) {
+        self.reserve_slots(slots.end);
+        (self.lines).import_bytes(slots.start as usize..slots.end as usize, bytes);
+    }
+
     /// Writes the code of `vector` to `code`, which need not be in this table.
     pub fn encode_vector(&self, vector: &[u8], code: &[CodeLine]) {
         ENCODE_SCRATCH

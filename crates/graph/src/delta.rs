@@ -1,19 +1,20 @@
 //! The encoding of a delta.
 //!
 //! ```text
-//! delta = version:u8  preamble:postcard  digest:u64  row*
+//! delta = version:u8  preamble:postcard  code_change:postcard  digest:u64  row*
 //! row   = node_gap:varint  (link_count << 3 | state_tag):varint  (column:u8  word:u32)*
 //! ```
 //! Rows ascend: a node is the previous node plus 1 plus `node_gap`. `state_tag` is 0, or the new
-//! state plus 1. Fixed-width integers are little-endian.
+//! state plus 1. Fixed-width integers are little-endian. Version 1 has no `code_change`.
 
 use crate::GraphError;
+use crate::code_digests::CodeDigests;
 use crate::codes::CodeTable;
 use crate::config::Config;
 use crate::graph::View;
 use crate::header::{Header, decode_versioned, encode_versioned};
 use crate::rows::{DEAD_STATES, Edit, STATE_COLUMN};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_distance::Quantizer;
@@ -63,8 +64,24 @@ impl Preamble {
     }
 }
 
-pub struct Delta {
+#[derive(Serialize, Deserialize)]
+pub struct CodeChange<'a> {
+    /// The digests after the delta. `None` if no other node follows the graph.
+    pub digests: Option<CodeDigests>,
+    /// The replacement codes of the slots that the recode cursor passes.
+    #[serde(serialize_with = "serialize_byte_string")]
+    pub recoded_bytes: &'a [u8],
+}
+
+/// Copies the bytes at once, where the default would serialize each one.
+fn serialize_byte_string<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+pub struct Delta<'a> {
     pub preamble: Preamble,
+    /// `None` in version 1, where each node computes the replacement codes from its vectors.
+    pub code_change: Option<CodeChange<'a>>,
     /// The graph's digest after this delta.
     pub digest: u64,
     /// Sorted by node, with at most one edit per cell and a node's state edit last.
@@ -112,8 +129,13 @@ fn push_varint(bytes: &mut Vec<u8>, value: u32) {
 }
 
 /// `parts` ascend. `digest` is that of the graph after the delta.
-pub fn encode_delta(preamble: &Preamble, digest: u64, parts: &[EncodedRows]) -> Vec<u8> {
-    let mut bytes = encode_versioned(preamble);
+pub fn encode_delta(
+    preamble: &Preamble,
+    code_change: &CodeChange,
+    digest: u64,
+    parts: &[EncodedRows],
+) -> Vec<u8> {
+    let mut bytes = encode_versioned(&(preamble, code_change));
     bytes.extend_from_slice(&digest.to_le_bytes());
     let mut next_node = 0;
     for part in parts.iter().filter(|part| !part.nodes.is_empty()) {
@@ -124,10 +146,14 @@ pub fn encode_delta(preamble: &Preamble, digest: u64, parts: &[EncodedRows]) -> 
     bytes
 }
 
-impl Delta {
+impl<'a> Delta<'a> {
+    pub fn get_code_digests(&self) -> Option<CodeDigests> {
+        self.code_change.as_ref()?.digests
+    }
+
     /// Checks that every node, column, link and state is in range.
-    pub fn decode_bytes(bytes: &[u8], row_width: usize) -> Result<Self, GraphError> {
-        let (preamble, bytes): (Preamble, _) = decode_versioned(bytes)?;
+    pub fn decode_bytes(bytes: &'a [u8], row_width: usize) -> Result<Self, GraphError> {
+        let (preamble, code_change, bytes): (Preamble, _, _) = decode_versioned(bytes)?;
         preamble
             .header
             .validate_bounds(preamble.entry_points.as_deref().unwrap_or_default())?;
@@ -172,6 +198,7 @@ impl Delta {
         }
         Ok(Self {
             preamble,
+            code_change,
             digest: u64::from_le_bytes(*digest),
             edits,
         })

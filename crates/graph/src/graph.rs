@@ -1,5 +1,6 @@
 //! The graph and its accessors.
 
+use crate::code_digests::CodeDigests;
 use crate::codes::CodeTable;
 use crate::config::Config;
 use crate::header::{Header, hash_value};
@@ -7,6 +8,7 @@ use crate::plan::AuditQueue;
 use crate::rows::{FREE, LIVE, Rows};
 use crate::{SlotCounts, SlotState, VectorSource};
 use arc_swap::ArcSwap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use vecgraft_model::{NodeId, VectorOptions};
 
@@ -24,6 +26,8 @@ pub struct Graph {
     pub(crate) config: Config,
     pub(crate) rows: Rows,
     pub(crate) view: ArcSwap<View>,
+    /// Those of the last delta or header.
+    pub(crate) code_digests: Mutex<Option<CodeDigests>>,
     /// Used only on a node that plans.
     pub(crate) audit_queue: Mutex<AuditQueue>,
 }
@@ -55,6 +59,12 @@ impl View {
         self.codes.iter().chain(&self.next_codes)
     }
 
+    /// Returns the replacement table, and the slots that its cursor passes on the way to `header`.
+    pub fn find_recoded_slots(&self, header: &Header) -> Option<(&Arc<CodeTable>, Range<u32>)> {
+        let slots = self.header.training.recode_cursor..header.training.recode_cursor;
+        (self.next_codes.as_ref().filter(|_| !slots.is_empty())).map(|codes| (codes, slots))
+    }
+
     pub fn compute_digest(&self) -> u64 {
         let hashes = [&self.codes, &self.next_codes]
             .map(|codes| codes.as_ref().map(|codes| codes.quantizer_hash));
@@ -71,6 +81,7 @@ impl Graph {
             config,
             rows: Rows::new(config.row_width),
             view: ArcSwap::default(),
+            code_digests: Mutex::default(),
             audit_queue: Mutex::default(),
         }
     }
@@ -135,12 +146,16 @@ impl Graph {
     }
 
     /// Computes the code of a slot. Call it with every write to the vector table, before the
-    /// `apply` or `redo` that makes the slot live. Calls for distinct slots may run in parallel.
+    /// `apply` that makes the slot live. Calls for distinct slots may run in parallel.
     pub fn set_code(&self, node: NodeId, vector: &[u8]) {
+        if self.rows.get_state(node.0) != FREE {
+            self.store_code_digests(None);
+        }
         self.set_codes(node, vector);
     }
 
-    /// Like `set_code` for the consecutive vectors of the slots from `first_node`, on this thread.
+    /// Computes the codes of the consecutive vectors of the slots from `first_node`, on this thread.
+    /// Unlike `set_code` it is for a load or a redo, whose code digests cover these vectors already.
     pub fn set_codes(&self, first_node: NodeId, vectors: &[u8]) {
         for codes in self.view.load().list_code_tables() {
             codes.set_codes(first_node, vectors);

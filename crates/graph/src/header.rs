@@ -5,7 +5,9 @@ use crate::rows::DEAD_STATES;
 use serde::{Deserialize, Serialize};
 
 /// Version of the delta and header encodings. It is their first byte.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
+/// The first byte of the input of `hash_value`. Stored link digests depend on it.
+const HASH_PREFIX: u8 = 1;
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct SlotCounts {
@@ -104,21 +106,26 @@ pub fn encode_versioned(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, vec![FORMAT_VERSION]).expect("encoding into a vector cannot fail")
 }
 
-/// Decodes the output of [`encode_versioned`], and returns the bytes after it too.
-pub fn decode_versioned<'a, Value: Deserialize<'a>>(
+/// Decodes the output of [`encode_versioned`] for `(Value, Addition)`, and returns the bytes after
+/// it too. Version 1 has no `Addition`.
+pub fn decode_versioned<'a, Value: Deserialize<'a>, Addition: Deserialize<'a>>(
     bytes: &'a [u8],
-) -> Result<(Value, &'a [u8]), GraphError> {
-    match bytes.split_first() {
-        Some((&FORMAT_VERSION, rest)) => {
-            postcard::take_from_bytes(rest).map_err(GraphError::from_malformed)
+) -> Result<(Value, Option<Addition>, &'a [u8]), GraphError> {
+    let decoded = match bytes.split_first() {
+        Some((1, rest)) => postcard::take_from_bytes(rest).map(|(value, rest)| (value, None, rest)),
+        Some((&FORMAT_VERSION, rest)) => postcard::take_from_bytes(rest)
+            .map(|((value, addition), rest)| (value, Some(addition), rest)),
+        Some((version, _)) => {
+            return Err(GraphError::from_malformed(format!(
+                "format version is {version}: expected 1 to {FORMAT_VERSION}"
+            )));
         }
-        Some((version, _)) => Err(GraphError::from_malformed(format!(
-            "format version {version} is not {FORMAT_VERSION}"
-        ))),
-        None => Err(GraphError::from_malformed("the input is empty")),
-    }
+        None => return Err(GraphError::from_malformed("the input is empty")),
+    };
+    decoded.map_err(GraphError::from_malformed)
 }
 
 pub fn hash_value(value: &impl Serialize) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(&encode_versioned(value))
+    let bytes = postcard::to_extend(value, vec![HASH_PREFIX]);
+    xxhash_rust::xxh3::xxh3_64(&bytes.expect("encoding into a vector cannot fail"))
 }

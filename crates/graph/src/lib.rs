@@ -10,6 +10,7 @@
 //! - The code of a live or dead slot is a function of its vector and of the header.
 
 mod apply;
+mod code_digests;
 mod codes;
 mod config;
 mod delta;
@@ -34,5 +35,6 @@ pub use plan::{
 pub use rows::SlotState;
 pub use search::filtered::NodeFilter;
 pub use search::{Neighbor, Ranking, SearchCosts, SearchQuery, SearchScratch};
+pub use snapshot::CodeSection;
 pub use source::VectorSource;
 pub use training::TrainingOutcome;

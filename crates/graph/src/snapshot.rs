@@ -1,4 +1,4 @@
-//! Copies a graph's header and rows out and in.
+//! Copies a graph's header, rows and codes out and in.
 //!
 //! A chunk of rows is the link words of each slot, little-endian, followed by one state byte per
 //! slot. A chunk may be torn by a concurrent `apply`; redoing the overlapping deltas repairs it.
@@ -7,6 +7,7 @@ use crate::codes::CodeTable;
 use crate::graph::View;
 use crate::header::{Header, decode_versioned, encode_versioned};
 use crate::{Graph, GraphError};
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_distance::Quantizer;
@@ -14,19 +15,30 @@ use vecgraft_model::VectorOptions;
 
 const WORD_BYTES: usize = size_of::<u32>();
 
+/// Describes the codes of one quantizer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CodeSection {
+    pub quantizer_hash: u64,
+    pub code_bytes: u32,
+    /// The slots below this bound have codes.
+    pub slot_count: u32,
+}
+
 impl Graph {
     pub fn export_header(&self) -> Vec<u8> {
         let view = self.view.load();
         let quantizers = [&view.codes, &view.next_codes]
             .map(|codes| codes.as_ref().map(|codes| &codes.quantizer));
-        encode_versioned(&(view.header, &*view.entry_points, quantizers))
+        let header = (view.header, &*view.entry_points, quantizers);
+        encode_versioned(&(header, self.get_code_digests()))
     }
 
     /// Creates a graph whose rows and codes are still to be loaded, in any order and in parallel.
     pub fn from_header(options: &VectorOptions, bytes: &[u8]) -> Result<Self, GraphError> {
         let graph = Self::new(options);
-        let (header, entry_points, quantizers): (Header, Vec<u32>, [Option<Quantizer>; 2]) =
-            decode_versioned(bytes)?.0;
+        let (header, code_digests, _) = decode_versioned(bytes)?;
+        let (header, entry_points, quantizers): (Header, Vec<u32>, [Option<Quantizer>; 2]) = header;
+        graph.store_code_digests(code_digests);
         header.validate_bounds(&entry_points)?;
         let [codes, next_codes] = quantizers.map(|quantizer| {
             quantizer
@@ -66,6 +78,57 @@ impl Graph {
             )));
         }
         self.rows.import_bytes(slots, bytes);
+        Ok(())
+    }
+
+    /// Describes the codes of the current quantizer, and those of its replacement.
+    pub fn list_code_sections(&self) -> [Option<CodeSection>; 2] {
+        let view = self.view.load();
+        let describe_table = |(codes, slot_count): (&Option<Arc<CodeTable>>, u32)| {
+            codes.as_ref().map(|codes| CodeSection {
+                quantizer_hash: codes.quantizer_hash,
+                code_bytes: codes.get_code_bytes() as u32,
+                slot_count,
+            })
+        };
+        [
+            (&view.codes, view.header.counts.slot_count),
+            (&view.next_codes, view.header.training.recode_cursor),
+        ]
+        .map(describe_table)
+    }
+
+    /// Appends the codes of `slots` under a quantizer to `output`, or nothing if the graph no longer
+    /// has that quantizer. Panics if `slots` exceed the slot count.
+    pub fn export_codes(&self, quantizer_hash: u64, slots: Range<u32>, output: &mut Vec<u8>) {
+        let view = self.view.load_full();
+        let mut tables = view.list_code_tables();
+        if let Some(codes) = tables.find(|codes| codes.quantizer_hash == quantizer_hash) {
+            codes.export_codes(slots, output);
+        }
+    }
+
+    /// Fills `slots` with the output of `export_codes`. `verify_codes` checks it, after the redo.
+    pub fn import_codes(
+        &self,
+        is_replacement: bool,
+        slots: Range<u32>,
+        bytes: &[u8],
+    ) -> Result<(), GraphError> {
+        let view = self.view.load_full();
+        let slot_count = view.header.counts.slot_count;
+        let codes = if is_replacement {
+            &view.next_codes
+        } else {
+            &view.codes
+        };
+        let Some(codes) = codes.as_ref().filter(|_| slots.end <= slot_count) else {
+            return Err(GraphError::from_malformed(format!(
+                "a graph with slot_count {slot_count} has no such codes for slots {slots:?}"
+            )));
+        };
+        codes.check_byte_count(&slots, bytes)?;
+        codes.import_codes(slots, bytes);
         Ok(())
     }
 }

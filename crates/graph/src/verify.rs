@@ -50,6 +50,7 @@ impl Graph {
     /// Checks every invariant, in parallel.
     pub fn verify(&self) -> Result<(), GraphError> {
         self.verify_targets()?;
+        self.verify_codes()?;
         let nodes = (0..self.get_counts().slot_count).into_par_iter();
         match nodes.find_any(|&node| self.has_repeated_link(node)) {
             Some(node) => Err(GraphError::Damaged {
@@ -66,7 +67,7 @@ impl Graph {
             .map_err(|reason| GraphError::Damaged { reason })
     }
 
-    /// Sets the digest from the stored rows, so that a bit that has flipped in memory shows as a
+    /// Sets the digests from the stored rows and codes, so that a bit that has flipped in memory shows as a
     /// divergence. The caller excludes `apply`.
     pub fn recompute_digest(&self) {
         let hash_row = |node| {
@@ -78,6 +79,7 @@ impl Graph {
         let nodes = (0..self.get_counts().slot_count).into_par_iter();
         let digest = nodes.map(hash_row).reduce(|| 0, u64::wrapping_add);
         (self.rows).add_to_digest(digest.wrapping_sub(self.rows.get_digest()));
+        self.store_code_digests(Some(self.compute_code_digests()));
     }
 
     /// Returns the number of live nodes on the ring of the first entry point. It follows one link

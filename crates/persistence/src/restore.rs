@@ -54,7 +54,7 @@ pub(crate) fn restore_checkpoint(
             if let Err(error) = load_chunk(&loader, *chunk_id, source, manifest, &mut buffer) {
                 let first_error = match chunk_id {
                     ChunkId::Labels { .. } | ChunkId::Links { .. } => &graph_error,
-                    ChunkId::Documents { .. } | ChunkId::Vectors { .. } => &data_error,
+                    _ => &data_error,
                 };
                 first_error.get_or_init(|| error);
             }

@@ -29,7 +29,7 @@ impl Section {
             ChunkId::Documents { .. } => Some(Self::Documents),
             ChunkId::Labels { .. } => Some(Self::Labels),
             ChunkId::Links { .. } => Some(Self::Links),
-            ChunkId::Vectors { .. } => None,
+            ChunkId::Vectors { .. } | ChunkId::Codes { .. } | ChunkId::Checksums { .. } => None,
         }
     }
 

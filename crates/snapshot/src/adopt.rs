@@ -102,11 +102,12 @@ impl LinkLoader {
             for table in tables.iter().filter(|table| table.graph.load().is_some()) {
                 let graph =
                     &*(self.graphs.entry(table.id)).or_insert_with(|| Graph::new(&table.options));
+                edit_graph(&run, table, graph).map_err(create_failure)?;
                 write_inserts(&run, table.id, |inserts| {
-                    (inserts.iter()).for_each(|&(node_id, vector)| graph.set_code(node_id, vector));
+                    (inserts.iter())
+                        .for_each(|&(node_id, vector)| graph.set_codes(node_id, vector));
                     Ok(())
                 })?;
-                edit_graph(&run, table, graph).map_err(create_failure)?;
             }
             self.record_hash = run
                 .last()

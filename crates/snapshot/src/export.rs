@@ -3,7 +3,8 @@
 //! Invariant: tables are copied without a lock. Documents are copied by slot index, a few at a time
 //! under the publish lock, so each is whole and an untouched one is never missed.
 
-use crate::manifest::{DocumentLayout, Extent, GraphLayout, ManifestData, TableLayout};
+use crate::chunk::Extent;
+use crate::manifest::{DocumentLayout, GraphLayout, ManifestData, Scope, TableLayout};
 use crate::sections::{LABEL_BYTES, export_table_chunk};
 use crate::{ChunkId, Manifest, SnapshotError};
 use parking_lot::RwLockReadGuard;
@@ -101,7 +102,7 @@ impl ExportSnapshot for Store {
             catalog: state.catalog.clone(),
             sweep_percent: state.sweep_percent,
             has_shared_graph,
-            is_links_only: false,
+            scope: Scope::Complete,
             index_memory_bytes: state
                 .get_memory_bytes()
                 .saturating_sub(resident_vector_bytes),
@@ -110,6 +111,10 @@ impl ExportSnapshot for Store {
             tables,
             released_slot_counts: (state.tables.iter())
                 .map(|table| table.vectors.get_released_slot_count())
+                .collect(),
+            code_sections: (state.tables.iter())
+                .map(|table| table.graph.load_full().filter(|_| has_shared_graph))
+                .map(|graph| graph.map_or([None; 2], |graph| graph.list_code_sections()))
                 .collect(),
         }))
     }
@@ -165,9 +170,9 @@ fn export_table(
     slots: Range<u32>,
     output: &mut Vec<u8>,
 ) -> Result<(), SnapshotError> {
-    let is_links = matches!(chunk_id, ChunkId::Links { .. });
+    let is_part_of_graph = matches!(chunk_id, ChunkId::Links { .. } | ChunkId::Codes { .. });
     let state = read_state_unqueued(store);
-    if is_links {
+    if is_part_of_graph {
         check_graph(&state, manifest)?;
     }
     let Some(table) = chunk_id
@@ -179,9 +184,9 @@ fn export_table(
     };
     let graph = table.graph.load_full();
     drop(state);
-    export_table_chunk(&table, graph.as_deref(), chunk_id, slots, output)?;
+    export_table_chunk(manifest, &table, graph.as_deref(), chunk_id, slots, output)?;
     // A new graph epoch may have begun during the copy.
-    if is_links {
+    if is_part_of_graph {
         check_graph(&read_state_unqueued(store), manifest)?;
     }
     Ok(())

@@ -13,13 +13,17 @@
 //! labels chunk    = u64le*              one per node: the origin's document id, or zero
 //! links chunk     = the graph's rows
 //! vectors chunk   = the vectors' bytes
+//! codes chunk     = the codes' bytes
+//! checksums chunk = u32le*              one per vector
 //! ```
 //!
 //! A document contains its key and its offset in the chunk gives its id, so a documents chunk is
-//! also the key-to-document-id map. An empty chunk of a table means that it was dropped after S.
+//! also the key-to-document-id map. An empty chunk of a table means that it, or the
+//! quantizer of a codes chunk, was dropped after S.
 
 mod adopt;
 mod build_indexes;
+mod chunk;
 mod error;
 mod export;
 mod ledger;
@@ -30,7 +34,8 @@ mod renumber;
 mod sections;
 
 pub use adopt::{AdoptGraph, LinkLoader};
+pub use chunk::ChunkId;
 pub use error::SnapshotError;
 pub use export::{ExportSnapshot, VectorTableHandle};
 pub use loader::{LoadedStore, Loader, LoaderOptions};
-pub use manifest::{ChunkId, Manifest};
+pub use manifest::Manifest;

@@ -4,12 +4,14 @@
 
 use crate::ledger::{ChunkLedger, ChunkState};
 use crate::load_documents::DocumentLoader;
+use crate::manifest::Scope;
 use crate::sections::{
-    check_byte_count, export_table_chunk, import_labels, import_vector_bytes, import_vectors,
+    check_byte_count, export_table_chunk, import_checksums, import_labels, import_vector_bytes,
+    import_vectors,
 };
 use crate::{ChunkId, Manifest, SnapshotError, VectorTableHandle};
 use std::sync::{Arc, OnceLock};
-use vecgraft_graph::Graph;
+use vecgraft_graph::{Graph, GraphError};
 use vecgraft_model::{LogIndex, TableId};
 use vecgraft_state::CreateError;
 use vecgraft_state::keyspace::ShardLayout;
@@ -104,7 +106,7 @@ impl Loader {
     ) -> Result<Self, SnapshotError> {
         let shard_count = store_options.shard_count;
         let layout = ShardLayout::new(shard_count).ok_or(CreateError { shard_count })?;
-        if manifest.0.is_links_only {
+        if manifest.0.scope == Scope::LinksOnly {
             return Err(SnapshotError::MalformedManifest(
                 "it lists links only".to_owned(),
             ));
@@ -148,7 +150,7 @@ impl Loader {
     }
 
     /// Loads the output of `read_chunk`. Returns false if the chunk was loaded before. Invalid
-    /// labels or links are not an error: they lead to [`Damage::Graph`](vecgraft_state::Damage::Graph).
+    /// labels, links or codes are not an error: they lead to [`Damage::Graph`](vecgraft_state::Damage::Graph).
     pub fn load_chunk(
         &self,
         chunk_id: ChunkId,
@@ -173,15 +175,23 @@ impl Loader {
                     import_vector_bytes(table, self.get_graph(table_id).as_deref(), slots, bytes)?;
                     return Ok(ChunkState::Loaded);
                 }
+                ChunkId::Checksums { table_id, .. } => {
+                    import_checksums(self.get_table(table_id), slots, bytes).map_err(malformed)?;
+                    return Ok(ChunkState::Loaded);
+                }
                 ChunkId::Labels { table_id, .. } => {
                     import_labels(self.get_table(table_id), slots, bytes)
                 }
-                ChunkId::Links { table_id, .. } => match self.get_graph(table_id) {
-                    Some(graph) => graph
-                        .import_rows(slots, bytes)
-                        .map_err(|error| error.to_string()),
-                    None => Err("the graph is already damaged".to_owned()),
-                },
+                ChunkId::Links { table_id, .. } => {
+                    self.import_to_graph(table_id, |graph| graph.import_rows(slots, bytes))
+                }
+                ChunkId::Codes {
+                    table_id,
+                    is_replacement,
+                    ..
+                } => self.import_to_graph(table_id, |graph| {
+                    graph.import_codes(is_replacement, slots, bytes)
+                }),
             };
             let Err(reason) = graph_result else {
                 return Ok(ChunkState::Loaded);
@@ -230,10 +240,13 @@ impl Loader {
                 _,
                 ChunkId::Labels { table_id, .. }
                 | ChunkId::Links { table_id, .. }
-                | ChunkId::Vectors { table_id, .. },
+                | ChunkId::Vectors { table_id, .. }
+                | ChunkId::Codes { table_id, .. }
+                | ChunkId::Checksums { table_id, .. },
             ) => {
                 let table = self.get_table(table_id);
                 export_table_chunk(
+                    &self.manifest,
                     table,
                     table.graph.load_full().as_deref(),
                     chunk_id,
@@ -246,7 +259,7 @@ impl Loader {
     }
 
     /// Discards documents and labels, to load them from the store that reissued the manifest.
-    /// Vectors and links stay loaded.
+    /// The other sections stay loaded.
     pub fn restart_documents(&mut self, reissued_manifest: Manifest) -> Result<(), SnapshotError> {
         if reissued_manifest.get_cursor() != self.manifest.get_cursor() {
             return Err(SnapshotError::OtherHistory);
@@ -258,14 +271,14 @@ impl Loader {
         Ok(())
     }
 
-    /// Renumbers the labels. A missing documents or vectors chunk is an error; missing labels or
-    /// links lead to [`Damage::Graph`](vecgraft_state::Damage::Graph).
+    /// Renumbers the labels. A missing documents, vectors or checksums chunk is an error; missing
+    /// labels, links or codes lead to [`Damage::Graph`](vecgraft_state::Damage::Graph).
     pub fn finish(self) -> Result<LoadedStore, SnapshotError> {
         for chunk_id in self.ledger.iterate_missing_chunks() {
             let error = SnapshotError::MissingChunk(chunk_id);
             if matches!(
                 chunk_id,
-                ChunkId::Documents { .. } | ChunkId::Vectors { .. }
+                ChunkId::Documents { .. } | ChunkId::Vectors { .. } | ChunkId::Checksums { .. }
             ) {
                 return Err(error);
             }
@@ -291,6 +304,15 @@ impl Loader {
             store,
             redo_until: self.ledger.get_upper_bound(),
         })
+    }
+
+    fn import_to_graph(
+        &self,
+        table_id: TableId,
+        import: impl FnOnce(&Graph) -> Result<(), GraphError>,
+    ) -> Result<(), String> {
+        let graph = (self.get_graph(table_id)).ok_or("the graph is already damaged")?;
+        import(&graph).map_err(|error| error.to_string())
     }
 
     fn get_table(&self, table_id: TableId) -> &Table {

@@ -6,10 +6,13 @@
 //!
 //! Invariant: a [`Manifest`] has passed `check_invariants`, so its ranges are safe to use.
 
-use crate::SnapshotError;
+use crate::chunk::Extent;
+use crate::sections::CHECKSUM_BYTES;
+use crate::{ChunkId, SnapshotError};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
+use vecgraft_graph::CodeSection;
 use vecgraft_memory::CONTIGUOUS_ROW_COUNT;
 use vecgraft_model::{Cursor, Lineage, TableId};
 use vecgraft_state::catalog::Catalog;
@@ -19,73 +22,6 @@ use vecgraft_state::keyspace::ShardLayout;
 const FORMAT_VERSION: u8 = 2;
 /// 32 TiB in chunks of the largest size.
 const MAX_CHUNK_COUNT: u64 = 1 << 24;
-
-#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
-pub enum ChunkId {
-    Documents { stripe_index: u32, chunk_index: u32 },
-    Labels { table_id: TableId, chunk_index: u32 },
-    Links { table_id: TableId, chunk_index: u32 },
-    Vectors { table_id: TableId, chunk_index: u32 },
-}
-
-impl ChunkId {
-    /// Returns true if the chunk holds document ids. All such chunks must come from the store that
-    /// issued the manifest; the others may come from any store that passes `check_manifest`.
-    pub fn is_origin_specific(self) -> bool {
-        matches!(self, Self::Documents { .. } | Self::Labels { .. })
-    }
-
-    pub fn is_in_same_section(self, other: Self) -> bool {
-        std::mem::discriminant(&self) == std::mem::discriminant(&other)
-            && self.get_table_id() == other.get_table_id()
-    }
-
-    pub fn get_table_id(self) -> Option<TableId> {
-        match self {
-            Self::Documents { .. } => None,
-            Self::Labels { table_id, .. }
-            | Self::Links { table_id, .. }
-            | Self::Vectors { table_id, .. } => Some(table_id),
-        }
-    }
-}
-
-/// A run of rows, cut into chunks.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Extent {
-    pub row_count: u32,
-    /// A power of two, at most [`CONTIGUOUS_ROW_COUNT`].
-    pub rows_per_chunk: u32,
-    /// An average for documents.
-    pub row_bytes: u32,
-}
-
-impl Extent {
-    pub fn new(row_count: u32, row_bytes: usize, chunk_bytes: usize) -> Self {
-        let max_row_count = (chunk_bytes / row_bytes.max(1)).clamp(1, CONTIGUOUS_ROW_COUNT);
-        Self {
-            row_count,
-            rows_per_chunk: 1 << max_row_count.ilog2(),
-            row_bytes: row_bytes as u32,
-        }
-    }
-
-    pub fn get_byte_count(self) -> u64 {
-        u64::from(self.row_count) * u64::from(self.row_bytes)
-    }
-
-    fn get_chunk_count(self) -> u32 {
-        self.row_count.div_ceil(self.rows_per_chunk)
-    }
-
-    fn get_rows(self, chunk_index: u32) -> Option<Range<u32>> {
-        let start = chunk_index.checked_mul(self.rows_per_chunk)?;
-        let end = start
-            .saturating_add(self.rows_per_chunk)
-            .min(self.row_count);
-        (start < end).then_some(start..end)
-    }
-}
 
 /// The part of a manifest that depends on its origin's shards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,13 +44,23 @@ pub(crate) struct GraphLayout {
     pub links: Extent,
 }
 
+/// Selects the chunks of a manifest. Version 1 stores the first two as a `bool`.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Scope {
+    /// Documents, labels, links and vectors. The loader computes codes and checksums.
+    Complete,
+    LinksOnly,
+    /// Like `Complete`, with codes and checksums for the vectors of each table that has codes.
+    FirstStage,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ManifestData {
     pub cursor: Cursor,
     pub catalog: Arc<Catalog>,
     pub sweep_percent: u8,
     pub has_shared_graph: bool,
-    pub is_links_only: bool,
+    pub scope: Scope,
     /// The origin's memory use without full-precision vectors.
     pub index_memory_bytes: u64,
     pub chunk_bytes: u32,
@@ -123,6 +69,8 @@ pub(crate) struct ManifestData {
     pub tables: Vec<TableLayout>,
     /// For each of `tables`, the slots whose vectors take no space. Empty in version 1.
     pub released_slot_counts: Vec<u32>,
+    /// For each of `tables`, the codes of its quantizer and of the replacement. Empty in version 1.
+    pub code_sections: Vec<[Option<CodeSection>; 2]>,
 }
 
 /// Cloning is cheap.
@@ -151,7 +99,7 @@ impl Manifest {
     /// stripes, so that threads that load them together do not wait for one another.
     pub fn list_chunks(&self) -> Vec<ChunkId> {
         let mut chunk_ids = Vec::new();
-        if !self.0.is_links_only {
+        if self.0.scope != Scope::LinksOnly {
             let mut keys: Vec<(u32, u32)> = (self.0.documents.stripes.iter().zip(0..))
                 .flat_map(|(extent, stripe_index)| {
                     (0..extent.get_chunk_count()).map(move |index| (index, stripe_index))
@@ -165,26 +113,9 @@ impl Manifest {
                 }
             }));
         }
-        for (table_id, table) in self.iterate_tables() {
-            let mut push_section = |extent: Extent, create_id: &dyn Fn(u32) -> ChunkId| {
-                chunk_ids.extend((0..extent.get_chunk_count()).map(create_id));
-            };
-            if let Some(graph) = &table.graph {
-                push_section(graph.links, &|chunk_index| ChunkId::Links {
-                    table_id,
-                    chunk_index,
-                });
-            }
-            if !self.0.is_links_only {
-                push_section(table.labels, &|chunk_index| ChunkId::Labels {
-                    table_id,
-                    chunk_index,
-                });
-                push_section(table.vectors, &|chunk_index| ChunkId::Vectors {
-                    table_id,
-                    chunk_index,
-                });
-            }
+        for (first_id, extent) in self.iterate_table_sections() {
+            chunk_ids
+                .extend((0..extent.get_chunk_count()).map(|index| first_id.replace_index(index).0));
         }
         chunk_ids
     }
@@ -212,8 +143,37 @@ impl Manifest {
 
     /// Returns a manifest for a [`LinkLoader`](super::LinkLoader).
     pub fn into_links_only(mut self) -> Self {
-        Arc::make_mut(&mut self.0).is_links_only = true;
+        Arc::make_mut(&mut self.0).scope = Scope::LinksOnly;
         self
+    }
+
+    /// Returns a manifest that lists codes and checksums instead of the vectors of each table that
+    /// has codes. The other tables keep their vectors, because every search reads many of them.
+    pub fn into_first_stage(mut self) -> Self {
+        Arc::make_mut(&mut self.0).scope = Scope::FirstStage;
+        self
+    }
+
+    /// Returns whether the loaded store lacks the vectors of a table.
+    pub fn defers_vectors(&self, table_id: TableId) -> bool {
+        self.0.scope == Scope::FirstStage && self.find_code_section(table_id, false).is_some()
+    }
+
+    pub(crate) fn find_code_section(
+        &self,
+        table_id: TableId,
+        is_replacement: bool,
+    ) -> Option<CodeSection> {
+        self.0.code_sections.get(self.find_table_index(table_id)?)?[usize::from(is_replacement)]
+    }
+
+    fn find_table_index(&self, table_id: TableId) -> Option<usize> {
+        (self
+            .0
+            .catalog
+            .tables
+            .binary_search_by_key(&table_id, |entry| entry.id))
+        .ok()
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -255,45 +215,82 @@ impl Manifest {
             .zip(&self.0.tables)
     }
 
+    /// Yields the id of each section's first chunk, and its extent.
+    fn iterate_table_sections(&self) -> impl Iterator<Item = (ChunkId, Extent)> {
+        let list_first_ids = |(table_id, _)| {
+            let chunk_index = 0;
+            let create_codes_id = |is_replacement| ChunkId::Codes {
+                table_id,
+                is_replacement,
+                chunk_index,
+            };
+            [
+                ChunkId::Links {
+                    table_id,
+                    chunk_index,
+                },
+                ChunkId::Labels {
+                    table_id,
+                    chunk_index,
+                },
+                ChunkId::Vectors {
+                    table_id,
+                    chunk_index,
+                },
+                create_codes_id(false),
+                create_codes_id(true),
+                ChunkId::Checksums {
+                    table_id,
+                    chunk_index,
+                },
+            ]
+        };
+        (self.iterate_tables().flat_map(list_first_ids))
+            .filter_map(|first_id| Some((first_id, self.find_extent(first_id)?)))
+    }
+
     fn iterate_extents(&self) -> impl Iterator<Item = Extent> {
-        let tables = self.0.tables.iter();
-        let links = tables
-            .clone()
-            .filter_map(|table| Some(table.graph.as_ref()?.links));
-        let others = (tables.flat_map(|table| [table.labels, table.vectors]))
-            .chain(self.0.documents.stripes.iter().copied());
-        links.chain(others.filter(|_| !self.0.is_links_only))
+        let stripes = self.0.documents.stripes.iter().copied();
+        (self.iterate_table_sections().map(|(_, extent)| extent))
+            .chain(stripes.filter(|_| self.0.scope != Scope::LinksOnly))
+    }
+
+    /// Returns `None` unless the manifest lists the chunk's section.
+    fn find_extent(&self, chunk_id: ChunkId) -> Option<Extent> {
+        let find_table = |table_id| self.0.tables.get(self.find_table_index(table_id)?);
+        let create_extent = |table_id, row_count, row_bytes| {
+            (self.defers_vectors(table_id))
+                .then(|| Extent::new(row_count, row_bytes, self.0.chunk_bytes as usize))
+        };
+        match chunk_id {
+            ChunkId::Links { table_id, .. } => Some(find_table(table_id)?.graph.as_ref()?.links),
+            _ if self.0.scope == Scope::LinksOnly => None,
+            ChunkId::Documents { stripe_index, .. } => {
+                self.0.documents.stripes.get(stripe_index as usize).copied()
+            }
+            ChunkId::Labels { table_id, .. } => Some(find_table(table_id)?.labels),
+            ChunkId::Vectors { table_id, .. } => {
+                Some(find_table(table_id)?.vectors).filter(|_| !self.defers_vectors(table_id))
+            }
+            ChunkId::Codes {
+                table_id,
+                is_replacement,
+                ..
+            } => {
+                let section = self.find_code_section(table_id, is_replacement)?;
+                create_extent(table_id, section.slot_count, section.code_bytes as usize)
+            }
+            ChunkId::Checksums { table_id, .. } => create_extent(
+                table_id,
+                find_table(table_id)?.vectors.row_count,
+                CHECKSUM_BYTES,
+            ),
+        }
     }
 
     fn locate_chunk(&self, chunk_id: ChunkId) -> Option<(Extent, Range<u32>)> {
-        let find_table = |id| {
-            self.iterate_tables()
-                .find(|table| table.0 == id)
-                .map(|table| table.1)
-        };
-        let (extent, chunk_index) = match chunk_id {
-            ChunkId::Links {
-                table_id,
-                chunk_index,
-            } => (find_table(table_id)?.graph.as_ref()?.links, chunk_index),
-            _ if self.0.is_links_only => return None,
-            ChunkId::Documents {
-                stripe_index,
-                chunk_index,
-            } => (
-                *self.0.documents.stripes.get(stripe_index as usize)?,
-                chunk_index,
-            ),
-            ChunkId::Labels {
-                table_id,
-                chunk_index,
-            } => (find_table(table_id)?.labels, chunk_index),
-            ChunkId::Vectors {
-                table_id,
-                chunk_index,
-            } => (find_table(table_id)?.vectors, chunk_index),
-        };
-        Some((extent, extent.get_rows(chunk_index)?))
+        let extent = self.find_extent(chunk_id)?;
+        Some((extent, extent.get_rows(chunk_id.replace_index(0).1)?))
     }
 
     fn check_invariants(&self) -> Result<(), String> {
@@ -348,12 +345,12 @@ impl Manifest {
     }
 }
 
-/// Version 1 has another encoding of the catalog, which follows the cursor, and lacks the last field.
+/// Version 1 has another encoding of the catalog, which follows the cursor, and lacks the last two fields.
 fn decode_version_1(body: &[u8]) -> postcard::Result<ManifestData> {
     let ((cursor, catalog), remainder): ((Cursor, vecgraft_state::version_1::Catalog), _) =
         postcard::take_from_bytes(body)?;
     let prefix = postcard::to_stdvec(&(cursor, Catalog::from(catalog)))?;
-    postcard::from_bytes(&[&prefix, remainder, &[0]].concat())
+    postcard::from_bytes(&[&prefix, remainder, &[0, 0]].concat())
 }
 
 impl From<Manifest> for Vec<u8> {

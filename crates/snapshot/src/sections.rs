@@ -1,6 +1,6 @@
 //! Copies the chunks of one table out and in. A serving store and a loader export the same way.
 
-use crate::{ChunkId, SnapshotError};
+use crate::{ChunkId, Manifest, SnapshotError};
 use std::cell::RefCell;
 use std::ops::Range;
 use vecgraft_graph::Graph;
@@ -9,13 +9,15 @@ use vecgraft_state::table::Table;
 use vecgraft_vectors::{AlignedBuffer, ChunkImport, VectorError};
 
 pub(crate) const LABEL_BYTES: usize = size_of::<u64>();
+pub(crate) const CHECKSUM_BYTES: usize = size_of::<u32>();
 
 thread_local! {
     static IMPORT_BUFFER: RefCell<AlignedBuffer> = RefCell::default();
 }
 
-/// Appends the labels, links or vectors of `slots`. Appends nothing for links without a `graph`.
+/// Appends a chunk of `table`. Appends nothing for links or codes without a `graph`.
 pub(crate) fn export_table_chunk(
+    manifest: &Manifest,
     table: &Table,
     graph: Option<&Graph>,
     chunk_id: ChunkId,
@@ -35,7 +37,17 @@ pub(crate) fn export_table_chunk(
         }
         (ChunkId::Vectors { .. }, _) => IMPORT_BUFFER
             .with_borrow_mut(|buffer| table.vectors.append_chunk(slots, buffer, output))?,
-        (ChunkId::Links { .. } | ChunkId::Documents { .. }, _) => {}
+        (ChunkId::Codes { is_replacement, .. }, Some(graph)) => {
+            let section = is_within(graph.get_counts().slot_count)
+                .and(manifest.find_code_section(table.id, is_replacement))
+                .ok_or(SnapshotError::UnknownChunk(chunk_id))?;
+            graph.export_codes(section.quantizer_hash, slots, output);
+        }
+        (ChunkId::Checksums { .. }, _) => {
+            let checksums = slots.map(|slot| table.vectors.get_checksum(NodeId(slot)));
+            output.extend(checksums.flat_map(u32::to_le_bytes));
+        }
+        (ChunkId::Links { .. } | ChunkId::Codes { .. } | ChunkId::Documents { .. }, _) => {}
     }
     Ok(())
 }
@@ -44,6 +56,20 @@ pub(crate) fn export_table_chunk(
 pub(crate) fn import_labels(table: &Table, slots: Range<u32>, bytes: &[u8]) -> Result<(), String> {
     check_byte_count(bytes, slots.len() * LABEL_BYTES)?;
     (table.labels).import_bytes(slots.start as usize..slots.end as usize, bytes);
+    Ok(())
+}
+
+/// Stores the checksums of `slots`, whose vectors are then absent.
+pub(crate) fn import_checksums(
+    table: &Table,
+    slots: Range<u32>,
+    bytes: &[u8],
+) -> Result<(), String> {
+    check_byte_count(bytes, slots.len() * CHECKSUM_BYTES)?;
+    let checksums = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes));
+    table
+        .vectors
+        .import_checksums(NodeId(slots.start), &checksums);
     Ok(())
 }
 

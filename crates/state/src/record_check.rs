@@ -138,11 +138,11 @@ fn check_graph_deltas(
         let Some(graph) = table.graph.load_full().filter(|_| entry.is_indexed) else {
             continue;
         };
-        let delta =
-            (record.find_table_change(table.id)).map_or(&[][..], |change| change.graph_delta);
-        actual = actual.wrapping_add(match delta.is_empty() {
-            true => graph.get_digest(),
-            false => graph.check_delta(delta)?,
+        actual = actual.wrapping_add(match record.find_table_change(table.id) {
+            Some(change) if !change.graph_delta.is_empty() => {
+                graph.check_delta(change.graph_delta, &change.inserts)?
+            }
+            _ => graph.get_digest(),
         });
     }
     match actual == expected {

@@ -172,10 +172,16 @@ fn redo_table(
         .graph
         .load_full()
         .filter(|_| graph_mode == GraphMode::Shared);
+    let edit_result = graph.as_ref().map(|graph| edit_graph(run, table, graph));
     write_inserts(run, table.id, |inserts| {
-        table.write_vectors(graph.as_deref(), inserts)
+        (inserts.iter()).try_for_each(|&(node_id, vector)| {
+            graph
+                .as_ref()
+                .inspect(|graph| graph.set_codes(node_id, vector));
+            table.vectors.write_vector(node_id, vector)
+        })
     })?;
-    if let Some(Err(error)) = graph.map(|graph| edit_graph(run, table, &graph)) {
+    if let Some(Err(error)) = edit_result {
         tracing::warn!(table_id = table.id.0, %error, "link edits cannot be redone");
         return Ok(GraphMode::Stale);
     }

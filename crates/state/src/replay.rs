@@ -87,7 +87,8 @@ pub fn write_inserts(
     (inserts.par_chunk_by(|left, right| get_task(left) == get_task(right))).try_for_each(write)
 }
 
-/// Applies the link edits of `run` to `graph`, which has the codes of the run's inserts.
+/// Applies the link edits of `run` to `graph`. The codes of the run's inserts must be set
+/// afterwards: the run may replace the quantizer, and may carry older codes for their slots.
 pub fn edit_graph(run: &[Entry], table: &Table, graph: &Graph) -> Result<(), GraphError> {
     let deltas = list_changes(run, table.id).map(|change| change.graph_delta);
     let deltas: Vec<_> = deltas.filter(|delta| !delta.is_empty()).collect();

@@ -18,7 +18,7 @@ const TASK_NODE_COUNT: u32 = 1 << 14;
 /// Why a loaded store must not serve.
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum Damage {
-    /// Documents and vectors are exact; labels or links are not. Call `rebuild_graphs`.
+    /// Documents and vectors are exact; labels, links or codes are not. Call `rebuild_graphs`.
     #[error("the graph is damaged: {0}")]
     Graph(String),
     /// Documents or vectors are wrong. Discard the store and fetch it again.
@@ -27,7 +27,7 @@ pub enum Damage {
 }
 
 impl Store {
-    /// Checks digests, labels and links in parallel. The store must not serve after an error.
+    /// Checks digests, labels, links and codes in parallel. The store must not serve after an error.
     pub fn verify(&self) -> Result<(), Damage> {
         let _gate = self.apply_gate.write();
         let result = self.state.read().find_damage();
@@ -110,11 +110,12 @@ fn sum_label_digests(table: &Table, layout: ShardLayout) -> u64 {
         .reduce(|| 0, u64::wrapping_add)
 }
 
-/// Checks the links of `graph`, and that its live nodes are those with labels.
+/// Checks the links and codes of `graph`, and that its live nodes are those with labels.
 pub fn check_graph(table: &Table, graph: &Graph) -> Result<(), String> {
     let table_id = table.id.0;
     graph
         .verify_targets()
+        .and_then(|()| graph.verify_codes())
         .map_err(|error| format!("table {table_id}: {error}"))?;
     let is_mismatched = |&node_id: &NodeId| {
         (graph.get_state(node_id) == SlotState::Live) != table.get_label(node_id).is_some()

@@ -10,6 +10,7 @@ mod links;
 mod new_points;
 mod prune;
 mod ranked_points;
+mod recoding;
 mod repair;
 mod retraining;
 mod ring;
@@ -23,7 +24,7 @@ pub use hint::NeighborHint;
 pub use repair::{PreparedRepairs, RepairStep};
 pub use retraining::Training;
 
-use crate::delta::{Preamble, encode_delta};
+use crate::delta::{CodeChange, Preamble, encode_delta};
 use crate::graph::View;
 use crate::header::{Header, Sweep};
 use crate::rows::{Edit, FREE, LIVE};
@@ -100,7 +101,7 @@ impl Graph {
             deletes,
             ..PlanRequest::default()
         };
-        let Some(delta) = self.plan(request, vectors)? else {
+        let Some(delta) = self.plan_delta(request, vectors, false)? else {
             return Ok(());
         };
         (inserts.par_iter().with_min_len(READ_TASK_NODE_COUNT))
@@ -140,6 +141,15 @@ impl Graph {
         &self,
         request: PlanRequest<'_>,
         vectors: &dyn VectorSource,
+    ) -> Result<Option<PlannedDelta>, GraphError> {
+        self.plan_delta(request, vectors, true)
+    }
+
+    fn plan_delta(
+        &self,
+        request: PlanRequest<'_>,
+        vectors: &dyn VectorSource,
+        has_code_digests: bool,
     ) -> Result<Option<PlannedDelta>, GraphError> {
         let view = self.view.load_full();
         let batch = Batch::new(self, &view, request, vectors)?;
@@ -211,8 +221,15 @@ impl Graph {
         if self.queue_audits(&batch, &released_nodes, digest) {
             next_swept_slots.get_or_insert_default();
         }
+        let recoded_bytes = recoding::recode_slots(&batch, &released_nodes, &preamble);
+        let code_change = CodeChange {
+            digests: has_code_digests.then(|| {
+                recoding::plan_code_digests(&batch, &released_nodes, &preamble, &recoded_bytes)
+            }),
+            recoded_bytes: &recoded_bytes,
+        };
         Ok(Some(PlannedDelta {
-            bytes: encode_delta(&preamble, digest, &rows),
+            bytes: encode_delta(&preamble, &code_change, digest, &rows),
             digest,
             next_repair_step: next_swept_slots.map(|slots| RepairStep { digest, slots }),
         }))

@@ -10,11 +10,14 @@ use crate::header::Header;
 use crate::training::OUTSIDE_INSERT_WEIGHT;
 use vecgraft_distance::is_outside_basis;
 
-/// Slots encoded per batch that has inserts or deletes, and per batch that has none.
+/// Slots encoded per batch that has inserts or deletes, and per batch that has none. The delta
+/// carries their codes, of up to 384 bytes each.
 const BUSY_RECODE_SLOT_COUNT: u32 = 64;
-const IDLE_RECODE_SLOT_COUNT: u32 = 4096;
+const IDLE_RECODE_SLOT_COUNT: u32 = 1024;
 /// Slots encoded in addition per insert.
 const RECODE_SLOTS_PER_INSERT: u32 = 16;
+/// Bounds the codes in one delta to 12 MiB: eight slots for each insert of the largest usual batch.
+const MAX_RECODE_SLOT_COUNT: u32 = 8 * super::BUILD_BATCH_SIZE as u32;
 
 /// What a plan does if training is due.
 #[derive(Clone, Copy, Default)]
@@ -43,7 +46,8 @@ pub fn plan_quantizer_change(
             true => IDLE_RECODE_SLOT_COUNT,
             false => insert_count
                 .saturating_mul(RECODE_SLOTS_PER_INSERT)
-                .saturating_add(BUSY_RECODE_SLOT_COUNT),
+                .saturating_add(BUSY_RECODE_SLOT_COUNT)
+                .min(MAX_RECODE_SLOT_COUNT),
         };
         state.recode_cursor = state.recode_cursor.saturating_add(step).min(slot_count);
         return (state.recode_cursor == slot_count).then_some(QuantizerChange::Switch);

@@ -61,12 +61,21 @@ impl Table {
     }
 
     pub fn write_vectors(&self, record: &Record) {
+        self.store_vectors(record, Graph::set_code);
+    }
+
+    /// Like `write_vectors`, in a load or a redo.
+    pub fn load_vectors(&self, record: &Record) {
+        self.store_vectors(record, Graph::set_codes);
+    }
+
+    fn store_vectors(&self, record: &Record, set_code: fn(&Graph, NodeId, &[u8])) {
         for (node, vector) in &record.inserts {
             let mut vectors = self.vectors.0.write().unwrap();
             let slot_count = vectors.len().max(node.to_index() + 1);
             vectors.resize(slot_count, Vec::new());
             vectors[node.to_index()].clone_from(vector);
-            self.graph.set_code(*node, vector);
+            set_code(&self.graph, *node, vector);
         }
     }
 

@@ -76,21 +76,22 @@ fn make_a_torn_copy_exact_by_redo() {
             let inserts = slots
                 .map(|node| (NodeId(node), vectors[node as usize].clone()))
                 .collect();
-            replica.write_vectors(&Record {
+            replica.load_vectors(&Record {
                 inserts,
                 ..Record::default()
             });
         }
         records.push(write_random_batch(&primary, &mut generator, 800, 0));
         for records in records.chunks(1 + 5 * (round % 3)) {
-            records
-                .iter()
-                .for_each(|record| replica.write_vectors(record));
             let deltas: Vec<&[u8]> = records
                 .iter()
                 .map(|record| record.delta.as_slice())
                 .collect();
-            replica.graph.redo(&deltas, &replica.vectors).unwrap();
+            // The redo must read no vector.
+            replica.graph.redo(&deltas, &Vectors::default()).unwrap();
+            records
+                .iter()
+                .for_each(|record| replica.load_vectors(record));
         }
         check_equal_tables(&replica, &primary, &mut generator);
         let record = write_random_batch(&primary, &mut generator, 300, 50);

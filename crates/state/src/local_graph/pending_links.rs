@@ -29,6 +29,8 @@ struct PendingSlots {
     /// The slots that were written, and those that were released, since the last batch.
     written: Vec<NodeId>,
     released: Vec<NodeId>,
+    /// The slots whose vectors were overwritten with zeros since the last batch.
+    cleared: Vec<NodeId>,
     /// The slots to insert if they have a label by then. A slot can occur twice.
     queue: VecDeque<NodeId>,
 }
@@ -76,6 +78,7 @@ impl PendingLinks {
             let slots = self.tables.entry(change.table_id).or_default();
             (slots.written).extend(change.inserts.iter().map(|insert| insert.0));
             slots.released.extend(&change.releases);
+            slots.cleared.extend(change.iterate_cleared_slots());
         }
     }
 
@@ -123,8 +126,9 @@ impl PendingSlots {
             .collect();
         deletes.sort_unstable();
         deletes.dedup();
-        // The primary has reused these slots before this graph has freed them.
+        // The primary has reused or cleared these slots before this graph has freed them.
         let mut reused_nodes = self.written.clone();
+        reused_nodes.append(&mut self.cleared);
         reused_nodes.retain(|&node| graph.get_state(node) != SlotState::Free);
         table.visit_vectors(&reused_nodes, &mut Vec::new(), &mut |index, vector| {
             graph.set_code(reused_nodes[index], vector);

@@ -23,10 +23,10 @@ fn commit_random_changes(source: &mut Source) {
 }
 
 /// Offers a truncated copy first and a second copy afterwards. Neither may have an effect.
-fn load_with_faults(loader: &Loader, chunk_id: ChunkId, upper_bound: u64, bytes: &[u8]) {
+pub fn load_with_faults(loader: &Loader, chunk_id: ChunkId, upper_bound: u64, bytes: &[u8]) {
     if matches!(
         chunk_id,
-        ChunkId::Documents { .. } | ChunkId::Vectors { .. }
+        ChunkId::Documents { .. } | ChunkId::Vectors { .. } | ChunkId::Checksums { .. }
     ) && bytes.len() > 1
     {
         loader

@@ -2,6 +2,7 @@
 
 mod adoption;
 mod damage;
+mod first_stage;
 mod interleaving;
 mod source;
 

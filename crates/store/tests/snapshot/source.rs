@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use vecgraft_model::*;
 use vecgraft_store::{ExecuteReads, Maintenance, Planner, Store, StoreOptions};
 
@@ -23,7 +23,9 @@ pub struct Source {
     pub entries: Vec<(LogIndex, Bytes)>,
     pub random: SmallRng,
     planner: Planner,
-    key_count: u32,
+    pub key_count: u32,
+    /// The other elements of a new vector are zero.
+    pub active_dimensions: Range<u32>,
     dimension: u32,
     now_unix_ms: u64,
 }
@@ -41,6 +43,7 @@ impl Source {
             random: SmallRng::seed_from_u64(seed),
             planner: Planner::new(),
             key_count,
+            active_dimensions: 0..dimension,
             dimension,
             now_unix_ms: 1,
         };
@@ -55,14 +58,27 @@ impl Source {
             vec![create_index(dimension, "first", "", VectorAlgorithm::Graph)],
             &[],
         );
-        for first_key in (0..key_count).step_by(500) {
-            let keys = first_key..key_count.min(first_key + 500);
-            let commands = keys
-                .map(|key| source.create_insert(format_key(key)))
-                .collect();
-            source.commit_batch(commands, &[]);
-        }
+        source.insert_keys(0..key_count);
         source
+    }
+
+    pub fn insert_keys(&mut self, keys: Range<u32>) {
+        for first_key in keys.clone().step_by(500) {
+            let commands = (first_key..keys.end.min(first_key + 500))
+                .map(|key| self.create_insert(format_key(key)))
+                .collect();
+            self.commit_batch(commands, &[]);
+        }
+    }
+
+    pub fn delete_keys(&mut self, keys: Range<u32>) {
+        let keys = keys.map(format_key).collect();
+        self.commit_batch(vec![WriteCommand::Delete { keys }], &[]);
+    }
+
+    /// `store` must have applied every entry.
+    pub fn replace_primary(&mut self, store: Store) {
+        (self.store, self.planner) = (store.into(), Planner::new());
     }
 
     pub fn get_last_index(&self) -> LogIndex {
@@ -222,7 +238,9 @@ impl Source {
 
     fn create_vector(&mut self) -> Bytes {
         (0..self.dimension)
-            .flat_map(|_| self.random.random::<f32>().to_le_bytes())
+            .map(|index| self.active_dimensions.contains(&index))
+            .map(|is_active| if is_active { self.random.random() } else { 0.0 })
+            .flat_map(f32::to_le_bytes)
             .collect()
     }
 

@@ -1,0 +1,113 @@
+//! Names the chunks of a snapshot, and divides a section's rows into them.
+
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use vecgraft_memory::CONTIGUOUS_ROW_COUNT;
+use vecgraft_model::TableId;
+
+/// Checkpoints store the variants' indexes.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub enum ChunkId {
+    Documents {
+        stripe_index: u32,
+        chunk_index: u32,
+    },
+    Labels {
+        table_id: TableId,
+        chunk_index: u32,
+    },
+    Links {
+        table_id: TableId,
+        chunk_index: u32,
+    },
+    Vectors {
+        table_id: TableId,
+        chunk_index: u32,
+    },
+    /// `is_replacement` selects the quantizer that was replacing the current one at S.
+    Codes {
+        table_id: TableId,
+        is_replacement: bool,
+        chunk_index: u32,
+    },
+    Checksums {
+        table_id: TableId,
+        chunk_index: u32,
+    },
+}
+
+impl ChunkId {
+    /// Returns true if the chunk holds document ids. All such chunks must come from the store that
+    /// issued the manifest; the others may come from any store that passes `check_manifest`.
+    pub fn is_origin_specific(self) -> bool {
+        matches!(self, Self::Documents { .. } | Self::Labels { .. })
+    }
+
+    pub fn is_in_same_section(self, other: Self) -> bool {
+        self.replace_index(0).0 == other.replace_index(0).0
+            || matches!(
+                (self, other),
+                (Self::Documents { .. }, Self::Documents { .. })
+            )
+    }
+
+    /// Returns the chunk with `new_index` of the same extent, and the index of this one.
+    pub(crate) fn replace_index(mut self, new_index: u32) -> (Self, u32) {
+        let (Self::Documents { chunk_index, .. }
+        | Self::Labels { chunk_index, .. }
+        | Self::Links { chunk_index, .. }
+        | Self::Vectors { chunk_index, .. }
+        | Self::Codes { chunk_index, .. }
+        | Self::Checksums { chunk_index, .. }) = &mut self;
+        let old_index = std::mem::replace(chunk_index, new_index);
+        (self, old_index)
+    }
+
+    pub fn get_table_id(self) -> Option<TableId> {
+        match self {
+            Self::Documents { .. } => None,
+            Self::Labels { table_id, .. }
+            | Self::Links { table_id, .. }
+            | Self::Vectors { table_id, .. }
+            | Self::Codes { table_id, .. }
+            | Self::Checksums { table_id, .. } => Some(table_id),
+        }
+    }
+}
+
+/// A run of rows, cut into chunks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub row_count: u32,
+    /// A power of two, at most [`CONTIGUOUS_ROW_COUNT`].
+    pub rows_per_chunk: u32,
+    /// An average for documents.
+    pub row_bytes: u32,
+}
+
+impl Extent {
+    pub fn new(row_count: u32, row_bytes: usize, chunk_bytes: usize) -> Self {
+        let max_row_count = (chunk_bytes / row_bytes.max(1)).clamp(1, CONTIGUOUS_ROW_COUNT);
+        Self {
+            row_count,
+            rows_per_chunk: 1 << max_row_count.ilog2(),
+            row_bytes: row_bytes as u32,
+        }
+    }
+
+    pub fn get_byte_count(self) -> u64 {
+        u64::from(self.row_count) * u64::from(self.row_bytes)
+    }
+
+    pub fn get_chunk_count(self) -> u32 {
+        self.row_count.div_ceil(self.rows_per_chunk)
+    }
+
+    pub fn get_rows(self, chunk_index: u32) -> Option<Range<u32>> {
+        let start = chunk_index.checked_mul(self.rows_per_chunk)?;
+        let end = start
+            .saturating_add(self.rows_per_chunk)
+            .min(self.row_count);
+        (start < end).then_some(start..end)
+    }
+}
