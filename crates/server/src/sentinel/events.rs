@@ -55,6 +55,7 @@ fn publish_changes(server: &Server) {
     let mut current = Topology::read(server);
     // An election is announced once, when it has a winner.
     current.primary = current.primary.or_else(|| published.primary.clone());
+    current.first_leader = published.first_leader.clone().or(current.first_leader);
     for event in published.list_events(&current) {
         // Sending fails only if no client is subscribed.
         let _ = server.sentinel_events.sender.send(event);
@@ -78,7 +79,9 @@ impl Topology {
         };
         let mut events = Vec::new();
         if self.primary != next.primary {
-            let old_primary = format_address(self.primary.as_deref());
+            let first_leader = self.first_leader.as_deref();
+            let first_leader = first_leader.filter(|_| self.first_leader != next.primary);
+            let old_primary = format_address(self.primary.as_deref().or(first_leader));
             events.push((
                 "+switch-master",
                 format!("{SERVICE_NAME} {old_primary} {primary}"),
@@ -111,7 +114,19 @@ mod tests {
         Topology {
             primary: Some(primary.into()),
             ready_replicas: [replica.into()].into(),
-            other_voters: Default::default(),
+            ..Topology::default()
+        }
+    }
+
+    #[test]
+    fn name_a_leader_that_was_never_seen_as_primary_in_the_switch() {
+        for (first_leader, expected) in [("a:1", "vecgraft a 1 b 2"), ("b:2", "vecgraft ? 0 b 2")] {
+            let before = Topology {
+                first_leader: Some(first_leader.into()),
+                ..Topology::default()
+            };
+            let events = before.list_events(&create_topology("b:2", "c:3"));
+            assert_eq!(events[0].message, expected);
         }
     }
 

@@ -20,6 +20,8 @@ const SERVICE_NAME: &str = "vecgraft";
 struct Topology {
     /// Only a node that accepts writes: an elected one may still be loading.
     primary: Option<NodeAddress>,
+    /// The first leader that this node knew. It can die before this node sees it accept writes.
+    first_leader: Option<NodeAddress>,
     ready_replicas: BTreeSet<NodeAddress>,
     /// Read replicas come and go, so clients are told to ask only the voters.
     /// The value tells whether the voter is reachable.
@@ -45,6 +47,7 @@ impl Topology {
                 topology.ready_replicas.insert(status.address);
             }
         }
+        topology.first_leader = own_status.primary_address;
         topology
     }
 
