@@ -20,6 +20,7 @@ product as it is.
 ## Syncing a replica
 
 - [Snapshot chunks, the id map and what counts as damage](snapshot-chunks-and-renumbering.md)
+- [Codes as a snapshot section, and what the first stage costs](code-sections.md)
 - [Distributing one snapshot to many replicas](snapshot-distribution.md)
 - [Where time-to-serve goes](time-to-serve-stages.md)
 - [Making a sync yield to commits and searches](sync-yields-to-clients.md)
