@@ -1,6 +1,7 @@
 //! What the threads and tasks of a node share.
 
 use crate::NodeConfig;
+use crate::holders::HolderService;
 use crate::local_state::LocalState;
 use crate::rate_meter::RateMeter;
 use crate::topology::Topology;
@@ -28,6 +29,7 @@ pub(crate) struct Context {
     pub local: LocalState,
     pub topology: Topology,
     pub writes: WriteQueue,
+    pub holders: HolderService,
     pub search_rate: RateMeter,
     /// Runs the stream and topology tasks. Consensus has its own runtime.
     pub runtime: Handle,

@@ -16,6 +16,7 @@ mod config;
 mod context;
 mod error;
 mod graph_adoption;
+mod holders;
 mod host;
 mod local_state;
 mod node;

@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::temporary_directory::TemporaryDirectory;
-use crate::{NodeError, PendingWrite, StoreGuard, stream, topology};
+use crate::{NodeError, PendingWrite, StoreGuard, holders, stream, topology};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -137,12 +137,13 @@ impl Node {
     }
 }
 
-async fn serve_peer(context: &Context, socket: std::net::TcpStream) -> Result<(), NodeError> {
+async fn serve_peer(context: &Arc<Context>, socket: std::net::TcpStream) -> Result<(), NodeError> {
     let transport = &context.config.transport;
     let peer = transport.read_preamble(socket).await?;
     match peer.get_service() {
         Service::Consensus => context.get_consensus().accept_peer(peer),
         Service::Transfer => context.get_transfer().accept_peer(peer),
+        Service::Reads => holders::accept_peer(context, peer),
         Service::Stream => stream::send_stream(context, transport.accept(peer).await?).await?,
         Service::Topology => topology::answer_polls(context, transport.accept(peer).await?).await?,
     }

@@ -7,7 +7,9 @@ use crate::local_state::{Event, Lifecycle, LocalState};
 use crate::rate_meter::RateMeter;
 use crate::temporary_directory::TemporaryDirectory;
 use crate::topology::{self, Topology};
-use crate::{Node, NodeConfig, NodeError, calibration, checkpointer, graph_adoption, write};
+use crate::{
+    Node, NodeConfig, NodeError, calibration, checkpointer, graph_adoption, holders, write,
+};
 use parking_lot::Mutex;
 use std::io;
 use std::path::Path;
@@ -53,6 +55,7 @@ impl Node {
             local: LocalState::new(lifecycle),
             topology: Topology::new(),
             writes: Default::default(),
+            holders: Default::default(),
             search_rate: RateMeter::new(),
             runtime: roles::REPLICATION.start_runtime()?,
             shutdown: Default::default(),
@@ -90,6 +93,7 @@ impl Node {
         runtime.spawn(topology::run_client(context.clone()));
         runtime.spawn(watch_role(context.clone()));
         runtime.spawn(graph_adoption::run_adoption(context.clone()));
+        runtime.spawn(holders::track_holders(context.clone()));
         Ok(Arc::new(Self {
             context,
             temporary_directory: Mutex::new(temporary_directory),

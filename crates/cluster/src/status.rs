@@ -120,6 +120,7 @@ impl Context {
             rebuild_count: lifecycle.rebuild_count,
             holds_shared_graph: store.is_some_and(|store| store.holds_shared_graph()),
             local_vector_percent: lifecycle.progress.local_vector_percent,
+            stores_vectors_on_disk: self.vector_storage.is_disk(),
             is_durable: self.list_voters().len() >= 2,
             upstream_address: match consensus.role {
                 Role::Follower => primary_address.clone(),

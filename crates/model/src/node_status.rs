@@ -105,6 +105,7 @@ pub struct NodeStatus {
     pub holds_shared_graph: bool,
     /// The share of the full-precision vectors that the node holds, rounded down. 0 without a store.
     pub local_vector_percent: u8,
+    pub stores_vectors_on_disk: bool,
     /// True if the cluster has two or more voters.
     pub is_durable: bool,
     pub primary_address: Option<NodeAddress>,

@@ -1,9 +1,10 @@
 //! Exact distances: scans of full-precision vectors, outside the publish lock.
 
 use crate::plan::VectorClause;
+use crate::source::measure_vectors;
 use crate::{Interruption, SearchContext};
 use vecgraft_graph::Neighbor;
-use vecgraft_state::table::Table;
+use vecgraft_state::Store;
 
 /// Slots whose labels are read before their vectors are.
 const SCAN_BATCH_SLOT_COUNT: u32 = 4096;
@@ -78,27 +79,36 @@ impl SearchContext {
     /// Calls `visit` with the distance from `exact_query` to each of `node_ids`, in order.
     pub(crate) fn measure_nodes(
         &mut self,
-        table: &Table,
+        store: &Store,
+        clause: &VectorClause,
         mut visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
         let (query, buffer) = (&self.exact_query, &mut self.vector_buffer);
-        (table.vectors).measure_vectors(query, &self.node_ids, buffer, |index, distance| {
-            let node = self.node_ids[index];
-            visit(Neighbor { node, distance });
-        })?;
+        measure_vectors(
+            store,
+            clause,
+            query,
+            &self.node_ids,
+            buffer,
+            |index, distance| {
+                let node = self.node_ids[index];
+                visit(Neighbor { node, distance });
+            },
+        )?;
         Ok(())
     }
 
     /// Calls `visit` with the distance to every node that a document refers to.
     pub(crate) fn measure_all_nodes(
         &mut self,
+        store: &Store,
         clause: &VectorClause,
         mut visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
         self.set_exact_query(clause);
         for slots in clause.table.split_slots(SCAN_BATCH_SLOT_COUNT) {
             clause.table.list_labeled_nodes(slots, &mut self.node_ids);
-            self.measure_nodes(&clause.table, &mut visit)?;
+            self.measure_nodes(store, clause, &mut visit)?;
         }
         Ok(())
     }

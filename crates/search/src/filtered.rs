@@ -4,6 +4,7 @@ use crate::exact::NearestCollector;
 use crate::nearest::NearestQuery;
 use crate::plan::SearchPlan;
 use crate::range::RangeMatches;
+use crate::source::ClauseSource;
 use crate::view::{MatchScan, PartitionReader};
 use crate::{Interruption, Search};
 use std::ops::ControlFlow;
@@ -44,12 +45,7 @@ impl Search<'_> {
         neighbors: &mut Vec<Neighbor>,
     ) -> Result<(), Interruption> {
         if let Some((graph, traversal)) = query.approximation {
-            let (store, plan, ranges, table) = (
-                self.store,
-                self.plan,
-                &self.ranges[..],
-                &*query.clause.table,
-            );
+            let (store, plan, ranges) = (self.store, self.plan, &self.ranges[..]);
             let match_count = (plan.filter)
                 .estimate_match_count(&mut PartitionReader::open_reader(store, plan, ranges)?);
             let term_count = self.request.filter.count_terms();
@@ -63,13 +59,15 @@ impl Search<'_> {
                     interruption: None,
                 };
                 let scratch = &mut self.context.graph_scratch;
+                let source = ClauseSource::new(store, query.clause);
                 let found = graph.search_filtered(
                     traversal,
                     &mut filter,
                     max_distance_count,
-                    table,
+                    &source,
                     scratch,
                 );
+                source.check_reads()?;
                 filter.interruption.map_or(Ok(()), Err)?;
                 if let Some(found) = found.filter(|found| found.len() >= query.result_count) {
                     neighbors.extend_from_slice(found);
@@ -111,23 +109,21 @@ impl Search<'_> {
                     }
                 },
             )?;
+            let source = ClauseSource::new(self.store, clause);
             let found = (query.approximation)
                 .filter(|_| node_ids.len() > MAX_EXACT_NODE_COUNT.max(result_count))
                 .map(|(graph, traversal)| {
-                    graph.scan(
-                        traversal,
-                        node_ids,
-                        &*clause.table,
-                        &mut context.graph_scratch,
-                    )
+                    graph.scan(traversal, node_ids, &source, &mut context.graph_scratch)
                 });
+            source.check_reads()?;
             // The graph omits a result that is deleted during its scan, without a replacement.
             match found.filter(|found| found.len() >= result_count) {
                 Some(found) => {
                     (found.iter()).for_each(|&neighbor| collector.add_neighbor(neighbor))
                 }
-                None => context
-                    .measure_nodes(&clause.table, |neighbor| collector.add_neighbor(neighbor))?,
+                None => context.measure_nodes(self.store, clause, |neighbor| {
+                    collector.add_neighbor(neighbor)
+                })?,
             }
             if progress.is_continue() {
                 collector.discard_far_neighbors();

@@ -18,6 +18,7 @@ mod projection;
 mod range;
 mod resolve;
 mod selection;
+mod source;
 mod unsorted;
 mod view;
 

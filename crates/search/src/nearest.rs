@@ -3,6 +3,7 @@
 use crate::exact::NearestCollector;
 use crate::plan::VectorClause;
 use crate::resolve::Proposal;
+use crate::source::ClauseSource;
 use crate::{Hit, Interruption, Search};
 use vecgraft_graph::{Graph, Neighbor, SearchQuery};
 use vecgraft_model::KnnClause;
@@ -98,8 +99,13 @@ impl Search<'_> {
             ..
         } = query;
         if let Some((graph, traversal)) = query.approximation {
-            let (table, context) = (&*clause.table, &mut *self.context);
-            neighbors.extend_from_slice(graph.search(traversal, table, &mut context.graph_scratch));
+            let (source, context) = (ClauseSource::new(self.store, clause), &mut *self.context);
+            neighbors.extend_from_slice(graph.search(
+                traversal,
+                &source,
+                &mut context.graph_scratch,
+            ));
+            source.check_reads()?;
             if neighbors.len() >= result_count {
                 return Ok(());
             }
@@ -116,7 +122,9 @@ impl Search<'_> {
         }
         let mut collector = NearestCollector::new(neighbors, result_count);
         self.context
-            .measure_all_nodes(clause, |neighbor| collector.add_neighbor(neighbor))?;
+            .measure_all_nodes(self.store, clause, |neighbor| {
+                collector.add_neighbor(neighbor)
+            })?;
         collector.discard_far_neighbors();
         Ok(())
     }

@@ -69,18 +69,20 @@ impl ExecuteReads for Store {
             ReadCommand::Scan { count, .. } => *count > MAX_CHEAP_KEY_COUNT,
             ReadCommand::Exists { keys } => keys.len() > MAX_CHEAP_KEY_COUNT,
             ReadCommand::Search(request) => self.is_expensive_search(request),
-            ReadCommand::HashGet { field, .. } => may_read_disk(self, std::slice::from_ref(field)),
-            ReadCommand::HashGetMany { fields, .. } => may_read_disk(self, fields),
+            ReadCommand::HashGet { field, .. } => {
+                may_block_on_fields(self, std::slice::from_ref(field))
+            }
+            ReadCommand::HashGetMany { fields, .. } => may_block_on_fields(self, fields),
             ReadCommand::HashGetAll { .. }
             | ReadCommand::HashValues { .. }
-            | ReadCommand::HashValueLength { .. } => self.options.vector_storage.is_disk(),
+            | ReadCommand::HashValueLength { .. } => self.may_block_on_vectors(),
             _ => false,
         }
     }
 }
 
-fn may_read_disk(store: &Store, fields: &[Bytes]) -> bool {
-    store.options.vector_storage.is_disk() && store.state.read().catalog.may_hold_vectors(fields)
+fn may_block_on_fields(store: &Store, fields: &[Bytes]) -> bool {
+    store.may_block_on_vectors() && store.state.read().catalog.may_hold_vectors(fields)
 }
 
 /// The undo log has no counts and digests, so those that the commands ask for are taken at once.
@@ -188,7 +190,7 @@ impl<'a> PinnedSource<'a> {
             .cloned();
         let (table, mut value) = (table.ok_or(ReadError::PinLost)?, Vec::new());
         let (node_ids, buffer) = ([reference.node_id], &mut AlignedBuffer::default());
-        (self.pin.undo).visit_vectors(&table, &node_ids, buffer, |_, vector| {
+        (self.pin.undo).visit_vectors(self.store, &table, &node_ids, buffer, |_, vector| {
             vector.clone_into(&mut value);
         })?;
         Ok(value)

@@ -93,9 +93,15 @@ impl Search<'_> {
         })?;
         for reads in &writer.deferred_reads {
             let buffer = &mut context.vector_buffer;
-            (self.undo).visit_vectors(&reads.table, &reads.node_ids, buffer, |index, vector| {
-                (writer.response).fill_blank_field(reads.blanks[index].clone(), vector);
-            })?;
+            (self.undo).visit_vectors(
+                self.store,
+                &reads.table,
+                &reads.node_ids,
+                buffer,
+                |index, vector| {
+                    (writer.response).fill_blank_field(reads.blanks[index].clone(), vector);
+                },
+            )?;
         }
         Ok(())
     }

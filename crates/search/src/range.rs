@@ -1,6 +1,7 @@
 //! Computes the matches of each `VECTOR_RANGE` term, which the filter then treats as a bitmap.
 
 use crate::plan::VectorClause;
+use crate::source::ClauseSource;
 use crate::view::{NODE_PARTITION_INDEX, RowLayout, RowSets};
 use crate::{Interruption, Search};
 use hashbrown::HashMap;
@@ -92,7 +93,7 @@ impl Search<'_> {
         let graph = table.graph.load();
         let is_exact = range.is_negated || self.request.is_exact();
         let Some(graph) = graph.as_deref().filter(|_| !is_exact) else {
-            return context.measure_all_nodes(clause, visit);
+            return context.measure_all_nodes(self.store, clause, visit);
         };
         self.store.query_sampler.offer_query(table, &clause.vector);
         let live_count = graph.get_counts().live_count;
@@ -118,7 +119,9 @@ impl Search<'_> {
             if compute_traversal_budget(&query, f64::from(live_count), 0).is_none() {
                 break;
             }
-            let found = graph.search(query, table, &mut context.graph_scratch);
+            let source = ClauseSource::new(self.store, clause);
+            let found = graph.search(query, &source, &mut context.graph_scratch);
+            source.check_reads()?;
             if is_complete(found, query.result_count) {
                 found.iter().copied().for_each(visit);
                 return Ok(());
@@ -132,7 +135,7 @@ impl Search<'_> {
             if uses_codes {
                 graph.retain_range_candidates(&clause.vector, range.radius, node_ids, scratch);
             }
-            context.measure_nodes(table, &mut visit)?;
+            context.measure_nodes(self.store, clause, &mut visit)?;
         }
         Ok(())
     }

@@ -46,7 +46,7 @@ impl Search<'_> {
             self.measure_changes()?;
             self.decide_changes(layout, &mut proposal)?;
         }
-        // A graph search substitutes zeros for a vector that it cannot read.
+        // A node with a damaged vector file answers no vector search until it has been repaired.
         let mut tables = self.plan.clauses.iter().map(|clause| &clause.table);
         if let Some(damage) = tables.find_map(|table| table.vectors.get_damage()) {
             return Err(damage.into());
@@ -110,9 +110,17 @@ impl Search<'_> {
             )?;
             let distances = &mut context.changed_distances[clause_index * change_count..];
             let buffer = &mut context.vector_buffer;
-            (self.undo).visit_vectors(table, &context.node_ids, buffer, |index, vector| {
-                distances[change_indexes[index]] =
-                    Some(context.exact_query.compute_distance(vector));
+            let absent = (self.undo).visit_local_vectors(
+                table,
+                &context.node_ids,
+                buffer,
+                |index, vector| {
+                    distances[change_indexes[index]] =
+                        Some(context.exact_query.compute_distance(vector));
+                },
+            )?;
+            absent.measure_vectors(self.store, table, &clause.vector, |index, distance| {
+                distances[change_indexes[index]] = Some(distance);
             })?;
         }
         Ok(())

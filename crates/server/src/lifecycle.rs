@@ -15,6 +15,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tracing_subscriber::EnvFilter;
 use vecgraft_cluster::Node;
@@ -91,6 +92,7 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
             .collect::<Result<_, _>>()?,
         sentinel_events: Default::default(),
         demotion: Default::default(),
+        pool_permits: Arc::new(Semaphore::new(settings.pool_thread_count)),
         control_runtime: tokio::runtime::Handle::current(),
         shutdown: Default::default(),
         settings,

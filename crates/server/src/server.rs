@@ -5,10 +5,11 @@ use crate::event_loop::EventLoop;
 use crate::machine;
 use crate::metrics::{CommandKind, HistogramSnapshot};
 use crate::sentinel::{Demotion, SentinelEvents};
-use crate::settings::Settings;
+use crate::settings::{BLOCKING_READS_PER_CORE, Settings};
 use std::sync::Arc;
 use std::time::Instant;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use vecgraft_cluster::Node;
 use vecgraft_model::CommandError;
@@ -25,6 +26,8 @@ pub struct Server {
     pub demotion: Demotion,
     /// Its blocking threads are the pool for expensive reads.
     pub control_runtime: Handle,
+    /// One for each pool thread. A read that never blocks takes a whole core's share.
+    pub pool_permits: Arc<Semaphore>,
     /// Cancelled when shutdown begins.
     pub shutdown: CancellationToken,
 }
@@ -36,9 +39,16 @@ impl Server {
         read: impl FnOnce(&Store) -> T + Send + 'static,
     ) -> Result<T, CommandError> {
         let node = self.node.clone();
-        let job = self
-            .control_runtime
-            .spawn_blocking(move || Ok(read(&*node.get_serving_store()?)));
+        let permit_count = match node.get_serving_store()?.may_block_on_vectors() {
+            true => 1,
+            false => BLOCKING_READS_PER_CORE as u32,
+        };
+        let permits = self.pool_permits.clone();
+        let permits = permits.acquire_many_owned(permit_count).await;
+        let job = self.control_runtime.spawn_blocking(move || {
+            let _permits = permits;
+            Ok(read(&*node.get_serving_store()?))
+        });
         job.await
             .unwrap_or_else(|_| Err(CommandError::Loading("the node is shutting down".into())))
     }

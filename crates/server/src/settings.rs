@@ -18,8 +18,8 @@ const RESERVED_FILE_COUNT: u64 = 2048;
 /// Clients get at least the open file limit divided by this, so that a low limit admits some.
 const MIN_CLIENT_FILE_DIVISOR: u64 = 4;
 
-/// In disk mode a search blocks its pool thread while it reads vectors.
-const DISK_READS_PER_THREAD: usize = 4;
+/// Pool threads for each core. A read blocks its thread while it waits for the disk or a holder.
+pub const BLOCKING_READS_PER_CORE: usize = 4;
 
 pub struct Settings {
     pub password: Option<Password>,
@@ -55,10 +55,7 @@ impl Settings {
                 .transpose()?,
             tls: load_tls(options)?,
             thread_count,
-            pool_thread_count: match options.vector_storage {
-                VectorStorage::Memory => thread_count.max(2),
-                VectorStorage::Disk => thread_count * DISK_READS_PER_THREAD,
-            },
+            pool_thread_count: thread_count.max(2) * BLOCKING_READS_PER_CORE,
             max_memory_bytes: memory_limits.data_bytes,
             max_client_count: fit_client_count(options.max_clients.into()),
             max_client_memory_bytes: memory_limits.client_bytes as usize,

@@ -8,6 +8,7 @@ pub mod catalog;
 pub mod decoded_document;
 pub mod document;
 pub mod effort;
+pub mod holders;
 mod index_info;
 pub mod keyspace;
 mod local_graph;

@@ -5,10 +5,11 @@
 
 use crate::catalog::Catalog;
 use crate::document::{Document, VectorReference};
+use crate::holders::{AbsentVectors, VectorVersion};
 use crate::keyspace::{DocumentId, PREFETCH_GROUP_SIZE, SlotAddress};
 use crate::store::{State, Store};
 use crate::table::Table;
-use crate::undo_log::Version;
+use crate::undo_log::{OldVector, Version};
 use bytes::Bytes;
 use hashbrown::HashMap;
 use parking_lot::RwLockReadGuard;
@@ -41,9 +42,11 @@ impl From<CommandError> for ReadError {
 
 impl From<VectorError> for ReadError {
     fn from(error: VectorError) -> Self {
-        Self::Failure(CommandError::Loading(format!(
-            "vector storage is damaged: {error}"
-        )))
+        match error {
+            // The read found the slot present, so a record has overwritten it since.
+            VectorError::Absent { .. } => Self::PinLost,
+            _ => CommandError::Loading(format!("vector storage is damaged: {error}")).into(),
+        }
     }
 }
 
@@ -107,7 +110,7 @@ pub struct UndoReader {
     old_ids: HashMap<Box<[u8]>, DocumentId>,
     keyed_step_count: usize,
     /// Vectors at the position that are overwritten, or that cost a disk read.
-    vectors: HashMap<VectorReference, Bytes>,
+    vectors: HashMap<VectorReference, OldVector>,
     remaining_cache_bytes: usize,
 }
 
@@ -273,22 +276,24 @@ impl UndoReader {
         (self.old_ids, self.keyed_step_count) = (old_ids, self.later_versions.len());
     }
 
-    /// Calls `visit(index, vector)` with the vector that each `node_ids[index]` had at the position.
-    /// An index can be visited twice, and then the later call is right. Call it without the lock.
-    pub fn visit_vectors(
+    /// Calls `visit(index, vector)` with the vector that each `node_ids[index]` had at the position,
+    /// and returns those that this node lacks. An index can be visited twice, or be visited and
+    /// returned, and then the later is right. Call it without the lock.
+    pub fn visit_local_vectors(
         &mut self,
         table: &Table,
         node_ids: &[NodeId],
         buffer: &mut AlignedBuffer,
         mut visit: impl FnMut(usize, &[u8]),
-    ) -> Result<(), ReadError> {
-        let table_id = table.id;
+    ) -> Result<AbsentVectors, ReadError> {
+        let (table_id, mut absent) = (table.id, AbsentVectors::default());
         let get_reference = |node_id| VectorReference { table_id, node_id };
-        if self.vectors.is_empty() && table.vectors.is_resident() {
+        if self.vectors.is_empty() && table.vectors.is_resident() && !table.has_absent_vectors() {
             table.vectors.visit_vectors(node_ids, buffer, &mut visit)?;
         } else {
             let (indexes, unknown_ids): (Vec<usize>, Vec<NodeId>) = (node_ids.iter().enumerate())
                 .filter(|&(_, &node_id)| !self.vectors.contains_key(&get_reference(node_id)))
+                .filter(|&(index, &node_id)| !absent.add_if_absent(table, index, node_id))
                 .unzip();
             let mut copies = Vec::new();
             (table.vectors).visit_vectors(&unknown_ids, buffer, |index, vector| {
@@ -301,16 +306,35 @@ impl UndoReader {
             fence(Ordering::Acquire);
             self.read_new_steps()?;
             for (node_id, vector) in copies {
-                self.vectors.entry(get_reference(node_id)).or_insert(vector);
+                (self.vectors.entry(get_reference(node_id))).or_insert(OldVector::Present(vector));
             }
         }
         fence(Ordering::Acquire);
         self.read_new_steps()?;
+        (absent.versions)
+            .retain(|(_, version)| !self.vectors.contains_key(&get_reference(version.node_id)));
         for (index, &node_id) in node_ids.iter().enumerate() {
-            if let Some(vector) = self.vectors.get(&get_reference(node_id)) {
-                visit(index, vector);
+            match self.vectors.get(&get_reference(node_id)) {
+                Some(OldVector::Present(vector)) => visit(index, vector),
+                Some(&OldVector::Absent { checksum }) => {
+                    (absent.versions).push((index, VectorVersion { node_id, checksum }));
+                }
+                None => {}
             }
         }
-        Ok(())
+        Ok(absent)
+    }
+
+    /// Like [`Self::visit_local_vectors`], but it fetches the vectors that this node lacks.
+    pub fn visit_vectors(
+        &mut self,
+        store: &Store,
+        table: &Table,
+        node_ids: &[NodeId],
+        buffer: &mut AlignedBuffer,
+        mut visit: impl FnMut(usize, &[u8]),
+    ) -> Result<(), ReadError> {
+        let absent = self.visit_local_vectors(table, node_ids, buffer, &mut visit)?;
+        Ok(absent.fetch_vectors(store, table, visit)?)
     }
 }

@@ -86,7 +86,7 @@ impl Store {
         };
         let index = &state.catalog.indexes[index_number];
         let mut tables = (index.table_ids.iter().flatten()).filter_map(|&id| state.find_table(id));
-        if tables.any(|table| !table.vectors.is_resident()) {
+        if tables.any(|table| !table.vectors.is_resident() || table.has_absent_vectors()) {
             return true;
         }
         let byte_count = if let (Some(knn), Filter::All) = (&request.knn, &request.filter)

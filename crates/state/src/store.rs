@@ -7,6 +7,7 @@
 //!   inside a rayon task. A client's read pins a position instead (`pin`).
 
 use crate::catalog::{Catalog, IndexId};
+use crate::holders::VectorHolders;
 use crate::keyspace::{Keyspace, MAX_SHARD_COUNT, ShardLayout};
 use crate::local_graph::GraphMode;
 use crate::overlay::Overlay;
@@ -58,6 +59,8 @@ pub struct Store {
     pub query_sampler: QuerySampler,
     /// What `scrub_memory` has found.
     pub memory_damage: OnceLock<String>,
+    /// Where reads get absent vectors.
+    pub holders: OnceLock<Arc<dyn VectorHolders>>,
 }
 
 impl State {
@@ -159,6 +162,7 @@ impl Store {
             state: PublishLock::new(state),
             query_sampler: QuerySampler::default(),
             memory_damage: OnceLock::new(),
+            holders: OnceLock::new(),
         }
     }
 

@@ -36,9 +36,8 @@ pub struct Version {
     pub earlier_unlinked_ids: Vec<DocumentId>,
     /// True from the publication of the record until the graphs have its nodes.
     pub awaits_links: AtomicBool,
-    /// The vectors that the next record overwrites. Set before it writes them. One that was absent
-    /// is empty, and a read that needs it loses its pin.
-    pub overwritten_vectors: OnceLock<Vec<(VectorReference, Bytes)>>,
+    /// The vectors that the next record overwrites. Set before it writes them.
+    pub overwritten_vectors: OnceLock<Vec<(VectorReference, OldVector)>>,
     /// Set when the next record is published. `None` if the list ends here.
     pub next_step: OnceLock<Option<Step>>,
 }
@@ -51,6 +50,15 @@ impl Version {
             false => Default::default(),
         }
     }
+}
+
+#[derive(Clone)]
+pub enum OldVector {
+    Present(Bytes),
+    /// A holder may still have it.
+    Absent {
+        checksum: u32,
+    },
 }
 
 /// What one record replaced.
@@ -289,7 +297,7 @@ pub struct OverwrittenSlots {
 
 impl OverwrittenSlots {
     /// Copies the vectors into the log. A read that sees any later write to one of the slots also
-    /// finds the copy, after the fence in `UndoReader::visit_vectors`.
+    /// finds the copy, after the fence in `UndoReader::visit_local_vectors`.
     pub fn save_vectors<'a>(
         self,
         get_table: impl Fn(usize) -> &'a Table,
@@ -306,10 +314,16 @@ impl OverwrittenSlots {
             };
             let (absent_ids, present_ids): (Vec<_>, Vec<_>) =
                 (node_ids.into_iter()).partition(|&node_id| table.vectors.is_absent(node_id));
-            vectors.extend((absent_ids.into_iter()).map(|id| (get_reference(id), Bytes::new())));
+            vectors.extend(absent_ids.into_iter().map(|node_id| {
+                let checksum = table.vectors.get_checksum(node_id);
+                (get_reference(node_id), OldVector::Absent { checksum })
+            }));
             (table.vectors).visit_vectors(&present_ids, &mut buffer, |index, vector| {
                 let reference = get_reference(present_ids[index]);
-                vectors.push((reference, Bytes::copy_from_slice(vector)));
+                vectors.push((
+                    reference,
+                    OldVector::Present(Bytes::copy_from_slice(vector)),
+                ));
             })?;
         }
         version.overwritten_vectors.get_or_init(|| vectors);

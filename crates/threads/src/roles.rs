@@ -21,8 +21,10 @@ pub const WORKER: Role = Role("worker", Normal, PerWorkers(1));
 pub const LOOKAHEAD: Role = Role("lookahead", Normal, PerWorkers(1));
 /// Client connections and their searches, `--threads` of them.
 pub const CLIENT: Role = Role("client", Normal, Dynamic);
-/// Reads that are slow or wait for the disk.
+/// Reads that are slow, or wait for the disk or a holder.
 pub const READ_POOL: Role = Role("read-pool", Normal, Dynamic);
+/// Exchanges exact distances and vectors with other nodes, on half of the cores and at most 8.
+pub const HOLDER: Role = Role("holder", Normal, PerCore(|n| n.div_ceil(2).min(8)));
 /// Takes the publish lock to copy documents, and paces itself.
 pub const CHECKPOINTER: Role = Role("checkpointer", Normal, Fixed(1));
 /// Takes the publish lock to measure recall, and paces itself.

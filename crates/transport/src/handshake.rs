@@ -48,13 +48,15 @@ pub enum Service {
     Transfer = 2,
     Stream = 3,
     Topology = 4,
+    Reads = 5,
 }
 
-const SERVICES: [Service; 4] = [
+const SERVICES: [Service; 5] = [
     Service::Consensus,
     Service::Transfer,
     Service::Stream,
     Service::Topology,
+    Service::Reads,
 ];
 
 #[derive(Clone, Copy, Debug)]

@@ -17,10 +17,10 @@ use vecgraft_store::{ExecuteReads, SearchContext, Store};
 
 /// Longest wait for `WITHPOSITION MIN`. It is below the 5 s socket timeout of redis-py.
 const POSITION_TIMEOUT: Duration = Duration::from_secs(3);
-/// Longest wait for an index that is being built, before the reply is `LOADING`.
-const INDEX_BUILD_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longest wait for an index that is being built, or for a holder, before the reply is `LOADING`.
+const LOADING_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most that polling adds to that wait.
-const INDEX_BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const LOADING_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// An event loop keeps no larger buffer for its next search.
 const RETAINED_RESPONSE_BYTES: usize = 1 << 20;
 
@@ -117,11 +117,11 @@ impl Connection {
                 Ok(output) => output,
                 Err(error) => break Err(error),
             };
-            if !is_index_building(&result) || start_time.elapsed() > INDEX_BUILD_TIMEOUT {
+            if !is_loading(&result) || start_time.elapsed() > LOADING_TIMEOUT {
                 break Ok(result);
             }
             self.channel
-                .wait_for(tokio::time::sleep(INDEX_BUILD_POLL_INTERVAL))
+                .wait_for(tokio::time::sleep(LOADING_POLL_INTERVAL))
                 .await?;
         };
         shape.write_result(&mut self.channel.replies.get_writer(), result);
@@ -193,7 +193,7 @@ fn classify_read(read: &ReadCommand) -> CommandKind {
     }
 }
 
-fn is_index_building(result: &TransactionResult) -> bool {
+fn is_loading(result: &TransactionResult) -> bool {
     result
         .replies
         .iter()

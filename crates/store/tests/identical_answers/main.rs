@@ -2,6 +2,7 @@
 //!
 //! `ANSWER_SEED_COUNT` raises the number of seeds.
 
+mod absent_vectors;
 mod nodes;
 mod workload;
 

@@ -1,0 +1,152 @@
+//! Gets the distances and the bytes of absent vectors from a *holder*, a node that has them.
+//!
+//! Invariant: a request names each vector by slot and checksum, and a holder answers only from bytes
+//! that have that checksum. So a reply is right whatever the holder's position.
+
+use crate::Store;
+use crate::table::Table;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vecgraft_model::{CommandError, LogIndex, NodeId, TableId};
+
+/// Takes a holder about 1 ms at 768 dimensions.
+const MAX_MEASURED_COUNT: usize = 4096;
+/// Takes 2 ms at 1 Gbit/s, for which it delays the other replies of its connection.
+const MAX_FETCHED_BYTES: usize = 256 << 10;
+
+/// One content of one slot.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, Serialize, Deserialize)]
+pub struct VectorVersion {
+    pub node_id: NodeId,
+    pub checksum: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct VectorRequest {
+    /// Each of `versions` was written by this log entry or an earlier one.
+    pub log_index: LogIndex,
+    pub table_id: TableId,
+    /// The vector to measure from, in the table's format. `None` asks for the vectors themselves.
+    pub query: Option<Bytes>,
+    pub versions: Vec<VectorVersion>,
+}
+
+/// The channel to the holders.
+pub trait VectorHolders: Send + Sync {
+    /// Blocks until a holder returns one item for each of `request.versions`, concatenated: a
+    /// little-endian `f32` distance, or a vector. An error says why none did.
+    fn send_request(&self, request: VectorRequest) -> Result<Bytes, String>;
+}
+
+/// The vectors of a batch that a read must get from a holder.
+#[derive(Default)]
+pub struct AbsentVectors {
+    /// Each version with its index in the batch.
+    pub(crate) versions: Vec<(usize, VectorVersion)>,
+}
+
+impl AbsentVectors {
+    /// Adds the current version of a slot and returns true, if that slot is absent.
+    pub fn add_if_absent(&mut self, table: &Table, index: usize, node_id: NodeId) -> bool {
+        let is_absent = table.vectors.is_absent(node_id);
+        if is_absent {
+            let checksum = table.vectors.get_checksum(node_id);
+            (self.versions).push((index, VectorVersion { node_id, checksum }));
+        }
+        is_absent
+    }
+
+    /// Calls `visit(index, distance)` with the distance from `query` to each vector.
+    pub fn measure_vectors(
+        &self,
+        store: &Store,
+        table: &Table,
+        query: &[u8],
+        mut visit: impl FnMut(usize, f32),
+    ) -> Result<(), CommandError> {
+        for versions in self.versions.chunks(MAX_MEASURED_COUNT) {
+            let reply = request_items(store, table, Some(query), versions)?;
+            for (&(index, _), &bytes) in versions.iter().zip(reply.as_chunks().0) {
+                visit(index, f32::from_le_bytes(bytes));
+            }
+        }
+        Ok(())
+    }
+
+    /// Calls `visit(index, vector)` with each vector, after checking and installing it.
+    pub fn fetch_vectors(
+        &self,
+        store: &Store,
+        table: &Table,
+        mut visit: impl FnMut(usize, &[u8]),
+    ) -> Result<(), CommandError> {
+        let vector_bytes = table.vectors.get_vector_bytes();
+        for versions in (self.versions).chunks(MAX_FETCHED_BYTES.div_ceil(vector_bytes)) {
+            let reply = request_items(store, table, None, versions)?;
+            for (&(index, version), vector) in versions.iter().zip(reply.chunks(vector_bytes)) {
+                let checksum = table.vectors.compute_checksum(vector);
+                if checksum != version.checksum {
+                    return Err(describe_failure(format!(
+                        "a fetched vector has checksum {checksum:#010x}: expected {:#010x}",
+                        version.checksum
+                    )));
+                }
+                (table.vectors.install_vector(version.node_id, vector))
+                    .map_err(|error| describe_failure(error.to_string()))?;
+                visit(index, vector);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn request_items(
+    store: &Store,
+    table: &Table,
+    query: Option<&[u8]>,
+    versions: &[(usize, VectorVersion)],
+) -> Result<Bytes, CommandError> {
+    let holders =
+        (store.holders.get()).ok_or_else(|| describe_failure("no holder is known".into()))?;
+    let request = VectorRequest {
+        log_index: store.get_started_index(),
+        table_id: table.id,
+        query: query.map(Bytes::copy_from_slice),
+        versions: versions.iter().map(|&(_, version)| version).collect(),
+    };
+    let reply = holders.send_request(request).map_err(describe_failure)?;
+    let item_bytes = query.map_or(table.vectors.get_vector_bytes(), |_| size_of::<f32>());
+    let expected_bytes = versions.len() * item_bytes;
+    if reply.len() != expected_bytes {
+        return Err(describe_failure(format!(
+            "a reply has {} bytes: expected {expected_bytes}",
+            reply.len()
+        )));
+    }
+    Ok(reply)
+}
+
+fn describe_failure(reason: String) -> CommandError {
+    CommandError::Loading(format!(
+        "this read needs vectors that are on other nodes: {reason}"
+    ))
+}
+
+impl Store {
+    /// Returns whether a read may have to wait for a holder.
+    pub fn has_absent_vectors(&self) -> bool {
+        (self.state.read().tables.iter()).any(|table| table.has_absent_vectors())
+    }
+
+    /// Returns whether reading a vector may wait for the disk or for a holder.
+    pub fn may_block_on_vectors(&self) -> bool {
+        self.options.vector_storage.is_disk() || self.has_absent_vectors()
+    }
+}
+
+impl Table {
+    #[inline]
+    pub fn has_absent_vectors(&self) -> bool {
+        self.vectors.count_absent_slots() > 0
+    }
+}
