@@ -261,7 +261,15 @@ impl<C: Client> Driver<'_, C> {
 
     fn exchange_bytes(&mut self, wait_us: u64) -> Result<()> {
         let mut descriptors = Vec::with_capacity(self.channels.len());
-        for channel in &mut self.channels {
+        let mut polled_indexes = Vec::with_capacity(self.channels.len());
+        let next_index = self.find_channel_with_room();
+        for (index, channel) in self.channels.iter_mut().enumerate() {
+            // Each descriptor costs CPU time in every call. One idle channel suffices to notice
+            // that the server has closed the connections.
+            if channel.pending_requests.is_empty() && Some(index) != next_index {
+                continue;
+            }
+            polled_indexes.push(index);
             let mut flags = PollFlags::POLLIN;
             if !channel.unsent_bytes.is_empty() {
                 match channel.stream.write(&channel.unsent_bytes) {
@@ -289,7 +297,7 @@ impl<C: Client> Driver<'_, C> {
         let readable_flags: Vec<bool> = descriptors.iter().map(is_readable).collect();
         let oldest_allowed_us =
             get_time_us().saturating_sub(self.options.timeout.as_micros() as u64);
-        for (index, is_readable) in readable_flags.into_iter().enumerate() {
+        for (index, is_readable) in polled_indexes.into_iter().zip(readable_flags) {
             if is_readable {
                 self.receive_replies(index)?;
             } else if let Some(pending) = self.channels[index].pending_requests.front() {

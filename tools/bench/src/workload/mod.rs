@@ -35,6 +35,8 @@ const QUERY_COUNT: u32 = 20_000;
 const WRITE_PIPELINE_DEPTH: usize = 2048;
 /// At a fixed rate, searches queue behind one another on a connection only above 6 ms of latency.
 const SEARCHES_PER_SECOND_PER_CONNECTION: f64 = 160.0;
+/// At a fixed rate each search costs its own wake-ups, so this uses about a third of a core.
+const SEARCHES_PER_SECOND_PER_THREAD: f64 = 5000.0;
 /// Connection counts are multiples of this, so that several threads can share them equally.
 const CONNECTION_COUNT_STEP: usize = 16;
 const MAX_SEARCH_CONNECTION_COUNT: usize = 256;
@@ -207,9 +209,8 @@ impl Recording {
         pacing: Pacing,
         query_limit: Option<u32>,
     ) -> Task {
-        // One thread handles about 100,000 searches/s; more threads keep its delay small.
         let max_thread_count = match pacing.requests_per_second {
-            Some(rate) => (rate / 10_000.0).ceil() as usize,
+            Some(rate) => (rate / SEARCHES_PER_SECOND_PER_THREAD).ceil() as usize,
             None => std::thread::available_parallelism().map_or(1, |count| count.get().div_ceil(2)),
         };
         let divides_connections = |count: &usize| pacing.connection_count.is_multiple_of(*count);
