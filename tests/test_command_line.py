@@ -118,6 +118,8 @@ def test_time_a_replica_on_text_with_fields(tmp_path: Path) -> None:
     [replica] = trial["replicas"]
     assert replica["has_primary_digest"]
     assert replica["peak_to_steady_memory"] > 0.9
+    assert trial["all_vectors_seconds"] > 0
+    assert replica["vector_transfer"]["when_complete"]["latency"]["count"] > 0
     searches = trial["generator"]["searches"]
     assert searches["send_delay"]["count"] >= replica["search_latency"]["count"] > 0
     assert 0 < searches["max_thread_cpu_share"] <= 1

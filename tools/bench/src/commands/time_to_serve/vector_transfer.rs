@@ -14,6 +14,8 @@ use std::time::Duration;
 
 const PERCENT_FIELD: &str = "local_vector_percent";
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A shorter stage may be no more than the delay of a poll.
+const MIN_STAGE_SECONDS: f64 = 0.1;
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -84,12 +86,12 @@ pub struct StageSearches {
 }
 
 impl StageSearches {
-    /// Returns `None` for an empty window.
+    /// Returns `None` for a window below `MIN_STAGE_SECONDS`.
     fn from_events(events: &[Event], node: usize, window_us: Range<u64>) -> Option<Self> {
         let seconds = window_us.end.saturating_sub(window_us.start) as f64 / 1e6;
         let is_answered =
             |event: &&Event| is_search_on(event, node) && window_us.contains(&event.received_us);
-        (!window_us.is_empty()).then(|| Self {
+        (seconds >= MIN_STAGE_SECONDS).then(|| Self {
             seconds,
             searches_per_second: events.iter().filter(is_answered).count() as f64 / seconds,
             latency: collect_latencies(events, &window_us, |event| is_search_on(event, node)),
@@ -214,6 +216,8 @@ mod tests {
         let p99s_ms = [transfer.while_partial, transfer.when_complete]
             .map(|stage| stage.unwrap().latency.get_quantile_ms(0.99));
         assert_eq!(p99s_ms, [2.0, 0.5]);
+        let immediate = summarize(Some(Completion::ReportedAt { time_us: 1_010_000 })).unwrap();
+        assert!(immediate.while_partial.is_none() && immediate.search_rate_ratio.is_none());
         let remote = summarize(None).unwrap();
         assert!(remote.all_vectors_seconds.is_none() && remote.when_complete.is_none());
         assert_eq!(remote.while_partial.unwrap().latency.get_count(), 200);
