@@ -76,6 +76,7 @@ product as it is.
 
 - [Baseline](baseline.md)
 - [Benchmark data and ground truth](benchmark-data-and-ground-truth.md)
+- [The `text` distribution, and a load generator that is not the limit](text-distribution.md)
 - [The history checker and the fault driver](history-checker.md)
 - [Simulating consensus, and what it found](consensus-simulation.md)
 - [Runs at scale](scale-runs.md)
