@@ -61,6 +61,16 @@ pub enum Filter {
 }
 
 impl Filter {
+    /// Returns false only if no text term has several words.
+    pub fn may_have_phrase(&self) -> bool {
+        match self {
+            Self::And(operands) | Self::Or(operands) => operands.iter().any(Self::may_have_phrase),
+            Self::Not(operand) => operand.may_have_phrase(),
+            Self::Text { phrase, .. } => !phrase.iter().all(u8::is_ascii_alphanumeric),
+            _ => false,
+        }
+    }
+
     /// Counts each condition, negation and tag.
     pub fn count_terms(&self) -> usize {
         match self {

@@ -80,6 +80,10 @@ pub fn compute_traversal_budget(
 impl Store {
     /// Returns whether `request` may block or take long enough to delay an event loop.
     pub fn is_expensive_search(&self, request: &SearchRequest) -> bool {
+        // A phrase is checked against the text of each candidate, which can have any length.
+        if request.filter.may_have_phrase() {
+            return true;
+        }
         let state = self.state.read();
         let Ok(index_number) = state.catalog.find_index_number(&request.index_name) else {
             return false;
