@@ -103,16 +103,23 @@ def test_refuse_replies_that_exceed_the_budget_before_they_are_built(cluster: Cl
 
 def test_bound_partial_requests_of_all_clients_together(node: Node) -> None:
     partial_request = encode_request("ECHO", bytes(60 * MIB))[:-1]
+
+    def read_field(name: str) -> int:
+        """Uses a new connection, whose own charge is the same each time."""
+        with node.connect() as client:
+            return int(client.info("clients")[name])
+
+    initial_bytes = read_field("client_buffer_bytes")
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(RawClient(node.port)) for _ in range(20)]
         for client in clients:
             client.send_bytes(partial_request)
-        # Two such requests fit the budget. The test's own connection is the third client.
-        wait_until(lambda: count_clients(node) == 3, "18 disconnections")
+        # Two such requests fit the budget. The harness and `read_field` have one connection each.
+        wait_until(lambda: read_field("connected_clients") == 4, "18 disconnections")
         closed_sockets = select.select([client.socket for client in clients], [], [], 0)[0]
         assert len(closed_sockets) == 18
         assert all(b"--max-client-memory" in closed.recv(1000) for closed in closed_sockets)
-    wait_until(lambda: get_buffer_bytes(node) < MIB, "freed buffers")
+    wait_until(lambda: read_field("client_buffer_bytes") == initial_bytes, "freed buffers")
 
 
 def test_answer_pipelined_transactions_with_large_replies_within_the_budget(node: Node) -> None:

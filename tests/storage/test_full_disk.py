@@ -4,15 +4,19 @@ import errno
 import itertools
 import os
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 import redis
 from stored_keys import StoredKeys
-from vector_load import create_index, delete_keys, write_vectors
+from vector_load import DIMENSION, create_index, delete_keys, write_vectors
 
 from harness import Cluster, Node, require_program, skip_test, wait_for_convergence, wait_until
+
+WRITE_BUFFER_BYTES = 64 << 20
+BATCH_BYTES = 8 << 20
 
 
 @pytest.fixture
@@ -162,6 +166,25 @@ def test_keep_the_data_of_a_full_replica_when_an_index_is_created(
     wait_until(lambda: not replica.get_info().get("detail"), "flushed vectors")
     wait_for_convergence([primary, replica.restart().wait_until_serving()])
     assert replica.read_log().count("fetching a snapshot") == 1
+
+
+def test_stop_applying_when_the_write_buffer_of_a_replica_is_full(
+    cluster: Cluster, primary: Node
+) -> None:
+    replica = cluster.start_replica(primary, vector_storage="disk").wait_until_serving()
+    # The log can be written, but no vector file can be created.
+    directory = replica.data_directory / "vectors"
+    directory.rmdir()
+    create_index(primary, "items")
+    vector_bytes = 4 * DIMENSION
+    write_vectors(primary, "items", 2 * WRITE_BUFFER_BYTES // vector_bytes)
+    wait_until(lambda: replica.execute("DBSIZE") * vector_bytes > 0.9 * WRITE_BUFFER_BYTES, "apply")
+    time.sleep(1)
+    # The batch that fills the buffer is applied whole.
+    assert replica.execute("DBSIZE") * vector_bytes <= WRITE_BUFFER_BYTES + BATCH_BYTES
+
+    directory.mkdir()
+    wait_for_convergence([primary, replica])
 
 
 def test_restart_and_serve_reads_on_an_almost_full_disk(small_disk: Path, cluster: Cluster) -> None:

@@ -255,6 +255,16 @@ fn check_filter(
     if matches!(filter, Filter::Numeric { .. }) {
         assert_eq!(estimate, expected_matches.len() as f64, "{filter:?}");
     }
+    if let Filter::Tag { tags, .. } = filter {
+        // Several tags are assumed to be independent.
+        let match_count = expected_matches.len() as f64;
+        let max_error = match tags.len() {
+            1 => 0.0,
+            _ => 400.0 + 0.35 * match_count,
+        };
+        let error = estimate - match_count;
+        assert!(error.abs() <= max_error, "{filter:?}: error {error}");
+    }
     estimate
 }
 
@@ -312,7 +322,7 @@ fn agree_with_direct_evaluation_and_a_bulk_build_under_churn() {
         for index in [&index, &built_index] {
             assert_eq!(index.get_document_count(), source.documents.len() as u64);
         }
-        for _ in 0..80 {
+        for _ in 0..120 {
             let filter = generate_filter(&mut random, 2);
             assert_eq!(
                 check_filter(&filter, &definition, &index, &source),

@@ -54,6 +54,44 @@ fn continue_a_backfill_on_a_new_primary_and_count_invalid_documents() {
     );
 }
 
+/// The old version has the same tag, but no row in the filter index.
+#[test]
+fn index_the_unchanged_tag_of_a_document_that_was_not_a_member() {
+    let mut primary = Primary::new(2);
+    let keys = ["p:plain", "p:vector", "p:deleted"];
+    primary.write_all(keys.map(|key| set_field(key, "t", "a")));
+    primary.write_one(set_field("p:vector", "v", encode_vector(&[0.0, 1.0])));
+    let tag_kind = FieldKind::Tag {
+        separator: b',',
+        is_case_sensitive: false,
+    };
+    let vector_kind = create_vector_kind(ElementType::Float32, 2, Metric::L2);
+    let mut definition = create_definition("i", "p:", vec![("t", tag_kind), ("v", vector_kind)]);
+    definition.skips_initial_scan = true;
+    primary.write_one(WriteCommand::CreateIndex(definition.into()));
+    primary.write_one(delete_key("p:deleted"));
+    assert_eq!(get_index_info(&primary.store, "i").document_count, 0);
+
+    primary.write_all(keys[..2].iter().map(|key| set_field(key, "other", "1")));
+    let request = SearchRequest {
+        index_name: "i".into(),
+        filter: Filter::Tag {
+            attribute: "t".into(),
+            tags: vec!["a".into()],
+        },
+        knn: None,
+        projection: Projection::KeysOnly,
+        sort_order: None,
+        offset: 0,
+        limit: 10,
+    };
+    let reply = read_one(&primary.store, ReadCommand::Search(request.into()));
+    assert!(
+        matches!(&reply, Reply::Search(response) if response.total_count == 2),
+        "{reply:?}"
+    );
+}
+
 #[test]
 fn hide_dropped_documents_before_they_are_removed() {
     let mut primary = create_unindexed_primary();

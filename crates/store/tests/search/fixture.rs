@@ -109,13 +109,22 @@ impl Fixture {
         }
     }
 
-    /// Runs the calibrator until it has nothing to measure, and commits its results.
+    /// Runs the calibrator until it has nothing to measure, and commits its results. It must have one.
+    #[track_caller]
     pub fn commit_calibration(&mut self) {
+        assert!(self.commit_due_calibrations() > 0, "no new calibration");
+    }
+
+    /// Like `commit_calibration`, but returns the number of results, which may be 0.
+    pub fn commit_due_calibrations(&mut self) -> usize {
+        let mut result_count = 0;
         while let Some(step) = self.calibrator.run_step(&self.store) {
             if let Some(calibration) = step.calibration {
                 self.commit_batch(Vec::new(), &[Maintenance::Calibration(calibration)]);
+                result_count += 1;
             }
         }
+        result_count
     }
 
     pub fn search(&self, request: &SearchRequest) -> Result<SearchResponse, CommandError> {

@@ -171,7 +171,7 @@ fn follow_the_target_and_search_exactly_if_it_is_out_of_reach() {
         for _ in 0..2 {
             let recall = measure_recall(&fixture, &Filter::All, 10, 0.0);
             assert!(recall >= f64::from(target_recall) - 0.01);
-            fixture.commit_calibration();
+            fixture.commit_due_calibrations();
         }
         fixture.get_vector_info().search_effort
     });
@@ -210,23 +210,25 @@ fn generate_embeddings(seed: u64, row_count: usize) -> Vec<Vec<f32>> {
 /// a fast load.
 #[test]
 fn serve_the_first_foreign_queries_with_a_calibration_from_an_easy_table() {
+    /// The least effort costs more than an exact search of this many rows.
+    const EXACT_ROW_COUNT: usize = 4000;
     let options = create_vector_options(VectorAlgorithm::Graph, 128);
-    let mut fixture = Fixture::new(options, StorageConfig::Memory);
     let (vectors, queries) = (generate_embeddings(1, 20_000), generate_embeddings(2, 300));
-    for rows in [0..6000, 6000..10_000, 10_000..20_000] {
-        let is_first = rows.start == 0;
-        fixture.commit_writes(
-            rows.map(|row| {
+    for easy_count in [EXACT_ROW_COUNT, 6000] {
+        let mut fixture = Fixture::new(options.clone(), StorageConfig::Memory);
+        for rows in [0..easy_count, easy_count..8000, 8000..20_000] {
+            fixture.commit_writes(rows.clone().map(|row| {
                 create_write(&format!("d:{row}"), [("v", encode_vector(&vectors[row]))])
-            }),
-        );
-        if is_first {
-            fixture.commit_calibration();
+            }));
+            if rows.start == 0 {
+                fixture.commit_calibration();
+            }
+            let recall = measure_query_recall(&fixture, &Filter::All, 10, &queries);
+            let info = fixture.get_vector_info();
+            let is_traversed = rows.end > EXACT_ROW_COUNT;
+            assert_eq!(info.search_effort.is_some(), is_traversed, "{info:?}");
+            assert!(recall >= 0.95, "recall is {recall} with {info:?}");
         }
-        let recall = measure_query_recall(&fixture, &Filter::All, 10, &queries);
-        let info = fixture.get_vector_info();
-        assert!(info.search_effort.is_some(), "{info:?}");
-        assert!(recall >= 0.95, "recall is {recall} with {info:?}");
     }
 }
 
