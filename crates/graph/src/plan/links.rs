@@ -4,12 +4,15 @@ use super::batch::{Batch, Endpoint};
 use super::candidates::CandidateFinder;
 use super::prune::Pruner;
 use super::row_draft::ShrunkRow;
+use crate::rows::mix_bits;
 use rayon::prelude::*;
 use std::cell::RefCell;
 
 /// Inserts per task if some need a search, and if all have a hint.
 const SEARCH_TASK_INSERT_COUNT: usize = 2;
 const HINTED_TASK_INSERT_COUNT: usize = 48;
+/// The neighbors whose links become candidates too, if the first candidates lie in few clusters.
+const FOLLOWED_NEIGHBOR_COUNT: usize = 4;
 
 #[derive(Default)]
 pub struct Workspace {
@@ -72,12 +75,47 @@ impl Workspace {
         }
     }
 
+    /// Prunes `neighbors`, which may repeat and may include `node`.
+    ///
+    /// A beam that is filled by a few tight clusters, such as groups of near-duplicates, yields only
+    /// one link for each. Candidates from other clusters then compete too.
     pub fn prune_repeating_candidates(&mut self, batch: &Batch<'_>, node: Endpoint) {
+        if self.prune_distinct_candidates(batch, node) && !batch.is_reset {
+            self.append_distant_candidates(batch);
+            self.prune_distinct_candidates(batch, node);
+        }
+    }
+
+    fn prune_distinct_candidates(&mut self, batch: &Batch<'_>, node: Endpoint) -> bool {
         self.neighbors
             .sort_unstable_by_key(|neighbor| neighbor.node);
         self.neighbors.dedup();
         self.neighbors.retain(|neighbor| neighbor.node != node.node);
         self.pruner
-            .prune_candidates(batch, node, &mut self.neighbors);
+            .prune_candidates(batch, node, &mut self.neighbors)
+    }
+
+    /// Appends the entry points, and the links of a few of `neighbors`. Those few are pseudorandom, so
+    /// that the members of one group link to different groups.
+    fn append_distant_candidates(&mut self, batch: &Batch<'_>) {
+        let rows = &batch.graph.rows;
+        let nodes = self
+            .neighbors
+            .iter()
+            .map(|neighbor| u64::from(neighbor.node));
+        let seed = nodes.fold(0, |seed, node| mix_bits(seed ^ node));
+        (self.neighbors).sort_unstable_by_key(|neighbor| {
+            let order = mix_bits(seed ^ u64::from(neighbor.node));
+            (neighbor.insert_index.is_some(), order)
+        });
+        let sources = self.neighbors.iter().take(FOLLOWED_NEIGHBOR_COUNT);
+        let targets = (sources.filter(|source| source.insert_index.is_none()))
+            .flat_map(|source| rows.list_neighbors(source.node));
+        // A torn row can hold any value.
+        let candidates: Vec<_> = (targets.chain(batch.view.get_sampled_points().iter().copied()))
+            .map(Endpoint::from_stored)
+            .filter(|&target| batch.is_in_view(target) && batch.is_linkable(target.node))
+            .collect();
+        self.neighbors.extend(candidates);
     }
 }

@@ -18,6 +18,9 @@ const SPARE_WORD_COUNT: usize = 2;
 /// Otherwise near candidates would displace all links between distant clusters.
 const LONG_LINK_RATIO: f32 = 4.0;
 const LONG_LINK_COUNT: usize = 4;
+/// Candidates lie in few clusters if one in `CLUSTERED_DIVISOR` is occluded at this ratio.
+const CLUSTER_OCCLUSION_LIMIT: f32 = 4.0;
+const CLUSTERED_DIVISOR: usize = 4;
 
 #[derive(Default)]
 pub struct Pruner {
@@ -30,16 +33,18 @@ pub struct Pruner {
 
 impl Pruner {
     /// Reduces `candidates`, which are distinct and do not include `node`, to the links of `node`.
-    /// The nearest comes first.
+    /// The nearest comes first. Returns whether many candidates lay in tight clusters away from `node`.
     pub fn prune_candidates(
         &mut self,
         batch: &Batch<'_>,
         node: Endpoint,
         candidates: &mut Vec<Endpoint>,
-    ) {
-        if candidates.len() > 1 {
-            let max_count = batch.graph.config.get_max_degree();
+    ) -> bool {
+        let (candidate_count, max_count) = (candidates.len(), batch.graph.config.get_max_degree());
+        candidate_count > 1 && {
             self.choose_links(batch, node, candidates, max_count);
+            let clustered_count = self.points.count_occluded(CLUSTER_OCCLUSION_LIMIT);
+            clustered_count * CLUSTERED_DIVISOR > candidate_count
         }
     }
 

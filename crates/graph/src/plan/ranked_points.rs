@@ -74,6 +74,14 @@ impl RankedPoints {
             & (self.get_node_distance(rank) <= occlusion_limit * neighbor_distance)
     }
 
+    /// Counts the candidates that are occluded at `occlusion_limit`.
+    pub fn count_occluded(&self, occlusion_limit: f32) -> usize {
+        let ranks = 0..self.order.len();
+        ranks
+            .filter(|&rank| !self.is_visible(rank, occlusion_limit))
+            .count()
+    }
+
     /// Lets the candidate of `rank` occlude those of higher rank. It may skip those that are
     /// occluded at `max_occlusion_limit` already.
     #[inline(always)]

@@ -124,3 +124,26 @@ fn retain_every_node_within_a_radius_and_few_others_for_each_metric() {
         }
     }
 }
+
+#[test]
+fn find_matches_in_a_gap_if_a_scan_is_too_expensive() {
+    for clusters in [
+        [(0.0, 1000), (1.0, 4000), (-1.4, 2000), (-0.8, 6)],
+        [(1.0, 4000), (-1.4, 2000), (-0.8, 6), (0.0, 1000)],
+        [(-0.8, 6), (0.0, 1000), (1.0, 4000), (-1.4, 2000)],
+    ] {
+        let is_matching = |&(position, _): &(f32, usize)| position == 1.0 || position == -0.8;
+        let built = Clusters::new(&clusters);
+        built.table.finish_pending_work();
+        let matching_nodes =
+            (built.nodes.iter().zip(&clusters)).filter(|(_, cluster)| is_matching(cluster));
+        let matches = Vec::from_iter(matching_nodes.flat_map(|(nodes, _)| nodes).copied());
+        let outcomes = built.search_matches(&matches, usize::MAX);
+        let recalls = outcomes.iter().map(|(recall, _)| recall.unwrap());
+        let recall = recalls.sum::<f64>() / QUERY_COUNT as f64;
+        assert!(
+            recall >= 0.97,
+            "recall is {recall} with clusters {clusters:?}"
+        );
+    }
+}

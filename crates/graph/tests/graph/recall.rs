@@ -208,3 +208,24 @@ fn search_past_a_region_of_dead_nodes_without_a_scan() {
         );
     }
 }
+
+/// Each insert's beam holds only two groups.
+#[test]
+fn reach_the_recall_for_far_queries_among_groups_of_near_duplicates() {
+    const DIMENSION: usize = 48;
+    let mut generator = Generator::new(DIMENSION as u32, 12);
+    let mut vectors = Vec::new();
+    for _ in 0..800 {
+        let center = generator.generate_noise(DIMENSION, 1.0);
+        vectors.extend((0..50).map(|_| {
+            let mut vector = generator.generate_noise(DIMENSION, 0.1);
+            add_vector(&mut vector, &center);
+            vector
+        }));
+    }
+    let table = Table::new(create_options(DIMENSION as u32, Metric::L2));
+    table.insert_vectors(&vectors, 1000);
+    let queries = Vec::from_iter((0..200).map(|_| generator.generate_noise(DIMENSION, 1.0)));
+    let recall = table.measure_recall(&queries, 512);
+    assert!(recall >= 0.98, "recall is {recall}");
+}
