@@ -18,11 +18,22 @@ impl Scalar {
 
 #[inline(always)]
 pub fn insert_keys(blocks: &mut [KeyBlock], key_count: usize, new_keys: &[u64]) {
+    /// New keys that one pass merges. A step of a traversal rarely admits more.
+    const MERGED_KEY_COUNT: usize = 32;
     let keys: &mut [u64] = bytemuck::cast_slice_mut(blocks);
-    for (key_count, &key) in (key_count..).zip(new_keys) {
-        let index = keys[..key_count].partition_point(|&other| other < key);
-        keys.copy_within(index..key_count, index + 1);
-        keys[index] = key;
+    let mut buffer = [0; MERGED_KEY_COUNT];
+    for (chunk_index, chunk) in new_keys.chunks(MERGED_KEY_COUNT).enumerate() {
+        let sorted_keys = &mut buffer[..chunk.len()];
+        sorted_keys.copy_from_slice(chunk);
+        sorted_keys.sort_unstable();
+        // From the largest new key down, so that each old key moves once.
+        let mut end = key_count + chunk_index * MERGED_KEY_COUNT;
+        for (smaller_count, &key) in sorted_keys.iter().enumerate().rev() {
+            let index = keys[..end].partition_point(|&other| other < key);
+            keys.copy_within(index..end, index + smaller_count + 1);
+            keys[index + smaller_count] = key;
+            end = index;
+        }
     }
 }
 

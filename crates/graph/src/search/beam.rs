@@ -1,13 +1,11 @@
 //! The sorted list of the nearest nodes that a traversal has found.
 
+use super::{CONVERGENCE_FACTOR, REQUIRED_SLACK_FRACTION};
 use vecgraft_distance::{MAX_SELECTION_LENGTH, SortedKeys, find_values_below};
 
 /// The last result counts as at least this fraction of the slack beyond the first. Results that are
 /// closer together are near-duplicates, which say as little about unseen nodes as one result does.
 const MIN_SPREAD_PER_SLACK: f32 = 0.3;
-/// A widest beam that covers this fraction of the slack is accepted. On real embeddings 2 to 3% of
-/// the queries fill it, and scanning for all of them doubles the mean cost for 0.002 of recall.
-const REQUIRED_SLACK_FRACTION: f32 = 0.7;
 
 /// A node with its distance, in one integer that sorts by distance and then by node.
 ///
@@ -42,11 +40,15 @@ impl Candidate {
     }
 }
 
-/// Which candidates a beam keeps: the nearest `width`, and beyond them, up to `max_width` in all,
-/// those within `slack` of the candidate at rank `result_count`.
+/// Which candidates a beam keeps: the nearest `width`; up to `slack_width` within
+/// `slack` of the candidate at rank `result_count`; and within `REQUIRED_SLACK_FRACTION` of it,
+/// as many as convergence needs.
 #[derive(Clone, Copy, Default)]
 pub struct BeamLimits {
     pub width: usize,
+    /// The number of candidates up to which the whole slack applies.
+    pub slack_width: usize,
+    /// A beam that needs more candidates is saturated.
     pub max_width: usize,
     pub result_count: usize,
     /// A fraction of the distance from `least_distance` to that candidate.
@@ -58,6 +60,7 @@ impl BeamLimits {
     pub fn from_width(width: usize) -> Self {
         Self {
             width,
+            slack_width: width,
             max_width: width,
             result_count: 1,
             slack: 0.0,
@@ -76,17 +79,21 @@ pub struct Beam {
     /// A node at this distance or beyond is not admitted. NaN admits every node.
     bound: f32,
     is_full: bool,
-    /// The distance at `REQUIRED_SLACK_FRACTION` of the slack.
-    required_distance: f32,
-    /// The least distance beyond which `max_width` has dropped nodes.
-    truncation_distance: f32,
+    is_saturated: bool,
+    expansion_count: usize,
+    /// The value of `expansion_count` when one of the nearest `result_count` was last expanded.
+    last_result_expansion: usize,
 }
 
 impl Beam {
     pub fn reset_limits(&mut self, limits: BeamLimits) {
         self.keys.truncate_keys(0);
         (self.limits, self.cursor, self.bound, self.is_full) = (limits, 0, f32::NAN, false);
-        (self.required_distance, self.truncation_distance) = (f32::NEG_INFINITY, f32::INFINITY);
+        (
+            self.is_saturated,
+            self.expansion_count,
+            self.last_result_expansion,
+        ) = (false, 0, 0);
     }
 
     #[inline(always)]
@@ -99,10 +106,9 @@ impl Beam {
         !self.is_full
     }
 
-    /// Returns whether `max_width` has dropped nodes within `required_distance`. The beam can be
-    /// shorter than that by now, because it removes duplicates.
+    /// Returns whether the beam has exceeded `max_width`. It then ends the traversal without a result.
     pub fn is_saturated(&self) -> bool {
-        self.limits.slack > 0.0 && self.truncation_distance <= self.required_distance
+        self.is_saturated
     }
 
     /// Returns a bit for each of `distances` that is near enough. There must be from 1 to
@@ -126,6 +132,7 @@ impl Beam {
         self.keys.insert_keys(bytemuck::cast_slice(candidates));
         let BeamLimits {
             width,
+            slack_width,
             max_width,
             result_count,
             slack,
@@ -142,18 +149,29 @@ impl Beam {
         let result_distance = candidates[result_count - 1].get_distance();
         let result_distance = result_distance.max(min_result_distance);
         let slack_bound = add_slack(result_distance, slack);
-        let mut kept_count = candidates.len().min(max_width);
-        while kept_count > width && candidates[kept_count - 1].get_distance() >= slack_bound {
-            kept_count -= 1;
-        }
+        let count_within = |mut count: usize, min_count: usize, bound: f32| {
+            while count > min_count && candidates[count - 1].get_distance() >= bound {
+                count -= 1;
+            }
+            count
+        };
+        let required_distance = add_slack(result_distance, REQUIRED_SLACK_FRACTION * slack);
+        let converged_width = match slack > 0.0 {
+            true => slack_width.max(CONVERGENCE_FACTOR * self.last_result_expansion),
+            false => width,
+        };
+        let mut kept_count = candidates.len().min(converged_width);
+        kept_count = count_within(kept_count, slack_width, required_distance);
+        kept_count = count_within(kept_count, width, slack_bound);
         let last_distance = candidates[kept_count - 1].get_distance();
-        self.bound = if kept_count < max_width {
+        self.bound = if kept_count < slack_width {
             last_distance.max(slack_bound)
+        } else if kept_count < converged_width {
+            last_distance.max(required_distance)
         } else {
-            self.truncation_distance = self.truncation_distance.min(last_distance);
             last_distance
         };
-        self.required_distance = add_slack(result_distance, REQUIRED_SLACK_FRACTION * slack);
+        self.is_saturated |= kept_count > max_width;
         self.is_full = true;
         self.keys.truncate_keys(kept_count);
         self.cursor = self.cursor.min(kept_count);
@@ -162,6 +180,9 @@ impl Beam {
     /// Returns the nearest node that is not expanded, and marks it as expanded.
     #[inline(always)]
     pub fn take_next_node(&mut self) -> Option<u32> {
+        if self.is_saturated {
+            return None;
+        }
         loop {
             let candidates = self.get_candidates();
             let candidate = *candidates.get(self.cursor)?;
@@ -179,6 +200,10 @@ impl Beam {
                 self.keys.remove_key(self.cursor);
             } else {
                 self.keys.get_keys_mut()[self.cursor] |= 1;
+                self.expansion_count += 1;
+                if self.cursor < self.limits.result_count {
+                    self.last_result_expansion = self.expansion_count;
+                }
                 return Some(candidate.get_node());
             }
         }
@@ -189,21 +214,35 @@ impl Beam {
 mod tests {
     use super::*;
 
-    #[test]
-    fn stay_saturated_after_removing_a_duplicate() {
+    fn create_beam() -> Beam {
         let mut beam = Beam::default();
         beam.reset_limits(BeamLimits {
-            max_width: 4,
+            slack_width: 4,
+            max_width: CONVERGENCE_FACTOR,
             slack: 0.5,
             ..BeamLimits::from_width(2)
         });
+        beam
+    }
+
+    fn insert_nodes(beam: &mut Beam, nodes: impl IntoIterator<Item = u32>) {
         let create_candidate = |node| Candidate::new(node, 100.0 + node as f32);
-        beam.insert_candidates(&[1, 2, 3].map(create_candidate));
+        beam.insert_candidates(&Vec::from_iter(nodes.into_iter().map(create_candidate)));
+    }
+
+    #[test]
+    fn widen_while_results_are_found_until_saturated() {
+        let mut beam = create_beam();
+        insert_nodes(&mut beam, 10..30);
+        assert_eq!(beam.get_candidates().len(), 4);
+        assert_eq!(beam.take_next_node(), Some(10));
+        insert_nodes(&mut beam, (14..30).chain([1]));
+        assert_eq!(beam.get_candidates().len(), CONVERGENCE_FACTOR);
+        assert_eq!(beam.take_next_node(), Some(1));
         assert!(!beam.is_saturated());
-        beam.insert_candidates(&[1, 4].map(create_candidate));
-        while beam.take_next_node().is_some() {}
-        assert_eq!(beam.get_candidates().len(), 3);
+        insert_nodes(&mut beam, 20..30);
         assert!(beam.is_saturated());
+        assert_eq!(beam.take_next_node(), None);
     }
 
     #[test]

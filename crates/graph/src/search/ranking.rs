@@ -25,6 +25,8 @@ const TAIL_MARGIN: f32 = 1.0;
 /// nodes lie just outside the list that some of them are results. A longer list holds them.
 const BLIND_SPARE_COUNTS: std::ops::Range<usize> = 256..4096;
 const SPARE_CANDIDATES_PER_EXCLUSION: usize = 3;
+/// The estimates order the candidates if at least this many are excluded for each selected one.
+const EXCLUSIONS_PER_SELECTION: usize = 3;
 /// Usually this many candidates for each result, or this many in all, are within `DENSITY_MARGIN` of
 /// the last result.
 const USUAL_COUNT_PER_RESULT: f32 = 2.5;
@@ -43,6 +45,8 @@ const RESULTS_PER_DOUBTFUL_CANDIDATE: usize = 5;
 pub struct Ranking {
     /// Live nodes, nearest first.
     pub(crate) neighbors: Vec<Neighbor>,
+    /// Whether the last candidates of the latest selection are beyond its results.
+    pub(crate) is_tail_excluded: bool,
     result_count: usize,
     margin: f32,
     /// One for each candidate.
@@ -136,18 +140,19 @@ impl Ranking {
                 }
             }
         }
-        let spare_count = candidates.len().saturating_sub(result_count);
-        if BLIND_SPARE_COUNTS.contains(&spare_count)
-            && self.excluded_indexes.len() < spare_count / SPARE_CANDIDATES_PER_EXCLUSION
-        {
-            return false;
-        }
         let tail = candidates.len().saturating_sub(TAIL_LENGTH)..candidates.len();
         let tail_length = tail.len();
-        2 * tail
-            .filter(|&index| is_beyond_result(index, TAIL_MARGIN))
-            .count()
-            > tail_length
+        let beyond_count = (tail.filter(|&index| is_beyond_result(index, TAIL_MARGIN))).count();
+        self.is_tail_excluded = 2 * beyond_count > tail_length;
+        let spare_count = candidates.len().saturating_sub(result_count);
+        let is_blind = BLIND_SPARE_COUNTS.contains(&spare_count)
+            && self.excluded_indexes.len() < spare_count / SPARE_CANDIDATES_PER_EXCLUSION;
+        self.is_tail_excluded && !is_blind
+    }
+
+    /// Returns whether the selected candidates are a small part of the list.
+    pub(crate) fn are_estimates_selective(&self) -> bool {
+        self.excluded_indexes.len() >= EXCLUSIONS_PER_SELECTION * self.nodes.len()
     }
 
     /// Returns an upper bound for the distance of the last result.

@@ -7,6 +7,8 @@ use vecgraft_distance::{MAX_SELECTION_LENGTH, find_values_below, run_vectorized}
 
 /// Nodes that are requested together, one block before they are measured.
 const BLOCK_SIZE: usize = MAX_SELECTION_LENGTH;
+/// Nodes that are listed together, so that the list stays in the cache at any size of the graph.
+const CHUNK_NODE_COUNT: usize = 1 << 14;
 
 #[derive(Default)]
 pub struct Scan {
@@ -22,15 +24,10 @@ impl Scan {
         &mut self,
         probe: &mut impl Probe,
         rows: &Rows,
-        nodes: impl Iterator<Item = u32>,
+        mut nodes: impl Iterator<Item = u32>,
         width: usize,
     ) {
         let node_limit = probe.get_node_limit();
-        self.nodes.clear();
-        self.nodes.extend(nodes);
-        if self.nodes.iter().fold(0, |last, &node| node.max(last)) >= node_limit {
-            self.nodes.retain(|&node| node < node_limit);
-        }
         self.candidates.clear();
         let mut bound = f32::NAN;
         let (candidates, mut checked_count) = (&mut self.candidates, 0);
@@ -50,26 +47,36 @@ impl Scan {
             checked_count = candidates.len();
             last.map_or(f32::NAN, Candidate::get_distance)
         };
-        measure_in_blocks(
-            probe,
-            &self.nodes,
-            &mut self.distances,
-            #[inline(always)]
-            |nodes, distances| {
-                let mut bits = match bound.is_nan() {
-                    true => u128::MAX >> (BLOCK_SIZE - nodes.len()),
-                    false => find_values_below(distances, bound),
-                };
-                while bits != 0 {
-                    let index = bits.trailing_zeros() as usize;
-                    candidates.push(Candidate::new(nodes[index], distances[index]));
-                    bits &= bits - 1;
-                }
-                if candidates.len() / 2 >= width {
-                    bound = discard_candidates(candidates);
-                }
-            },
-        );
+        loop {
+            self.nodes.clear();
+            self.nodes.extend(nodes.by_ref().take(CHUNK_NODE_COUNT));
+            if self.nodes.is_empty() {
+                break;
+            }
+            if self.nodes.iter().fold(0, |last, &node| node.max(last)) >= node_limit {
+                self.nodes.retain(|&node| node < node_limit);
+            }
+            measure_in_blocks(
+                probe,
+                &self.nodes,
+                &mut self.distances,
+                #[inline(always)]
+                |nodes, distances| {
+                    let mut bits = match bound.is_nan() {
+                        true => u128::MAX >> (BLOCK_SIZE - nodes.len()),
+                        false => find_values_below(distances, bound),
+                    };
+                    while bits != 0 {
+                        let index = bits.trailing_zeros() as usize;
+                        candidates.push(Candidate::new(nodes[index], distances[index]));
+                        bits &= bits - 1;
+                    }
+                    if candidates.len() / 2 >= width {
+                        bound = discard_candidates(candidates);
+                    }
+                },
+            );
+        }
         discard_candidates(candidates);
         candidates.sort_unstable();
     }

@@ -27,7 +27,7 @@ const MAX_VISITED_CELL_COUNT: usize = 1 << 20;
 
 /// A direct-mapped cache of visited nodes. It may forget a node, which is then measured again and
 /// removed by the beam as a duplicate. The cell count is a power of two.
-struct VisitedCache<'a>(&'a mut [u32]);
+struct VisitedCache<'a>(&'a mut Vec<u32>);
 
 impl VisitedCache<'_> {
     /// Records the node of the link word `word`, and returns whether it was absent.
@@ -37,6 +37,15 @@ impl VisitedCache<'_> {
             as usize
             & (self.0.len() - 1);
         std::mem::replace(&mut self.0[index], word) != word
+    }
+
+    /// Doubles the cells if they are fewer than `cell_count`. Either half is a copy of the old cells,
+    /// so no node is forgotten.
+    #[inline(always)]
+    fn grow_cells(&mut self, cell_count: usize) {
+        if self.0.len() < cell_count.min(MAX_VISITED_CELL_COUNT) {
+            self.0.extend_from_within(..);
+        }
     }
 }
 
@@ -164,7 +173,11 @@ impl Traversal {
             &mut [0; MAX_SELECTION_LENGTH],
         );
         let (mut arrived_count, mut followed_count) = (0, self.expanded_nodes.len());
+        // The slack can widen the beam far beyond the width for which the cache was sized.
+        let min_cells_per_candidate =
+            VISITED_CELLS_PER_CANDIDATE / 2 / if is_cheap { MEASURED_PER_ADMITTED } else { 1 };
         loop {
+            visited.grow_cells(self.beam.get_candidates().len() * min_cells_per_candidate);
             let mut requested_count = 0;
             for &node in &self.expanded_nodes[followed_count..] {
                 for words in rows.get_words(node).as_chunks::<LINE_WORD_COUNT>().0 {

@@ -11,10 +11,14 @@ use crate::graph::View;
 use crate::{Graph, VectorSource};
 use vecgraft_model::NodeId;
 
-/// A query for which the widest beam is too narrow is answered by a scan of all codes, if they are at
-/// most this many times the links that the traversal followed: about 800,000 by default. The scan then
-/// takes up to 10 times as long.
-const MAX_RESCAN_RATIO: usize = 24;
+/// Candidates. Insertion into a wider beam costs more than its distances, so a scan replaces it.
+const MAX_BEAM_WIDTH: usize = 1 << 15;
+/// A list that the errors of the codes have widened beyond this multiple of `effort` must be selective:
+/// the first one that passes barely passes, and its traversal is too narrow for results that far down.
+const MARGINAL_WIDENING: usize = 4;
+/// The limit of that widening while the codes exclude the last candidates. One round of such a list
+/// reads a tenth of the vectors of a traversal by exact distances.
+const MAX_RANKING_WIDENING: usize = 128;
 /// The slack is measured from the candidate at rank `result_count`, so dead nodes before it shorten
 /// the search. One per this many results costs about 0.01 of slack.
 const RESULTS_PER_DEAD_NODE: usize = 4;
@@ -52,9 +56,7 @@ impl Graph {
             step = search.traverse_vectors(vectors, scratch);
         }
         if step == NextStep::ScanAllNodes {
-            search.scan_live_nodes(scratch, |nodes, scratch| {
-                self.scan(query, nodes, vectors, scratch);
-            });
+            self.scan_nodes(query, search.list_live_nodes(), vectors, scratch);
         }
         &scratch.ranking.neighbors
     }
@@ -69,9 +71,10 @@ impl Graph {
         let view = self.view.load();
         let mut search = BeamSearch::new(self, &view, query);
         let is_selected = match search.traverse_codes(scratch) {
-            NextStep::ScanAllNodes => search.scan_live_nodes(scratch, |nodes, scratch| {
-                query.result_count > 0 && self.select_scanned(query, nodes, scratch)
-            }),
+            NextStep::ScanAllNodes => {
+                query.result_count > 0
+                    && self.select_scanned(query, search.list_live_nodes(), scratch)
+            }
             step => step == NextStep::Finish,
         };
         is_selected.then_some(&mut scratch.ranking)
@@ -83,19 +86,25 @@ struct BeamSearch<'a> {
     view: &'a View,
     query: SearchQuery<'a>,
     limits: BeamLimits,
+    /// The expansions that cost as much as a scan.
+    max_expansion_count: usize,
 }
 
 impl<'a> BeamSearch<'a> {
     fn new(graph: &'a Graph, view: &'a View, query: SearchQuery<'a>) -> Self {
         let width = query.get_beam_width();
-        let widening = if query.slack > 0.0 {
-            MAX_SLACK_WIDENING
-        } else {
-            1
+        let slack_width = match query.slack > 0.0 {
+            true => width.saturating_mul(MAX_SLACK_WIDENING),
+            false => width,
         };
+        let counts = view.header.counts;
+        let scan_cost =
+            counts.live_count as usize + counts.slot_count as usize / SCANNED_SLOTS_PER_NODE;
+        let max_expansion_count = 1 + scan_cost / SCANNED_NODES_PER_EXPANSION;
         let limits = BeamLimits {
             width,
-            max_width: width.saturating_mul(widening),
+            slack_width,
+            max_width: max_expansion_count.min(MAX_BEAM_WIDTH).max(slack_width),
             result_count: query.result_count,
             slack: query.slack,
             least_distance: 0.0,
@@ -105,6 +114,7 @@ impl<'a> BeamSearch<'a> {
             view,
             query,
             limits,
+            max_expansion_count,
         }
     }
 
@@ -129,7 +139,7 @@ impl<'a> BeamSearch<'a> {
             self.limits.least_distance = probe.query.compute_least_distance(code);
         }
         let (mut limits, margin) = (self.limits, query.get_ranking_margin());
-        let max_width = limits.width.saturating_mul(MAX_SLACK_WIDENING);
+        let first_width = limits.width;
         loop {
             let traversal = &mut scratch.traversal;
             let long_nodes = (scratch.long_vectors).find_nodes(probe, view, limits.width);
@@ -140,13 +150,24 @@ impl<'a> BeamSearch<'a> {
                     || traversal.beam.is_complete();
             let candidate_count = candidates.len();
             let step = self.check_beam(scratch);
-            if is_wide_enough || step == NextStep::ScanAllNodes {
+            let max_width = first_width.saturating_mul(match scratch.ranking.is_tail_excluded {
+                true => MAX_RANKING_WIDENING,
+                false => MAX_SLACK_WIDENING,
+            });
+            let width = limits.width.max(candidate_count);
+            let is_marginal = limits.width > first_width
+                && width / MARGINAL_WIDENING > first_width
+                && width < max_width
+                && !scratch.traversal.beam.is_complete()
+                && !scratch.ranking.are_estimates_selective();
+            if is_wide_enough && !is_marginal || step == NextStep::ScanAllNodes {
                 return step;
             }
-            if limits.width.max(candidate_count) >= max_width {
+            if width >= max_width {
                 return NextStep::TraverseVectors;
             }
-            limits.width = (2 * limits.width.max(candidate_count)).min(max_width);
+            limits.width = (2 * width).min(max_width);
+            limits.slack_width = limits.slack_width.max(limits.width);
             limits.max_width = limits.max_width.max(limits.width);
         }
     }
@@ -185,10 +206,7 @@ impl<'a> BeamSearch<'a> {
         later_points: &[u32],
     ) {
         let (rows, excluded) = (&self.graph.rows, self.query.excluded.map(|node| node.0));
-        let counts = self.view.header.counts;
-        let scan_cost =
-            counts.live_count as usize + counts.slot_count as usize / SCANNED_SLOTS_PER_NODE;
-        for max_dead_count in [0, 1 + scan_cost / SCANNED_NODES_PER_EXPANSION] {
+        for max_dead_count in [0, self.max_expansion_count] {
             traversal.dead_frontier.max_expansion_count = max_dead_count;
             traversal.traverse_links(probe, rows, limits, excluded);
             traversal.resume_from_entry_points(probe, rows, later_points, excluded);
@@ -203,11 +221,9 @@ impl<'a> BeamSearch<'a> {
     fn check_beam(&self, scratch: &SearchScratch) -> NextStep {
         let (traversal, counts) = (&scratch.traversal, self.view.header.counts);
         let selected_count = scratch.ranking.get_selected_nodes().len();
-        let link_count = traversal.expanded_nodes.len() * self.graph.rows.get_width();
         if selected_count < self.query.result_count.min(counts.live_count as usize)
             || traversal.dead_frontier.is_exhausted
             || traversal.beam.is_saturated()
-                && counts.slot_count as usize <= MAX_RESCAN_RATIO * link_count
         {
             NextStep::ScanAllNodes
         } else {
@@ -224,23 +240,10 @@ impl<'a> BeamSearch<'a> {
         dead_nodes.count() > max_dead_count
     }
 
-    /// Calls `scan` with the live nodes that the query does not exclude.
-    fn scan_live_nodes<Output>(
-        &self,
-        scratch: &mut SearchScratch,
-        scan: impl FnOnce(&[NodeId], &mut SearchScratch) -> Output,
-    ) -> Output {
-        let mut nodes = std::mem::take(&mut scratch.scanned_nodes);
-        let is_eligible =
-            |&node: &NodeId| self.graph.rows.is_live(node.0) && Some(node) != self.query.excluded;
-        nodes.clear();
-        nodes.extend(
-            (0..self.view.header.counts.slot_count)
-                .map(NodeId)
-                .filter(is_eligible),
-        );
-        let output = scan(&nodes, scratch);
-        scratch.scanned_nodes = nodes;
-        output
+    /// Lists the live nodes that the query does not exclude.
+    fn list_live_nodes(&self) -> impl Iterator<Item = u32> + Clone {
+        let (rows, excluded) = (&self.graph.rows, self.query.excluded);
+        (0..self.view.header.counts.slot_count)
+            .filter(move |&node| rows.is_live(node) && Some(NodeId(node)) != excluded)
     }
 }

@@ -12,7 +12,7 @@ use crate::rows::Rows;
 use crate::search::beam::Candidate;
 use crate::search::probe::Probe;
 use crate::search::scan::measure_in_blocks;
-use crate::search::{MAX_SLACK_WIDENING, SearchQuery};
+use crate::search::{CONVERGENCE_FACTOR, MAX_SLACK_WIDENING, REQUIRED_SLACK_FRACTION, SearchQuery};
 use hashbrown::HashSet;
 use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_model::NodeId;
@@ -30,9 +30,9 @@ const TAKEN_PER_RANK: f64 = 2.0;
 const ASSUMED_ACCEPTED_COUNT: usize = 3;
 /// The predicted remaining cost is at least this fraction of the cost so far.
 const MIN_REMAINING_FRACTION: f64 = 0.5;
-/// A traversal that is saturated or has crossed a gap gives weak evidence that no nearer node is
-/// left. A scan replaces it unless that costs more than this many times as much.
-const UNCERTAIN_COST_FACTOR: f64 = 8.0;
+/// A traversal that has crossed a gap gives weak evidence that no nearer node is left. A scan replaces
+/// it unless that costs more than this many times as much.
+const GAP_COST_FACTOR: f64 = 8.0;
 /// With this factor on the slack, an independent filter has the recall of an unfiltered search.
 const SLACK_FACTOR: f32 = 1.1;
 /// A larger set of taken nodes is freed after its search.
@@ -52,6 +52,8 @@ pub struct FilteredTraversal {
     pub(super) result_rank: Option<usize>,
     /// That rank without the nodes that are nearer by more than the slack.
     shell_rank: usize,
+    /// The length of `routed_distances` when a node last became one of the results.
+    last_result_expansion: usize,
     /// The origin from which the slack is measured.
     pub(super) least_distance: f32,
     step_candidates: Vec<Candidate>,
@@ -87,9 +89,14 @@ enum Routing {
     Unbounded,
     /// Those below this distance.
     Below(f32),
-    /// None, because the beam is at its widest.
-    Saturated,
+    /// None, although the required slack may hold more.
+    Converged,
     Finished,
+}
+
+/// Returns the beam width of an unfiltered search for `result_rank` results.
+fn compute_routing_width(query: SearchQuery<'_>, result_rank: usize) -> usize {
+    (query.scale_to_count(result_rank).effort as usize).max(result_rank * 3 / 2)
 }
 
 impl FilteredTraversal {
@@ -127,7 +134,7 @@ impl FilteredTraversal {
         self.taken.shrink_to(MAX_RETAINED_NODE_COUNT);
         self.routed_distances.clear();
         self.routed_distances.shrink_to(MAX_RETAINED_NODE_COUNT);
-        self.result_rank = None;
+        (self.result_rank, self.last_result_expansion) = (None, 0);
         self.nodes.clear();
         self.nodes.extend(seeds);
         self.measure_new_nodes(probe, f32::INFINITY);
@@ -156,18 +163,28 @@ impl FilteredTraversal {
         let Some(result_rank) = self.result_rank else {
             return Routing::Unbounded;
         };
-        let effort = task.query.scale_to_count(result_rank).effort;
-        let width = (effort as usize).max(result_rank * 3 / 2);
-        if self.routed_distances.len() < width {
+        if self.routed_distances.len() < compute_routing_width(task.query, result_rank) {
             return Routing::Unbounded;
         }
-        if self.routed_distances.len() >= width.saturating_mul(MAX_SLACK_WIDENING) {
-            return Routing::Saturated;
+        let mut slack_factor = SLACK_FACTOR;
+        if self.has_overflowed(task.query) {
+            if self.routed_distances.len() >= CONVERGENCE_FACTOR * self.last_result_expansion {
+                return Routing::Converged;
+            }
+            slack_factor *= REQUIRED_SLACK_FRACTION;
         }
         let result_distance = self.candidates[task.query.result_count - 1].get_distance();
         // Nodes before a gap say nothing about those around the last result, so they do not count.
-        let slack = SLACK_FACTOR * task.query.scale_to_count(self.shell_rank).slack;
+        let slack = slack_factor * task.query.scale_to_count(self.shell_rank).slack;
         Routing::Below(result_distance + slack * (result_distance - self.least_distance).max(0.0))
+    }
+
+    /// Returns whether the slack has widened the traversal by `MAX_SLACK_WIDENING`.
+    fn has_overflowed(&self, query: SearchQuery<'_>) -> bool {
+        self.result_rank.is_some_and(|result_rank| {
+            self.routed_distances.len() / MAX_SLACK_WIDENING
+                >= compute_routing_width(query, result_rank)
+        })
     }
 
     /// Returns whether most nodes before the last result are nearer by more than the slack, as when
@@ -191,9 +208,10 @@ impl FilteredTraversal {
             Budget::Remaining(max_count) => max_count,
         };
         let remaining_factor = match (routing, self.step_candidates.last()) {
-            (Routing::Saturated, _) => UNCERTAIN_COST_FACTOR,
-            (Routing::Below(_), _) if self.has_crossed_gap(task) => UNCERTAIN_COST_FACTOR,
-            (Routing::Finished, _) => 0.0,
+            (Routing::Below(_) | Routing::Converged, _) if self.has_crossed_gap(task) => {
+                GAP_COST_FACTOR
+            }
+            (Routing::Converged | Routing::Finished, _) => 0.0,
             (_, Some(last_taken)) if self.taken.len() >= MIN_PREDICTION_COUNT => {
                 // Farther nodes were accepted on the way to the query, and are no progress.
                 let passed_count = self.candidates.partition_point(|other| other <= last_taken);
@@ -223,7 +241,7 @@ impl FilteredTraversal {
             let routing_bound = match routing {
                 Routing::Unbounded => None,
                 Routing::Below(bound) => Some(bound),
-                Routing::Saturated | Routing::Finished => Some(f32::NEG_INFINITY),
+                Routing::Converged | Routing::Finished => Some(f32::NEG_INFINITY),
             };
             let last_accepted = self.candidates.get(task.accepted_width - 1);
             let bound = (routing_bound.zip(last_accepted))
@@ -288,10 +306,11 @@ impl FilteredTraversal {
             let is_accepted =
                 retained_nodes.next_if_eq(&&NodeId(node)).is_some() && task.rows.is_live(node);
             if is_accepted {
-                self.candidates.insert(
-                    self.candidates.partition_point(|other| *other < candidate),
-                    candidate,
-                );
+                let rank = self.candidates.partition_point(|other| *other < candidate);
+                self.candidates.insert(rank, candidate);
+                if rank < task.query.result_count {
+                    self.last_result_expansion = self.routed_distances.len();
+                }
             }
             if is_accepted || is_routing(candidate) {
                 self.expanded_nodes.push(node);
