@@ -23,11 +23,13 @@ Write = tuple[int | None, str, bytes | None]
 class StoredKeys:
     """Creates the index `i` on `primary` and fills the keys `d:0` to `d:<key_count - 1>`."""
 
+    dimension = DIMENSION
+
     def __init__(self, primary: Node, key_count: int = 3000) -> None:
         self.keys = [f"d:{number}" for number in range(key_count)]
         self.writes: list[Write] = []
         self._rng = np.random.default_rng(1)
-        schema = f"v VECTOR HNSW 6 TYPE FLOAT32 DIM {DIMENSION} DISTANCE_METRIC L2"
+        schema = f"v VECTOR HNSW 6 TYPE FLOAT32 DIM {self.dimension} DISTANCE_METRIC L2"
         primary.execute("FT.CREATE", "i", "PREFIX", 1, "d:", "SCHEMA", *schema.split())
         self._send_writes(primary, [(key, self._generate_vector()) for key in self.keys])
 
@@ -86,7 +88,7 @@ class StoredKeys:
                 assert np.isclose(float(fields[b"s"]), difference @ difference, 1e-3, 1e-3)
 
     def _generate_vector(self) -> bytes:
-        return encode_vector(self._rng.standard_normal(DIMENSION))
+        return encode_vector(self._rng.standard_normal(self.dimension))
 
     def _send_writes(self, primary: Node, changes: list[tuple[str, bytes | None]]) -> None:
         """Raises the first error. A refused write is not recorded, since it was not applied."""
