@@ -1,84 +1,15 @@
 """Syncs that are slow, stalled or lose their donor, while writes continue."""
 
 import re
-import threading
 import time
-from contextlib import AbstractContextManager
 
-import numpy as np
 import pytest
 import redis
 
-from harness import Cluster, Node, encode_vector, wait_for_convergence, wait_until
-from harness.background import run_in_background
+from harness import Cluster, wait_for_convergence, wait_until
+from harness.catalog import Catalog, count_syncs
 
 MIB = 1 << 20
-BATCH_SIZE = 50
-
-
-class Catalog:
-    """Writes random vectors to a primary, and remembers the vector of each key."""
-
-    def __init__(self, primary: Node, key_count: int, dimension: int) -> None:
-        self.client = primary.connect()
-        self.key_count = key_count
-        self.dimension = dimension
-        self.vectors: dict[int, bytes] = {}
-        self.write_count = 0
-        self._random = np.random.default_rng(1)
-        schema = f"v VECTOR HNSW 6 TYPE FLOAT32 DIM {dimension} DISTANCE_METRIC L2"
-        primary.execute(*f"FT.CREATE i ON HASH PREFIX 1 d: SCHEMA {schema}".split())
-        self._projection = self._random.standard_normal((8, dimension))
-        for first_key in range(0, key_count, 2000):
-            self._write_keys(list(range(first_key, min(first_key + 2000, key_count))), 0)
-
-    def get_vector_bytes(self) -> int:
-        return self.key_count * self.dimension * 4
-
-    def write_in_background(self, writes_per_second: float) -> AbstractContextManager[None]:
-        """Inserts, overwrites and deletes on another thread. A failed write fails the test."""
-
-        def write_batches(stop: threading.Event) -> None:
-            due_time = time.monotonic()
-            while not stop.wait(due_time - time.monotonic()):
-                keys = self._random.integers(0, self.key_count * 5 // 4, BATCH_SIZE)
-                self._write_keys(keys.tolist(), BATCH_SIZE // 5)
-                due_time += BATCH_SIZE / writes_per_second
-
-        return run_in_background(write_batches)
-
-    def assert_synced(self, primary: Node, replica: Node) -> None:
-        """Asserts that `replica` holds exactly the written vectors, and the primary's graph."""
-        wait_for_convergence([primary, replica])
-        assert replica.get_info()["last_sync_mode"] == "graph"
-        assert "rebuilding" not in replica.read_log()
-        assert replica.execute("DBSIZE") == len(self.vectors)
-        keys = list(self.vectors)[:: 1 + len(self.vectors) // 50_000]
-        pipeline = replica.connect().pipeline(transaction=False)
-        for key in keys:
-            pipeline.hget(f"d:{key}", "v")
-        assert pipeline.execute() == [self.vectors[key] for key in keys]
-
-    def search_nearest(self, node: Node) -> list[bytes]:
-        query = encode_vector(self._projection[0])
-        arguments = ["PARAMS", 2, "q", query, "NOCONTENT", "DIALECT", 2]
-        return list(node.execute("FT.SEARCH", "i", "*=>[KNN 10 @v $q]", *arguments)[1:])
-
-    def _write_keys(self, keys: list[int], delete_count: int) -> None:
-        pipeline = self.client.pipeline(transaction=False)
-        vectors = self._random.standard_normal((len(keys), 8)) @ self._projection
-        for key in keys[:delete_count]:
-            pipeline.delete(f"d:{key}")
-            self.vectors.pop(key, None)
-        for key, vector in zip(keys[delete_count:], vectors, strict=False):
-            self.vectors[key] = encode_vector(vector)
-            pipeline.hset(f"d:{key}", "v", self.vectors[key])
-        pipeline.execute()
-        self.write_count += len(keys)
-
-
-def count_syncs(replica: Node) -> int:
-    return replica.read_log().count("fetching a snapshot")
 
 
 def test_refuse_searches_until_a_slow_sync_is_consistent(cluster: Cluster) -> None:
@@ -92,6 +23,7 @@ def test_refuse_searches_until_a_slow_sync_is_consistent(cluster: Cluster) -> No
             catalog.search_nearest(replica)
         assert len(wait_until(lambda: catalog.search_nearest(replica), "a first answer")) == 10
         assert replica.get_position() > start_position
+        replica.wait_for_all_vectors()
         assert proxy.forwarded_byte_count > catalog.get_vector_bytes()
     catalog.assert_synced(primary, replica)
     assert catalog.search_nearest(replica) == catalog.search_nearest(primary)
@@ -100,7 +32,7 @@ def test_refuse_searches_until_a_slow_sync_is_consistent(cluster: Cluster) -> No
 def test_sync_once_when_writes_exceed_the_log_retention(cluster: Cluster) -> None:
     primary, proxy = cluster.start_proxied_primary(log_retention=0)
     catalog = Catalog(primary, 50_000, 256)
-    # The writes take 2 MB/s of the link, which leaves about 30 s for the snapshot.
+    # The writes take 2 MB/s of the link, which leaves about 30 s for both stages.
     proxy.bytes_per_second = 4.2e6
     with catalog.write_in_background(1600):
         replica = cluster.start_replica(proxy, shards=6, log_retention=0)
@@ -151,7 +83,6 @@ def test_keep_the_loaded_chunks_when_a_donor_fails(
     for proxy in proxies:
         proxy.bytes_per_second = 3 * MIB
     replica = cluster.start_replica(*proxies, shards=6)
-    # Documents are still arriving at this point, so the loss of the origin discards them.
     fault_bytes = start_bytes + catalog.get_vector_bytes() // 4
     wait_until(lambda: count_forwarded_bytes() > fault_bytes, "a quarter of the snapshot")
     origin = next(voter for voter in voters if "sending a snapshot" in voter.read_log())
@@ -163,10 +94,12 @@ def test_keep_the_loaded_chunks_when_a_donor_fails(
         cluster.wait_for_primary([v for v in voters if v != failed_node]), replica
     )
     assert count_syncs(replica) == 1
-    match = re.search(r"total_bytes=(\d+) elapsed_ms=\d+ received_bytes=(\d+)", replica.read_log())
-    assert match is not None
-    total_bytes, received_bytes = map(int, match.groups())
-    # Fetching documents and labels again adds at most 3%, and fetching everything a fifth.
+    passes = re.findall(
+        r"total_bytes=(\d+) elapsed_ms=\d+ received_bytes=(\d+)", replica.read_log()
+    )
+    total_bytes = int(passes[0][0]) + catalog.get_vector_bytes()
+    received_bytes = sum(int(byte_count) for _, byte_count in passes)
+    # Fetching documents and labels again adds at most 3%.
     assert received_bytes < 1.1 * total_bytes
 
 

@@ -144,6 +144,16 @@ class Node:
         wait_until(lambda: self._check_running() and is_serving(), description, timeout_s)
         return self
 
+    def get_local_vector_percent(self) -> int:
+        return int(self.get_info()["local_vector_percent"])
+
+    def wait_for_all_vectors(self, timeout_s: float = 60) -> "Node":
+        """Waits until the node serves and the second stage of its sync has ended."""
+        self.wait_until_serving(timeout_s=timeout_s)
+        description = f"{self.address} with all vectors"
+        wait_until(lambda: self.get_local_vector_percent() == 100, description, timeout_s)
+        return self
+
     def wait_until_loaded(self) -> "Node":
         """Waits until the node has read its data directory. Serving also needs a primary."""
         wait_until(lambda: self.get_info()["state"] != "syncing", f"{self.address} loaded")

@@ -26,6 +26,8 @@ pub struct NodeConfig {
     pub log_retention_bytes: Option<u64>,
     /// Failpoint: makes label renumbering fail, which forces a rebuild.
     pub fails_renumbering: bool,
+    /// The failpoint `second-stage`.
+    pub delays_second_stage: bool,
     pub transport: Arc<Transport>,
 }
 

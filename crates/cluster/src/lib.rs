@@ -22,6 +22,7 @@ mod local_state;
 mod node;
 mod operator;
 mod rate_meter;
+mod second_stage;
 mod startup;
 mod status;
 mod stream;

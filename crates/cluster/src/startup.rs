@@ -8,7 +8,8 @@ use crate::rate_meter::RateMeter;
 use crate::temporary_directory::TemporaryDirectory;
 use crate::topology::{self, Topology};
 use crate::{
-    Node, NodeConfig, NodeError, calibration, checkpointer, graph_adoption, holders, write,
+    Node, NodeConfig, NodeError, calibration, checkpointer, graph_adoption, holders, second_stage,
+    write,
 };
 use parking_lot::Mutex;
 use std::io;
@@ -93,6 +94,7 @@ impl Node {
         runtime.spawn(topology::run_client(context.clone()));
         runtime.spawn(watch_role(context.clone()));
         runtime.spawn(graph_adoption::run_adoption(context.clone()));
+        runtime.spawn(second_stage::run_second_stage(context.clone()));
         runtime.spawn(holders::track_holders(context.clone()));
         Ok(Arc::new(Self {
             context,

@@ -86,6 +86,8 @@ impl Context {
             lifecycle.damage.clone(),
             diagnostics.disk_problem,
             diagnostics.stream_problem,
+            (lifecycle.needs_vectors() && state != ServingState::Serving)
+                .then(|| "waiting for the vectors".to_owned()),
             diagnostics.vector_problem,
             self.topology.get_problem(),
             Some(consensus.detail).filter(|detail| !detail.is_empty()),
@@ -119,7 +121,10 @@ impl Context {
             last_sync_mode: lifecycle.sync_mode,
             rebuild_count: lifecycle.rebuild_count,
             holds_shared_graph: store.is_some_and(|store| store.holds_shared_graph()),
-            local_vector_percent: lifecycle.progress.local_vector_percent,
+            local_vector_percent: match state {
+                ServingState::Syncing => 0,
+                _ => lifecycle.progress.local_vector_percent,
+            },
             stores_vectors_on_disk: self.vector_storage.is_disk(),
             is_durable: self.list_voters().len() >= 2,
             upstream_address: match consensus.role {
@@ -152,7 +157,6 @@ impl Context {
         Some(
             match (lifecycle.get_serving_state(), self.topology.get_primary()) {
                 (ServingState::Serving, _) => return None,
-                _ if lifecycle.needs_vectors() => "waiting for the vectors".to_owned(),
                 (ServingState::Rebuilding, _) => "rebuilding the graph".to_owned(),
                 _ if lifecycle.state == State::Restoring => "loading the data directory".to_owned(),
                 _ if lifecycle.is_redoing() => {

@@ -103,7 +103,7 @@ pub struct NodeStatus {
     pub rebuild_count: u64,
     /// False on a node that plans its own links after a rebuild.
     pub holds_shared_graph: bool,
-    /// The share of the full-precision vectors that the node holds, rounded down. 0 without a store.
+    /// The share of the full-precision vectors that the node holds, rounded down. 0 while syncing.
     pub local_vector_percent: u8,
     pub stores_vectors_on_disk: bool,
     /// True if the cluster has two or more voters.

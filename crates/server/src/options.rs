@@ -27,6 +27,8 @@ pub enum LogFormat {
 pub enum Failpoint {
     /// Renumbering fails, so the node rebuilds its graphs.
     Renumber,
+    /// The second stage of a sync waits for the file `fetch-vectors` in the data directory.
+    SecondStage,
 }
 
 #[derive(Clone, Debug, clap::Args)]

@@ -92,6 +92,7 @@ impl Settings {
             memory_limit_bytes: self.max_memory_bytes,
             log_retention_bytes: options.log_retention,
             fails_renumbering: options.failpoints.contains(&Failpoint::Renumber),
+            delays_second_stage: options.failpoints.contains(&Failpoint::SecondStage),
             transport: Arc::new(transport),
         })
     }

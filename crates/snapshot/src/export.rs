@@ -133,7 +133,10 @@ impl ExportSnapshot for Store {
         let _gate = self.apply_gate.read();
         let state = self.state.read();
         check_history(&state, manifest)?;
-        check_graph(&state, manifest)
+        match manifest.is_vectors_only() {
+            true => Ok(()),
+            false => check_graph(&state, manifest),
+        }
     }
 
     fn read_chunk(

@@ -4,7 +4,6 @@
 
 use crate::ledger::{ChunkLedger, ChunkState};
 use crate::load_documents::DocumentLoader;
-use crate::manifest::Scope;
 use crate::sections::{
     check_byte_count, export_table_chunk, import_checksums, import_labels, import_vector_bytes,
     import_vectors,
@@ -106,9 +105,9 @@ impl Loader {
     ) -> Result<Self, SnapshotError> {
         let shard_count = store_options.shard_count;
         let layout = ShardLayout::new(shard_count).ok_or(CreateError { shard_count })?;
-        if manifest.0.scope == Scope::LinksOnly {
+        if !manifest.0.scope.has_documents() {
             return Err(SnapshotError::MalformedManifest(
-                "it lists links only".to_owned(),
+                "it lists no documents".to_owned(),
             ));
         }
         let graph_damage = OnceLock::new();

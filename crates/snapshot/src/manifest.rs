@@ -52,6 +52,14 @@ pub(crate) enum Scope {
     LinksOnly,
     /// Like `Complete`, with codes and checksums for the vectors of each table that has codes.
     FirstStage,
+    /// The second stage, which any store with all vectors can supply, whatever its graph.
+    VectorsOnly,
+}
+
+impl Scope {
+    pub fn has_documents(self) -> bool {
+        matches!(self, Self::Complete | Self::FirstStage)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,7 +107,7 @@ impl Manifest {
     /// stripes, so that threads that load them together do not wait for one another.
     pub fn list_chunks(&self) -> Vec<ChunkId> {
         let mut chunk_ids = Vec::new();
-        if self.0.scope != Scope::LinksOnly {
+        if self.0.scope.has_documents() {
             let mut keys: Vec<(u32, u32)> = (self.0.documents.stripes.iter().zip(0..))
                 .flat_map(|(extent, stripe_index)| {
                     (0..extent.get_chunk_count()).map(move |index| (index, stripe_index))
@@ -152,6 +160,15 @@ impl Manifest {
     pub fn into_first_stage(mut self) -> Self {
         Arc::make_mut(&mut self.0).scope = Scope::FirstStage;
         self
+    }
+
+    pub fn into_vectors_only(mut self) -> Self {
+        Arc::make_mut(&mut self.0).scope = Scope::VectorsOnly;
+        self
+    }
+
+    pub fn is_vectors_only(&self) -> bool {
+        self.0.scope == Scope::VectorsOnly
     }
 
     /// Returns whether the loaded store lacks the vectors of a table.
@@ -252,7 +269,7 @@ impl Manifest {
     fn iterate_extents(&self) -> impl Iterator<Item = Extent> {
         let stripes = self.0.documents.stripes.iter().copied();
         (self.iterate_table_sections().map(|(_, extent)| extent))
-            .chain(stripes.filter(|_| self.0.scope != Scope::LinksOnly))
+            .chain(stripes.filter(|_| self.0.scope.has_documents()))
     }
 
     /// Returns `None` unless the manifest lists the chunk's section.
@@ -263,6 +280,7 @@ impl Manifest {
                 .then(|| Extent::new(row_count, row_bytes, self.0.chunk_bytes as usize))
         };
         match chunk_id {
+            _ if self.is_vectors_only() && !matches!(chunk_id, ChunkId::Vectors { .. }) => None,
             ChunkId::Links { table_id, .. } => Some(find_table(table_id)?.graph.as_ref()?.links),
             _ if self.0.scope == Scope::LinksOnly => None,
             ChunkId::Documents { stripe_index, .. } => {

@@ -6,8 +6,12 @@ use vecgraft_transport::TransportError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum TransferError {
-    #[error("no serving node holds the shared graph")]
+    #[error("no serving node holds the shared graph and all vectors")]
     NoDonor,
+    #[error("no serving node holds all vectors")]
+    NoVectorDonor,
+    #[error("{absent_bytes} bytes of a donor's vectors do not match their checksums")]
+    VectorMismatch { absent_bytes: u64 },
     #[error("the node refused to send a snapshot: {0}")]
     Refused(Refusal),
     #[error("no node sent a chunk for {timeout_ms} ms; last error: {last_error}")]

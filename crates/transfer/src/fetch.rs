@@ -1,10 +1,10 @@
 //! Drives one fetch: keeps connections open to every useful source, replaces a lost origin, and
 //! reports progress.
 //!
-//! Invariant: a loaded vector or link chunk is never requested again, whichever nodes fail.
+//! Invariant: a loaded chunk that any donor can send is never requested again, whichever nodes fail.
 
 use crate::connection_budget::ConnectionBudget;
-use crate::protocol::{JoinRequest, RECEIVE_TIMEOUT, SourceRole};
+use crate::protocol::{JoinRequest, RECEIVE_TIMEOUT, SourceRole, describe_content};
 use crate::round::{ChunkSink, Round, Source};
 use crate::transfer::JoinedSwarm;
 use crate::worker::run_worker;
@@ -143,7 +143,7 @@ impl Fetch {
     /// While other members relay, one copy from the origin fills every member's link. More copies
     /// would only load more serving nodes, so those get no connection unless the origin fails.
     fn open_connections(&self, total_count: usize) -> Result<(), TransferError> {
-        let donor_addresses = self.transfer.list_donors();
+        let donor_addresses = (self.transfer).list_donors(!self.round.manifest.is_vectors_only());
         for address in donor_addresses.iter().take(MAX_DONOR_COUNT) {
             self.round.add_source(address, false);
         }
@@ -237,7 +237,8 @@ impl Fetch {
             total_bytes,
             bytes_per_second = bytes_per_second as u64,
             remaining_seconds = (remaining_bytes as f64 / bytes_per_second.max(1.0)) as u64,
-            "receiving a snapshot"
+            "receiving {}",
+            describe_content(&self.round.manifest)
         );
     }
 
@@ -253,7 +254,8 @@ impl Fetch {
             elapsed_ms = self.start_time.elapsed().as_millis() as u64,
             received_bytes,
             ?bytes_by_source,
-            "received a snapshot"
+            "received {}",
+            describe_content(&self.round.manifest)
         );
     }
 }

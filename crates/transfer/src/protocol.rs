@@ -46,10 +46,12 @@ pub enum Hello {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum JoinRequest {
-    /// Asks for a recent manifest, shared with the other nodes that are syncing now.
+    /// Asks for a recent first-stage manifest, shared with the other nodes that are syncing now.
     Snapshot,
     /// Asks for a new manifest that lists links only.
     Links,
+    /// Asks for a manifest that lists vectors only, shared with other nodes if `is_shared`.
+    Vectors { is_shared: bool },
     /// Asks the node to become the origin of a manifest whose origin was lost.
     Resume(Manifest),
 }
@@ -119,6 +121,14 @@ impl ChunkHeader {
             byte_count: bytes.len() as u64,
             checksum: crc_fast::crc32_iscsi(bytes),
         }
+    }
+}
+
+/// Names what a transfer of `manifest` moves, for log messages.
+pub fn describe_content(manifest: &Manifest) -> &'static str {
+    match manifest.is_vectors_only() {
+        true => "vectors",
+        false => "a snapshot",
     }
 }
 

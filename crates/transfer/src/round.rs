@@ -8,6 +8,7 @@ use crate::TransferError;
 use crate::buffer_pool::BufferPool;
 use crate::protocol::{JoinGrant, Refusal, SourceRole, SwarmId};
 use crate::schedule::{Schedule, SourceIndex};
+use crate::second_stage::VectorInstaller;
 use crate::unfair_mutex::UnfairMutex;
 use parking_lot::RwLock;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use vecgraft_model::{LogIndex, NodeAddress};
 use vecgraft_store::{ChunkId, LinkLoader, Loader, Manifest};
 
 /// Documents and labels are spread over this leading fraction of the transfer. Loading them then
-/// overlaps the wire time of vectors, and losing the origin later costs nothing.
+/// overlaps the wire time of links and codes, and losing the origin later costs nothing.
 const ORIGIN_SPECIFIC_FRACTION: f64 = 0.4;
 /// A table is filled in this many ranges in turn. Adjacent chunks share huge pages, and each of
 /// the threads that fault on one page together zeroes a page of its own.
@@ -32,7 +33,18 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 pub enum ChunkSink {
     Snapshot(Box<Loader>),
     Links(Box<LinkLoader>),
+    Vectors(Box<VectorInstaller>),
     Finished,
+}
+
+impl ChunkSink {
+    fn needs_chunk(&self, chunk_id: ChunkId) -> bool {
+        match self {
+            Self::Snapshot(loader) => !loader.is_chunk_loaded(chunk_id),
+            Self::Vectors(installer) => installer.needs_chunk(chunk_id),
+            Self::Links(_) | Self::Finished => true,
+        }
+    }
 }
 
 /// A node that may supply chunks.
@@ -100,12 +112,10 @@ impl Round {
             .map(|chunk_id| chunk_id.is_origin_specific());
         let mut schedule = Schedule::new(flags, rand::random());
         let mut loaded_bytes = 0;
-        if let ChunkSink::Snapshot(loader) = &*sink.read() {
-            for (index, &chunk_id) in chunk_ids.iter().enumerate() {
-                if loader.is_chunk_loaded(chunk_id) {
-                    schedule.mark_loaded(index as u32);
-                    loaded_bytes += manifest.estimate_chunk_bytes(chunk_id);
-                }
+        for (index, &chunk_id) in chunk_ids.iter().enumerate() {
+            if !sink.read().needs_chunk(chunk_id) {
+                schedule.mark_loaded(index as u32);
+                loaded_bytes += manifest.estimate_chunk_bytes(chunk_id);
             }
         }
         let round = Self {
@@ -235,6 +245,9 @@ impl Round {
             ChunkSink::Links(loader) if !self.has_ended() => {
                 loader.load_chunk(chunk_id, upper_bound, bytes)?
             }
+            ChunkSink::Vectors(installer) if !self.has_ended() => {
+                installer.load_chunk(chunk_id, upper_bound, bytes)?
+            }
             _ => false,
         };
         if is_new {
@@ -248,6 +261,9 @@ impl Round {
         match &*self.sink.read() {
             ChunkSink::Snapshot(loader) if !self.has_ended() => {
                 Ok(loader.read_chunk(chunk_id, buffer)?)
+            }
+            ChunkSink::Vectors(installer) if !self.has_ended() => {
+                Ok(installer.read_chunk(chunk_id, buffer)?)
             }
             _ => Err(Refusal::NotServing),
         }

@@ -18,7 +18,7 @@ impl Transfer {
     /// Asks every serving node to check its memory, and waits for the results.
     pub async fn scrub_donors(self: &Arc<Self>) {
         let mut requests = JoinSet::new();
-        for address in self.list_donors() {
+        for address in self.list_donors(false) {
             let transfer = self.clone();
             requests.spawn(async move {
                 if let Err(error) = transfer.request_scrub(&address).await {

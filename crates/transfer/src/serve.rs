@@ -7,7 +7,7 @@ use crate::delay_probe::answer_probes;
 use crate::packing::{is_packable, pack_chunk};
 use crate::protocol::{
     ChunkHeader, ChunkReply, ChunkRequest, Hello, JoinReply, JoinRequest, ReadReply, Refusal,
-    SEND_TIMEOUT, SourceRole, SwarmId, limit_duration, send_chunk_bytes,
+    SEND_TIMEOUT, SourceRole, SwarmId, describe_content, limit_duration, send_chunk_bytes,
 };
 use crate::round::Round;
 use crate::swarm::Swarm;
@@ -93,15 +93,18 @@ async fn serve_member(
         position = %grant.manifest.get_cursor().position,
         total_bytes = grant.manifest.get_total_bytes(),
         member_count = grant.members.len() + 1,
-        "sending a snapshot"
+        "sending {}", describe_content(&grant.manifest)
     );
+    let pins_log = !grant.manifest.is_vectors_only();
     let result = limit_duration(SEND_TIMEOUT, connection.send(&JoinReply::Ok(grant))).await;
     if result.is_ok() {
         // The member sends nothing more, so this returns when the connection ends.
         let _ = connection.receive::<()>().await;
     }
     swarm.remove_member(address);
-    tokio::time::sleep(LEASE_GRACE_PERIOD).await;
+    if pins_log {
+        tokio::time::sleep(LEASE_GRACE_PERIOD).await;
+    }
     result
 }
 
@@ -130,9 +133,10 @@ fn open_source(
     roles::TRANSFER_DONOR.assign_to_current_thread();
     Ok(ChunkSource::Store {
         _permit: permit.map_err(|_| busy)?,
-        _lease: transfer
-            .log
-            .acquire_lease(manifest.get_cursor().log_index.max(1)),
+        _lease: match manifest.is_vectors_only() {
+            true => None,
+            false => (transfer.log).acquire_lease(manifest.get_cursor().log_index.max(1)),
+        },
         swarm: transfer.swarms.find_swarm(swarm_id, &store),
         store: Arc::downgrade(&store),
         manifest: Box::new(manifest),

@@ -1,7 +1,7 @@
 //! The manifests that this node has issued as an origin.
 //!
-//! Invariant: a swarm pins the log from its manifest's cursor, and holds no data. It ends when
-//! its last connection does.
+//! Invariant: a swarm holds no data, and pins the log from its manifest's cursor unless that lists
+//! vectors only. It ends when its last connection does.
 
 use crate::protocol::{JoinGrant, JoinRequest, Refusal, SwarmId};
 use parking_lot::Mutex;
@@ -56,11 +56,12 @@ impl Swarm {
     }
 
     fn is_joinable(&self, store: &Store, log: &Log) -> bool {
+        let is_redo_possible = self.start_time.elapsed() < MAX_JOINABLE_AGE
+            && log.get_bounds().first_index <= self.manifest.get_cursor().log_index.max(1);
         self.is_shared
             && (1..MAX_MEMBER_COUNT).contains(&self.members.lock().len())
-            && self.start_time.elapsed() < MAX_JOINABLE_AGE
             && self.last_activity_time.lock().elapsed() < MAX_JOINABLE_IDLE_TIME
-            && log.get_bounds().first_index <= self.manifest.get_cursor().log_index.max(1)
+            && (self.manifest.is_vectors_only() || is_redo_possible)
             && store.check_manifest(&self.manifest).is_ok()
     }
 
@@ -93,9 +94,13 @@ impl SwarmRegistry {
         swarms.retain(|swarm| swarm.strong_count() > 0);
         let existing_swarm = swarms.iter().filter_map(Weak::upgrade).find(|swarm| {
             swarm.is_for_store(store)
+                && swarm.manifest.is_vectors_only()
+                    == matches!(request, JoinRequest::Vectors { .. })
                 && match request {
-                    JoinRequest::Snapshot => swarm.is_joinable(store, log),
-                    JoinRequest::Links => false,
+                    JoinRequest::Snapshot | JoinRequest::Vectors { is_shared: true } => {
+                        swarm.is_joinable(store, log)
+                    }
+                    JoinRequest::Links | JoinRequest::Vectors { is_shared: false } => false,
                     JoinRequest::Resume(manifest) => {
                         swarm.is_shared && swarm.manifest.get_cursor() == manifest.get_cursor()
                     }
@@ -122,19 +127,23 @@ fn start_swarm(
     // The lease precedes the manifest, so no entry after the manifest's cursor is purged.
     let lease = log.acquire_lease(store.get_cursor().log_index.max(1));
     let manifest = match request {
-        JoinRequest::Snapshot => store.begin_snapshot(),
+        JoinRequest::Snapshot => store.begin_snapshot().into_first_stage(),
+        JoinRequest::Vectors { .. } => store.begin_snapshot().into_vectors_only(),
         JoinRequest::Links => store.begin_snapshot().into_links_only(),
         JoinRequest::Resume(manifest) => store.reissue_manifest(manifest)?,
     };
     store.check_manifest(&manifest)?;
     Ok(Swarm {
         id: rand::random(),
+        _lease: lease.filter(|_| !manifest.is_vectors_only()),
         manifest,
         store: Arc::downgrade(store),
-        is_shared: !matches!(request, JoinRequest::Links),
+        is_shared: !matches!(
+            request,
+            JoinRequest::Links | JoinRequest::Vectors { is_shared: false }
+        ),
         start_time: Instant::now(),
         last_activity_time: Mutex::new(Instant::now()),
         members: Mutex::default(),
-        _lease: lease,
     })
 }

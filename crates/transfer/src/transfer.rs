@@ -22,7 +22,7 @@ const MAX_PREFERRED_LAG_MS: u64 = 2000;
 
 /// What a transfer needs from its node. Both methods are called often and must not block.
 pub trait TransferHost: Send + Sync {
-    /// Returns the store if it is verified.
+    /// Returns the store if it is verified and has all vectors.
     fn get_donor_store(&self) -> Option<Arc<Store>>;
     fn list_nodes(&self) -> Vec<NodeStatus>;
 }
@@ -83,7 +83,7 @@ impl Transfer {
         }
     }
 
-    /// Obtains a manifest. Tries each serving node once, and fails at once if there is none, or if
+    /// Obtains a first-stage manifest. Tries each serving node once, and fails at once if there is none, or if
     /// the data exceed the memory limit of `store_options`.
     pub async fn begin_fetch(
         self: &Arc<Self>,
@@ -123,14 +123,15 @@ impl Transfer {
         *self.round.lock() = (Arc::downgrade(round), start_time);
     }
 
-    /// Lists serving nodes in order of preference as the origin. Nodes that start together see the
+    /// Lists serving nodes with all vectors, in order of preference as the origin. Nodes that start together see the
     /// same order, so they meet in one swarm. Voters come first because they are never behind
     /// for long and the set rarely changes; among them the primary, the busiest, comes last.
-    pub(crate) fn list_donors(&self) -> Vec<NodeAddress> {
+    pub(crate) fn list_donors(&self, needs_graph: bool) -> Vec<NodeAddress> {
         let mut nodes = self.host.list_nodes();
         nodes.retain(|node| {
             node.state == ServingState::Serving
-                && node.holds_shared_graph
+                && node.has_all_vectors()
+                && (node.holds_shared_graph || !needs_graph)
                 && node.address != self.address
         });
         let get_rank = |node: &NodeStatus| match node.role {
@@ -151,13 +152,17 @@ impl Transfer {
         request: JoinRequest,
         suspect_address: Option<&str>,
     ) -> Result<JoinedSwarm, TransferError> {
+        let needs_graph = !matches!(request, JoinRequest::Vectors { .. });
         let hello = Hello::Join {
             address: self.address.clone(),
             request,
         };
-        let mut addresses = self.list_donors();
+        let mut addresses = self.list_donors(needs_graph);
         addresses.sort_by_key(|address| Some(address.as_str()) == suspect_address);
-        let mut last_error = TransferError::NoDonor;
+        let mut last_error = match needs_graph {
+            true => TransferError::NoDonor,
+            false => TransferError::NoVectorDonor,
+        };
         for address in addresses {
             match self.join_swarm_at(&address, &hello).await {
                 Ok(swarm) => return Ok(swarm),

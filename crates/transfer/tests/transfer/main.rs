@@ -1,6 +1,7 @@
 //! Transfers between nodes in one process, with failing donors and relays.
 
 mod node;
+mod second_stage;
 #[path = "../../../store/tests/snapshot/source.rs"]
 #[allow(dead_code, reason = "the store's tests use the rest")]
 mod source;
@@ -29,7 +30,11 @@ struct Cluster {
 
 impl Cluster {
     async fn start(donor_count: u32) -> Self {
-        let (source, network) = (Source::new(1, 4, KEY_COUNT), Network::default());
+        Self::start_with(Source::new(1, 4, KEY_COUNT), donor_count).await
+    }
+
+    async fn start_with(source: Source, donor_count: u32) -> Self {
+        let network = Network::default();
         let mut donor_stores = vec![source.store.clone()];
         donor_stores.extend(
             (1..donor_count)

@@ -89,6 +89,7 @@ impl Network {
                 role,
                 state: ServingState::Serving,
                 holds_shared_graph: true,
+                local_vector_percent: 100,
                 ..NodeStatus::default()
             });
         }

@@ -1,0 +1,87 @@
+//! Transfers of the vectors to stores that have finished their first stage.
+
+use crate::Cluster;
+use crate::node::{Fault, Node};
+use crate::source::Source;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::task::JoinHandle;
+use vecgraft_store::{LoadedStore, Store};
+
+const KEY_COUNT: u32 = 8000;
+const DIMENSION: u32 = 256;
+const VECTOR_BYTES: u64 = 4 * (KEY_COUNT * DIMENSION) as u64;
+
+async fn start_cluster(donor_count: u32) -> Cluster {
+    Cluster::start_with(
+        Source::with_dimension(1, 4, KEY_COUNT, DIMENSION),
+        donor_count,
+    )
+    .await
+}
+
+async fn load_first_stage(cluster: &Cluster) -> (Node, Arc<Store>) {
+    let replica = cluster.network.start_node(None).await;
+    let fetch = replica.begin_fetch(7).await.unwrap();
+    let LoadedStore { store, .. } = fetch.run().await.unwrap();
+    assert_eq!(store.verify(), Ok(()));
+    assert_eq!(store.get_local_vector_percent(), 0);
+    (replica, Arc::new(store))
+}
+
+fn spawn_second_stage((replica, store): &(Node, Arc<Store>)) -> JoinHandle<()> {
+    let (transfer, store) = (replica.transfer.clone(), store.clone());
+    tokio::spawn(async move { transfer.fetch_vectors(store, drop).await })
+}
+
+async fn wait_for_progress(store: &Store) {
+    while store.get_local_vector_percent() < 50 {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leave_the_slots_for_which_the_donor_is_ahead_to_the_stream() {
+    let mut cluster = start_cluster(1).await;
+    let replica = load_first_stage(&cluster).await;
+    // The source alone reuses slots.
+    cluster.source.delete_keys(0..KEY_COUNT / 4);
+    (0..10).for_each(|_| cluster.write_documents());
+    let stage = spawn_second_stage(&replica);
+    wait_for_progress(&replica.1).await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert!(replica.1.get_local_vector_percent() < 100);
+    cluster.source.update_replica(&replica.1);
+    stage.await.unwrap();
+    cluster.source.assert_equal_state(&replica.1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finish_from_another_donor_when_the_origin_dies_or_stalls() {
+    for fault in [Fault::Death, Fault::Stall] {
+        let mut cluster = start_cluster(2).await;
+        let replica = load_first_stage(&cluster).await;
+        let origin = &cluster.donors[0];
+        origin.plan_fault(fault, origin.get_sent_bytes() + VECTOR_BYTES / 20);
+        spawn_second_stage(&replica).await.unwrap();
+        cluster.source.assert_equal_state(&replica.1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relay_vectors_between_members() {
+    let mut cluster = start_cluster(1).await;
+    let mut replicas = Vec::new();
+    for _ in 0..4 {
+        replicas.push(load_first_stage(&cluster).await);
+    }
+    for stage in Vec::from_iter(replicas.iter().map(spawn_second_stage)) {
+        stage.await.unwrap();
+    }
+    let relayed_bytes: u64 = replicas.iter().map(|(node, _)| node.get_sent_bytes()).sum();
+    assert!(
+        relayed_bytes > VECTOR_BYTES / 20,
+        "relayed_bytes {relayed_bytes}"
+    );
+    (replicas.iter()).for_each(|(_, store)| cluster.source.assert_equal_state(store));
+}
