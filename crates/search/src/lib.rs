@@ -45,6 +45,9 @@ const SPARE_GROWTH_FACTOR: usize = 4;
 /// Per-thread scratch memory.
 #[derive(Default)]
 pub struct SearchContext {
+    /// Whether an unfiltered traversal that turns out to be long fails with `LOADING`. An event loop
+    /// sets it, and repeats such a search on a pool thread.
+    pub rejects_long_search: bool,
     graph_scratch: SearchScratch,
     exact_query: ExactQuery,
     vector_buffer: AlignedBuffer,

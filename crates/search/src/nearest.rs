@@ -6,7 +6,7 @@ use crate::resolve::Proposal;
 use crate::source::ClauseSource;
 use crate::{Hit, Interruption, Search};
 use vecgraft_graph::{Graph, Neighbor, SearchQuery};
-use vecgraft_model::KnnClause;
+use vecgraft_model::{CommandError, KnnClause};
 
 /// Above this many slots per live node, listing the documents is cheaper than reading all labels.
 const MAX_SCANNED_SLOTS_PER_NODE: u32 = 32;
@@ -100,11 +100,13 @@ impl Search<'_> {
         } = query;
         if let Some((graph, traversal)) = query.approximation {
             let (source, context) = (ClauseSource::new(self.store, clause), &mut *self.context);
-            neighbors.extend_from_slice(graph.search(
-                traversal,
-                &source,
-                &mut context.graph_scratch,
-            ));
+            let scratch = &mut context.graph_scratch;
+            neighbors.extend_from_slice(match context.rejects_long_search {
+                true => (graph.try_short_search(traversal, &source, scratch)).ok_or_else(|| {
+                    CommandError::Loading("the search is too long for an event loop".into())
+                })?,
+                false => graph.search(traversal, &source, scratch),
+            });
             source.check_reads()?;
             if neighbors.len() >= result_count {
                 return Ok(());

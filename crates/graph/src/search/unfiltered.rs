@@ -48,17 +48,23 @@ impl Graph {
         scratch: &'s mut SearchScratch,
     ) -> &'s [Neighbor] {
         let view = self.view.load();
-        let mut search = BeamSearch::new(self, &view, query);
-        let mut step = search.traverse_codes(scratch);
-        if step == NextStep::Finish && !self.measure_selected(vectors, scratch)
-            || step == NextStep::TraverseVectors
-        {
-            step = search.traverse_vectors(vectors, scratch);
-        }
-        if step == NextStep::ScanAllNodes {
-            self.scan_nodes(query, search.list_live_nodes(), vectors, scratch);
-        }
+        BeamSearch::new(self, &view, query).find_neighbors(vectors, scratch);
         &scratch.ranking.neighbors
+    }
+
+    /// Returns the result of `search`, or `None` once that needs more than the widest beam of the
+    /// query's slack, which takes about 1 ms by default.
+    pub fn try_short_search<'s>(
+        &self,
+        query: SearchQuery<'_>,
+        vectors: &dyn VectorSource,
+        scratch: &'s mut SearchScratch,
+    ) -> Option<&'s [Neighbor]> {
+        let view = self.view.load();
+        let mut search = BeamSearch::new(self, &view, query);
+        search.is_short = true;
+        search.limits.max_width = search.limits.slack_width;
+        (search.find_neighbors(vectors, scratch)).then_some(&scratch.ranking.neighbors)
     }
 
     /// Does the part of `search` that needs no full vector. The result lists the nodes whose exact
@@ -88,6 +94,8 @@ struct BeamSearch<'a> {
     limits: BeamLimits,
     /// The expansions that cost as much as a scan.
     max_expansion_count: usize,
+    /// Whether the search stops without a result instead of taking a long step.
+    is_short: bool,
 }
 
 impl<'a> BeamSearch<'a> {
@@ -115,7 +123,26 @@ impl<'a> BeamSearch<'a> {
             query,
             limits,
             max_expansion_count,
+            is_short: false,
         }
+    }
+
+    /// Leaves the results in the ranking. Returns `false` if it has stopped because of `is_short`.
+    fn find_neighbors(&mut self, vectors: &dyn VectorSource, scratch: &mut SearchScratch) -> bool {
+        let mut step = self.traverse_codes(scratch);
+        if step == NextStep::Finish && !self.graph.measure_selected(vectors, scratch)
+            || step == NextStep::TraverseVectors
+        {
+            if self.is_short && self.view.codes.is_some() {
+                return false;
+            }
+            step = self.traverse_vectors(vectors, scratch);
+        }
+        if step == NextStep::ScanAllNodes && !self.is_short {
+            (self.graph).scan_nodes(self.query, self.list_live_nodes(), vectors, scratch);
+            return true;
+        }
+        step == NextStep::Finish
     }
 
     /// Doubles the beam until its last nodes are beyond the results by more than their errors.
@@ -163,7 +190,7 @@ impl<'a> BeamSearch<'a> {
             if is_wide_enough && !is_marginal || step == NextStep::ScanAllNodes {
                 return step;
             }
-            if width >= max_width {
+            if width >= max_width || self.is_short && width >= self.limits.slack_width {
                 return NextStep::TraverseVectors;
             }
             limits.width = (2 * width).min(max_width);
