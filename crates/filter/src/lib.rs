@@ -5,6 +5,7 @@
 //! of the rows and their documents, and not of the order of the updates. This crate knows nothing
 //! of keys, shards, locks or vector contents.
 
+mod bulk_load;
 mod column;
 mod document_match;
 mod estimate;

@@ -76,6 +76,42 @@ fn partition_into_buckets(pairs: &mut [u128]) {
     }
 }
 
+/// Collects the values of a [`NumericIndex`].
+#[derive(Default)]
+pub(crate) struct NumericIndexBuilder {
+    keys: Column<u64>,
+    offsets: Vec<u32>,
+}
+
+impl NumericIndexBuilder {
+    /// Offsets must increase.
+    #[inline]
+    pub fn push_value(&mut self, offset: u32, number: f64) {
+        self.keys.set_value(offset, encode_key(number));
+        self.offsets.push(offset);
+    }
+
+    pub fn finish_index(self) -> NumericIndex {
+        let mut index = NumericIndex::new();
+        index.keys = self.keys;
+        let mut entries = Vec::from_iter(
+            self.offsets
+                .into_iter()
+                .map(|offset| index.read_entry(offset)),
+        );
+        let bucket_count = entries.len().div_ceil(BUILT_BUCKET_LENGTH).max(1);
+        partition_into_buckets(&mut entries);
+        let buckets = entries.chunks(BUILT_BUCKET_LENGTH);
+        (index.lower_bounds).extend(buckets.clone().skip(1).flat_map(|pairs| pairs.iter().min()));
+        index.buckets.resize(bucket_count, Vec::new());
+        index.bucket_lengths.resize(bucket_count, 0);
+        for (bucket_index, pairs) in buckets.enumerate() {
+            index.fill_bucket(bucket_index, pairs);
+        }
+        index
+    }
+}
+
 /// Documents are named by their offset in the segment.
 pub(crate) struct NumericIndex {
     keys: Column<u64>,
@@ -95,27 +131,6 @@ impl NumericIndex {
             buckets: vec![Vec::new()],
             bucket_lengths: vec![0],
         }
-    }
-
-    /// `values` are offsets in increasing order, each with its number.
-    pub fn from_values(values: impl Iterator<Item = (u32, f64)>) -> Self {
-        let mut index = Self::new();
-        let mut entries = Vec::new();
-        for (offset, number) in values {
-            let key = encode_key(number);
-            index.keys.set_value(offset, key);
-            entries.push(combine_key(key, offset));
-        }
-        let bucket_count = entries.len().div_ceil(BUILT_BUCKET_LENGTH).max(1);
-        partition_into_buckets(&mut entries);
-        let buckets = entries.chunks(BUILT_BUCKET_LENGTH);
-        (index.lower_bounds).extend(buckets.clone().skip(1).flat_map(|pairs| pairs.iter().min()));
-        index.buckets.resize(bucket_count, Vec::new());
-        index.bucket_lengths.resize(bucket_count, 0);
-        for (bucket_index, pairs) in buckets.enumerate() {
-            index.fill_bucket(bucket_index, pairs);
-        }
-        index
     }
 
     /// Returns a key that is ordered like the document's value, or `None` if it has no value.

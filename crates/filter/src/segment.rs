@@ -10,7 +10,7 @@
 use crate::numeric_index::{NumericIndex, parse_numeric};
 use crate::term_batch::TermBatch;
 use crate::term_index::TermIndex;
-use crate::tokenizer::{split_tags, split_words};
+use crate::tokenizer::{split_tags, visit_words};
 use roaring::RoaringBitmap;
 use std::ops::RangeInclusive;
 use vecgraft_model::{FieldDefinition, FieldKind};
@@ -79,7 +79,7 @@ impl FieldIndex {
         let get_value = |document: Option<&'a Document>| document?.get_value(identifier);
         match self {
             Self::Terms(terms, present) => {
-                let mut batch = TermBatch::default();
+                let mut batch = uses_batches.then(TermBatch::default);
                 for RowUpdate {
                     row,
                     old_document,
@@ -98,16 +98,19 @@ impl FieldIndex {
                     }
                     if let Some(value) = new_value {
                         present.insert(row);
-                        visit_terms(&definition.kind, value, |term| match uses_batches {
-                            true => batch.push_posting(term, row),
-                            false => terms.insert_postings(term, &[row]),
+                        if let Some(batch) = &mut batch {
+                            batch.begin_row(row);
+                        }
+                        visit_terms(&definition.kind, value, |term| match &mut batch {
+                            Some(batch) => batch.push_term(term),
+                            None => terms.insert_postings(term, &[row]),
                         });
                     }
-                    if batch.is_full() {
-                        terms.insert_batch(std::mem::take(&mut batch));
+                    if let Some(batch) = batch.as_mut().filter(|batch| batch.is_full()) {
+                        terms.insert_batch(std::mem::take(batch));
                     }
                 }
-                if uses_batches {
+                if let Some(batch) = batch {
                     terms.insert_batch(batch);
                 }
             }
@@ -161,67 +164,6 @@ impl Segment {
             fields: (definitions.iter().enumerate().map(create_index))
                 .chain([FieldIndex::Numeric(NumericIndex::new())])
                 .collect(),
-        }
-    }
-
-    /// Fills an empty segment. Taking one field at a time, in row order, keeps that field's index in
-    /// the cache and only appends to its bitmaps.
-    pub(crate) fn insert_documents<Document: DocumentFields>(
-        &mut self,
-        definitions: &[FieldDefinition],
-        mut documents: Vec<(u32, Document)>,
-    ) {
-        let mut bits = Vec::<u8>::new();
-        let is_repeated = |&mut (row, _): &mut (u32, Document)| {
-            let offset = (row - self.first_row) as usize;
-            bits.resize(bits.len().max(offset / 8 + 1), 0);
-            let (byte, mask) = (&mut bits[offset / 8], 1 << (offset % 8));
-            std::mem::replace(byte, *byte | mask) & mask != 0
-        };
-        let repeated_documents = Vec::from_iter(documents.extract_if(.., is_repeated));
-        self.members = RoaringBitmap::from_lsb0_bytes(self.first_row, &bits);
-        for (field, definition) in self.fields.iter_mut().zip(definitions) {
-            if matches!(field, FieldIndex::RequiredVector) {
-                continue;
-            }
-            documents.sort_by_key(|(row, _)| *row);
-            let prefetched_documents = documents.iter().enumerate().map(|(index, entry)| {
-                if let Some((_, document)) = documents.get(index + PREFETCH_DISTANCE) {
-                    document.prefetch_fields();
-                }
-                entry
-            });
-            if let FieldIndex::Numeric(numbers) = field {
-                let values = prefetched_documents.filter_map(|(row, document)| {
-                    let value = document.get_value(&definition.identifier)?;
-                    Some((row % SEGMENT_ROW_COUNT, parse_numeric(value)?))
-                });
-                *numbers = NumericIndex::from_values(values);
-                continue;
-            }
-            let updates = prefetched_documents.map(|(row, document)| RowUpdate {
-                row: *row,
-                old_document: None,
-                new_document: Some(document),
-            });
-            field.update_rows(definition, updates, true);
-        }
-        let mut expiries = Vec::new();
-        for (index, (row, document)) in documents.iter().enumerate() {
-            if let Some((_, document)) = documents.get(index + PREFETCH_DISTANCE) {
-                document.prefetch_fields();
-            }
-            expiries.extend(get_expiry(document).map(|time| (row % SEGMENT_ROW_COUNT, time)));
-        }
-        expiries.sort_unstable_by_key(|&(offset, _)| offset);
-        *self.get_expiries_mut() = NumericIndex::from_values(expiries.into_iter());
-        for (row, document) in repeated_documents {
-            let update = RowUpdate {
-                row,
-                old_document: None,
-                new_document: Some(document),
-            };
-            self.update_rows(definitions, &[update]);
         }
     }
 
@@ -326,6 +268,7 @@ pub(crate) fn sort_offsets(offsets: &mut Vec<u32>) {
     }
 }
 
+#[inline]
 pub(crate) fn visit_terms(kind: &FieldKind, value: &[u8], mut visit: impl FnMut(&[u8])) {
     match *kind {
         FieldKind::Tag {
@@ -334,6 +277,6 @@ pub(crate) fn visit_terms(kind: &FieldKind, value: &[u8], mut visit: impl FnMut(
         } => {
             split_tags(value, separator, is_case_sensitive).for_each(|tag| visit(&tag));
         }
-        _ => split_words(value).for_each(|word| visit(&word)),
+        _ => visit_words(value, visit),
     }
 }

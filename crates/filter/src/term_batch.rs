@@ -4,58 +4,243 @@
 //! up to four dependent cache misses for each word.
 
 use crate::term_index::{TermBytes, hash_term};
-use hashbrown::HashTable;
+use hashbrown::{DefaultHashBuilder, HashTable};
+use std::hash::BuildHasher;
+use vecgraft_memory::prefetch_cache_line;
 
-/// A batch is inserted once it has this many postings, which bounds its memory at about 50 MB.
+/// A batch is inserted once it has this many postings, which bounds its memory at about 35 MB.
 const MAX_POSTING_COUNT: usize = 1 << 22;
+/// A term of up to this length is compared as one integer.
+const MAX_SHORT_TERM_BYTES: usize = 12;
+/// A short term's key has its bytes and length in the bits above these, which hold its number.
+const NUMBER_BITS: u32 = 28;
+const NUMBER_MASK: u128 = (1 << NUMBER_BITS) - 1;
+const NO_KEY: u128 = 0;
+/// Short terms are prefetched one at a time, and looked up in groups of this many.
+const LOOKUP_GROUP_SIZE: usize = 128;
 
+/// Terms are numbered from 0.
 #[derive(Default)]
 pub(crate) struct TermBatch {
-    /// Each distinct term with its number, counted in the order of first occurrence.
-    term_numbers: HashTable<(TermBytes, u32)>,
-    /// (term number, row)
-    postings: Vec<(u32, u32)>,
+    /// Randomly seeded.
+    hasher: DefaultHashBuilder,
+    /// Keys with their numbers, by linear probing, because `HashTable` cannot prefetch. Its length is
+    /// 0 or a power of two, and it is at most half full.
+    short_terms: Vec<u128>,
+    /// The key of each term number, or `NO_KEY` for a long term.
+    keys: Vec<u128>,
+    long_terms: HashTable<(TermBytes, u32)>,
+    /// The term number of each posting. It is set once the posting has left `pending_keys`.
+    postings: Vec<u32>,
+    /// (key, hash, index into `postings`)
+    pending_keys: Vec<(u128, usize, usize)>,
+    /// Each row with the index of its first posting.
+    rows: Vec<(u32, u32)>,
+}
+
+/// Returns the offsets of three 4-byte words that cover `length` bytes, for `length` from 4 to 12.
+#[inline]
+fn get_word_offsets(length: usize) -> [usize; 3] {
+    [0, (length - 4) / 2, length - 4]
+}
+
+/// Overlapping words need neither a copy nor a branch for each length.
+#[inline]
+fn encode_short_term(term: &[u8]) -> u128 {
+    let words = match term.len() {
+        length @ 1..4 => [0, length / 2, length - 1].map(|offset| term[offset].into()),
+        length => get_word_offsets(length).map(|offset| {
+            u32::from_le_bytes(
+                *term[offset..]
+                    .first_chunk()
+                    .expect("the word must be in the term"),
+            )
+        }),
+    };
+    let bytes = (words.into_iter()).fold(0, |key, word| key << u32::BITS | u128::from(word));
+    bytes << u32::BITS | (term.len() as u128) << NUMBER_BITS
+}
+
+fn decode_short_term(key: u128, buffer: &mut [u8; MAX_SHORT_TERM_BYTES]) -> &[u8] {
+    let length = (key as u32 >> NUMBER_BITS) as usize;
+    for (index, word) in [3, 2, 1]
+        .map(|index| (key >> (index * u32::BITS)) as u32)
+        .into_iter()
+        .enumerate()
+    {
+        match length {
+            1..4 => buffer[[0, length / 2, length - 1][index]] = word as u8,
+            _ => {
+                buffer[get_word_offsets(length)[index]..][..4].copy_from_slice(&word.to_le_bytes())
+            }
+        }
+    }
+    &buffer[..length]
+}
+
+/// Returns the entry of `key`, or the empty one where it belongs.
+#[inline]
+fn find_entry(table: &mut [u128], key: u128, hash: usize) -> &mut u128 {
+    let index_mask = table.len() - 1;
+    let mut index = hash & index_mask;
+    while table[index] & !NUMBER_MASK != key && table[index] != NO_KEY {
+        index = (index + 1) & index_mask;
+    }
+    &mut table[index]
 }
 
 impl TermBatch {
+    /// Allocates for `row_count` rows like those so far. Growing by doubling would touch twice the
+    /// memory, and fresh pages are a third of the cost of a load.
+    pub fn reserve_rows(&mut self, row_count: usize) {
+        let posting_count = (self.postings.len() * row_count).checked_div(self.rows.len());
+        // An eighth more covers the error of the estimate.
+        let posting_count = posting_count.map_or(0, |count| count.min(MAX_POSTING_COUNT) * 9 / 8);
+        self.postings
+            .reserve_exact(posting_count.saturating_sub(self.postings.len()));
+        self.rows
+            .reserve_exact(row_count.saturating_sub(self.rows.len()));
+    }
+
+    /// The following terms belong to `row`.
     #[inline]
-    pub fn push_posting(&mut self, term: &[u8], row: u32) {
-        let next_number = self.term_numbers.len() as u32;
-        let entry = (self.term_numbers).entry(
+    pub fn begin_row(&mut self, row: u32) {
+        self.rows.push((row, self.postings.len() as u32));
+    }
+
+    #[inline]
+    pub fn push_term(&mut self, term: &[u8]) {
+        if !(1..=MAX_SHORT_TERM_BYTES).contains(&term.len()) {
+            return self.push_long_term(term);
+        }
+        let key = encode_short_term(term);
+        let hash = self.hasher.hash_one(key) as usize;
+        let table_index = hash & self.short_terms.len().wrapping_sub(1);
+        prefetch_cache_line(self.short_terms.as_ptr().wrapping_add(table_index).cast());
+        self.pending_keys.push((key, hash, self.postings.len()));
+        self.postings.push(0);
+        if self.pending_keys.len() == LOOKUP_GROUP_SIZE {
+            self.look_up_pending_keys();
+        }
+    }
+
+    fn push_long_term(&mut self, term: &[u8]) {
+        let entry = (self.long_terms).entry(
             hash_term(term),
             |(stored, _)| **stored == *term,
             |(stored, _)| hash_term(stored),
         );
-        let entry = entry.or_insert_with(|| (TermBytes::from_slice(term), next_number));
-        self.postings.push((entry.get().1, row));
+        let entry = entry.or_insert_with(|| {
+            self.keys.push(NO_KEY);
+            (TermBytes::from_slice(term), self.keys.len() as u32 - 1)
+        });
+        self.postings.push(entry.get().1);
+    }
+
+    #[inline(never)]
+    fn look_up_pending_keys(&mut self) {
+        let min_length = 2 * (self.keys.len() + self.pending_keys.len());
+        if self.short_terms.len() < min_length {
+            self.short_terms = vec![NO_KEY; min_length.next_power_of_two()];
+            for (&key, number) in self.keys.iter().zip(0..).filter(|(key, _)| **key != NO_KEY) {
+                *find_entry(
+                    &mut self.short_terms,
+                    key,
+                    self.hasher.hash_one(key) as usize,
+                ) = key | number;
+            }
+        }
+        for (key, hash, index) in self.pending_keys.drain(..) {
+            let entry = find_entry(&mut self.short_terms, key, hash);
+            if *entry == NO_KEY {
+                // A value of 2^28 distinct terms would exceed the size of a document.
+                *entry = key | self.keys.len() as u128;
+                self.keys.push(key);
+            }
+            self.postings[index] = (*entry & NUMBER_MASK) as u32;
+        }
     }
 
     pub fn is_full(&self) -> bool {
         self.postings.len() >= MAX_POSTING_COUNT
     }
 
-    pub fn get_term_count(&self) -> usize {
-        self.term_numbers.len()
+    pub fn count_terms(&mut self) -> usize {
+        self.look_up_pending_keys();
+        self.keys.len()
     }
 
     /// Calls `visit` with each term and its rows, ascending and distinct.
-    pub fn visit_terms(self, mut visit: impl FnMut(&[u8], &[u32])) {
-        let mut offsets = vec![0_u32; self.term_numbers.len() + 1];
-        (self.postings.iter()).for_each(|&(number, _)| offsets[number as usize] += 1);
+    pub fn visit_terms(mut self, mut visit: impl FnMut(&[u8], &[u32])) {
+        let mut offsets = vec![0_u32; self.count_terms() + 1];
+        (self.postings.iter()).for_each(|&number| offsets[number as usize] += 1);
         (1..offsets.len()).for_each(|number| offsets[number] += offsets[number - 1]);
         let mut rows = vec![0; self.postings.len()];
-        for &(number, row) in self.postings.iter().rev() {
-            offsets[number as usize] -= 1;
-            rows[offsets[number as usize] as usize] = row;
+        for &(row, first_index) in self.rows.iter().rev() {
+            for number in self.postings.drain(first_index as usize..) {
+                offsets[number as usize] -= 1;
+                rows[offsets[number as usize] as usize] = row;
+            }
         }
-        let mut distinct_rows = Vec::new();
-        for (term, number) in self.term_numbers {
-            let [start, end] = [number, number + 1].map(|number| offsets[number as usize] as usize);
-            distinct_rows.clear();
-            distinct_rows.extend_from_slice(&rows[start..end]);
-            distinct_rows.sort_unstable();
-            distinct_rows.dedup();
-            visit(&term, &distinct_rows);
+        // The posting lists can reuse this memory.
+        drop((self.postings, self.short_terms));
+        let is_ascending = self.rows.is_sorted_by_key(|(row, _)| row);
+        let mut visit_term = |term: &[u8], number: usize| {
+            let rows = &mut rows[offsets[number] as usize..offsets[number + 1] as usize];
+            if !is_ascending {
+                rows.sort_unstable();
+            }
+            visit(term, remove_repeats(rows));
+        };
+        let mut buffer = [0; MAX_SHORT_TERM_BYTES];
+        for (number, key) in self
+            .keys
+            .into_iter()
+            .enumerate()
+            .filter(|(_, key)| *key != NO_KEY)
+        {
+            visit_term(decode_short_term(key, &mut buffer), number);
         }
+        for (term, number) in self.long_terms {
+            visit_term(&term, number as usize);
+        }
+    }
+}
+
+/// `rows` must be sorted and not empty. It does not branch, because frequent words repeat at random.
+fn remove_repeats(rows: &mut [u32]) -> &[u32] {
+    let (mut length, mut last_row) = (1, rows[0]);
+    for index in 1..rows.len() {
+        let row = rows[index];
+        rows[length] = row;
+        length += usize::from(row != last_row);
+        last_row = row;
+    }
+    &rows[..length]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::{BTreeMap, BTreeSet};
+
+    #[test]
+    fn group_terms_of_every_length_that_differ_in_one_byte() {
+        let (mut batch, mut expected) = (TermBatch::default(), BTreeMap::<_, BTreeSet<_>>::new());
+        for row in [7, 3, 7, 9] {
+            batch.begin_row(row);
+            for length in 1..=2 * MAX_SHORT_TERM_BYTES {
+                for (offset, byte) in
+                    (0..length).flat_map(|offset| [0, 0xff, row as u8].map(|byte| (offset, byte)))
+                {
+                    let mut term = vec![0; length];
+                    term[offset] = byte;
+                    batch.push_term(&term);
+                    expected.entry(term).or_default().insert(row);
+                }
+            }
+        }
+        batch.visit_terms(|term, rows| assert!(rows.iter().eq(&expected.remove(term).unwrap())));
+        assert!(expected.is_empty());
     }
 }

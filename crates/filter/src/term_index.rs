@@ -79,9 +79,9 @@ impl TermIndex {
         self.fingerprints.get_address(offset)
     }
 
-    pub fn insert_batch(&mut self, batch: TermBatch) {
+    pub fn insert_batch(&mut self, mut batch: TermBatch) {
         if self.entries.is_empty() {
-            (self.entries).reserve(batch.get_term_count(), |entry| hash_term(&entry.term));
+            (self.entries).reserve(batch.count_terms(), |entry| hash_term(&entry.term));
         }
         batch.visit_terms(|term, rows| self.insert_postings(term, rows));
     }

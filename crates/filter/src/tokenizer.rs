@@ -1,6 +1,7 @@
 //! Splits field values into the terms that are indexed. Queries use the same functions, so a
 //! document and a query always agree on what a term is.
 
+use smallvec::SmallVec;
 use std::borrow::Cow;
 use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategory, GeneralCategoryGroup, UnicodeGeneralCategory};
@@ -13,6 +14,10 @@ const PLAIN: u8 = 1;
 const UPPER_CASE: u8 = 2;
 /// A non-ASCII byte or an escape.
 const COMPLEX: u8 = 4;
+
+const BLOCK_BYTES: usize = u64::BITS as usize;
+/// A longer TEXT value is copied to the heap.
+const INLINE_TEXT_BYTES: usize = 256;
 
 const BYTE_CLASSES: [u8; 256] = {
     let mut classes = [SEPARATOR; 256];
@@ -68,6 +73,54 @@ pub(crate) fn split_words(value: &[u8]) -> impl Iterator<Item = Cow<'_, [u8]>> {
                 (run, _) => pending_words = segment_run(run).into_iter(),
             }
         }
+    })
+}
+
+/// Calls `visit` with each item of [`split_words`]. For ASCII text without escapes it finds the word
+/// boundaries of 64 bytes at once, which spares a mispredicted branch for each word.
+#[inline]
+pub(crate) fn visit_words(value: &[u8], mut visit: impl FnMut(&[u8])) {
+    let is_complex = |byte: u8| !byte.is_ascii() | (byte == b'\\');
+    if (value.iter()).fold(false, |has_complex, &byte| has_complex | is_complex(byte)) {
+        return split_words(value).for_each(|word| visit(&word));
+    }
+    let mut text = SmallVec::<[u8; INLINE_TEXT_BYTES]>::from_slice(value);
+    text.make_ascii_lowercase();
+    // At least one separator follows the last word.
+    text.resize((value.len() + 1).next_multiple_of(BLOCK_BYTES), 0);
+    let mut word_start = None;
+    for (block, block_offset) in text.as_chunks().0.iter().zip((0..).step_by(BLOCK_BYTES)) {
+        let word_bits = find_word_bytes(block);
+        let previous_bits = word_bits << 1 | u64::from(word_start.is_some());
+        let (mut starts, mut ends) = (word_bits & !previous_bits, !word_bits & previous_bits);
+        let take_offset = |bits: &mut u64| {
+            let offset = block_offset + bits.trailing_zeros() as usize;
+            *bits &= *bits - 1;
+            offset
+        };
+        while ends != 0 {
+            let start = word_start
+                .take()
+                .unwrap_or_else(|| take_offset(&mut starts));
+            visit(&text[start..take_offset(&mut ends)]);
+        }
+        if starts != 0 {
+            word_start = Some(take_offset(&mut starts));
+        }
+    }
+}
+
+/// Returns one bit for each byte of the lower-case `block`, set if the byte is part of a word.
+#[inline]
+fn find_word_bytes(block: &[u8; BLOCK_BYTES]) -> u64 {
+    /// Moves the lowest bit of each byte of a word into its highest byte.
+    const GATHER_FACTOR: u64 = 0x0102_0408_1020_4080;
+    let mut flags = [0; BLOCK_BYTES];
+    for (flag, byte) in flags.iter_mut().zip(block) {
+        *flag = u8::from(byte.is_ascii_lowercase() | byte.is_ascii_digit() | (*byte == b'_'));
+    }
+    (flags.as_chunks().0.iter().rev()).fold(0, |bits, &bytes| {
+        bits << u8::BITS | u64::from_le_bytes(bytes).wrapping_mul(GATHER_FACTOR) >> 56
     })
 }
 
@@ -221,6 +274,22 @@ mod tests {
         ];
         for (value, expected_words) in cases {
             assert_eq!(join_terms(split_words(value.as_bytes())), expected_words);
+        }
+    }
+
+    #[test]
+    fn visit_the_same_words_for_every_byte_at_every_offset() {
+        for (byte, offset) in
+            (0..=u8::MAX).flat_map(|byte| (0..200).map(move |offset| (byte, offset)))
+        {
+            for pattern in [&b"Ab_9 ,c"[..], b"x"] {
+                let mut value = Vec::from_iter(pattern.iter().copied().cycle().take(offset));
+                value.push(byte);
+                value.extend(&pattern[..offset % 2]);
+                let mut words = Vec::new();
+                visit_words(&value, |word| words.push(word.to_vec()));
+                assert!(split_words(&value).eq(words), "{value:?}");
+            }
         }
     }
 

@@ -14,7 +14,9 @@ use vecgraft_state::keyspace::{Keyspace, NodeFilters, RowLists, SegmentId, Shard
 pub(crate) struct IndexBuilder {
     pub catalog: Arc<Catalog>,
     pub stripes: Vec<RwLock<Stripe>>,
-    /// The nodes of each stripe's documents, located by slot index. Set once the stripe is indexed.
+    /// The nodes of each stripe's appended documents, located by slot index.
+    pub appended_rows: Vec<Mutex<RowLists<u32>>>,
+    /// Takes each of `appended_rows` once its stripe is indexed.
     node_rows: Vec<OnceLock<RowLists<u32>>>,
     next_stripe_index: AtomicUsize,
     /// The segments that no thread has begun to build.
@@ -29,6 +31,7 @@ impl IndexBuilder {
         let keyspace = Keyspace::new(layout, &catalog);
         Self {
             catalog,
+            appended_rows: keyspace.stripes.iter().map(|_| Mutex::default()).collect(),
             node_rows: keyspace.stripes.iter().map(|_| OnceLock::new()).collect(),
             stripes: keyspace.stripes.into_iter().map(RwLock::new).collect(),
             next_stripe_index: AtomicUsize::new(0),
@@ -70,14 +73,7 @@ impl IndexBuilder {
             // A relay can read the stripe during the long steps.
             let slot_filters = stripe.read().build_slot_filters(&self.catalog);
             stripe.write().set_slot_filters(slot_filters);
-            let (stripe, mut rows) = (stripe.read(), RowLists::default());
-            let documents = stripe.get_documents();
-            for slot_index in 0..documents.get_slot_count() {
-                if let Some(document) = documents.get_document(slot_index) {
-                    rows.push_document(document, slot_index);
-                }
-            }
-            rows
+            std::mem::take(&mut self.appended_rows[stripe_index].lock())
         })
     }
 

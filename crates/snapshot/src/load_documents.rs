@@ -122,9 +122,11 @@ impl DocumentLoader {
         batch: &[ParsedDocument],
     ) {
         let mut stripe = self.shared.stripes[stripe_index as usize].write();
+        let mut rows = self.shared.appended_rows[stripe_index as usize].lock();
         for parsed in batch {
             let slot_index =
                 stripe.append_document(&self.shared.catalog, parsed.stripe_hash, parsed.document);
+            rows.push_document(parsed.document, slot_index);
             let origin_address = OriginSlotAddress(SlotAddress {
                 stripe_index: origin_stripe_index,
                 slot_index: parsed.origin_slot_index,

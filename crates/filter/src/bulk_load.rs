@@ -1,0 +1,185 @@
+//! Fills an empty segment in one pass over its documents, which lie scattered in memory.
+
+use crate::numeric_index::{NumericIndexBuilder, parse_numeric};
+use crate::segment::*;
+use crate::term_batch::TermBatch;
+use crate::term_index::TermIndex;
+use roaring::RoaringBitmap;
+use vecgraft_model::FieldDefinition;
+
+/// The first this many documents predict the size of a field's batch.
+const SAMPLE_DOCUMENT_COUNT: usize = 1024;
+/// Documents are prefetched this many ahead, which covers the latency of memory even if they have no
+/// indexed field.
+const PREFETCH_DISTANCE: usize = 24;
+
+/// One bit for each offset of a segment, up to the highest one that is set.
+#[derive(Default)]
+struct OffsetSet(Vec<u64>);
+
+impl OffsetSet {
+    /// Returns false if `offset` was present.
+    #[inline]
+    fn insert_offset(&mut self, offset: u32) -> bool {
+        let (word_index, mask) = (offset as usize / 64, 1 << (offset % 64));
+        if word_index >= self.0.len() {
+            self.0.resize(word_index + 1, 0);
+        }
+        let word = &mut self.0[word_index];
+        std::mem::replace(word, *word | mask) & mask == 0
+    }
+
+    fn count_offsets(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    /// Returns the indexes of `offsets`, which are the members of this set, by ascending offset.
+    fn order_offsets(&self, offsets: impl ExactSizeIterator<Item = u32>) -> Vec<u32> {
+        let add_count = |count: &mut u32, word: &u64| {
+            Some(std::mem::replace(count, *count + word.count_ones()))
+        };
+        let first_ranks = Vec::from_iter(self.0.iter().scan(0, add_count));
+        let mut indexes = vec![0; offsets.len()];
+        for (offset, index) in offsets.zip(0..) {
+            let word_index = offset as usize / 64;
+            let lower_bits = self.0[word_index] & !(u64::MAX << (offset % 64));
+            indexes[(first_ranks[word_index] + lower_bits.count_ones()) as usize] = index;
+        }
+        indexes
+    }
+
+    fn to_bitmap(&self, first_row: u32) -> RoaringBitmap {
+        let bytes = Vec::from_iter(self.0.iter().flat_map(|word| word.to_le_bytes()));
+        RoaringBitmap::from_lsb0_bytes(first_row, &bytes)
+    }
+}
+
+enum FieldBuilder {
+    Terms(TermIndex, TermBatch, OffsetSet),
+    Numeric(NumericIndexBuilder),
+    Vector(OffsetSet),
+    RequiredVector,
+}
+
+impl FieldBuilder {
+    fn new(field: &FieldIndex) -> Self {
+        match field {
+            FieldIndex::Terms(..) => {
+                Self::Terms(Default::default(), Default::default(), Default::default())
+            }
+            FieldIndex::Numeric(_) => Self::Numeric(Default::default()),
+            FieldIndex::Vector(_) => Self::Vector(Default::default()),
+            FieldIndex::RequiredVector => Self::RequiredVector,
+        }
+    }
+
+    /// Call it after `SAMPLE_DOCUMENT_COUNT` of `document_count` documents.
+    fn reserve_rows(&mut self, document_count: usize) {
+        if let Self::Terms(_, batch, present) = self {
+            batch.reserve_rows(present.count_offsets() * document_count / SAMPLE_DOCUMENT_COUNT);
+        }
+    }
+
+    /// Rows must ascend.
+    #[inline]
+    fn push_document(
+        &mut self,
+        definition: &FieldDefinition,
+        row: u32,
+        document: &impl DocumentFields,
+    ) {
+        let (identifier, offset) = (&definition.identifier, row % SEGMENT_ROW_COUNT);
+        match self {
+            Self::Terms(terms, batch, present) => {
+                if let Some(value) = document.get_value(identifier) {
+                    present.insert_offset(offset);
+                    batch.begin_row(row);
+                    visit_terms(&definition.kind, value, |term| batch.push_term(term));
+                    if batch.is_full() {
+                        terms.insert_batch(std::mem::take(batch));
+                    }
+                }
+            }
+            Self::Numeric(numbers) => {
+                if let Some(number) = document.get_value(identifier).and_then(parse_numeric) {
+                    numbers.push_value(offset, number);
+                }
+            }
+            Self::Vector(present) if document.has_vector(identifier) => {
+                _ = present.insert_offset(offset)
+            }
+            Self::Vector(_) | Self::RequiredVector => {}
+        }
+    }
+
+    fn finish_index(self, first_row: u32) -> FieldIndex {
+        match self {
+            Self::Terms(mut terms, batch, present) => {
+                terms.insert_batch(batch);
+                FieldIndex::Terms(terms, present.to_bitmap(first_row))
+            }
+            Self::Numeric(numbers) => FieldIndex::Numeric(numbers.finish_index()),
+            Self::Vector(present) => FieldIndex::Vector(present.to_bitmap(first_row)),
+            Self::RequiredVector => FieldIndex::RequiredVector,
+        }
+    }
+}
+
+impl Segment {
+    pub(crate) fn insert_documents<Document: DocumentFields>(
+        &mut self,
+        definitions: &[FieldDefinition],
+        mut documents: Vec<(u32, Document)>,
+    ) {
+        let mut members = OffsetSet::default();
+        let is_repeated =
+            |(row, _): &mut (u32, Document)| !members.insert_offset(*row % SEGMENT_ROW_COUNT);
+        let repeated_documents = Vec::from_iter(documents.extract_if(.., is_repeated));
+        self.members = members.to_bitmap(self.first_row);
+        let order = members.order_offsets(documents.iter().map(|(row, _)| row % SEGMENT_ROW_COUNT));
+        let mut builders = Vec::from_iter(
+            self.fields[..definitions.len()]
+                .iter()
+                .map(FieldBuilder::new),
+        );
+        let mut expiries = NumericIndexBuilder::default();
+        for (rank, &index) in order.iter().enumerate() {
+            let find_later = |distance| {
+                order
+                    .get(rank + distance)
+                    .map(|&index| &documents[index as usize])
+            };
+            if let Some(entry) = find_later(2 * PREFETCH_DISTANCE) {
+                vecgraft_memory::prefetch_cache_line(std::ptr::from_ref(entry).cast());
+            }
+            if let Some((_, document)) = find_later(PREFETCH_DISTANCE) {
+                document.prefetch_fields();
+            }
+            if rank == SAMPLE_DOCUMENT_COUNT {
+                (builders.iter_mut()).for_each(|builder| builder.reserve_rows(order.len()));
+            }
+            let (row, document) = &documents[index as usize];
+            for (builder, definition) in builders.iter_mut().zip(definitions) {
+                builder.push_document(definition, *row, document);
+            }
+            if let Some(time) = get_expiry(document) {
+                expiries.push_value(row % SEGMENT_ROW_COUNT, time);
+            }
+        }
+        drop((documents, order));
+        builders.push(FieldBuilder::Numeric(expiries));
+        self.fields = Vec::from_iter(
+            builders
+                .into_iter()
+                .map(|builder| builder.finish_index(self.first_row)),
+        );
+        for (row, document) in repeated_documents {
+            let update = RowUpdate {
+                row,
+                old_document: None,
+                new_document: Some(document),
+            };
+            self.update_rows(definitions, &[update]);
+        }
+    }
+}
