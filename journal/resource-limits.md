@@ -56,3 +56,19 @@ The replica drops its store and asks for a sync, which is refused with the same 
 its limit and syncs at up to 1/9 over, so a node with the primary's limit does neither too early, and the two do not alternate.
 
 A replica whose disk is too small for the data still waits for an operator.
+
+### A quorum must keep its stores
+
+Followers first used the same rule. An independent fault run then lost the quorum with equal limits, and with it the deletes that would have
+ended the outage: both followers stopped at one position. It took a primary in disk mode with followers in memory mode (32 MiB limit, after
+23,000 vectors), or one transaction larger than the margin. By the code, a replacement quantizer's second code table could do it too.
+
+| Option | Why not, or why |
+|---|---|
+| A larger margin | A transaction has up to 256 MiB, and modes differ by any factor. Not built. |
+| A follower never stops, and the primary refuses writes | One small voter would make a large cluster read-only. Not built. |
+| Stop if the other voters report that they have room | The reports are up to 250 ms old, so each would need the log index at which it was measured. Not built. |
+| **Stop only if a quorum of serving voters has more memory** | Limit and storage mode do not change while a node runs, so two voters cannot each rely on the other. |
+
+A follower that must stay reports it, and the primary refuses to add data. That replaced the exception for voters that start over their limit.
+Read replicas with the primary's limit stopped all at once for the same causes, and now stay too.

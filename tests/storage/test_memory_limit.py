@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+import redis
 from vector_load import create_index, delete_keys, write_vectors
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
@@ -117,6 +118,70 @@ def test_keep_followers_with_the_limit_of_a_full_primary(cluster: Cluster) -> No
     for voter in voters:
         voter.start(max_memory="1mb")
     delete_keys(cluster.wait_for_primary(), keys)
+    wait_for_convergence(voters)
+
+
+def test_keep_equal_voters_after_one_write_far_beyond_their_limit(cluster: Cluster) -> None:
+    voters = cluster.start_voters(max_memory="8mb")
+    replica = cluster.start_replica(*voters, max_memory="8mb").wait_until_serving()
+    nodes = [*voters, replica]
+    voters[0].execute("HSET", "large", "field", bytes(2 * MIB))
+    wait_for_convergence(nodes)
+    value = bytes(range(256)) * (48 * MIB // 256)
+    voters[0].execute("HSET", "large", "field", value)
+    for restarts in (False, True):
+        if restarts:
+            for voter in voters:
+                voter.kill()
+            for voter in voters:
+                voter.start()
+        primary = cluster.wait_for_primary()
+        wait_for_convergence(nodes)
+        wait_until(
+            lambda: sum("--max-memory" in node.get_info().get("detail", "") for node in nodes) == 3,
+            "followers and a replica that report their memory use",
+        )
+        assert all(node.execute("HGET", "large", "field") == value for node in nodes)
+    assert primary.execute("DEL", "large") == 1
+    wait_for_accepted_write(primary)
+    assert not any("no longer serving" in voter.read_log() for voter in voters)
+
+
+def wait_for_accepted_write(primary: Node) -> None:
+    wait_until(lambda: write_vectors(primary, "accepted", 1), "an accepted write")
+
+
+def start_voters_under_primary(cluster: Cluster, *voter_flags: dict[str, object]) -> list[Node]:
+    """Makes the first voter the primary."""
+    voters = [cluster.create_node(**flags) for flags in voter_flags]
+    primary = cluster.start_group(voters)[0]
+    if primary is not voters[0]:
+        primary.execute("FAILOVER", "TO", "127.0.0.1", voters[0].port)
+    create_index(cluster.wait_for_primary(voters[:1]), "items")
+    return voters
+
+
+def test_refuse_writes_that_only_the_primary_in_disk_mode_could_hold(cluster: Cluster) -> None:
+    modes = ["disk", "memory", "memory"]
+    voters = start_voters_under_primary(
+        cluster, *({"max_memory": "32mb", "vector_storage": mode} for mode in modes)
+    )
+    keys = fill_node(voters[0], "items")
+    with pytest.raises(redis.OutOfMemoryError, match="voter"):
+        voters[0].execute("HSET", "new", "field", "value")
+    wait_for_convergence(voters)
+    assert [voter.execute("DBSIZE") for voter in voters] == [len(keys)] * 3
+    delete_keys(voters[0], keys)
+    wait_for_accepted_write(voters[0])
+    assert not any("no longer serving" in voter.read_log() for voter in voters)
+
+
+def test_stop_a_follower_over_its_limit_if_the_others_are_a_quorum(cluster: Cluster) -> None:
+    voters = start_voters_under_primary(cluster, {}, {}, {"max_memory": "16mb"})
+    keys = write_vectors(voters[0], "items", 30_000)
+    assert len(keys) == 30_000
+    wait_until(lambda: voters[2].get_info()["state"] == "syncing", "a stopped follower")
+    delete_keys(voters[0], keys[100:])
     wait_for_convergence(voters)
 
 

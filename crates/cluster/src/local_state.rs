@@ -45,6 +45,10 @@ pub(crate) struct LocalState {
     pub diagnostics: Mutex<Diagnostics>,
     /// Set while the whole process is close to the machine's memory limit.
     pub memory_shortage: Mutex<Option<String>>,
+    /// Set while this node follows and keeps data beyond its memory limit.
+    pub memory_excess: Mutex<Option<String>>,
+    /// Set on the primary while a follower does.
+    pub follower_memory_excess: Mutex<Option<String>>,
 }
 
 impl Context {
@@ -83,6 +87,8 @@ impl LocalState {
             cursor: watch::Sender::default(),
             diagnostics: Mutex::default(),
             memory_shortage: Mutex::default(),
+            memory_excess: Mutex::default(),
+            follower_memory_excess: Mutex::default(),
         }
     }
 

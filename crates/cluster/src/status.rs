@@ -81,9 +81,12 @@ impl Context {
             Role::Observer => NodeRole::ReadReplica,
             _ => NodeRole::Voter,
         };
+        let memory_excess =
+            (self.local.memory_excess.lock().clone()).filter(|_| lifecycle.store.is_some());
         let problems = [
             self.log.get_failure().map(|failure| failure.to_string()),
             lifecycle.damage.clone(),
+            memory_excess.clone(),
             diagnostics.disk_problem,
             diagnostics.stream_problem,
             (lifecycle.needs_vectors() && state != ServingState::Serving)
@@ -126,6 +129,8 @@ impl Context {
                 _ => lifecycle.progress.local_vector_percent,
             },
             stores_vectors_on_disk: self.vector_storage.is_disk(),
+            memory_limit_bytes: self.config.memory_limit_bytes,
+            exceeds_memory_limit: memory_excess.is_some(),
             is_durable: self.list_voters().len() >= 2,
             upstream_address: match consensus.role {
                 Role::Follower => primary_address.clone(),

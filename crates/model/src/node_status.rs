@@ -106,6 +106,9 @@ pub struct NodeStatus {
     /// The share of the full-precision vectors that the node holds, rounded down. 0 while syncing.
     pub local_vector_percent: u8,
     pub stores_vectors_on_disk: bool,
+    pub memory_limit_bytes: u64,
+    /// The node keeps data beyond its memory limit. If it is a voter, the primary adds no more.
+    pub exceeds_memory_limit: bool,
     /// True if the cluster has two or more voters.
     pub is_durable: bool,
     pub primary_address: Option<NodeAddress>,

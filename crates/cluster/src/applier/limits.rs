@@ -2,11 +2,16 @@
 //!
 //! Such a node cannot refuse a write. It waits while its disk is full, and drops its store from
 //! memory when the stream exceeds its memory limit. Neither changes a file.
+//!
+//! Invariant: a quorum of voters keeps its stores, because only a quorum can delete. A follower
+//! that may not drop its store reports that, and the primary then refuses writes that add data.
 
 use super::{Applier, IDLE_INTERVAL, Outcome, report_data_damage};
 use crate::local_state::Event;
+use std::time::{Duration, Instant};
 use vecgraft_consensus::Role;
 use vecgraft_log::LogEntry;
+use vecgraft_model::{NodeAddress, NodeRole, NodeStatus, ServingState};
 use vecgraft_store::Store;
 
 /// A primary can exceed its limit by its free slots and one batch, and nodes with other shard
@@ -18,52 +23,107 @@ const MIN_MARGIN_BYTES: u64 = 32 << 20;
 /// size, so the next one is made when the records since then could have reached the limit.
 const MAX_GROWTH_FACTOR: u64 = 64;
 const MIN_UNMEASURED_BYTES: u64 = 1 << 20;
+/// How often the primary reads its followers' reports, and a node over its limit measures again.
+const EXCESS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct MemoryWatch {
-    /// What the store used when this voter began to serve as a follower.
-    initial_bytes: Option<u64>,
     /// Record bytes until the next measurement.
     remaining_bytes: u64,
+    next_check_time: Option<Instant>,
+}
+
+/// Returns true if a quorum of voters serves with more memory than `own_status`. The order is total
+/// and needs no agreement, so the largest quorum keeps its stores even if all are over their limits.
+fn has_larger_quorum(
+    own_status: &NodeStatus,
+    nodes: &[NodeStatus],
+    voters: &[NodeAddress],
+) -> bool {
+    let get_capacity = |node: &NodeStatus| (node.memory_limit_bytes, node.stores_vectors_on_disk);
+    let larger_voters = nodes.iter().filter(|node| {
+        voters.contains(&node.address)
+            && node.is_voting()
+            && node.state == ServingState::Serving
+            && get_capacity(node) > get_capacity(own_status)
+    });
+    larger_voters.count() > voters.len() / 2
+}
+
+/// Returns true if the limit of `primary` keeps the data within what `own_status` was sized for.
+fn is_bounded_by_primary(own_status: &NodeStatus, primary: &NodeStatus) -> bool {
+    primary.memory_limit_bytes <= own_status.memory_limit_bytes
+        && (own_status.stores_vectors_on_disk || !primary.stores_vectors_on_disk)
 }
 
 impl Applier {
     /// Fails if the store, which has just grown by `entries`, must be dropped.
-    ///
-    /// A voter stops only if it grows while it runs. If all voters restart with a limit below their
-    /// data, they must still elect a primary that accepts deletes.
     pub(super) fn check_memory(&mut self, store: &Store, entries: &[LogEntry]) -> Outcome<()> {
         let record_bytes: usize = entries.iter().map(|entry| entry.record.len()).sum();
-        let (context, watch) = (&self.context, &mut self.memory_watch);
+        let (watch, now) = (&mut self.memory_watch, Instant::now());
         watch.remaining_bytes = watch.remaining_bytes.saturating_sub(record_bytes as u64);
+        if watch.next_check_time.is_some_and(|time| now < time) {
+            return Ok(());
+        }
+        if self.context.is_leader() {
+            watch.next_check_time = Some(now + EXCESS_CHECK_INTERVAL);
+            self.check_follower_memory();
+            return Ok(());
+        }
         if watch.remaining_bytes > 0 {
             return Ok(());
         }
-        let limit_bytes = context.config.memory_limit_bytes;
+        let limit_bytes = self.context.config.memory_limit_bytes;
+        let max_bytes = limit_bytes.saturating_add(limit_bytes / MARGIN_DIVISOR + MIN_MARGIN_BYTES);
         let used_bytes = store.get_memory_bytes();
-        let base_bytes = match context.get_role() {
-            Role::Observer if !context.config.seed_addresses.is_empty() => limit_bytes,
-            Role::Follower if context.local.get_serving_store().is_some() => {
-                limit_bytes.max(*watch.initial_bytes.get_or_insert(used_bytes))
-            }
-            _ => {
-                watch.initial_bytes = None;
-                limit_bytes.max(used_bytes)
-            }
-        };
-        let max_bytes = base_bytes.saturating_add(limit_bytes / MARGIN_DIVISOR + MIN_MARGIN_BYTES);
-        if used_bytes > max_bytes {
-            let reason = format!(
-                "the node stopped at position {}: the data use {used_bytes} bytes of memory, but \
-                 --max-memory is {limit_bytes} bytes",
-                store.get_cursor().position
-            );
-            tracing::error!(%reason, "no longer serving; a sync follows once the data fit");
-            return Err(Event::MemoryExceeded(reason));
+        if used_bytes <= max_bytes {
+            watch.remaining_bytes =
+                ((max_bytes - used_bytes) / MAX_GROWTH_FACTOR).max(MIN_UNMEASURED_BYTES);
+            *self.context.local.memory_excess.lock() = None;
+            return Ok(());
         }
-        watch.remaining_bytes =
-            ((max_bytes - used_bytes) / MAX_GROWTH_FACTOR).max(MIN_UNMEASURED_BYTES);
-        Ok(())
+        watch.next_check_time = Some(now + EXCESS_CHECK_INTERVAL);
+        self.handle_memory_excess(store, used_bytes)
+    }
+
+    fn handle_memory_excess(&self, store: &Store, used_bytes: u64) -> Outcome<()> {
+        let context = &self.context;
+        let (own_status, nodes) = (context.get_status(), context.list_nodes());
+        let must_drop_store = match context.get_role() {
+            Role::Observer if !context.config.seed_addresses.is_empty() => {
+                match nodes.iter().find(|node| node.role == NodeRole::Primary) {
+                    Some(primary) => !is_bounded_by_primary(&own_status, primary),
+                    // Without a primary, only a redo adds data.
+                    None => context.local.get_lifecycle().is_redoing(),
+                }
+            }
+            Role::Follower if own_status.state == ServingState::Serving => {
+                has_larger_quorum(&own_status, &nodes, &context.list_voters())
+            }
+            _ => false,
+        };
+        let sizes = format!(
+            "the data use {used_bytes} bytes of memory, but --max-memory is {} bytes",
+            own_status.memory_limit_bytes
+        );
+        if !must_drop_store {
+            *context.local.memory_excess.lock() = Some(sizes);
+            return Ok(());
+        }
+        let position = store.get_cursor().position;
+        let reason = format!("the node stopped at position {position}: {sizes}");
+        tracing::error!(%reason, "no longer serving; a sync follows once the data fit");
+        Err(Event::MemoryExceeded(reason))
+    }
+
+    fn check_follower_memory(&self) {
+        let local = &self.context.local;
+        *local.memory_excess.lock() = None;
+        let mut nodes = self.context.list_nodes().into_iter();
+        let follower =
+            nodes.find(|node| node.is_voter() && node.is_reachable() && node.exceeds_memory_limit);
+        *local.follower_memory_excess.lock() =
+            follower.map(|node| format!("the voter {} is over its --max-memory", node.address));
     }
 
     /// Returns once the store's write buffers have room for another record. Fails if the store is

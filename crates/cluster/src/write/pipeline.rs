@@ -145,7 +145,8 @@ impl<'a> Pipeline<'a> {
             is_disk_low: !context.log.has_space(),
             quorum_error: quorum.err().map(|error| self.describe_error(error)),
             shortage: (failure.map(|failure| failure.error.to_string()))
-                .or_else(|| context.local.memory_shortage.lock().clone()),
+                .or_else(|| context.local.memory_shortage.lock().clone())
+                .or_else(|| context.local.follower_memory_excess.lock().clone()),
         };
         resources.decide_admission(&context.directory)
     }
