@@ -143,7 +143,8 @@ fn search_at_pin(
             Err(Interruption::Read(error)) => return Err(error),
             Err(Interruption::Restart) => {}
         }
-        drop(undo.lock_state(store)?);
+        // A dropped index has no graph, so every further attempt would restart too.
+        plan::locate_index(&*undo.lock_state(store)?, index.id)?;
         attempt.spare_factor = attempt
             .spare_factor
             .saturating_mul(SPARE_GROWTH_FACTOR)

@@ -192,7 +192,7 @@ impl SearchPlan {
 }
 
 /// Returns the number of the index in the current catalog, which may be newer than the pinned one.
-fn locate_index(state: &State, index_id: IndexId) -> Result<usize, ReadError> {
+pub(crate) fn locate_index(state: &State, index_id: IndexId) -> Result<usize, ReadError> {
     let indexes = &state.catalog.indexes;
     let index_number = indexes.binary_search_by_key(&index_id, |index| index.id);
     let index_number = index_number.map_err(|_| ReadError::PinLost)?;

@@ -84,6 +84,22 @@ fn find_isolated_matches_beside_a_distant_cluster_or_stop_within_the_budget() {
     }
 }
 
+#[test]
+fn search_a_lone_distant_cluster_without_a_scan() {
+    const NEAR_NODE_COUNT: usize = 10_000;
+    let clusters = Clusters::new(&[(0.0, NEAR_NODE_COUNT), (1.0, 5000)]);
+    let outcomes = clusters.search_matches(&clusters.nodes[1], 1 << 20);
+    let recalls = outcomes.iter().map(|(recall, _)| recall.expect("a scan"));
+    let recall = recalls.sum::<f64>() / QUERY_COUNT as f64;
+    assert!(recall >= 0.95, "recall is {recall}");
+    // A traversal passes every nearer node, where an isolated match may lie, but measures each about once.
+    let distance_count = outcomes.iter().map(|outcome| outcome.1).sum::<usize>() / QUERY_COUNT;
+    assert!(
+        distance_count < (NEAR_NODE_COUNT + 5000) * 11 / 10,
+        "distance_count is {distance_count}"
+    );
+}
+
 /// The isolated matches are nearer than the matching cluster, but have links only from the cluster
 /// that lies behind them.
 #[test]

@@ -6,8 +6,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Barrier, mpsc};
 use std::time::Duration;
 use vecgraft_model::*;
 use vecgraft_store::{ExecuteReads, SearchContext, Store};
@@ -341,16 +341,15 @@ fn return_no_vector_from_a_slot_that_was_reused_during_the_disk_read() {
     });
 }
 
-/// A traversal yields the lock after each term, and the terms of a dropped index match nothing.
+/// A traversal yields the lock after each term, and the terms of a dropped index match nothing. The
+/// short unfiltered searches meet the drop between their plan and their traversal.
 #[test]
-fn answer_completely_or_fail_if_the_index_is_dropped_during_a_filtered_traversal() {
-    const SEARCHER_COUNT: usize = 8;
+fn answer_completely_or_fail_if_the_index_is_dropped_during_a_traversal() {
     let select_tag = |tag: u32| Filter::Tag {
         attribute: "t".into(),
         tags: vec![tag.to_string().into()],
     };
-    let filter = Filter::Or((0..3).map(select_tag).collect());
-    let request = create_knn_request(filter, &[0.5; DIMENSION], 10, Some(20));
+    let filters = [Filter::Or((0..3).map(select_tag).collect()), Filter::All];
     for seed in 0..10 {
         let options = create_vector_options(VectorAlgorithm::Graph, DIMENSION as u32);
         let mut fixture = Fixture::new(options, StorageConfig::Memory);
@@ -360,29 +359,34 @@ fn answer_completely_or_fail_if_the_index_is_dropped_during_a_filtered_traversal
             let tag = (number % 4).to_string().into();
             create_write(&format!("d:{number}"), [("v", vector), ("t", tag)])
         }));
-        let expected_keys = list_keys(&fixture.search(&request).unwrap());
-        let (store, barrier) = (fixture.store.clone(), Barrier::new(SEARCHER_COUNT + 1));
-        let search_until_dropped = || {
-            let (mut context, mut response) = Default::default();
-            barrier.wait();
-            let error = loop {
-                match store.search(&request, &mut context, &mut response) {
-                    Ok(()) => assert_eq!(list_keys(&response), expected_keys),
-                    Err(error) => break error.to_string(),
+        let (sender, errors) = mpsc::channel();
+        let barrier = Arc::new(Barrier::new(4 * filters.len() + 1));
+        for filter in filters.iter().flat_map(|filter| [filter; 4]) {
+            let request = create_knn_request(filter.clone(), &[0.5; DIMENSION], 10, Some(20));
+            let expected_keys = list_keys(&fixture.search(&request).unwrap());
+            let (store, barrier, sender) = (fixture.store.clone(), barrier.clone(), sender.clone());
+            // Not scoped, so that a search that never ends fails the test.
+            std::thread::spawn(move || {
+                let (mut context, mut response) = Default::default();
+                barrier.wait();
+                loop {
+                    match store.search(&request, &mut context, &mut response) {
+                        Ok(()) => assert_eq!(list_keys(&response), expected_keys),
+                        Err(error) => return sender.send(error),
+                    }
                 }
-            };
-            assert!(error.contains("Unknown Index name"), "error is {error}");
-        };
-        std::thread::scope(|scope| {
-            for _ in 0..SEARCHER_COUNT {
-                scope.spawn(search_until_dropped);
-            }
-            barrier.wait();
-            std::thread::sleep(Duration::from_millis(5));
-            fixture.commit_writes([WriteCommand::DropIndex {
-                index_name: "index".into(),
-                deletes_documents: seed % 2 == 0,
-            }]);
-        });
+            });
+        }
+        drop(sender);
+        barrier.wait();
+        std::thread::sleep(Duration::from_millis(5));
+        fixture.commit_writes([WriteCommand::DropIndex {
+            index_name: "index".into(),
+            deletes_documents: seed % 2 == 0,
+        }]);
+        for _ in 0..4 * filters.len() {
+            let error = errors.recv_timeout(Duration::from_secs(20));
+            assert_eq!(error, Ok(CommandError::UnknownIndex));
+        }
     }
 }
