@@ -1,29 +1,16 @@
 """A replica that serves before it has the vectors, and faults in both stages of its sync."""
 
 import contextlib
-from typing import Any
 
-import numpy as np
 import pytest
 import redis
 
 from harness import Cluster, Node, Proxy, wait_for_convergence, wait_until
-from harness.catalog import Catalog, count_syncs
-from harness.search import build_knn_command, get_vector_info, wait_for_background_work
+from harness.catalog import assert_equal_answers, count_syncs, load_catalog
 
 MIB = 1 << 20
-KEY_COUNT = 12_000
-DIMENSION = 256
 # The failpoint that delays the second stage until `release_second_stage`.
 DELAYED = "second-stage"
-
-
-def load_catalog(primary: Node) -> Catalog:
-    """Returns once the index has codes. Until then its vectors belong to the first stage."""
-    catalog = Catalog(primary, KEY_COUNT, DIMENSION)
-    wait_for_background_work(primary)
-    wait_until(lambda: get_vector_info(primary)["search_effort"], "a calibrated effort")
-    return catalog
 
 
 def release_second_stage(node: Node) -> None:
@@ -45,22 +32,6 @@ def limit_rates(proxies: list[Proxy], bytes_per_second: float | None) -> None:
         proxy.bytes_per_second = bytes_per_second
 
 
-def assert_equal_answers(catalog: Catalog, primary: Node, replica: Node, count: int = 20) -> None:
-    """Compares `count` pairs of answers at equal positions, with distances and vectors."""
-
-    def fetch_pair(command: list[object]) -> list[Any] | None:
-        replies = [node.execute(*command) for node in (primary, replica)]
-        return replies if replies[0][0] == replies[1][0] else None
-
-    random = np.random.default_rng(2)
-    for index in range(count):
-        fields = ("s", "v") if index % 2 else ("s",)
-        command = build_knn_command(10, catalog.create_vectors(random, 1), returned_fields=fields)
-        expected, actual = wait_until(lambda c=command: fetch_pair(c), "equal positions")  # type: ignore[misc]
-        assert actual == expected
-        assert actual[1][0] == 10
-
-
 @pytest.mark.parametrize("storage", ["memory", "disk"])
 def test_answer_like_the_primary_in_both_stages_while_slots_are_reused(
     cluster: Cluster, storage: str
@@ -73,7 +44,7 @@ def test_answer_like_the_primary_in_both_stages_while_slots_are_reused(
     assert proxy.forwarded_byte_count < catalog.get_vector_bytes() / 3
     with catalog.write_in_background(1000):
         # A third of the vectors are new by then, most of them in reused slots.
-        while catalog.write_count < KEY_COUNT * 1.4:
+        while catalog.write_count < catalog.key_count * 1.4:
             assert_equal_answers(catalog, primary, replica)
         assert 0 < replica.get_local_vector_percent() < 100
         proxy.bytes_per_second = 8 * MIB
@@ -126,7 +97,7 @@ def test_finish_the_sync_when_a_voter_fails(
     voters = list(proxies)
     catalog = load_catalog(voters[0])
     with catalog.write_in_background(1000):
-        wait_until(lambda: catalog.write_count > KEY_COUNT + 200, "some updates")
+        wait_until(lambda: catalog.write_count > catalog.key_count + 200, "some updates")
     wait_for_convergence(voters)
     limit_rates(list(proxies.values()), MIB / 3 if stage == 1 else MIB)
     replica = cluster.start_replica(*proxies.values(), shards=6)
@@ -188,7 +159,7 @@ def test_wait_for_the_vectors_when_a_rebuilt_primary_replaces_the_graph(
 ) -> None:
     catalog = load_catalog(primary)
     with catalog.write_in_background(2000):
-        wait_until(lambda: catalog.write_count > KEY_COUNT + 2000, "churn")
+        wait_until(lambda: catalog.write_count > catalog.key_count + 2000, "churn")
     replica = cluster.start_replica(primary, shards=6, failpoints=DELAYED).wait_until_serving()
     primary.execute("SAVE")
     primary.restart(failpoints="renumber").wait_until_serving()

@@ -3,6 +3,7 @@
 import threading
 import time
 from contextlib import AbstractContextManager
+from typing import Any
 
 import numpy as np
 import numpy.typing as npt
@@ -10,7 +11,8 @@ import numpy.typing as npt
 from harness.background import run_in_background
 from harness.cluster import wait_for_convergence
 from harness.node import Node
-from harness.support import encode_vector
+from harness.search import build_knn_command, get_vector_info, wait_for_background_work
+from harness.support import encode_vector, wait_until
 
 BATCH_SIZE = 50
 
@@ -54,6 +56,9 @@ class Catalog:
         wait_for_convergence([primary, replica.wait_for_all_vectors()])
         assert replica.get_info()["last_sync_mode"] == "graph"
         assert "rebuilding" not in replica.read_log()
+        self.assert_equal_vectors(replica)
+
+    def assert_equal_vectors(self, replica: Node) -> None:
         assert replica.execute("DBSIZE") == len(self.vectors)
         keys = list(self.vectors)[:: 1 + len(self.vectors) // 50_000]
         pipeline = replica.connect().pipeline(transaction=False)
@@ -81,3 +86,27 @@ class Catalog:
 
 def count_syncs(replica: Node) -> int:
     return replica.read_log().count("fetching a snapshot")
+
+
+def load_catalog(primary: Node) -> Catalog:
+    """Returns once the index has codes. Until then its vectors belong to the first stage."""
+    catalog = Catalog(primary, 12_000, 256)
+    wait_for_background_work(primary)
+    wait_until(lambda: get_vector_info(primary)["search_effort"], "a calibrated effort")
+    return catalog
+
+
+def assert_equal_answers(catalog: Catalog, primary: Node, replica: Node, count: int = 20) -> None:
+    """Compares `count` pairs of answers at equal positions, with distances and vectors."""
+
+    def fetch_pair(command: list[object]) -> list[Any] | None:
+        replies = [node.execute(*command) for node in (primary, replica)]
+        return replies if replies[0][0] == replies[1][0] else None
+
+    random = np.random.default_rng(2)
+    for index in range(count):
+        fields = ("s", "v") if index % 2 else ("s",)
+        command = build_knn_command(10, catalog.create_vectors(random, 1), returned_fields=fields)
+        expected, actual = wait_until(lambda c=command: fetch_pair(c), "equal positions")  # type: ignore[misc]
+        assert actual == expected
+        assert actual[1][0] == 10

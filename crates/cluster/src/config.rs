@@ -5,6 +5,14 @@ use std::sync::Arc;
 use vecgraft_model::NodeAddress;
 use vecgraft_transport::Transport;
 
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum VectorStorage {
+    Memory,
+    Disk,
+    /// Only for a read replica without a data directory.
+    Remote,
+}
+
 #[derive(Clone)]
 pub struct NodeConfig {
     /// The address at which other nodes and clients reach this one.
@@ -20,7 +28,7 @@ pub struct NodeConfig {
     pub requires_durable: bool,
     /// Lag above which the node reports that it is not ready.
     pub ready_max_lag_ms: u64,
-    pub stores_vectors_on_disk: bool,
+    pub vector_storage: VectorStorage,
     pub memory_limit_bytes: u64,
     /// Log bytes kept for returning replicas beyond what recovery needs, or the log's default.
     pub log_retention_bytes: Option<u64>,

@@ -30,7 +30,7 @@ mod temporary_directory;
 mod topology;
 mod write;
 
-pub use config::NodeConfig;
+pub use config::{NodeConfig, VectorStorage};
 pub use error::NodeError;
 pub use local_state::StoreGuard;
 pub use node::Node;

@@ -8,8 +8,8 @@ use crate::rate_meter::RateMeter;
 use crate::temporary_directory::TemporaryDirectory;
 use crate::topology::{self, Topology};
 use crate::{
-    Node, NodeConfig, NodeError, calibration, checkpointer, graph_adoption, holders, second_stage,
-    write,
+    Node, NodeConfig, NodeError, VectorStorage, calibration, checkpointer, graph_adoption, holders,
+    second_stage, write,
 };
 use parking_lot::Mutex;
 use std::io;
@@ -46,9 +46,10 @@ impl Node {
         let lifecycle = Lifecycle::new(checkpoints.is_some(), may_replay_log);
         let context = Arc::new(Context {
             checkpoints: Mutex::new(checkpoints),
-            vector_storage: match config.stores_vectors_on_disk {
-                true => create_disk_storage(&directory, &log)?,
-                false => StorageConfig::Memory,
+            vector_storage: match config.vector_storage {
+                VectorStorage::Disk => create_disk_storage(&directory, &log)?,
+                VectorStorage::Memory => StorageConfig::Memory,
+                VectorStorage::Remote => StorageConfig::Remote,
             },
             log,
             directory,

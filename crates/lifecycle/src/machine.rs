@@ -140,6 +140,10 @@ impl<Store> Lifecycle<Store> {
                     false => State::CatchingUp,
                 };
             }
+            // Both a rebuild and an adoption compute codes from the vectors.
+            (Event::GraphDamaged(reason), _) if self.progress.is_remote => {
+                self.drop_store(Some(reason));
+            }
             (Event::GraphDamaged(reason), state) => {
                 (self.damage, self.state) = (Some(reason), State::FetchingGraph);
                 // A graph that just came from another node would probably be damaged again.

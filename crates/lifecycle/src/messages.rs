@@ -11,6 +11,8 @@ pub struct Progress {
     pub holds_shared_graph: bool,
     /// Below 100 until the second stage of a sync has ended. It then stays 100 for this store.
     pub local_vector_percent: u8,
+    /// The store leaves its vectors on other nodes, and so has no second stage.
+    pub is_remote: bool,
 }
 
 impl Progress {

@@ -92,6 +92,7 @@ impl<Store> Lifecycle<Store> {
     pub fn needs_vectors(&self) -> bool {
         self.store.is_some()
             && !self.progress.has_all_vectors()
+            && !self.progress.is_remote
             && !matches!(self.state, State::Redoing { .. } | State::Verifying)
     }
 

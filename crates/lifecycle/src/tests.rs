@@ -40,6 +40,7 @@ fn create_progress(log_index: u64) -> Progress {
         lineage: create_lineage(&[(NONCE, 0, false)]),
         holds_shared_graph: true,
         local_vector_percent: 100,
+        is_remote: false,
     }
 }
 
@@ -404,4 +405,14 @@ fn wait_for_all_vectors_before_a_rebuild() {
     assert!(node.lifecycle.needs_vectors());
     node.apply_through(CONFIRMED_INDEX);
     assert_eq!(node.lifecycle.get_action(), Action::RebuildGraph(&()));
+}
+
+#[test]
+fn sync_again_instead_of_rebuilding_a_remote_store() {
+    let mut node = load_first_stage();
+    node.lifecycle.progress.is_remote = true;
+    assert_eq!(node.send_event(Event::Succeeded), State::Serving);
+    assert!(!node.lifecycle.needs_vectors());
+    let state = node.send_event(Event::GraphDamaged("another graph".into()));
+    assert_eq!(state, State::Dropping { needs_resync: true });
 }

@@ -21,7 +21,7 @@ const MIN_DATA_DIVISOR: u64 = 8;
 /// The part of the rest that data may fill. Beyond it come free slots, old versions for running
 /// reads, and a second code table while a quantizer is replaced.
 const MEMORY_MODE_DATA_SHARE: f64 = 0.85;
-/// Codes are a larger part of the data here, and written vectors pass through the page cache.
+/// Codes are a larger part of the data here, as in remote mode, and written vectors pass through the page cache.
 const DISK_MODE_DATA_SHARE: f64 = 0.7;
 /// Whatever the data use, writes are refused when less than the memory divided by this is left.
 const SPARE_DIVISOR: u64 = 32;
@@ -68,7 +68,7 @@ impl MemoryLimits {
                 .saturating_sub(PROCESS_BYTES);
             let data_share = match storage {
                 VectorStorage::Memory => MEMORY_MODE_DATA_SHARE,
-                VectorStorage::Disk => DISK_MODE_DATA_SHARE,
+                VectorStorage::Disk | VectorStorage::Remote => DISK_MODE_DATA_SHARE,
             };
             ((remaining_bytes as f64 * data_share) as u64).max(total_bytes / MIN_DATA_DIVISOR)
         });

@@ -7,6 +7,8 @@ use std::path::PathBuf;
 pub enum VectorStorage {
     Memory,
     Disk,
+    /// On other nodes; only for a read replica, which then ignores --data-dir.
+    Remote,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, clap::ValueEnum)]

@@ -75,12 +75,20 @@ impl Settings {
             "--voters {} does not list this node's address {address}: add it, or set --advertise",
             options.voters.join(",")
         );
+        let is_remote = options.vector_storage == VectorStorage::Remote;
+        ensure!(
+            !is_remote || (options.voters.is_empty() && !options.replica_of.is_empty()),
+            "--vector-storage remote is only for a read replica: give --replica-of"
+        );
+        if is_remote && options.data_dir.is_some() {
+            tracing::warn!("--vector-storage remote writes no checkpoint, and ignores --data-dir");
+        }
         let password = self.password.as_ref().map(Password::get_bytes);
         let transport =
             Transport::new(password, self.tls.clone()).with_advertised_address(address.clone());
         Ok(NodeConfig {
             address,
-            data_directory: options.data_dir.clone(),
+            data_directory: options.data_dir.clone().filter(|_| !is_remote),
             shard_count: options
                 .shards
                 .unwrap_or((get_core_count() as u32).min(vecgraft_store::MAX_SHARD_COUNT)),
@@ -88,7 +96,11 @@ impl Settings {
             voters: options.voters.clone(),
             requires_durable: options.durability == Durability::Durable,
             ready_max_lag_ms: self.ready_max_lag_ms,
-            stores_vectors_on_disk: options.vector_storage == VectorStorage::Disk,
+            vector_storage: match options.vector_storage {
+                VectorStorage::Memory => vecgraft_cluster::VectorStorage::Memory,
+                VectorStorage::Disk => vecgraft_cluster::VectorStorage::Disk,
+                VectorStorage::Remote => vecgraft_cluster::VectorStorage::Remote,
+            },
             memory_limit_bytes: self.max_memory_bytes,
             log_retention_bytes: options.log_retention,
             fails_renumbering: options.failpoints.contains(&Failpoint::Renumber),

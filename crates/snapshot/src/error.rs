@@ -28,13 +28,15 @@ pub enum SnapshotError {
     OtherGraph { graph_epoch: u64 },
     #[error(
         "the data need {required_bytes} bytes of memory, but --max-memory is {limit_bytes} bytes: {}",
-        suggest_flag(*required_bytes, *limit_bytes, *disk_mode_bytes)
+        suggest_flag(*required_bytes, *limit_bytes, [("disk", *disk_mode_bytes), ("remote", *remote_mode_bytes)])
     )]
     InsufficientMemory {
         required_bytes: u64,
         limit_bytes: u64,
         /// What the data need with `--vector-storage disk`.
         disk_mode_bytes: u64,
+        /// What they need with `--vector-storage remote`.
+        remote_mode_bytes: u64,
     },
     #[error(transparent)]
     DamagedMemory(#[from] vecgraft_state::MemoryDamage),
@@ -46,13 +48,11 @@ pub enum SnapshotError {
     Storage(#[from] VectorError),
 }
 
-fn suggest_flag(required_bytes: u64, limit_bytes: u64, disk_mode_bytes: u64) -> String {
+/// `modes` are values of `--vector-storage`, each with the bytes that the data need in it.
+fn suggest_flag(required_bytes: u64, limit_bytes: u64, modes: [(&str, u64); 2]) -> String {
     let required_mib = required_bytes.div_ceil(1 << 20);
-    if disk_mode_bytes <= limit_bytes {
-        format!(
-            "use --vector-storage disk, which needs {disk_mode_bytes} bytes, or --max-memory {required_mib}mb"
-        )
-    } else {
-        format!("use --max-memory {required_mib}mb or more")
-    }
+    let fitting_modes: String = (modes.iter().filter(|(_, bytes)| *bytes <= limit_bytes))
+        .map(|(mode, bytes)| format!("--vector-storage {mode}, which needs {bytes} bytes, or "))
+        .collect();
+    format!("use {fitting_modes}--max-memory {required_mib}mb or more")
 }

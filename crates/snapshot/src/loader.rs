@@ -58,37 +58,30 @@ impl Manifest {
             .0
             .index_memory_bytes
             .max(slot_count * MIN_DOCUMENT_MEMORY_BYTES);
-        let sum_resident_bytes = |is_on_disk: &dyn Fn(usize) -> bool| {
-            let released_counts = self
-                .0
-                .released_slot_counts
-                .iter()
-                .chain(std::iter::repeat(&0));
-            (self
-                .0
-                .tables
-                .iter()
-                .map(|table| table.vectors)
-                .zip(released_counts))
-            .filter(|(vectors, _)| !is_on_disk(vectors.row_bytes as usize))
-            .map(|(vectors, released_count)| {
-                u64::from(vectors.row_count.saturating_sub(*released_count))
-                    * u64::from(vectors.row_bytes)
-            })
-            .fold(index_bytes, u64::saturating_add)
+        let find_limit = |is_resident: &dyn Fn(TableId, usize) -> bool| {
+            let released_counts = (self.0.released_slot_counts.iter()).chain(std::iter::repeat(&0));
+            let byte_count = (self.iterate_tables().zip(released_counts))
+                .filter(|((id, table), _)| is_resident(*id, table.vectors.row_bytes as usize))
+                .map(|((_, table), released_count)| {
+                    u64::from(table.vectors.row_count.saturating_sub(*released_count))
+                        * u64::from(table.vectors.row_bytes)
+                })
+                .fold(index_bytes, u64::saturating_add);
+            byte_count - byte_count / OVERSHOOT_DIVISOR
         };
-        let find_limit = |byte_count: u64| byte_count - byte_count / OVERSHOOT_DIVISOR;
-        let required_bytes = find_limit(sum_resident_bytes(&|bytes| {
-            options.vector_storage.stores_on_disk(bytes)
-        }));
-        let disk_mode_bytes =
-            find_limit(sum_resident_bytes(&|bytes| bytes >= MIN_DISK_VECTOR_BYTES));
+        let disk_mode_bytes = find_limit(&|_, bytes| bytes < MIN_DISK_VECTOR_BYTES);
+        let remote_mode_bytes = find_limit(&|table_id, _| !self.defers_vectors(table_id));
+        let required_bytes = match &options.vector_storage {
+            storage if storage.is_remote() => remote_mode_bytes,
+            storage => find_limit(&|_, bytes| !storage.stores_on_disk(bytes)),
+        };
         let limit_bytes = options.memory_limit_bytes;
         if required_bytes > limit_bytes {
             return Err(SnapshotError::InsufficientMemory {
                 required_bytes,
                 limit_bytes,
                 disk_mode_bytes,
+                remote_mode_bytes,
             });
         }
         Ok(())

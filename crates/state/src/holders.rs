@@ -135,7 +135,7 @@ fn describe_failure(reason: String) -> CommandError {
 impl Store {
     /// Returns whether a read may have to wait for a holder.
     pub fn has_absent_vectors(&self) -> bool {
-        (self.state.read().tables.iter()).any(|table| table.has_absent_vectors())
+        self.options.vector_storage.is_remote() || !self.state.read().has_all_vectors()
     }
 
     /// Returns whether reading a vector may wait for the disk or for a holder.
@@ -147,6 +147,6 @@ impl Store {
 impl Table {
     #[inline]
     pub fn has_absent_vectors(&self) -> bool {
-        self.vectors.count_absent_slots() > 0
+        self.vectors.count_absent_slots() > 0 || self.vectors.is_remote()
     }
 }

@@ -98,7 +98,7 @@ impl State {
     }
 
     pub fn has_all_vectors(&self) -> bool {
-        (self.tables.iter()).all(|table| table.vectors.count_absent_slots() == 0)
+        !self.tables.iter().any(|table| table.has_absent_vectors())
     }
 
     pub fn get_memory_bytes(&self) -> u64 {
@@ -208,10 +208,12 @@ impl Store {
         (absent_bytes, total_bytes)
     }
 
-    /// Returns the share of the vectors' bytes that is present. It is 100 only if none is absent.
+    /// Returns the share of the vectors' bytes that is present. It is 100 only if none is absent
+    /// and none can become so.
     pub fn get_local_vector_percent(&self) -> u8 {
         let (absent_bytes, total_bytes) = self.count_vector_bytes();
-        100 - (100 * absent_bytes).div_ceil(total_bytes.max(1)) as u8
+        let absent_percent = (100 * absent_bytes).div_ceil(total_bytes.max(1)) as u8;
+        100 - absent_percent.max(self.options.vector_storage.is_remote().into())
     }
 
     /// Returns false on a node that plans its own links.

@@ -107,6 +107,10 @@ impl Table {
         graph: Option<&Graph>,
         inserts: &[(NodeId, &[u8])],
     ) -> Result<(), VectorError> {
+        // Without codes, a search reads too many vectors to ask a holder for them.
+        if self.vectors.is_remote() && graph.is_some_and(|graph| graph.get_code_bytes() > 0) {
+            self.vectors.stop_storing();
+        }
         for &(node_id, vector) in inserts {
             self.vectors.write_vector(node_id, vector)?;
             if let Some(graph) = graph {

@@ -20,11 +20,17 @@ pub enum StorageConfig {
         /// Tables of shorter vectors stay in memory.
         min_vector_bytes: usize,
     },
+    /// Like `Memory` until [`VectorTable::stop_storing`](crate::VectorTable::stop_storing).
+    Remote,
 }
 
 impl StorageConfig {
     pub fn is_disk(&self) -> bool {
         matches!(self, Self::Disk { .. })
+    }
+
+    pub fn is_remote(&self) -> bool {
+        matches!(self, Self::Remote)
     }
 
     pub fn stores_on_disk(&self, vector_bytes: usize) -> bool {

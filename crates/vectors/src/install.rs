@@ -24,7 +24,7 @@ impl VectorTable {
         self.checksums.compute_checksum(vector)
     }
 
-    /// Once this is false for a slot of a loaded table, it stays false.
+    /// Once this is false for a slot of a loaded table that is not remote, it stays false.
     #[inline]
     pub fn is_absent(&self, slot: NodeId) -> bool {
         self.absent.contains_slot(slot)
@@ -44,6 +44,7 @@ impl VectorTable {
     pub fn import_checksums(&self, first_slot: NodeId, checksums: &[u32]) {
         let slots = first_slot.0..first_slot.0 + checksums.len() as u32;
         self.reserve_slots(slots.end);
+        self.limit_stored_slots(0);
         (self.checksums).set_checksums(first_slot, checksums.iter().copied());
         self.absent.mark_absent(slots.clone());
         // A vector that is not zero although its checksum is will be marked as used when it arrives.
@@ -80,7 +81,7 @@ impl VectorTable {
     ) -> Result<(), VectorError> {
         let vector_bytes = self.layout.vector_bytes;
         let slots = first_slot.0..first_slot.0 + (vectors.len() / vector_bytes) as u32;
-        if self.absent.find_slot(slots.clone()).is_none() {
+        if !self.is_storing() || self.absent.find_slot(slots.clone()).is_none() {
             return Ok(());
         }
         let get_vector =

@@ -16,6 +16,7 @@ mod install;
 mod lazy_file;
 mod memory_rows;
 mod released_groups;
+mod remote;
 mod save;
 mod sector_writer;
 mod table;

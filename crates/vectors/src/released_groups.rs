@@ -82,6 +82,7 @@ impl VectorTable {
     /// groups below the slot count, which no other thread is writing.
     pub fn release_slots(&self, slots: Range<u32>) -> Result<(), VectorError> {
         match &self.rows {
+            _ if !self.is_storing() => self.write_checksums(slots.clone(), 0),
             Rows::Memory(rows) => {
                 // After this, no late vector can be installed in the rows that are cleared below.
                 self.absent.overwrite_slots(slots.clone(), |part| {

@@ -9,6 +9,7 @@ use crate::checksums::Checksums;
 use crate::disk_rows::DiskRows;
 use crate::memory_rows::MemoryRows;
 use crate::released_groups::ReleasedGroups;
+use crate::remote::NO_SLOT_LIMIT;
 use crate::vector_file::FileLayout;
 use crate::{StorageConfig, VectorError, WriteFailure};
 use std::ops::Range;
@@ -39,6 +40,9 @@ pub struct VectorTable {
     pub(crate) checksums: Checksums,
     pub(crate) released: ReleasedGroups,
     pub(crate) absent: AbsentSlots,
+    pub(crate) is_remote: bool,
+    /// No slot from this one on has ever been stored.
+    pub(crate) stored_slot_limit: AtomicU32,
     slot_count: AtomicU32,
 }
 
@@ -68,6 +72,8 @@ impl VectorTable {
             checksums: Checksums::new(table_id, vector_bytes),
             released: ReleasedGroups::new(vector_bytes),
             absent: AbsentSlots::new(),
+            is_remote: config.is_remote(),
+            stored_slot_limit: AtomicU32::new(NO_SLOT_LIMIT),
             slot_count: AtomicU32::new(0),
         }
     }
@@ -100,6 +106,7 @@ impl VectorTable {
             return 2 * checksum_bytes;
         }
         let resident_count = slot_count.saturating_sub(self.get_released_slot_count().into());
+        let resident_count = resident_count.min(self.stored_slot_limit.load(Acquire).into());
         checksum_bytes + resident_count * self.layout.vector_bytes as u64
     }
 
@@ -109,7 +116,9 @@ impl VectorTable {
             return;
         }
         self.checksums.reserve_slots(slot_count as usize);
-        if let Rows::Memory(rows) = &self.rows {
+        if !self.is_storing() {
+            self.absent.mark_absent(self.get_slot_count()..slot_count);
+        } else if let Rows::Memory(rows) = &self.rows {
             rows.reserve_rows(slot_count as usize);
         }
         self.slot_count.fetch_max(slot_count, AcqRel);
@@ -137,6 +146,11 @@ impl VectorTable {
     /// Panics if `vector` has the wrong length.
     pub fn write_vector(&self, slot: NodeId, vector: &[u8]) -> Result<(), VectorError> {
         self.reserve_slots(slot.0 + 1);
+        if !self.is_storing() {
+            self.mark_used(slot);
+            self.write_checksums(slot.0..slot.0 + 1, self.compute_checksum(vector));
+            return Ok(());
+        }
         if let Rows::Disk(rows) = &self.rows {
             rows.buffer.wait_for_capacity();
         }
@@ -201,7 +215,7 @@ impl VectorTable {
     /// Starts loading a vector in memory mode. It does nothing in disk mode.
     #[inline]
     pub fn prefetch_vector(&self, slot: NodeId) {
-        if let Rows::Memory(rows) = &self.rows {
+        if let (Rows::Memory(rows), true) = (&self.rows, self.is_storing()) {
             rows.prefetch_row(slot.to_index());
         }
     }

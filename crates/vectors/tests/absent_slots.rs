@@ -121,3 +121,35 @@ fn keep_the_newer_vector_when_writes_race_with_installs() {
         assert_eq!(table.get_digest(), source.get_digest());
     });
 }
+
+#[test]
+fn keep_only_checksums_once_a_remote_table_stops_storing() {
+    let tables = [StorageConfig::Memory, StorageConfig::Remote]
+        .map(|config| VectorTable::new(&config, TableId(1), 512));
+    for table in &tables {
+        let write_vector = |slot, seed| table.write_vector(NodeId(slot), &create_vector(seed, 512));
+        (0..32).for_each(|slot| write_vector(slot, slot).unwrap());
+        table.stop_storing();
+        write_vector(1, 100).unwrap();
+        write_vector(100_000, 101).unwrap();
+        table.release_slots(8..16).unwrap();
+        table
+            .install_vector(NodeId(1), &create_vector(100, 512))
+            .unwrap();
+    }
+    let ([memory, remote], buffer) = (tables, &mut AlignedBuffer::default());
+    assert_eq!(remote.get_digest(), memory.get_digest());
+    assert_eq!(memory.count_absent_slots(), 0);
+    assert_eq!(
+        remote.read_vector(NodeId(0), buffer).unwrap(),
+        create_vector(0, 512)
+    );
+    for slot in [1, 8, 99_999, 100_000].map(NodeId) {
+        remote.prefetch_vector(slot);
+        assert!(matches!(
+            remote.read_vector(slot, buffer),
+            Err(VectorError::Absent { .. })
+        ));
+    }
+    assert_eq!(remote.get_memory_bytes(), 100_001 * 4 + 32 * 512);
+}

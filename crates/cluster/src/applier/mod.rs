@@ -158,6 +158,7 @@ fn get_progress(store: &Store) -> Progress {
         lineage: Arc::new(store.get_lineage()),
         holds_shared_graph: store.holds_shared_graph(),
         local_vector_percent: store.get_local_vector_percent(),
+        is_remote: store.options.vector_storage.is_remote(),
     }
 }
 

@@ -79,6 +79,7 @@ impl Process {
             lineage: store.lineage.clone(),
             holds_shared_graph: !self.memory.lock().has_rebuilt_graph,
             local_vector_percent: if store.lacks_vectors { 50 } else { 100 },
+            is_remote: false,
         }
     }
 
