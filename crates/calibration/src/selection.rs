@@ -10,9 +10,12 @@ use vecgraft_state::effort::*;
 /// From this many measurements on, their mean must reach the target. Its standard error is then
 /// below 0.01.
 pub(crate) const MIN_MEASUREMENT_COUNT: usize = 100;
-/// The levels added to the least one until that many queries are measured, and again after a mass
-/// delete. Groups of near-duplicates need them, and their stored vectors do not show it.
-const UNMEASURED_LEVEL_MARGIN: usize = 3;
+/// The levels added to the least one until that many queries are measured, which may be harder than
+/// the stored vectors.
+const START_LEVEL_MARGIN: usize = 1;
+/// The levels added to it during a mass delete, whose repair lowers the recall of queries for the
+/// deleted topics to 0.94 at the least level.
+const MASS_DELETE_LEVEL_MARGIN: usize = 3;
 /// Groups are runs of this many measurements, ordered by time and by distance.
 const GROUP_SIZES: [usize; 2] = [32, 128];
 /// A group may miss this many times more neighbors than the mean: recall 0.95 for a target of 0.97.
@@ -68,8 +71,12 @@ impl Evidence {
                 .unwrap_or(EXACT_LEVEL)
         };
         let mut min_level = get_min_level(self.target_recall);
-        if (is_starting || self.precedes_mass_delete) && min_level < EXACT_LEVEL {
-            min_level = (min_level + UNMEASURED_LEVEL_MARGIN).min(EXACT_LEVEL - 1);
+        let margin = match self.precedes_mass_delete {
+            true => MASS_DELETE_LEVEL_MARGIN,
+            false => usize::from(is_starting) * START_LEVEL_MARGIN,
+        };
+        if min_level < EXACT_LEVEL {
+            min_level = (min_level + margin).min(EXACT_LEVEL - 1);
         }
         let may_lower = has_mean
             && (is_starting || decisive.len() == query_count)
@@ -197,7 +204,7 @@ mod tests {
     #[test]
     fn start_above_the_level_of_the_target_until_queries_are_sampled() {
         let easy = create_measurements(512, 0, 0.0);
-        let start_level = get_min_level(TARGET_RECALL) + UNMEASURED_LEVEL_MARGIN;
+        let start_level = get_min_level(TARGET_RECALL) + START_LEVEL_MARGIN;
         assert_eq!(select_level(None, &easy[..99], &[]), None);
         assert_eq!(select_level(None, &easy, &easy[..99]), Some(start_level));
         let hard = create_measurements(512, 12, 0.0);
@@ -240,7 +247,7 @@ mod tests {
             precedes_mass_delete: true,
             ..create_evidence(&easy, &easy)
         };
-        let raised_level = min_level + UNMEASURED_LEVEL_MARGIN;
+        let raised_level = min_level + MASS_DELETE_LEVEL_MARGIN;
         for (level, expected_level) in [(min_level, raised_level), (12, 12)] {
             let calibration = evidence.select_calibration(&create_model(Some((level, 512))));
             assert_eq!(usize::from(calibration.unwrap().level), expected_level);
