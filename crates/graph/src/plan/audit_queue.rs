@@ -18,8 +18,14 @@ use vecgraft_model::NodeId;
 const MIN_LIVE_COUNT: u32 = 1024;
 /// Slots that an insert or delete adds to the backlog of the pass, which is at most one whole pass.
 const SLOTS_PER_WRITE: u32 = 8;
-/// The pass audits one slot for this many inserts and deletes without waiting for an idle graph.
-const WRITES_PER_BUSY_SLOT: usize = 2;
+/// The least of those slots that the pass audits without waiting for an idle graph.
+const MIN_BUSY_SLOTS_PER_WRITE: f32 = 0.5;
+/// Up to this miss rate of the audit's narrow beam, a default search finds 99.9% of the nodes. Each
+/// unit above it adds `BUSY_SLOTS_PER_MISS_RATE` slots.
+const TOLERATED_MISS_RATE: f32 = 0.05;
+const BUSY_SLOTS_PER_MISS_RATE: f32 = 64.0;
+/// The miss rate is a mean over about this many audits.
+const MISS_RATE_AUDIT_COUNT: usize = 1024;
 /// About 15 s of one core.
 const INITIAL_BACKLOG_SLOT_COUNT: u32 = 1 << 20;
 /// Fewer searches take less time than waking another thread for them.
@@ -54,6 +60,8 @@ pub struct AuditQueue {
     backlog_slot_count: u32,
     /// The audits that the writes have paid for.
     due_count: usize,
+    /// The fraction of the recent audits that had a finding.
+    miss_rate: f32,
     findings: Vec<Finding>,
 }
 
@@ -144,7 +152,10 @@ impl Graph {
             (released_nodes.iter()).filter_map(|&node| self.rows.get_pinned_link(node));
         queue.planned_nodes = inserted_nodes.chain(unpinned_nodes).collect();
         let write_count = batch.inserts.len() + batch.deleted_nodes.len();
-        queue.due_count += queue.planned_nodes.len() + write_count.div_ceil(WRITES_PER_BUSY_SLOT);
+        let slots_per_write = (BUSY_SLOTS_PER_MISS_RATE * (queue.miss_rate - TOLERATED_MISS_RATE))
+            .clamp(MIN_BUSY_SLOTS_PER_WRITE, SLOTS_PER_WRITE as f32);
+        queue.due_count +=
+            queue.planned_nodes.len() + (slots_per_write * write_count as f32).ceil() as usize;
         let added_count = (write_count as u32).saturating_mul(SLOTS_PER_WRITE);
         queue.backlog_slot_count = queue.backlog_slot_count.saturating_add(added_count);
         queue.due_count >= MIN_BUSY_NODE_COUNT
@@ -167,6 +178,9 @@ impl Graph {
         let is_auditable = |&node: &u32| node < slot_count && self.rows.is_live(node);
         let nodes: Vec<NodeId> = nodes.into_iter().filter(is_auditable).map(NodeId).collect();
         let findings = self.audit_nodes(&nodes, vectors);
-        self.lock_audit_queue().findings.extend(findings);
+        let mut queue = self.lock_audit_queue();
+        queue.miss_rate += (findings.len() as f32 - queue.miss_rate * nodes.len() as f32)
+            / nodes.len().max(MISS_RATE_AUDIT_COUNT) as f32;
+        queue.findings.extend(findings);
     }
 }
