@@ -69,6 +69,12 @@ impl HolderClient {
         self.links.write().clear();
     }
 
+    #[cfg(test)]
+    pub(crate) fn count_connections(&self) -> usize {
+        let is_connected = |known: &&RankedLink| known.link.status.is_connected.load(Relaxed);
+        self.links.read().iter().filter(is_connected).count()
+    }
+
     /// Returns the best connected link that is not in `tried_links`.
     fn choose_link(&self, tried_links: &[Arc<Link>]) -> Option<Arc<Link>> {
         let links = self.links.read();

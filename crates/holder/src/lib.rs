@@ -11,6 +11,8 @@ mod client;
 mod link;
 mod messages;
 mod server;
+#[cfg(test)]
+mod tests;
 
 pub use answer::{RecentVersions, answer_request};
 pub use client::{Holder, HolderClient};
