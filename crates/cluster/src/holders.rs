@@ -72,7 +72,7 @@ pub(crate) async fn track_holders(context: Arc<Context>) {
                     Arc::new(HolderClient::new(context.config.transport.clone(), runtime))
                 });
                 store.holders.get_or_init(|| client.clone());
-                client.set_holders(list_holders(context.list_nodes(), &context.config.address));
+                client.set_holders(&list_holders(context.list_nodes(), &context.config.address));
             }
             None => client.iter().for_each(|client| client.close_links()),
         }

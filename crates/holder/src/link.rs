@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -25,7 +25,7 @@ const MAX_BATCH_LENGTH: usize = 64;
 /// A holder that failed is asked last for this long, which must exceed `REPLY_TIMEOUT`.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
 
-pub(crate) type ResultSender = mpsc::Sender<Result<Bytes, String>>;
+pub(crate) type ResultSender = UnboundedSender<Result<Bytes, String>>;
 
 pub(crate) struct LinkStatus {
     pub address: String,

@@ -1,7 +1,7 @@
 //! The client against scripted holders on loopback sockets.
 
 use crate::messages::{ReplyBatch, Request, RequestBatch};
-use crate::{Holder, HolderClient, Refusal, VectorHolders, VectorRequest};
+use crate::{Holder, HolderClient, Refusal, SuspendableJob, VectorHolders, VectorRequest};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,6 +21,7 @@ enum Behavior {
 
 struct Fixture {
     client: HolderClient,
+    holders: Vec<Holder>,
     behaviors: Arc<Mutex<Vec<Behavior>>>,
     _runtime: Runtime,
 }
@@ -71,10 +72,12 @@ impl Fixture {
             Holder { address, rank }
         });
         let client = HolderClient::new(transport.clone(), runtime.handle().clone());
-        client.set_holders(holders.collect());
+        let holders = Vec::from_iter(holders);
+ client.set_holders(&holders);
         wait_until(|| client.count_connections() == holder_count);
         Self {
             client,
+            holders,
             behaviors,
             _runtime: runtime,
         }
@@ -143,8 +146,37 @@ fn fail_with_a_reason_until_a_holder_recovers() {
 #[test]
 fn keep_a_connected_holder_that_leaves_the_node_list() {
     let fixture = Fixture::new(&[Behavior::Answer]);
-    fixture.client.set_holders(Vec::new());
+    fixture.client.set_holders(&[]);
     assert_eq!(fixture.send_request(1).as_deref(), Ok("0:1"));
     fixture.client.close_links();
     assert!(fixture.send_request(2).is_err());
+}
+
+#[tokio::test]
+async fn suspend_and_cancel_reads_on_one_thread() {
+    let fixture = tokio::task::spawn_blocking(|| Fixture::new(&[Behavior::Answer]));
+    let fixture: &Fixture = Box::leak(Box::new(fixture.await.unwrap()));
+    let start_job = |log_index| {
+        SuspendableJob::new(move || [log_index, log_index + 1].map(|index| fixture.send_request(index))).unwrap()
+    };
+    // The first round uses the shared link, and the second one this thread's.
+    for connection_count in [1, 2] {
+        while fixture.client.count_connections() < connection_count {
+            fixture.client.set_holders(&fixture.holders);
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        let jobs = Vec::from_iter((0..50).map(|index| (index, tokio::spawn(start_job(index)))));
+        for (index, job) in jobs {
+            let expected = [index, index + 1].map(|index| Ok(format!("0:{index}")));
+            assert_eq!(job.await.unwrap(), expected);
+        }
+    }
+
+    fixture.behaviors.lock().fill(Behavior::StaySilent);
+    let (sender, results) = std::sync::mpsc::channel();
+    let job = SuspendableJob::new(move || (0..2).for_each(|_| sender.send(fixture.send_request(1)).unwrap()));
+    let result = tokio::time::timeout(Duration::ZERO, job.unwrap()).await;
+    assert!(result.is_err());
+    let expected = Err("the read was cancelled".to_owned());
+    assert_eq!(Vec::from_iter(results), [expected.clone(), expected]);
 }

@@ -78,7 +78,7 @@ pub fn compute_traversal_budget(
 }
 
 impl Store {
-    /// Returns whether `request` may block or take long enough to delay an event loop.
+    /// Returns whether `request` may wait for the disk or take long enough to delay an event loop.
     pub fn is_expensive_search(&self, request: &SearchRequest) -> bool {
         // A phrase is checked against the text of each candidate, which can have any length.
         if request.filter.may_have_phrase() {
@@ -90,7 +90,7 @@ impl Store {
         };
         let index = &state.catalog.indexes[index_number];
         let mut tables = (index.table_ids.iter().flatten()).filter_map(|&id| state.find_table(id));
-        if tables.any(|table| !table.vectors.is_resident() || table.has_absent_vectors()) {
+        if tables.any(|table| !table.vectors.is_resident()) {
             return true;
         }
         let byte_count = if let (Some(knn), Filter::All) = (&request.knn, &request.filter)
