@@ -90,6 +90,18 @@ impl Graph {
         self.view.load().header.counts
     }
 
+    pub fn get_max_link_count(&self) -> usize {
+        self.rows.get_width()
+    }
+
+    /// Lists the used slots to which `node` has links.
+    pub fn list_linked_nodes(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let (rows, is_used) = (&self.rows, |&node: &u32| self.rows.get_state(node) != FREE);
+        let list_links = |node| rows.list_neighbors(node).chain(rows.get_ring_link(node));
+        let linked_nodes = Some(node.0).filter(is_used).into_iter().flat_map(list_links);
+        linked_nodes.filter(is_used).map(NodeId)
+    }
+
     /// Returns `Free` for a slot that is out of range.
     #[inline]
     pub fn get_state(&self, node: NodeId) -> SlotState {

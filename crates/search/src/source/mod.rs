@@ -1,6 +1,9 @@
 //! The exact distances of one clause, from local vectors and from holders.
 
+mod lookahead;
+
 use crate::plan::VectorClause;
+use lookahead::Lookahead;
 use parking_lot::Mutex;
 use vecgraft_distance::ExactQuery;
 use vecgraft_graph::VectorSource;
@@ -43,27 +46,61 @@ pub(crate) fn measure_vectors(
 pub(crate) struct ClauseSource<'a> {
     store: &'a Store,
     clause: &'a VectorClause,
-    error: Mutex<Option<ReadError>>,
+    reads: Mutex<Reads>,
+}
+
+#[derive(Default)]
+struct Reads {
+    error: Option<ReadError>,
+    /// Set after the first call if vectors are absent. Most searches make no second one.
+    lookahead: Option<Lookahead>,
 }
 
 impl<'a> ClauseSource<'a> {
     pub fn new(store: &'a Store, clause: &'a VectorClause) -> Self {
-        let error = Mutex::default();
+        let reads = Mutex::default();
         Self {
             store,
             clause,
-            error,
+            reads,
         }
     }
 
     pub fn check_reads(self) -> Result<(), ReadError> {
-        self.error.into_inner().map_or(Ok(()), Err)
+        self.reads.into_inner().error.map_or(Ok(()), Err)
+    }
+
+    fn measure_nodes(
+        &self,
+        lookahead: &mut Option<Lookahead>,
+        query: &ExactQuery,
+        nodes: &[NodeId],
+        visit: impl FnMut(usize, f32),
+    ) -> Result<(), ReadError> {
+        let (store, clause, buffer) = (self.store, self.clause, &mut AlignedBuffer::default());
+        let Some(lookahead) = lookahead else {
+            *lookahead = clause.table.has_absent_vectors().then(Lookahead::default);
+            return measure_vectors(store, clause, query, nodes, buffer, visit);
+        };
+        let measure = |nodes: &[NodeId]| {
+            let mut distances = Vec::with_capacity(nodes.len());
+            let add_distance = |_, distance| distances.push(distance);
+            measure_vectors(store, clause, query, nodes, buffer, add_distance).map(|()| distances)
+        };
+        let graph = clause.table.graph.load_full();
+        lookahead.measure_nodes(graph.as_deref(), nodes, measure, visit)
     }
 }
 
 impl VectorSource for ClauseSource<'_> {
-    fn read_vector<'b>(&'b self, _: NodeId, _: &'b mut Vec<u8>) -> &'b [u8] {
-        unreachable!("a search only measures vectors")
+    fn read_vector<'b>(&'b self, node: NodeId, buffer: &'b mut Vec<u8>) -> &'b [u8] {
+        let vectors = &self.clause.table.vectors;
+        buffer.resize(vectors.get_vector_bytes(), 0);
+        match vectors.read_vector(node, &mut AlignedBuffer::default()) {
+            Ok(vector) => buffer.copy_from_slice(vector),
+            Err(error) => self.reads.lock().error = Some(error.into()),
+        }
+        buffer
     }
 
     fn measure_vectors(
@@ -73,15 +110,13 @@ impl VectorSource for ClauseSource<'_> {
         _buffer: &mut Vec<u8>,
         visit: &mut dyn FnMut(usize, f32),
     ) {
-        let (mut error, mut visited_count) = (self.error.lock(), 0);
-        if error.is_none() {
-            let buffer = &mut AlignedBuffer::default();
+        let (reads, mut visited_count) = (&mut *self.reads.lock(), 0);
+        if reads.error.is_none() {
             let count_visit = |index, distance| {
                 visit(index, distance);
                 visited_count = index + 1;
             };
-            *error =
-                measure_vectors(self.store, self.clause, query, nodes, buffer, count_visit).err();
+            reads.error = (self.measure_nodes(&mut reads.lookahead, query, nodes, count_visit)).err();
         }
         (visited_count..nodes.len()).for_each(|index| visit(index, f32::INFINITY));
     }
