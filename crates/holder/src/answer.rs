@@ -1,7 +1,8 @@
 //! Answers one request from a store, while records are applied to it.
 //!
-//! Invariant: each item is computed from a private copy of the vector, whose checksum is computed
-//! and compared with the requested one. A torn, newer, older or damaged vector is thus never used.
+//! Invariant: a torn, newer or older vector is never used. Either no record was being applied
+//! throughout the read, and the slots have the requested checksums. Or each item is computed from a
+//! private copy of the vector, whose checksum is computed and compared with the requested one.
 
 use crate::Refusal;
 use bytes::Bytes;
@@ -74,6 +75,10 @@ pub fn answer_request(
         return Err(refusal);
     }
     let mut writer = ItemWriter::new(&table, request)?;
+    let is_idle = || store.get_started_index() == log_index;
+    if is_idle() && writer.try_measure_in_place(&node_ids) && is_idle() {
+        return Ok(writer.items.into());
+    }
     let mut missing_indexes = HashMap::<NodeId, Vec<usize>>::new();
     let buffer = &mut AlignedBuffer::default();
     let result = vectors.visit_vectors(&node_ids, buffer, |index, vector| {
@@ -125,6 +130,18 @@ impl<'a> ItemWriter<'a> {
             item_bytes,
             items: vec![0; request.versions.len() * item_bytes],
         })
+    }
+
+    /// Writes all distances without copying a vector. They are wrong if a slot changes meanwhile.
+    fn try_measure_in_place(&mut self, node_ids: &[NodeId]) -> bool {
+        let (vectors, items) = (&self.table.vectors, self.items.as_chunks_mut().0);
+        let Some(query) = self.query.as_ref().filter(|_| vectors.is_resident()) else {
+            return false;
+        };
+        let write_item = |index: usize, distance: f32| items[index] = distance.to_le_bytes();
+        let buffer = &mut AlignedBuffer::default();
+        (self.request.versions.iter()).all(|version| vectors.get_checksum(version.node_id) == version.checksum)
+            && (vectors.measure_vectors(query, node_ids, buffer, write_item)).is_ok()
     }
 
     /// Writes item `index` and returns true, if `vector` is the requested version.
