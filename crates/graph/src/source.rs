@@ -9,6 +9,11 @@ pub trait VectorSource: Sync {
     /// fails to read records the failure itself and returns any bytes of the right length.
     fn read_vector<'a>(&'a self, node: NodeId, buffer: &'a mut Vec<u8>) -> &'a [u8];
 
+    /// Returns whether a read has failed, so that the caller will discard a search's results.
+    fn has_failed(&self) -> bool {
+        false
+    }
+
     /// Announces a `read_vector` call.
     fn prefetch_vector(&self, _node: NodeId) {}
 

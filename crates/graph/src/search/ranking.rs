@@ -83,7 +83,7 @@ impl Ranking {
     /// Like `rank_selected` with the distances of `probe`. It fills `neighbors` in either case.
     pub(crate) fn measure_selected(&mut self, probe: &mut ExactProbe<'_>) -> bool {
         probe.measure_nodes(&self.nodes, &mut self.distances);
-        self.rank_measured()
+        self.rank_measured() || probe.vectors.has_failed()
     }
 
     /// Selects the live `candidates` that can be among the nearest `result_count`, which is not 0.

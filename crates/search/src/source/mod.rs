@@ -103,6 +103,10 @@ impl VectorSource for ClauseSource<'_> {
         buffer
     }
 
+    fn has_failed(&self) -> bool {
+        self.reads.lock().error.is_some()
+    }
+
     fn measure_vectors(
         &self,
         query: &ExactQuery,
