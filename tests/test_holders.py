@@ -49,11 +49,12 @@ def start_proxied_holder(cluster: Cluster, primary: Node) -> tuple[Node, Proxy]:
 
 def inject_fault(fault: str, node: Node, proxy: Proxy) -> Callable[[], object]:
     """Returns the function that ends the fault."""
-    inject, end = {
+    actions: dict[str, tuple[Callable[[], object], Callable[[], object]]] = {
         "kill": (node.kill, node.start),
         "pause": (node.pause, node.resume),
         "partition": (proxy.pause, proxy.resume),
-    }[fault]
+    }
+    inject, end = actions[fault]
     inject()
     return end
 

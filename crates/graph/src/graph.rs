@@ -98,7 +98,10 @@ impl Graph {
     pub fn list_linked_nodes(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
         let (rows, is_used) = (&self.rows, |&node: &u32| self.rows.get_state(node) != FREE);
         let list_links = |node| rows.list_neighbors(node).chain(rows.get_ring_link(node));
-        let linked_nodes = Some(node.0).filter(is_used).into_iter().flat_map(list_links);
+        let linked_nodes = Some(node.0)
+            .filter(is_used)
+            .into_iter()
+            .flat_map(list_links);
         linked_nodes.filter(is_used).map(NodeId)
     }
 

@@ -140,7 +140,8 @@ impl<'a> ItemWriter<'a> {
         };
         let write_item = |index: usize, distance: f32| items[index] = distance.to_le_bytes();
         let buffer = &mut AlignedBuffer::default();
-        (self.request.versions.iter()).all(|version| vectors.get_checksum(version.node_id) == version.checksum)
+        (self.request.versions.iter())
+            .all(|version| vectors.get_checksum(version.node_id) == version.checksum)
             && (vectors.measure_vectors(query, node_ids, buffer, write_item)).is_ok()
     }
 

@@ -5,8 +5,8 @@ use crate::suspension::{is_in_job, suspend_until};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use rand::seq::SliceRandom;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
@@ -46,7 +46,11 @@ struct LinkSet {
 impl LinkSet {
     fn new(thread_id: Option<ThreadId>, runtime: Handle) -> Self {
         let links = Vec::new();
-        Self { thread_id, runtime, links }
+        Self {
+            thread_id,
+            runtime,
+            links,
+        }
     }
 
     fn set_holders(&mut self, holders: &[Holder], transport: &Arc<Transport>) {
@@ -82,13 +86,17 @@ impl HolderClient {
     /// `runtime` runs the links of blocking reads.
     pub fn new(transport: Arc<Transport>, runtime: Handle) -> Self {
         let link_sets = RwLock::new(vec![LinkSet::new(None, runtime)]);
-        Self { transport, link_sets }
+        Self {
+            transport,
+            link_sets,
+        }
     }
 
     /// Connects to `holders`; call it periodically. A former holder stays, at the last rank, until
     /// its connection fails: the list of nodes can be incomplete while there is no primary.
     pub fn set_holders(&self, holders: &[Holder]) {
-        (self.link_sets.write().iter_mut()).for_each(|set| set.set_holders(holders, &self.transport));
+        (self.link_sets.write().iter_mut())
+            .for_each(|set| set.set_holders(holders, &self.transport));
     }
 
     pub fn close_links(&self) {
@@ -97,11 +105,20 @@ impl HolderClient {
 
     #[cfg(test)]
     pub(crate) fn count_connections(&self) -> usize {
-        (self.link_sets.read().iter().flat_map(LinkSet::list_connected_links)).count()
+        (self
+            .link_sets
+            .read()
+            .iter()
+            .flat_map(LinkSet::list_connected_links))
+        .count()
     }
 
     /// Returns the best connected link to a holder that none of `tried_links` leads to.
-    fn choose_link(&self, thread_id: Option<ThreadId>, tried_links: &[Arc<Link>]) -> Option<Arc<Link>> {
+    fn choose_link(
+        &self,
+        thread_id: Option<ThreadId>,
+        tried_links: &[Arc<Link>],
+    ) -> Option<Arc<Link>> {
         let link_sets = self.link_sets.read();
         let Some(own_set) = link_sets.iter().find(|set| set.thread_id == thread_id) else {
             drop(link_sets);
@@ -109,18 +126,28 @@ impl HolderClient {
             return self.choose_link(thread_id, tried_links);
         };
         [own_set, &link_sets[0]].into_iter().find_map(|set| {
-            let candidates = set.list_connected_links().filter(|RankedLink { link, .. }| {
-                (tried_links.iter()).all(|tried| tried.status.address != link.status.address)
-            });
+            let candidates = set
+                .list_connected_links()
+                .filter(|RankedLink { link, .. }| {
+                    (tried_links.iter()).all(|tried| tried.status.address != link.status.address)
+                });
             let best = candidates.min_by_key(|RankedLink { link, rank }| {
                 let unanswered_count = link.status.unanswered_count.load(Relaxed);
-                (link.status.get_recent_failure_time(), *rank, unanswered_count)
+                (
+                    link.status.get_recent_failure_time(),
+                    *rank,
+                    unanswered_count,
+                )
             });
             best.map(|best| best.link.clone())
         })
     }
 
-    async fn ask_holders(&self, thread_id: Option<ThreadId>, request: VectorRequest) -> Result<Bytes, String> {
+    async fn ask_holders(
+        &self,
+        thread_id: Option<ThreadId>,
+        request: VectorRequest,
+    ) -> Result<Bytes, String> {
         let hedge_delay = HEDGE_DELAY + HEDGE_DELAY_PER_VECTOR * request.versions.len() as u32;
         let (request, start_time) = (Arc::new(request), Instant::now());
         let (result_sender, mut results) = unbounded_channel();
@@ -137,10 +164,15 @@ impl HolderClient {
             match timeout(hedge_delay, results.recv()).await.ok().flatten() {
                 Some(Ok(items)) => return Ok(items),
                 Some(Err(error)) => (reason, failure_count) = (error, failure_count + 1),
-                None => next_link.iter().for_each(|link| link.status.record_failure()),
+                None => next_link
+                    .iter()
+                    .for_each(|link| link.status.record_failure()),
             }
         }
-        Err(format!("no node answered within {} ms", REPLY_TIMEOUT.as_millis()))
+        Err(format!(
+            "no node answered within {} ms",
+            REPLY_TIMEOUT.as_millis()
+        ))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Lets a read wait for a holder without blocking its event loop, and without being written as a
-//! future: it runs on a stack of its own. Handing it to a pool thread and back costs more than the
-//! search itself; see `journal/vector-holders.md`.
+//! future: it runs on a stack of its own. Handing it to a pool thread and back costs half as
+//! much again as a search; see `journal/vector-holders.md`.
 //!
 //! Invariant: `CURRENT_JOB` is set exactly while the thread executes a job's stack.
 #![allow(unsafe_code)]

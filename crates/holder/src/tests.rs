@@ -73,7 +73,7 @@ impl Fixture {
         });
         let client = HolderClient::new(transport.clone(), runtime.handle().clone());
         let holders = Vec::from_iter(holders);
- client.set_holders(&holders);
+        client.set_holders(&holders);
         wait_until(|| client.count_connections() == holder_count);
         Self {
             client,
@@ -157,7 +157,10 @@ async fn suspend_and_cancel_reads_on_one_thread() {
     let fixture = tokio::task::spawn_blocking(|| Fixture::new(&[Behavior::Answer]));
     let fixture: &Fixture = Box::leak(Box::new(fixture.await.unwrap()));
     let start_job = |log_index| {
-        SuspendableJob::new(move || [log_index, log_index + 1].map(|index| fixture.send_request(index))).unwrap()
+        SuspendableJob::new(move || {
+            [log_index, log_index + 1].map(|index| fixture.send_request(index))
+        })
+        .unwrap()
     };
     // The first round uses the shared link, and the second one this thread's.
     for connection_count in [1, 2] {
@@ -174,7 +177,9 @@ async fn suspend_and_cancel_reads_on_one_thread() {
 
     fixture.behaviors.lock().fill(Behavior::StaySilent);
     let (sender, results) = std::sync::mpsc::channel();
-    let job = SuspendableJob::new(move || (0..2).for_each(|_| sender.send(fixture.send_request(1)).unwrap()));
+    let job = SuspendableJob::new(move || {
+        (0..2).for_each(|_| sender.send(fixture.send_request(1)).unwrap())
+    });
     let result = tokio::time::timeout(Duration::ZERO, job.unwrap()).await;
     assert!(result.is_err());
     let expected = Err("the read was cancelled".to_owned());

@@ -35,7 +35,9 @@ impl Lookahead {
             *self = Self::default();
         }
         let mut request = Vec::new();
-        nodes.iter().for_each(|&node| self.add_if_unknown(node, &mut request));
+        nodes
+            .iter()
+            .for_each(|&node| self.add_if_unknown(node, &mut request));
         if request.is_empty() {
             (nodes.iter().enumerate()).for_each(|(index, node)| visit(index, self.distances[node]));
             return Ok(());
@@ -45,7 +47,8 @@ impl Lookahead {
             while request.len() < REQUEST_NODE_COUNT
                 && let Some((_, node)) = self.frontier.pop()
             {
-                (graph.list_linked_nodes(node)).for_each(|node| self.add_if_unknown(node, &mut request));
+                (graph.list_linked_nodes(node))
+                    .for_each(|node| self.add_if_unknown(node, &mut request));
             }
         }
         for (&node, distance) in request.iter().zip(measure(&request)?) {
@@ -67,5 +70,9 @@ impl Lookahead {
 /// Decreases as `distance` increases.
 fn compute_priority(distance: f32) -> i32 {
     let magnitude = distance.abs().to_bits() as i32;
-    if distance < 0.0 { magnitude } else { -magnitude }
+    if distance < 0.0 {
+        magnitude
+    } else {
+        -magnitude
+    }
 }

@@ -120,7 +120,8 @@ impl VectorSource for ClauseSource<'_> {
                 visit(index, distance);
                 visited_count = index + 1;
             };
-            reads.error = (self.measure_nodes(&mut reads.lookahead, query, nodes, count_visit)).err();
+            reads.error =
+                (self.measure_nodes(&mut reads.lookahead, query, nodes, count_visit)).err();
         }
         (visited_count..nodes.len()).for_each(|index| visit(index, f32::INFINITY));
     }

@@ -3,6 +3,7 @@
 //! A cheap read runs on the event loop. A search there allocates nothing and makes no system call.
 
 use super::reply_queue::WriteSize;
+use super::suspended_search::{may_need_holder, try_suspended_search};
 use super::transaction::ReplyShape;
 use super::{CloseReason, Connection};
 use crate::metrics::CommandKind;
@@ -99,7 +100,7 @@ impl Connection {
         Ok(())
     }
 
-    /// Executes `reads` at one position, on the pool if they are expensive.
+    /// Executes `reads` at one position, on the pool unless they only wait for a holder.
     pub(super) async fn execute_reads(
         &mut self,
         mut reads: Vec<ReadCommand>,
@@ -108,7 +109,12 @@ impl Connection {
         self.channel.finish_writes().await?;
         let start_time = Instant::now();
         let kind = reads.first().map_or(CommandKind::Read, classify_read);
+        let search = try_suspended_search(&self.server.node, &reads);
+        let early_result = self.channel.wait_for(search).await?;
         let result = loop {
+            if let Some(result) = early_result {
+                break Ok(result);
+            }
             let job = self
                 .server
                 .read_on_pool(move |store| (read_with_scratch(store, &reads), reads));
@@ -129,11 +135,11 @@ impl Connection {
         Ok(())
     }
 
-    /// Writes the reply and returns true, unless `read` is expensive or must wait for its index.
+    /// Writes the reply and returns true, unless `read` is expensive or must wait.
     fn try_read_inline(&mut self, read: &ReadCommand, reports_position: bool) -> bool {
         let writer = &mut self.channel.replies.get_writer();
         let store = match self.server.node.get_serving_store() {
-            Ok(store) if store.is_expensive(read) => return false,
+            Ok(store) if store.is_expensive(read) || may_need_holder(&store, read) => return false,
             Ok(store) => store,
             Err(error) => {
                 writer.write_error(error);

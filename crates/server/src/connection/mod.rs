@@ -10,6 +10,7 @@ mod reply_queue;
 mod session;
 mod socket;
 mod subscriptions;
+mod suspended_search;
 mod transaction;
 
 use crate::clients::Registration;

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
+use vecgraft_cluster::Node;
 use vecgraft_holder::SuspendableJob;
 use vecgraft_model::{CommandError, ReadCommand, Reply, SearchResponse, TransactionResult};
 use vecgraft_store::{ExecuteReads, SearchContext, Store};
@@ -26,12 +27,13 @@ pub(super) fn may_need_holder(store: &Store, read: &ReadCommand) -> bool {
 
 /// Returns `None` if `reads` must run on the pool instead.
 pub(super) async fn try_suspended_search(
-    store: Arc<Store>,
+    node: &Node,
     reads: &[ReadCommand],
 ) -> Option<TransactionResult> {
     let [read @ ReadCommand::Search(request)] = reads else {
         return None;
     };
+    let store = node.get_serving_store().ok()?.clone();
     if !may_need_holder(&store, read) || store.is_expensive(read) {
         return None;
     }
@@ -39,6 +41,7 @@ pub(super) async fn try_suspended_search(
     let request = request.clone();
     let job = SuspendableJob::new(move || {
         let mut context = SPARE_CONTEXTS.with_borrow_mut(Vec::pop).unwrap_or_default();
+        context.rejects_long_search = true;
         let mut response = Box::<SearchResponse>::default();
         let result = store.search(&request, &mut context, &mut response);
         SPARE_CONTEXTS.with_borrow_mut(|contexts| contexts.push(context));
