@@ -47,6 +47,10 @@ Only groups of slots that fill whole blocks are cleared, so memory and disk mode
 A table with released pages must give up huge pages, or the kernel would fill them again. So a window is cleared only if half of it is free:
 at 768 dimensions, uniformly random deletes reach that at 84% (computed).
 
+Repair frees slots in a scattered order, so the last deletes complete most groups. A pass first needed a whole window of new free slots. When
+93% of 2,000 keys expired, the last pass then ran too early, and the file kept all its blocks. A pass now also starts whenever the used slots
+have shrunk by a quarter since the last one. Churn cannot repeat that, unlike a lower threshold of new free slots.
+
 Links, codes and labels of free slots are not returned. In disk mode they are all of a slot's memory.
 
 ## A replica over its limit

@@ -2,7 +2,9 @@
 //! memory and disk space, which other tables and documents can use.
 //!
 //! A pass over a table starts when its free slots have grown by a third of the used ones, so steady
-//! churn starts none. The cursor is not replicated: a new primary starts again and skips what is done.
+//! churn starts none. The last deletes of a scattered removal complete most groups, so a pass also
+//! starts when the used slots have shrunk by that share since the last one, however few they are.
+//! The cursor is not replicated: a new primary starts again and skips what is done.
 
 use hashbrown::{HashMap, HashSet};
 use std::ops::Range;
@@ -26,6 +28,8 @@ struct Progress {
     next_slot: Option<u32>,
     /// Free slots that the last pass could not clear.
     remaining_count: u32,
+    /// Used slots when the last pass began.
+    used_count: u32,
 }
 
 #[derive(Default)]
@@ -91,15 +95,22 @@ impl SlotClearer {
         let free_count = (table.get_slot_count().saturating_sub(used_count))
             .saturating_sub(table.vectors.get_released_slot_count());
         let new_count = free_count.saturating_sub(progress.remaining_count);
-        let is_due =
-            new_count >= get_window_length(table).max(used_count / USED_SLOTS_PER_FREE_SLOT);
+        let (window_length, min_count) = (
+            get_window_length(table),
+            used_count / USED_SLOTS_PER_FREE_SLOT,
+        );
+        let has_shrunk = progress.used_count.saturating_sub(used_count) > min_count;
+        if new_count >= window_length.max(min_count) || (has_shrunk && free_count >= window_length)
+        {
+            return Progress {
+                next_slot: Some(0),
+                remaining_count: free_count,
+                used_count,
+            };
+        }
         Progress {
-            next_slot: is_due.then_some(0),
-            remaining_count: if is_due {
-                free_count
-            } else {
-                free_count - new_count
-            },
+            remaining_count: free_count - new_count,
+            ..progress
         }
     }
 }
