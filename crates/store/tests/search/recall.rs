@@ -210,11 +210,11 @@ fn generate_embeddings(seed: u64, row_count: usize) -> Vec<Vec<f32>> {
 /// a fast load.
 #[test]
 fn serve_the_first_foreign_queries_with_a_calibration_from_an_easy_table() {
-    /// The least effort costs more than an exact search of this many rows.
-    const EXACT_ROW_COUNT: usize = 4000;
+    /// The starting effort costs more than an exact search of this many rows.
+    const EXACT_ROW_COUNT: usize = 2500;
     let options = create_vector_options(VectorAlgorithm::Graph, 128);
     let (vectors, queries) = (generate_embeddings(1, 20_000), generate_embeddings(2, 300));
-    for easy_count in [EXACT_ROW_COUNT, 6000] {
+    for easy_count in [EXACT_ROW_COUNT, 4000, 6000] {
         let mut fixture = Fixture::new(options.clone(), StorageConfig::Memory);
         for rows in [0..easy_count, easy_count..8000, 8000..20_000] {
             fixture.commit_writes(rows.clone().map(|row| {
