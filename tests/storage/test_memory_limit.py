@@ -163,9 +163,8 @@ def start_voters_under_primary(cluster: Cluster, *voter_flags: dict[str, object]
 
 def test_refuse_writes_that_only_the_primary_in_disk_mode_could_hold(cluster: Cluster) -> None:
     modes = ["disk", "memory", "memory"]
-    voters = start_voters_under_primary(
-        cluster, *({"max_memory": "32mb", "vector_storage": mode} for mode in modes)
-    )
+    flags: list[dict[str, object]] = [{"max_memory": "32mb", "vector_storage": m} for m in modes]
+    voters = start_voters_under_primary(cluster, *flags)
     keys = fill_node(voters[0], "items")
     with pytest.raises(redis.OutOfMemoryError, match="voter"):
         voters[0].execute("HSET", "new", "field", "value")
