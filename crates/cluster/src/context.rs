@@ -3,11 +3,11 @@
 use crate::NodeConfig;
 use crate::holders::HolderService;
 use crate::local_state::LocalState;
-use crate::rate_meter::RateMeter;
 use crate::topology::Topology;
 use crate::write::WriteQueue;
 use parking_lot::Mutex;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -30,7 +30,7 @@ pub(crate) struct Context {
     pub topology: Topology,
     pub writes: WriteQueue,
     pub holders: HolderService,
-    pub search_rate: RateMeter,
+    pub searches_per_second: AtomicU64,
     /// Runs the stream and topology tasks. Consensus has its own runtime.
     pub runtime: Handle,
     pub shutdown: CancellationToken,

@@ -14,19 +14,9 @@ use vecgraft_store::{LoadedStore, Store};
 use vecgraft_transfer::TransferHost;
 
 pub(crate) struct NodeHost {
-    context: Arc<Context>,
-    snapshots: Sender<LoadedStore>,
-    follower_task: Mutex<Option<JoinHandle<()>>>,
-}
-
-impl NodeHost {
-    pub fn new(context: Arc<Context>, snapshots: Sender<LoadedStore>) -> Self {
-        Self {
-            context,
-            snapshots,
-            follower_task: Mutex::default(),
-        }
-    }
+    pub context: Arc<Context>,
+    pub snapshots: Sender<LoadedStore>,
+    pub follower_task: Mutex<Option<JoinHandle<()>>>,
 }
 
 impl Host for NodeHost {

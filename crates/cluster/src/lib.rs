@@ -21,7 +21,6 @@ mod host;
 mod local_state;
 mod node;
 mod operator;
-mod rate_meter;
 mod second_stage;
 mod startup;
 mod status;

@@ -5,6 +5,7 @@ use crate::temporary_directory::TemporaryDirectory;
 use crate::{NodeError, PendingWrite, StoreGuard, holders, stream, topology};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 use vecgraft_log::LogUsage;
@@ -100,9 +101,9 @@ impl Node {
         self.context.list_nodes()
     }
 
-    /// Adds to the search rate in this node's status.
-    pub fn count_searches(&self, search_count: u64) {
-        self.context.search_rate.add_events(search_count);
+    /// Sets the rate in this node's status.
+    pub fn set_searches_per_second(&self, rate: u64) {
+        self.context.searches_per_second.store(rate, Relaxed);
     }
 
     /// Takes over a connection whose first, unread byte is `vecgraft_transport::PEER_MARKER`.

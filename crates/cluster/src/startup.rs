@@ -4,7 +4,6 @@ use crate::applier::run_applier;
 use crate::context::Context;
 use crate::host::NodeHost;
 use crate::local_state::{Event, Lifecycle, LocalState};
-use crate::rate_meter::RateMeter;
 use crate::temporary_directory::TemporaryDirectory;
 use crate::topology::{self, Topology};
 use crate::{
@@ -58,7 +57,7 @@ impl Node {
             topology: Topology::new(),
             writes: Default::default(),
             holders: Default::default(),
-            search_rate: RateMeter::new(),
+            searches_per_second: Default::default(),
             runtime: roles::REPLICATION.start_runtime()?,
             shutdown: Default::default(),
             consensus: OnceLock::new(),
@@ -66,7 +65,11 @@ impl Node {
         });
 
         let (snapshot_sender, snapshots) = mpsc::channel();
-        let host = Arc::new(NodeHost::new(context.clone(), snapshot_sender));
+        let host = Arc::new(NodeHost {
+            context: context.clone(),
+            snapshots: snapshot_sender,
+            follower_task: Mutex::default(),
+        });
         let (config, log) = (&context.config, &context.log);
         let (address, transport) = (&config.address, &config.transport);
         let transfer = Transfer::new(

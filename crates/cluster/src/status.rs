@@ -2,6 +2,7 @@
 
 use crate::context::Context;
 use crate::local_state::Lifecycle;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use vecgraft_consensus::{ProposeError, Role};
 use vecgraft_lifecycle::State;
@@ -139,7 +140,7 @@ impl Context {
             primary_address,
             sync_progress: (diagnostics.restore_progress)
                 .or_else(|| self.transfer.get()?.get_progress()),
-            searches_per_second: self.search_rate.get_rate(),
+            searches_per_second: self.searches_per_second.load(Relaxed),
         };
         let readiness = status.check_ready(self.config.ready_max_lag_ms);
         status.is_ready = readiness.is_ok();

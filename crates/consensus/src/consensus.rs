@@ -110,25 +110,16 @@ impl Consensus {
         proposal::check_write_quorum(&self.context)
     }
 
-    /// Appends a record with client writes, if this node still has `leadership_id`. Resolves once
+    /// Appends a record, if this node still has `leadership_id`. Resolves once
     /// the log's commit index has reached the entry, and it is fsynced here and on enough
     /// caught-up voters to make a majority.
     pub async fn propose(
         &self,
         leadership_id: u64,
         record: Bytes,
+        origin: Origin,
     ) -> Result<LogIndex, ProposeError> {
-        proposal::propose(&self.context, leadership_id, record, Origin::Client).await
-    }
-
-    /// Like `propose`, for a record whose commit no client is told of. It needs no caught-up
-    /// voter, and `requires_durable` does not apply.
-    pub async fn propose_maintenance(
-        &self,
-        leadership_id: u64,
-        record: Bytes,
-    ) -> Result<LogIndex, ProposeError> {
-        proposal::propose(&self.context, leadership_id, record, Origin::Maintenance).await
+        proposal::propose(&self.context, leadership_id, record, origin).await
     }
 
     /// For client writes that were planned under `leadership_id` and change nothing. Succeeds only if the

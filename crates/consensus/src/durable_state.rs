@@ -12,6 +12,7 @@ use crate::error::StartError;
 use crate::membership::{Addresses, list_addresses};
 use crate::status::ConsensusConfig;
 use crate::storage::STATE_FILE_NAME;
+use crc_fast::crc32_iscsi;
 use serde::{Deserialize, Serialize};
 use std::io;
 use vecgraft_model::{LogIndex, NodeAddress};
@@ -42,27 +43,23 @@ impl DurableState {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = postcard::to_extend(self, vec![STATE_VERSION])
             .expect("encoding into a Vec cannot fail");
-        bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
+        bytes.extend(crc32_iscsi(&bytes).to_le_bytes());
         bytes
     }
 
     /// Returns `None` if `bytes` do not match their checksum.
     pub fn decode(bytes: &[u8]) -> io::Result<Option<Self>> {
-        match bytes.split_last_chunk() {
-            Some((content, checksum))
-                if crc_fast::crc32_iscsi(content).to_le_bytes() == *checksum =>
-            {
-                match content {
-                    [STATE_VERSION, body @ ..] => postcard::from_bytes(body)
-                        .map(Some)
-                        .map_err(io::Error::other),
-                    _ => Err(io::Error::other(format!(
-                        "the state file has version {:?}, expected {STATE_VERSION}",
-                        content.first()
-                    ))),
-                }
+        let checked = (bytes.split_last_chunk())
+            .filter(|(content, checksum)| crc32_iscsi(content).to_le_bytes() == **checksum);
+        match checked.map(|(content, _)| content) {
+            None => Ok(None),
+            Some([STATE_VERSION, body @ ..]) => {
+                Ok(Some(postcard::from_bytes(body).map_err(io::Error::other)?))
             }
-            _ => Ok(None),
+            Some(content) => Err(io::Error::other(format!(
+                "the state file has version {:?}, expected {STATE_VERSION}",
+                content.first()
+            ))),
         }
     }
 

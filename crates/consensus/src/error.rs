@@ -66,21 +66,12 @@ pub enum OperatorError {
     #[error("the change was interrupted and may still take effect: {0}")]
     Interrupted(String),
     /// The operation may still take effect.
-    #[error("{operation} did not complete within {timeout_ms} ms")]
-    Timeout { operation: String, timeout_ms: u64 },
+    #[error("{0} did not complete within {ms} ms", ms = .1.as_millis())]
+    Timeout(String, Duration),
 }
 
 impl From<std::io::Error> for OperatorError {
     fn from(error: std::io::Error) -> Self {
         Self::Refused(error.to_string())
-    }
-}
-
-impl OperatorError {
-    pub(crate) fn create_timeout(operation: &str, timeout: Duration) -> Self {
-        Self::Timeout {
-            operation: operation.to_owned(),
-            timeout_ms: timeout.as_millis() as u64,
-        }
     }
 }

@@ -190,10 +190,5 @@ pub async fn hand_over(
     };
     let result = timeout(HANDOVER_TIMEOUT, transfer).await;
     context.publish_status();
-    result.unwrap_or_else(|_| {
-        Err(OperatorError::create_timeout(
-            "the failover",
-            HANDOVER_TIMEOUT,
-        ))
-    })
+    result.map_err(|_| OperatorError::Timeout("the failover".into(), HANDOVER_TIMEOUT))?
 }

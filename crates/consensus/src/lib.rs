@@ -54,4 +54,5 @@ mod voter_commands;
 pub use consensus::Consensus;
 pub use error::{OperatorError, ProposeError, StartError};
 pub use host::Host;
+pub use proposal::Origin;
 pub use status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role};

@@ -33,6 +33,8 @@ const SLOW_COMMIT_THRESHOLD: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub enum Origin {
     Client,
+    /// No client is told of the commit. It needs no caught-up voter, and `requires_durable` does
+    /// not apply.
     Maintenance,
 }
 

@@ -86,7 +86,7 @@ impl EntryLog for DiskLog {
     }
 
     fn append_entries(&self, entries: Vec<LogEntry>) -> BoxFuture<'_, io::Result<()>> {
-        Box::pin(async { self.0.append(entries).map_err(io::Error::other) })
+        Box::pin(async { Ok(self.0.append(entries)?) })
     }
 
     fn read_entries(
@@ -105,7 +105,7 @@ impl EntryLog for DiskLog {
             }
             let log = self.0.clone();
             let result = spawn_blocking(move || log.read(first_index, last_index, max_bytes));
-            match result.await?.map_err(io::Error::other)? {
+            match result.await?? {
                 entries if entries.is_empty() => Err(io::Error::other(format!(
                     "the log has no entry {first_index}"
                 ))),
@@ -116,11 +116,7 @@ impl EntryLog for DiskLog {
 
     fn truncate_after(&self, index: LogIndex) -> BoxFuture<'_, io::Result<()>> {
         let log = self.0.clone();
-        Box::pin(async move {
-            spawn_blocking(move || log.truncate_after(index))
-                .await?
-                .map_err(io::Error::other)
-        })
+        Box::pin(async move { Ok(spawn_blocking(move || log.truncate_after(index)).await??) })
     }
 
     fn wait_for_sync(&self, index: LogIndex) -> BoxFuture<'_, io::Result<()>> {

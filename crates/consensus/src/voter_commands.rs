@@ -59,12 +59,7 @@ pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), Op
         }
     };
     let result = timeout(ADD_VOTER_TIMEOUT, join).await;
-    result.unwrap_or_else(|_| {
-        Err(OperatorError::create_timeout(
-            "VOTER ADD",
-            ADD_VOTER_TIMEOUT,
-        ))
-    })
+    result.map_err(|_| OperatorError::Timeout("VOTER ADD".into(), ADD_VOTER_TIMEOUT))?
 }
 
 pub async fn remove_voter(context: &Context, address: NodeAddress) -> Result<(), OperatorError> {

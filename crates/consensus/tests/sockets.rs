@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
-use vecgraft_consensus::{Consensus, ConsensusConfig, Host, ProposeError, Role, StartError};
+use vecgraft_consensus::{
+    Consensus, ConsensusConfig, Host, Origin, ProposeError, Role, StartError,
+};
 use vecgraft_lifecycle::HostState;
 use vecgraft_log::{Log, LogOptions};
 use vecgraft_transport::Transport;
@@ -149,14 +151,16 @@ async fn replicate_small_and_large_records_across_a_handover() {
         let (consensus, record) = (&nodes[offset].consensus, create_record(byte_count));
         committed.push((
             consensus
-                .propose(leadership_id, record.clone())
+                .propose(leadership_id, record.clone(), Origin::Client)
                 .await
                 .unwrap(),
             record,
         ));
         consensus.transfer_leadership(None).await.unwrap();
         assert_eq!(
-            consensus.propose(leadership_id, create_record(1)).await,
+            consensus
+                .propose(leadership_id, create_record(1), Origin::Client)
+                .await,
             Err(ProposeError::NotLeader)
         );
     }
@@ -183,7 +187,7 @@ async fn restart_a_lone_primary_with_or_without_its_state_file_or_address() {
         assert!(nodes[0].consensus.confirm_commit_index().await.unwrap() > last_index);
         last_index = nodes[0]
             .consensus
-            .propose(leadership_id, create_record(9))
+            .propose(leadership_id, create_record(9), Origin::Client)
             .await
             .unwrap();
         nodes[0].stop().await;
@@ -226,7 +230,7 @@ async fn measure_commit_latency() {
                 let started_at = Instant::now();
                 nodes[offset]
                     .consensus
-                    .propose(leadership_id, record.clone())
+                    .propose(leadership_id, record.clone(), Origin::Client)
                     .await
                     .unwrap();
                 latencies.push(started_at.elapsed());

@@ -1,6 +1,6 @@
 use crate::{Action, ClusterView, Event, FollowerAction, Lifecycle, PrimaryView, Progress, State};
 use std::sync::Arc;
-use vecgraft_model::{Cursor, LeadershipTerm, Lineage, Position, ServingState, SyncMode};
+use vecgraft_model::{Cursor, Leadership, Lineage, Position, ServingState, SyncMode};
 
 const NONCE: u64 = 1;
 const CONFIRMED_INDEX: u64 = 10;
@@ -10,7 +10,7 @@ fn create_lineage(periods: &[(u64, u64, bool)]) -> Arc<Lineage> {
     let mut lineage = Lineage::default();
     for &(nonce, parent_position, is_forced) in periods {
         let parent_position = Position(parent_position);
-        lineage.push_term(LeadershipTerm {
+        lineage.push_leadership(Leadership {
             nonce,
             parent_position,
             is_forced,

@@ -4,23 +4,23 @@
 use crate::Position;
 use serde::{Deserialize, Serialize};
 
-/// Terms kept in addition to the first one.
-const MAX_RECENT_TERM_COUNT: usize = 4096;
+/// Leaderships kept in addition to the first one.
+const MAX_RECENT_LEADERSHIP_COUNT: usize = 4096;
 
-/// One primary's period of leadership.
+/// One period of a node as the primary.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
-pub struct LeadershipTerm {
+pub struct Leadership {
     /// Random, so a primary that returns with an old disk never repeats one.
     pub nonce: u64,
-    /// Last position of the previous term.
+    /// Last position of the previous leadership.
     pub parent_position: Position,
-    /// True if `FAILOVER FORCE` started the term.
+    /// True if `FAILOVER FORCE` started the leadership.
     pub is_forced: bool,
 }
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct Lineage {
-    terms: Vec<LeadershipTerm>,
+    leaderships: Vec<Leadership>,
 }
 
 /// How a node's state relates to the history of another node.
@@ -41,57 +41,59 @@ pub enum HistoryRelation {
 
 impl Lineage {
     fn get_cluster_id(&self) -> Option<u64> {
-        self.terms.first().map(|term| term.nonce)
+        self.leaderships.first().map(|leadership| leadership.nonce)
     }
 
-    /// Returns the number of terms kept, which stops growing at 4,097.
-    pub fn get_term_count(&self) -> usize {
-        self.terms.len()
-    }
-
-    pub fn get_latest_term(&self) -> Option<LeadershipTerm> {
-        self.terms.last().copied()
+    /// Returns the number of leaderships kept, which stops growing at 4,097.
+    pub fn get_leadership_count(&self) -> usize {
+        self.leaderships.len()
     }
 
     pub fn get_latest_nonce(&self) -> Option<u64> {
-        self.terms.last().map(|term| term.nonce)
+        self.leaderships.last().map(|leadership| leadership.nonce)
     }
 
-    pub fn push_term(&mut self, term: LeadershipTerm) {
-        if self.terms.len() > MAX_RECENT_TERM_COUNT {
-            self.terms.remove(1);
+    pub fn push_leadership(&mut self, leadership: Leadership) {
+        if self.leaderships.len() > MAX_RECENT_LEADERSHIP_COUNT {
+            self.leaderships.remove(1);
         }
-        self.terms.push(term);
+        self.leaderships.push(leadership);
     }
 
     /// Relates the state with this lineage at `position` to the history of `primary`.
     pub fn compare_history(&self, position: Position, primary: &Lineage) -> HistoryRelation {
-        if self.terms.is_empty() {
+        if self.leaderships.is_empty() {
             return HistoryRelation::Prefix;
         }
         if self.get_cluster_id() != primary.get_cluster_id() {
             return HistoryRelation::OtherCluster;
         }
-        let (own_index, primary_index) = (0..self.terms.len())
+        let (own_index, primary_index) = (0..self.leaderships.len())
             .rev()
             .find_map(|own_index| {
-                let term = &self.terms[own_index];
+                let leadership = &self.leaderships[own_index];
                 Some((
                     own_index,
-                    primary.terms.iter().rposition(|other| other == term)?,
+                    primary
+                        .leaderships
+                        .iter()
+                        .rposition(|other| other == leadership)?,
                 ))
             })
             .unwrap_or((0, 0));
-        let own_successor = self.terms.get(own_index + 1);
-        let own_end = own_successor.map_or(position, |term| term.parent_position);
-        let primary_successors = &primary.terms[primary_index + 1..];
+        let own_successor = self.leaderships.get(own_index + 1);
+        let own_end = own_successor.map_or(position, |leadership| leadership.parent_position);
+        let primary_successors = &primary.leaderships[primary_index + 1..];
         let primary_end = primary_successors
             .first()
-            .map_or(own_end, |term| term.parent_position);
+            .map_or(own_end, |leadership| leadership.parent_position);
         let fork_position = own_end.min(primary_end);
         if own_successor.is_none() && position <= primary_end {
             HistoryRelation::Prefix
-        } else if primary_successors.iter().any(|term| term.is_forced) {
+        } else if primary_successors
+            .iter()
+            .any(|leadership| leadership.is_forced)
+        {
             HistoryRelation::Superseded { fork_position }
         } else {
             HistoryRelation::Diverged { fork_position }
@@ -103,10 +105,10 @@ impl Lineage {
 mod tests {
     use super::*;
 
-    fn create_lineage(terms: &[(u64, u64, bool)]) -> Lineage {
+    fn create_lineage(leaderships: &[(u64, u64, bool)]) -> Lineage {
         let mut lineage = Lineage::default();
-        for &(nonce, parent_position, is_forced) in terms {
-            lineage.push_term(LeadershipTerm {
+        for &(nonce, parent_position, is_forced) in leaderships {
+            lineage.push_leadership(Leadership {
                 nonce,
                 parent_position: Position(parent_position),
                 is_forced,
@@ -129,8 +131,8 @@ mod tests {
         let expected = HistoryRelation::Diverged {
             fork_position: Position(40),
         };
-        for terms in [&[(1, 0, false)][..], &[(1, 0, false), (2, 40, false)]] {
-            let relation = create_lineage(terms).compare_history(Position(41), &primary);
+        for leaderships in [&[(1, 0, false)][..], &[(1, 0, false), (2, 40, false)]] {
+            let relation = create_lineage(leaderships).compare_history(Position(41), &primary);
             assert_eq!(relation, expected);
         }
     }

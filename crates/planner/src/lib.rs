@@ -63,7 +63,7 @@ pub struct PlannedBatch {
     pub repair_steps: RepairSteps,
 }
 
-/// One per leadership term. Plan the next batch only after the last one was applied or abandoned.
+/// One per leadership. Plan the next batch only after the last one was applied or abandoned.
 #[derive(Default)]
 pub struct Planner {
     /// The sweep before and after the last batch, each with the record hash at which it is valid.
@@ -331,7 +331,7 @@ impl BatchPlan<'_> {
         match request {
             &Maintenance::BeginLeadership { nonce, is_forced } => {
                 let parent_position = self.position;
-                self.edit_catalog().lineage.push_term(LeadershipTerm {
+                self.edit_catalog().lineage.push_leadership(Leadership {
                     nonce,
                     parent_position,
                     is_forced,

@@ -28,8 +28,8 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most that polling adds to a shutdown.
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// Fine enough for a rate in searches per second.
-const SEARCH_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// The period over which the rate of searches is averaged.
+const SEARCH_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Installs the log subscriber and runs a node until `SIGTERM`, `SIGINT` or `SHUTDOWN`.
 pub fn run_server(options: ServerOptions) -> anyhow::Result<()> {
@@ -111,13 +111,15 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
     Ok(server)
 }
 
-/// Passes the search count to the node in batches, off the request path.
+/// Passes the rate of searches to the node, off the request path.
 async fn report_searches(server: Arc<Server>) {
     let mut reported_count = 0;
     loop {
+        let start_time = Instant::now();
         sleep(SEARCH_REPORT_INTERVAL).await;
         let count = server.sum_latencies(CommandKind::Search).get_count();
-        server.node.count_searches(count - reported_count);
+        let rate = (count - reported_count) as f64 / start_time.elapsed().as_secs_f64();
+        server.node.set_searches_per_second(rate as u64);
         reported_count = count;
     }
 }

@@ -220,8 +220,4 @@ impl Store {
     pub fn holds_shared_graph(&self) -> bool {
         self.state.read().holds_shared_graph()
     }
-
-    pub fn get_graph_epoch(&self) -> u64 {
-        self.state.read().catalog.graph_epoch
-    }
 }

@@ -78,10 +78,6 @@ impl VectorTable {
         }
     }
 
-    pub fn get_table_id(&self) -> TableId {
-        self.layout.table_id
-    }
-
     #[inline]
     pub fn get_vector_bytes(&self) -> usize {
         self.layout.vector_bytes

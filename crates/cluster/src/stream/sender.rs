@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use vecgraft_log::LogEntry;
 use vecgraft_model::LogIndex;
-use vecgraft_transport::{PeerConnection, TransportError};
+use vecgraft_transport::PeerConnection;
 
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,14 +33,10 @@ pub(crate) async fn send_stream(
         .is_on_history(request.leadership_nonce)
         || request.first_index > log.get_bounds().commit_index
     {
-        return Ok(connection
-            .send_with_attachments(StreamReply::NotReady)
-            .await?);
+        return send_reply(&mut connection, StreamReply::NotReady).await;
     }
     let Some(lease) = lease else {
-        return Ok(connection
-            .send_with_attachments(StreamReply::Purged)
-            .await?);
+        return send_reply(&mut connection, StreamReply::Purged).await;
     };
     let mut bounds = log.watch_bounds();
     let mut next_index = request.first_index;
@@ -56,15 +52,11 @@ pub(crate) async fn send_stream(
             },
         };
         if lease.is_broken() {
-            return Ok(connection
-                .send_with_attachments(StreamReply::Purged)
-                .await?);
+            return send_reply(&mut connection, StreamReply::Purged).await;
         }
         let entries = entries?;
         next_index += entries.len() as u64;
-        connection
-            .send_with_attachments(StreamReply::Entries(entries))
-            .await?;
+        send_reply(&mut connection, StreamReply::Entries(entries)).await?;
         lease.advance(next_index - 1);
     }
 }
@@ -80,17 +72,13 @@ async fn read_entries(
     let mut read = spawn_blocking(move || log.read(first_index, last_index, MAX_BATCH_BYTES));
     loop {
         match timeout(HEARTBEAT_INTERVAL, &mut read).await {
-            Ok(entries) => {
-                return Ok(entries
-                    .map_err(std::io::Error::from)
-                    .map_err(TransportError::from)??);
-            }
+            Ok(entries) => return Ok(entries.map_err(std::io::Error::from)??),
             Err(_) if start_time.elapsed() > READ_TIMEOUT => {}
-            Err(_) => {
-                connection
-                    .send_with_attachments(StreamReply::Reading)
-                    .await?
-            }
+            Err(_) => send_reply(connection, StreamReply::Reading).await?,
         }
     }
+}
+
+async fn send_reply(connection: &mut PeerConnection, reply: StreamReply) -> Result<(), NodeError> {
+    Ok(connection.send_with_attachments(reply).await?)
 }

@@ -12,7 +12,7 @@ use crate::status::describe_missing_quorum;
 use bytes::Bytes;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use vecgraft_consensus::{ProposeError, Role};
+use vecgraft_consensus::{Origin, ProposeError, Role};
 use vecgraft_model::{CommandError, TransactionResult};
 use vecgraft_store::{Maintenance, PlannedBatch, Planner, Store, TableRepairs, get_unix_ms};
 
@@ -233,16 +233,12 @@ impl<'a> Pipeline<'a> {
 
     async fn commit_record(&self, record: Bytes, batch: &Batch) -> Result<(), CommandError> {
         let context = self.context;
-        let consensus = context.get_consensus();
-        let proposal = match batch.transactions.is_empty() {
-            true => {
-                consensus
-                    .propose_maintenance(self.leadership_id, record)
-                    .await
-            }
-            false => consensus.propose(self.leadership_id, record).await,
+        let origin = match batch.transactions.is_empty() {
+            true => Origin::Maintenance,
+            false => Origin::Client,
         };
-        let log_index = proposal.map_err(|error| self.describe_error(error))?;
+        let proposal = (context.get_consensus()).propose(self.leadership_id, record, origin);
+        let log_index = proposal.await.map_err(|error| self.describe_error(error))?;
         let local = &context.local;
         let is_applied = tokio::select! {
             biased;

@@ -5,7 +5,7 @@ use super::scheduler::{create_id, get_elapsed};
 use bytes::Bytes;
 use std::sync::Arc;
 use vecgraft_log::LogEntry;
-use vecgraft_model::{LeadershipTerm, Lineage, LogIndex, Position};
+use vecgraft_model::{Leadership, Lineage, LogIndex, Position};
 
 const LEADERSHIP_PREFIX: &[u8] = b"leadership ";
 
@@ -53,7 +53,7 @@ impl Store {
         if let Some(bytes) = entry.record.strip_prefix(LEADERSHIP_PREFIX) {
             let [nonce, forced_position] =
                 [0, 1].map(|i| u64::from_le_bytes(bytes.as_chunks().0[i]));
-            Arc::make_mut(&mut self.lineage).push_term(LeadershipTerm {
+            Arc::make_mut(&mut self.lineage).push_leadership(Leadership {
                 nonce,
                 parent_position: self.position,
                 is_forced: forced_position > 0,

@@ -4,6 +4,7 @@ use super::follower::confirm_commit_index;
 use super::host::{Event, Process};
 use super::scheduler::{create_id, draw_bool, draw_duration, get_elapsed};
 use super::store::create_leadership_record;
+use crate::Origin;
 use crate::{ProposeError, Role};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ impl Process {
         let proposed_at = get_elapsed();
         let result = self
             .get_consensus()
-            .propose(leadership_id, record.clone())
+            .propose(leadership_id, record.clone(), Origin::Client)
             .await;
         let mut checker = self.disk.checker.lock();
         match result {
@@ -81,7 +82,7 @@ impl Process {
         let record = create_leadership_record(is_forced);
         let mut last_written_index = self
             .get_consensus()
-            .propose_maintenance(leadership_id, record)
+            .propose(leadership_id, record, Origin::Maintenance)
             .await
             .ok()?;
         // A rebuilt leader's first record is its graph epoch.

@@ -80,16 +80,13 @@ impl Connection {
         } else {
             "subscribe"
         };
+        let mut writer = self.channel.replies.get_writer();
         for name in names {
             subscriptions
                 .entries
                 .insert((is_pattern, Bytes::copy_from_slice(name)));
-            let count = Reply::Integer(subscriptions.entries.len() as i64);
-            self.channel.replies.get_writer().write_push(&[
-                build_text(kind),
-                Reply::Bulk(name.clone()),
-                count,
-            ]);
+            let count = subscriptions.entries.len();
+            write_confirmation(&mut writer, kind, Reply::Bulk(name.clone()), count);
         }
     }
 
@@ -114,22 +111,18 @@ impl Connection {
         };
         let mut writer = self.channel.replies.get_writer();
         if names.is_empty() {
-            writer.write_push(&[
-                build_text(kind),
-                Reply::Nil,
-                Reply::Integer(entries.len() as i64),
-            ]);
+            write_confirmation(&mut writer, kind, Reply::Nil, entries.len());
         }
         for name in names {
             entries.remove(&(is_pattern, name.clone()));
-            writer.write_push(&[
-                build_text(kind),
-                Reply::Bulk(name),
-                Reply::Integer(entries.len() as i64),
-            ]);
+            write_confirmation(&mut writer, kind, Reply::Bulk(name), entries.len());
         }
         if entries.is_empty() {
             self.subscriptions = None;
         }
     }
+}
+
+fn write_confirmation(writer: &mut ReplyWriter, kind: &str, name: Reply, count: usize) {
+    writer.write_push(&[build_text(kind), name, Reply::Integer(count as i64)]);
 }

@@ -159,7 +159,10 @@ fn write_replication_section(text: &mut InfoText, server: &Server, status: &Node
     text.write_field("holds_shared_graph", u8::from(status.holds_shared_graph));
     text.write_field("local_vector_percent", status.local_vector_percent);
     if let Ok(store) = server.node.get_serving_store() {
-        text.write_field("leadership_count", store.get_lineage().get_term_count());
+        text.write_field(
+            "leadership_count",
+            store.get_lineage().get_leadership_count(),
+        );
     }
     if status.role == NodeRole::Primary {
         text.write_field(

@@ -311,6 +311,7 @@ fn refuse_an_oversized_document() {
 fn jump_the_position_on_forced_leadership() {
     let mut primary = create_indexed_primary();
     let parent_position = primary.store.get_cursor().position;
+    let mut expected_lineage = primary.store.get_lineage();
     primary.run_batch(
         &[],
         &[Maintenance::BeginLeadership {
@@ -322,15 +323,13 @@ fn jump_the_position_on_forced_leadership() {
         primary.store.get_cursor().position.0,
         parent_position.0 + (1 << 32)
     );
-    let expected_term = LeadershipTerm {
+    let expected_leadership = Leadership {
         nonce: 7,
         parent_position,
         is_forced: true,
     };
-    assert_eq!(
-        primary.store.get_lineage().get_latest_term(),
-        Some(expected_term)
-    );
+    expected_lineage.push_leadership(expected_leadership);
+    assert_eq!(primary.store.get_lineage(), expected_lineage);
     primary.now_unix_ms = 1 << 41;
     primary.run_batch(
         &[],

@@ -163,7 +163,7 @@ fn make_a_rebuilt_graph_the_shared_one_when_its_node_accepts_writes() {
     primary.write_all((60..70).map(set_point));
     primary.feed_follower(&other_node);
     assert!(!other_node.holds_shared_graph() && primary.store.holds_shared_graph());
-    assert_eq!(other_node.get_graph_epoch(), 1);
+    assert_eq!(other_node.state.read().catalog.graph_epoch, 1);
     [&primary.store, &other_node]
         .into_iter()
         .for_each(check_derived_state);
