@@ -98,19 +98,15 @@ pub struct Calibrator {
 
 impl Default for Calibrator {
     fn default() -> Self {
-        Self::new()
-    }
-}
-
-impl Calibrator {
-    pub fn new() -> Self {
         Self {
             tables: BTreeMap::new(),
             random: SmallRng::seed_from_u64(0),
             scratch: SearchScratch::default(),
         }
     }
+}
 
+impl Calibrator {
     /// Measures the table that needs it most. Returns `None` if none does.
     pub fn run_step(&mut self, store: &Store) -> Option<CalibrationStep> {
         let observations = observe_tables(store);

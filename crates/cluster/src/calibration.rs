@@ -29,7 +29,7 @@ pub(crate) fn run_calibration(context: Arc<Context>) {
         };
         calibrator.take_if(|(generation, _)| *generation != lifecycle.generation);
         let (_, calibrator) =
-            calibrator.get_or_insert_with(|| (lifecycle.generation, Calibrator::new()));
+            calibrator.get_or_insert_with(|| (lifecycle.generation, Calibrator::default()));
         let step = calibrator.run_step(store);
         let mut pause = step.as_ref().map_or(IDLE_INTERVAL, |step| step.pause);
         if let Some(calibration) = step.and_then(|step| step.calibration) {

@@ -44,7 +44,7 @@ pub(crate) fn recover_log(
     let generation = ids.last().map_or(0, |id| id.generation);
     if status.generation > generation {
         return Err(LogError::Damaged {
-            path: status_file.get_path().to_owned(),
+            path: status_file.file.path().to_owned(),
             reason: format!("no segment of generation {} exists", status.generation),
         });
     }

@@ -53,7 +53,7 @@ impl Status {
 }
 
 pub(crate) struct StatusFile {
-    file: File,
+    pub file: File,
     written_status: Mutex<Status>,
 }
 
@@ -75,10 +75,6 @@ impl StatusFile {
             file,
             written_status: Mutex::new(status.unwrap_or_default()),
         })
-    }
-
-    pub fn get_path(&self) -> &Path {
-        self.file.path()
     }
 
     pub fn get_status(&self) -> Status {

@@ -1,12 +1,13 @@
 //! One thread with its own epoll instance, which runs its connections to completion.
 
-use crate::metrics::LoopMetrics;
+use crate::metrics::{CommandKind, Histogram};
 use std::io;
 use tokio::runtime::Handle;
 
 pub struct EventLoop {
     pub runtime: Handle,
-    pub metrics: LoopMetrics,
+    /// Indexed by `CommandKind`.
+    pub latencies: [Histogram; CommandKind::NAMED.len()],
 }
 
 impl EventLoop {
@@ -14,7 +15,7 @@ impl EventLoop {
     pub fn start() -> io::Result<Self> {
         Ok(Self {
             runtime: vecgraft_threads::roles::CLIENT.spawn_task(std::future::pending())?,
-            metrics: LoopMetrics::default(),
+            latencies: Default::default(),
         })
     }
 }

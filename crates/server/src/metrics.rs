@@ -27,17 +27,6 @@ impl CommandKind {
 
 #[derive(Default)]
 #[repr(align(128))]
-pub struct LoopMetrics {
-    histograms: [Histogram; CommandKind::NAMED.len()],
-}
-
-impl LoopMetrics {
-    pub fn get_histogram(&self, kind: CommandKind) -> &Histogram {
-        &self.histograms[kind as usize]
-    }
-}
-
-#[derive(Default)]
 pub struct Histogram {
     bucket_counts: [AtomicU64; BUCKET_COUNT],
     sum_ns: AtomicU64,

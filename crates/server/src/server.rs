@@ -73,10 +73,7 @@ impl Server {
     }
 
     pub fn sum_latencies(&self, kind: CommandKind) -> HistogramSnapshot {
-        HistogramSnapshot::sum(
-            self.event_loops
-                .iter()
-                .map(|event_loop| event_loop.metrics.get_histogram(kind)),
-        )
+        let event_loops = self.event_loops.iter();
+        HistogramSnapshot::sum(event_loops.map(|event_loop| &event_loop.latencies[kind as usize]))
     }
 }

@@ -158,7 +158,7 @@ impl Catalog {
     }
 
     #[inline]
-    pub fn is_expired(&self, expiry_unix_ms: Option<u64>) -> bool {
+    pub(crate) fn is_expired(&self, expiry_unix_ms: Option<u64>) -> bool {
         expiry_unix_ms.is_some_and(|unix_ms| (1..=self.expired_through_unix_ms).contains(&unix_ms))
     }
 
@@ -171,7 +171,7 @@ impl Catalog {
 
     /// Like [`Self::compute_membership`]. `membership` must be empty.
     #[inline]
-    pub fn fill_membership(&self, document: Document, membership: &mut IndexSet) {
+    pub(crate) fn fill_membership(&self, document: Document, membership: &mut IndexSet) {
         let mut exclusions = SmallVec::<[Exclusion; 2]>::new();
         (document.get_exclusions()).for_each(|exclusion| exclusions.push(exclusion));
         let (key, version) = (document.get_key(), document.get_catalog_version());
@@ -180,7 +180,7 @@ impl Catalog {
 
     /// Computes the membership of a document from the parts that determine it.
     #[inline]
-    pub fn classify_key(
+    pub(crate) fn classify_key(
         &self,
         key: &[u8],
         version: CatalogVersion,
@@ -217,13 +217,13 @@ impl Catalog {
         }
     }
 
-    pub fn encode_catalog(&self) -> Vec<u8> {
+    pub(crate) fn encode_catalog(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a catalog has no unserializable value")
     }
 
     /// Decodes the catalog of a record of `format_version`, and checks the invariants on which
     /// indexing relies.
-    pub fn decode_catalog(bytes: &[u8], format_version: u8) -> Result<Self, String> {
+    pub(crate) fn decode_catalog(bytes: &[u8], format_version: u8) -> Result<Self, String> {
         let catalog = match format_version {
             1 => postcard::from_bytes::<crate::version_1::Catalog>(bytes).map(Self::from),
             _ => postcard::from_bytes(bytes),
@@ -292,7 +292,7 @@ impl IndexSet {
         (catalog.deletions.iter()).any(|deletion| self.contains_index(deletion.index_id))
     }
 
-    pub fn retain_known_indexes(&mut self, catalog: &Catalog) {
+    pub(crate) fn retain_known_indexes(&mut self, catalog: &Catalog) {
         self.0.retain(|word| {
             let id = IndexId(*word >> 1);
             catalog.indexes.iter().any(|index| index.id == id)

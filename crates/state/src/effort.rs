@@ -53,7 +53,7 @@ pub struct Calibration {
 
 impl Calibration {
     /// Converts a result of format version 1. `slack` is `None` for exact searches.
-    pub fn from_slack(table_id: TableId, slack: Option<f32>, measured_recall: f32) -> Self {
+    pub(crate) fn from_slack(table_id: TableId, slack: Option<f32>, measured_recall: f32) -> Self {
         let count_lower_levels = |slack| EFFORT_LEVELS.partition_point(|level| level.2 < slack);
         Self {
             table_id,
@@ -153,7 +153,7 @@ impl State {
     }
 
     /// Returns the beam width of a default search, if it is not exact, and its measured recall.
-    pub fn describe_calibration(&self, table_id: TableId) -> (Option<u32>, Option<f32>) {
+    pub(crate) fn describe_calibration(&self, table_id: TableId) -> (Option<u32>, Option<f32>) {
         let Some(table) = self.find_table(table_id) else {
             return (None, None);
         };

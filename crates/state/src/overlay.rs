@@ -138,7 +138,7 @@ impl<'a> Overlay<'a> {
     }
 
     /// Returns the number of documents that exist for clients and satisfy `predicate`.
-    pub fn count_documents(&self, predicate: impl Fn(&IndexSet) -> bool) -> u64 {
+    pub(crate) fn count_documents(&self, predicate: impl Fn(&IndexSet) -> bool) -> u64 {
         let stored_count = self
             .state
             .keyspace

@@ -102,6 +102,7 @@ impl ReadSource for &Overlay<'_> {
 }
 
 /// Executes the reads of one transaction.
+#[derive(Default)]
 pub struct Reader {
     /// `None` to use the system clock.
     now_unix_ms: Option<u64>,
@@ -114,9 +115,7 @@ impl Reader {
     pub fn new(now_unix_ms: Option<u64>) -> Self {
         Self {
             now_unix_ms,
-            reply_bytes: 0,
-            charge: ReplyCharge::default(),
-            planned_key_count: 0,
+            ..Self::default()
         }
     }
 

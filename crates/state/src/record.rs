@@ -197,7 +197,7 @@ impl<'a> Record<'a> {
         }
     }
 
-    pub fn find_table_change(&self, table_id: TableId) -> Option<&TableChange<'a>> {
+    pub(crate) fn find_table_change(&self, table_id: TableId) -> Option<&TableChange<'a>> {
         let changes = &self.table_changes;
         let index = changes.binary_search_by_key(&table_id, |change| change.table_id);
         Some(&changes[index.ok()?])
@@ -227,7 +227,7 @@ impl<'a> Record<'a> {
 }
 
 impl TableChange<'_> {
-    pub fn iterate_cleared_slots(&self) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn iterate_cleared_slots(&self) -> impl Iterator<Item = NodeId> {
         self.cleared_slots.iter().cloned().flatten().map(NodeId)
     }
 

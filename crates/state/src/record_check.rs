@@ -26,7 +26,7 @@ const MAX_POSITION: u64 = (1 << 53) - 1;
 const PARALLEL_MIN_RECORD_BYTES: usize = 256 << 10;
 
 /// Checks the structure of `record`, and returns the tables of the catalog after it.
-pub fn check_structure(
+pub(crate) fn check_structure(
     log_index: LogIndex,
     record: &Record,
     state: &State,
@@ -152,7 +152,7 @@ fn check_graph_deltas(
 }
 
 /// Checks the position and the change of catalog.
-pub fn check_header(record: &Record, cursor: &Cursor, old: &Catalog) -> Result<(), String> {
+pub(crate) fn check_header(record: &Record, cursor: &Cursor, old: &Catalog) -> Result<(), String> {
     if !(cursor.position.0 + 1..=MAX_POSITION).contains(&record.position.0) {
         return Err(format!(
             "position {} must be above {} and below 2^53",
@@ -183,7 +183,7 @@ pub fn check_header(record: &Record, cursor: &Cursor, old: &Catalog) -> Result<(
 }
 
 /// Checks that each table exists and grows by no more than its inserts.
-pub fn check_slot_counts(record: &Record, tables: &[Arc<Table>]) -> Result<(), String> {
+pub(crate) fn check_slot_counts(record: &Record, tables: &[Arc<Table>]) -> Result<(), String> {
     if !record
         .table_changes
         .is_sorted_by(|left, right| left.table_id < right.table_id)
@@ -224,7 +224,7 @@ pub fn check_slot_counts(record: &Record, tables: &[Arc<Table>]) -> Result<(), S
 }
 
 /// Checks every node id and document version.
-pub fn check_effects(
+pub(crate) fn check_effects(
     record: &Record,
     catalog: &Catalog,
     tables: &[Arc<Table>],

@@ -99,7 +99,7 @@ pub fn edit_graph(run: &[Entry], table: &Table, graph: &Graph) -> Result<(), Gra
 }
 
 /// Adds and clears the slots of `record`. It precedes the record's other effects on vectors.
-pub fn prepare_slots(record: &Record, tables: &[Arc<Table>]) -> Result<(), VectorError> {
+pub(crate) fn prepare_slots(record: &Record, tables: &[Arc<Table>]) -> Result<(), VectorError> {
     record.table_changes.iter().try_for_each(|change| {
         let table = get_checked_table(tables, change);
         table.reserve_slots(change.slot_count);
@@ -107,7 +107,7 @@ pub fn prepare_slots(record: &Record, tables: &[Arc<Table>]) -> Result<(), Vecto
     })
 }
 
-pub fn release_labels(record: &Record, tables: &[Arc<Table>]) {
+pub(crate) fn release_labels(record: &Record, tables: &[Arc<Table>]) {
     for change in &record.table_changes {
         let table = get_checked_table(tables, change);
         (change.releases.iter()).for_each(|node_id| table.set_label(*node_id, None));
@@ -116,7 +116,7 @@ pub fn release_labels(record: &Record, tables: &[Arc<Table>]) {
 
 /// Points the labels of the nodes that `document` refers to at `document_id`.
 #[inline]
-pub fn set_labels(tables: &[Arc<Table>], document: Document, document_id: DocumentId) {
+pub(crate) fn set_labels(tables: &[Arc<Table>], document: Document, document_id: DocumentId) {
     for reference in document.get_vector_references() {
         if let Some(table) = find_table(tables, reference.table_id) {
             table.set_label(reference.node_id, Some(document_id));
@@ -124,7 +124,7 @@ pub fn set_labels(tables: &[Arc<Table>], document: Document, document_id: Docume
     }
 }
 
-pub fn get_checked_table<'a>(tables: &'a [Arc<Table>], change: &TableChange) -> &'a Table {
+pub(crate) fn get_checked_table<'a>(tables: &'a [Arc<Table>], change: &TableChange) -> &'a Table {
     find_table(tables, change.table_id).expect("check_slot_counts must have found the table")
 }
 

@@ -105,7 +105,7 @@ impl State {
         self.keyspace.get_memory_bytes() as u64 + self.get_table_bytes()
     }
 
-    pub fn get_table_bytes(&self) -> u64 {
+    pub(crate) fn get_table_bytes(&self) -> u64 {
         self.tables
             .iter()
             .map(|table| table.get_memory_bytes())

@@ -63,7 +63,7 @@ impl Table {
     }
 
     /// Returns the live nodes of the graph, which can trail the documents by one record.
-    pub fn count_live_nodes(&self) -> u32 {
+    pub(crate) fn count_live_nodes(&self) -> u32 {
         (self.graph.load().as_ref()).map_or(0, |graph| graph.get_counts().live_count)
     }
 
@@ -94,7 +94,7 @@ impl Table {
 
     /// `node_id` must be below the slot count.
     #[inline]
-    pub fn set_label(&self, node_id: NodeId, document_id: Option<DocumentId>) {
+    pub(crate) fn set_label(&self, node_id: NodeId, document_id: Option<DocumentId>) {
         let label = document_id.map_or(0, DocumentId::to_label);
         self.labels
             .get_cell(node_id.to_index())
@@ -120,11 +120,11 @@ impl Table {
         Ok(())
     }
 
-    pub fn get_vector_digest(&self) -> u64 {
+    pub(crate) fn get_vector_digest(&self) -> u64 {
         self.vectors.get_digest()
     }
 
-    pub fn get_link_digest(&self) -> u64 {
+    pub(crate) fn get_link_digest(&self) -> u64 {
         self.graph
             .load()
             .as_ref()
@@ -147,7 +147,7 @@ impl Table {
     }
 
     /// Returns the part of [`Self::get_memory_bytes`] that belongs to free slots.
-    pub fn get_reusable_bytes(&self) -> u64 {
+    pub(crate) fn get_reusable_bytes(&self) -> u64 {
         let vectors = &self.vectors;
         let released_bytes = u64::from(vectors.is_resident()) * vectors.get_released_bytes();
         let slot_bytes =
@@ -156,7 +156,7 @@ impl Table {
     }
 
     /// Zeroes the vectors of free slots, and returns their space.
-    pub fn clear_slots(&self, ranges: &[Range<u32>]) -> Result<(), VectorError> {
+    pub(crate) fn clear_slots(&self, ranges: &[Range<u32>]) -> Result<(), VectorError> {
         (ranges.iter()).try_for_each(|slots| self.vectors.release_slots(slots.clone()))
     }
 }

@@ -181,13 +181,13 @@ impl UndoLog {
         &self.newest_version
     }
 
-    pub fn get_byte_limit(&self) -> usize {
+    pub(crate) fn get_byte_limit(&self) -> usize {
         self.byte_limit
     }
 
     /// Lists the slots that `changes` overwrite although a read may still need their vectors. Pass
     /// the result to [`OverwrittenSlots::save_vectors`] before writing them.
-    pub fn list_overwritten_slots(
+    pub(crate) fn list_overwritten_slots(
         &self,
         changes: &[TableChange],
         get_vector_bytes: impl Fn(usize) -> usize,
@@ -272,7 +272,7 @@ impl UndoLog {
     }
 
     /// Makes all running reads begin again, for a change that is not logged.
-    pub fn end_list(&mut self) {
+    pub(crate) fn end_list(&mut self) {
         self.start_list(Arc::default());
     }
 
@@ -283,7 +283,7 @@ impl UndoLog {
     }
 
     /// Notes that the graphs have the nodes of all records.
-    pub fn mark_linked(&self) {
+    pub(crate) fn mark_linked(&self) {
         (self.newest_version.awaits_links).store(false, Ordering::Release);
     }
 }

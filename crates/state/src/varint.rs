@@ -18,7 +18,7 @@ pub fn push_string(output: &mut Vec<u8>, string: &[u8]) {
 }
 
 #[inline(always)]
-pub fn take_varint(input: &mut &[u8]) -> Option<u64> {
+pub(crate) fn take_varint(input: &mut &[u8]) -> Option<u64> {
     let mut value = u64::from(*input.split_off_first()?);
     if value < 0x80 {
         return Some(value);
@@ -35,7 +35,7 @@ pub fn take_varint(input: &mut &[u8]) -> Option<u64> {
 }
 
 #[inline]
-pub fn take_varint_u32(input: &mut &[u8]) -> Option<u32> {
+pub(crate) fn take_varint_u32(input: &mut &[u8]) -> Option<u32> {
     take_varint(input)?.try_into().ok()
 }
 
@@ -45,7 +45,7 @@ pub fn take_bytes<'a>(input: &mut &'a [u8], byte_count: u64) -> Option<&'a [u8]>
 }
 
 #[inline]
-pub fn take_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
+pub(crate) fn take_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
     take_bytes(input, N as u64)?.try_into().ok()
 }
 

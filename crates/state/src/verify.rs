@@ -42,7 +42,7 @@ impl Store {
 
 impl State {
     /// Call it once documents and labels are exact.
-    pub fn finish_torn_copy(&mut self) {
+    pub(crate) fn finish_torn_copy(&mut self) {
         self.keyspace.repair_node_filters(|reference| {
             find_table(&self.tables, reference.table_id)?.get_label(reference.node_id)
         });

@@ -277,9 +277,8 @@ impl Channel {
     }
 
     fn poll_output(&mut self, context: &mut Context) -> Result<(), CloseReason> {
-        let latencies = self.server.event_loops[self.loop_index]
-            .metrics
-            .get_histogram(CommandKind::Write);
+        let event_loop = &self.server.event_loops[self.loop_index];
+        let latencies = &event_loop.latencies[CommandKind::Write as usize];
         self.replies
             .poll_writes(context, |latency| latencies.record_latency(latency));
         let is_blocked = self.poll_send(context)?.is_pending();

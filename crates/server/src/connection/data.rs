@@ -173,10 +173,8 @@ impl Connection {
     }
 
     fn record_latency(&self, kind: CommandKind, start_time: Instant) {
-        let metrics = &self.server.event_loops[self.channel.loop_index].metrics;
-        metrics
-            .get_histogram(kind)
-            .record_latency(start_time.elapsed());
+        let event_loop = &self.server.event_loops[self.channel.loop_index];
+        event_loop.latencies[kind as usize].record_latency(start_time.elapsed());
     }
 }
 

@@ -49,7 +49,7 @@ impl Arena {
         &cell[OWNER_BYTES..][..address.byte_count as usize]
     }
 
-    pub fn allocate_cell(&mut self, slot_index: u32, bytes: &[u8]) -> CellAddress {
+    pub(crate) fn allocate_cell(&mut self, slot_index: u32, bytes: &[u8]) -> CellAddress {
         let byte_count = bytes.len() as u32;
         let owner = slot_index.to_le_bytes();
         let cell_index = if let Some((class, cell_bytes)) = get_size_class(byte_count) {
@@ -77,7 +77,7 @@ impl Arena {
     }
 
     /// Overwrites the cell if `bytes` has its size class. Returns false otherwise.
-    pub fn overwrite_cell(&mut self, address: &mut CellAddress, bytes: &[u8]) -> bool {
+    pub(crate) fn overwrite_cell(&mut self, address: &mut CellAddress, bytes: &[u8]) -> bool {
         match get_size_class(address.byte_count) {
             Some((class, cell_bytes))
                 if get_size_class(bytes.len() as u32) == Some((class, cell_bytes)) =>
@@ -92,7 +92,7 @@ impl Arena {
     }
 
     /// Returns the slot whose cell was moved to `address.cell_index`, if any.
-    pub fn free_cell(&mut self, address: CellAddress) -> Option<u32> {
+    pub(crate) fn free_cell(&mut self, address: CellAddress) -> Option<u32> {
         let cell_index = address.cell_index as usize;
         let moved_cell = if let Some((class, cell_bytes)) = get_size_class(address.byte_count) {
             let cells = &mut self.classes[class];
@@ -110,7 +110,7 @@ impl Arena {
     }
 
     /// Returns the slot that refers to the last packed cell for documents of `byte_count` bytes.
-    pub fn get_last_owner(&self, byte_count: u32) -> Option<u32> {
+    pub(crate) fn get_last_owner(&self, byte_count: u32) -> Option<u32> {
         let (class, cell_bytes) = get_size_class(byte_count)?;
         let last_cell = self.classes.get(class)?.rchunks(cell_bytes).next()?;
         last_cell.first_chunk().copied().map(u32::from_le_bytes)

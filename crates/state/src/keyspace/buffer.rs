@@ -37,7 +37,7 @@ impl<Element> Default for Buffer<Element> {
 
 impl<Element: Pod> Buffer<Element> {
     #[inline]
-    pub fn push_element(&mut self, element: Element) {
+    pub(crate) fn push_element(&mut self, element: Element) {
         let index = self.length;
         self.grow_to(index + 1);
         self[index] = element;

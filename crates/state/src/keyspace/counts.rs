@@ -12,7 +12,7 @@ pub struct DocumentCounts {
 }
 
 impl DocumentCounts {
-    pub fn add_documents(&mut self, membership: &IndexSet, document_count: i64) {
+    pub(crate) fn add_documents(&mut self, membership: &IndexSet, document_count: i64) {
         match self
             .groups
             .iter()
@@ -29,7 +29,7 @@ impl DocumentCounts {
     }
 
     /// Merges the groups that differ only in those of `removed_ids` that `catalog` does not know.
-    pub fn regroup_documents(&mut self, catalog: &Catalog, removed_ids: &[IndexId]) {
+    pub(crate) fn regroup_documents(&mut self, catalog: &Catalog, removed_ids: &[IndexId]) {
         let (changed_groups, kept_groups): (Vec<_>, _) =
             (self.groups.drain(..)).partition(|(group, _)| {
                 (removed_ids.iter()).any(|&id| group.contains_index(id) || group.is_invalid_for(id))

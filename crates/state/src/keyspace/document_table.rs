@@ -79,7 +79,7 @@ impl DocumentTable {
 
     /// Links all slots, none of which may be free, into a key table of their number. Returns the
     /// stripe hash and key of each slot whose key an earlier slot has too.
-    pub fn rebuild_key_table(&mut self) -> Vec<(u32, Vec<u8>)> {
+    pub(crate) fn rebuild_key_table(&mut self) -> Vec<(u32, Vec<u8>)> {
         let slot_count = self.slots.len();
         self.buckets.grow_to(slot_count.max(1));
         self.buckets.fill(NO_SLOT);
@@ -142,7 +142,7 @@ impl DocumentTable {
     }
 
     /// Stores a document whose key is absent, and returns its slot index.
-    pub fn insert_document(&mut self, stripe_hash: u32, document: Document) -> u32 {
+    pub(crate) fn insert_document(&mut self, stripe_hash: u32, document: Document) -> u32 {
         if self.document_count as usize >= self.buckets.len() {
             self.split_bucket();
         }
@@ -168,7 +168,7 @@ impl DocumentTable {
     }
 
     /// Replaces the document in an occupied slot by one with the same key.
-    pub fn replace_document(&mut self, slot_index: u32, document: Document) {
+    pub(crate) fn replace_document(&mut self, slot_index: u32, document: Document) {
         let cell = &mut self.slots[slot_index as usize].cell;
         if !self.arena.overwrite_cell(cell, document.get_bytes()) {
             self.free_cell(slot_index);
@@ -178,7 +178,7 @@ impl DocumentTable {
     }
 
     /// Frees an occupied slot.
-    pub fn remove_document(&mut self, slot_index: u32) {
+    pub(crate) fn remove_document(&mut self, slot_index: u32) {
         let slot = self.slots[slot_index as usize];
         let bucket_index = self.get_bucket_index(slot.bucket_hash);
         let predecessor = (self.iterate_chain(bucket_index))
@@ -213,7 +213,7 @@ impl DocumentTable {
     }
 
     #[inline]
-    pub fn prefetch_slot(&self, slot_index: u32) {
+    pub(crate) fn prefetch_slot(&self, slot_index: u32) {
         if let Some(slot) = self.slots.get(slot_index as usize) {
             prefetch_bytes(std::ptr::from_ref(slot).cast(), 1);
         }
@@ -229,7 +229,7 @@ impl DocumentTable {
     }
 
     /// Prefetches for a write of `document` to the occupied `slot_index` or to a new slot.
-    pub fn prefetch_write(&self, slot_index: Option<u32>, document: Option<Document>) {
+    pub(crate) fn prefetch_write(&self, slot_index: Option<u32>, document: Option<Document>) {
         let old_document = slot_index.and_then(|slot_index| self.get_document(slot_index));
         for document in old_document.into_iter().chain(document) {
             if let Some(moved_index) = self.arena.get_last_owner(document.get_bytes().len() as u32)

@@ -26,7 +26,7 @@ pub struct ExpiryQueue {
 }
 
 impl ExpiryQueue {
-    pub fn insert_entry(
+    pub(crate) fn insert_entry(
         &mut self,
         catalog: &Catalog,
         expiry_unix_ms: u64,
@@ -80,7 +80,7 @@ impl ExpiryQueue {
     }
 
     /// Returns the expired count of each group if the time moves from `old_unix_ms` to `new_unix_ms`.
-    pub fn compute_expired_counts(&self, old_unix_ms: u64, new_unix_ms: u64) -> Vec<u32> {
+    pub(crate) fn compute_expired_counts(&self, old_unix_ms: u64, new_unix_ms: u64) -> Vec<u32> {
         let mut counts = Vec::from_iter(self.groups.iter().map(|group| group.expired_count));
         let (times, increment) = match old_unix_ms <= new_unix_ms {
             true => (old_unix_ms + 1..=new_unix_ms, 1),
@@ -93,7 +93,7 @@ impl ExpiryQueue {
         counts
     }
 
-    pub fn move_expired_time(&mut self, old_unix_ms: u64, new_unix_ms: u64) {
+    pub(crate) fn move_expired_time(&mut self, old_unix_ms: u64, new_unix_ms: u64) {
         let counts = self.compute_expired_counts(old_unix_ms, new_unix_ms);
         for (group, expired_count) in self.groups.iter_mut().zip(counts) {
             group.expired_count = expired_count;
@@ -101,7 +101,7 @@ impl ExpiryQueue {
     }
 
     /// Lists the membership and the expired count of each group.
-    pub fn list_groups(&self) -> impl Iterator<Item = (&IndexSet, u32)> {
+    pub(crate) fn list_groups(&self) -> impl Iterator<Item = (&IndexSet, u32)> {
         (self.groups.iter()).map(|group| (&group.membership, group.expired_count))
     }
 

@@ -13,7 +13,8 @@ mod stripe;
 pub use document_table::prefetch_lookups;
 pub use layout::*;
 pub use node_filters::{NodeFilters, RowLists, SegmentId, StripeChanges};
-pub use stripe::{Stripe, compute_reference_digest};
+pub use stripe::Stripe;
+pub(crate) use stripe::compute_reference_digest;
 
 use crate::catalog::{Catalog, IndexSet};
 use crate::document::{Document, VectorReference};
@@ -96,7 +97,7 @@ impl Keyspace {
     /// Stores `document` under `key`, or deletes the key if it is `None`. Returns the key's id, or
     /// `None` if there was nothing to delete.
     #[inline]
-    pub fn write_document(
+    pub(crate) fn write_document(
         &mut self,
         catalog: &Catalog,
         location: KeyLocation,
@@ -119,7 +120,7 @@ impl Keyspace {
     }
 
     /// Makes the node filters of a formerly torn copy exact. `get_label` must be exact.
-    pub fn repair_node_filters(
+    pub(crate) fn repair_node_filters(
         &mut self,
         get_label: impl Fn(VectorReference) -> Option<DocumentId> + Sync,
     ) {
@@ -190,7 +191,7 @@ impl Keyspace {
     }
 
     /// Lists the membership and the number of the expired documents, in groups.
-    pub fn list_expired_groups(&self) -> impl Iterator<Item = (&IndexSet, u32)> {
+    pub(crate) fn list_expired_groups(&self) -> impl Iterator<Item = (&IndexSet, u32)> {
         (self.stripes.iter()).flat_map(|stripe| stripe.get_expiries().list_groups())
     }
 

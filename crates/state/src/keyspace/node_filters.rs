@@ -53,7 +53,7 @@ pub struct StripeChanges {
 impl StripeChanges {
     /// Call it before each write.
     #[inline]
-    pub fn record_write(&mut self, slot_index: u32, old_document: Option<Document>) {
+    pub(crate) fn record_write(&mut self, slot_index: u32, old_document: Option<Document>) {
         if self.written_slots.insert(slot_index)
             && let Some(document) = old_document
         {
@@ -98,7 +98,7 @@ pub struct NodeFilters(Vec<(TableId, FilterIndex)>);
 
 impl NodeFilters {
     /// Adopts `catalog`, and returns the filter indexes of the fields that it no longer has.
-    pub fn set_catalog(&mut self, catalog: &Catalog) -> Vec<FilterIndex> {
+    pub(crate) fn set_catalog(&mut self, catalog: &Catalog) -> Vec<FilterIndex> {
         let is_dropped = |(table_id, _): &mut (TableId, _)| {
             (catalog.find_table(*table_id)).is_none_or(|table| !table.is_indexed)
         };
@@ -136,7 +136,7 @@ impl NodeFilters {
 
     /// Replaces one version of a document by another. A new vector moves it to another row.
     #[inline]
-    pub fn update_document(&mut self, old: Option<Document>, new: Option<Document>) {
+    pub(crate) fn update_document(&mut self, old: Option<Document>, new: Option<Document>) {
         let has_reference = |document: &Document, reference: VectorReference| {
             document.find_node_id(reference.table_id) == Some(reference.node_id)
         };
@@ -185,7 +185,7 @@ impl NodeFilters {
     }
 
     /// Call it when each node has at most one document, which `find_document` returns.
-    pub fn repair_contested_rows<'a>(
+    pub(crate) fn repair_contested_rows<'a>(
         &mut self,
         find_document: impl Fn(VectorReference) -> Option<Document<'a>> + Sync,
     ) {

@@ -20,7 +20,7 @@ impl IndexEntry {
 
     /// Returns whether a document with `membership` belongs to this index's slot filters.
     #[inline]
-    pub fn has_slot_row(&self, document: Document, membership: &IndexSet) -> bool {
+    pub(crate) fn has_slot_row(&self, document: Document, membership: &IndexSet) -> bool {
         membership.contains_index(self.id)
             && (self.find_first_table()).is_none_or(|id| document.find_node_id(id).is_none())
     }
@@ -32,7 +32,7 @@ pub struct SlotFilters(BTreeMap<IndexId, FilterIndex>);
 
 impl SlotFilters {
     /// Indexes those of `slot_indexes` that are occupied.
-    pub fn build_filters(
+    pub(crate) fn build_filters(
         catalog: &Catalog,
         documents: &DocumentTable,
         slot_indexes: &[u32],
@@ -67,7 +67,7 @@ impl SlotFilters {
         self.0.get(&index_id)
     }
 
-    pub fn remove_filter(&mut self, index_id: IndexId) -> Option<FilterIndex> {
+    pub(crate) fn remove_filter(&mut self, index_id: IndexId) -> Option<FilterIndex> {
         self.0.remove(&index_id)
     }
 

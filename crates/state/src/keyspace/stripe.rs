@@ -60,12 +60,12 @@ impl Stripe {
     }
 
     /// Returns the number of documents that have a vector in the table `table_id`.
-    pub fn get_reference_count(&self, table_id: TableId) -> u32 {
+    pub(crate) fn get_reference_count(&self, table_id: TableId) -> u32 {
         let entry = self.reference_counts.iter().find(|(id, _)| *id == table_id);
         entry.map_or(0, |(_, reference_count)| *reference_count)
     }
 
-    pub fn get_reference_digest(&self) -> u64 {
+    pub(crate) fn get_reference_digest(&self) -> u64 {
         self.reference_digest
     }
 
@@ -78,7 +78,7 @@ impl Stripe {
     }
 
     /// Follows a change of the catalog's `expired_through_unix_ms`.
-    pub fn move_expired_time(&mut self, old_unix_ms: u64, new_unix_ms: u64) {
+    pub(crate) fn move_expired_time(&mut self, old_unix_ms: u64, new_unix_ms: u64) {
         self.expiries.move_expired_time(old_unix_ms, new_unix_ms);
     }
 
@@ -121,7 +121,7 @@ impl Stripe {
 
     /// Adopts `catalog`, which no longer lists `removed_ids` as indexes, or no longer as deletions.
     /// Returns their filter indexes.
-    pub fn remove_indexes(
+    pub(crate) fn remove_indexes(
         &mut self,
         catalog: &Catalog,
         removed_ids: &[IndexId],
@@ -135,7 +135,7 @@ impl Stripe {
 
     /// Loads what `write_document` will touch into the CPU cache. `slot_index` is that of the key,
     /// if it is stored.
-    pub fn prefetch_write(&self, slot_index: Option<u32>, document: Option<Document>) {
+    pub(crate) fn prefetch_write(&self, slot_index: Option<u32>, document: Option<Document>) {
         self.documents.prefetch_write(slot_index, document);
     }
 
@@ -143,7 +143,7 @@ impl Stripe {
     /// index, or `None` if there was nothing to delete. It passes that index and the replaced
     /// document to `observe_write`.
     #[inline]
-    pub fn write_document(
+    pub(crate) fn write_document(
         &mut self,
         catalog: &Catalog,
         stripe_hash: u32,
@@ -233,7 +233,7 @@ impl Stripe {
 
 /// Hashes the fact that the document in `slot_index` refers to a node.
 #[inline]
-pub fn compute_reference_digest(reference: VectorReference, slot_index: u32) -> u64 {
+pub(crate) fn compute_reference_digest(reference: VectorReference, slot_index: u32) -> u64 {
     let pair = u64::from(reference.node_id.0) << 32 | u64::from(slot_index);
     xxh3_64_with_seed(&pair.to_le_bytes(), reference.table_id.0.into())
 }

@@ -82,7 +82,7 @@ impl PendingLinks {
         }
     }
 
-    pub fn add_nodes(&mut self, table_id: TableId, nodes: Vec<NodeId>) {
+    pub(crate) fn add_nodes(&mut self, table_id: TableId, nodes: Vec<NodeId>) {
         self.tables.entry(table_id).or_default().queue.extend(nodes);
     }
 
@@ -95,7 +95,7 @@ impl PendingLinks {
         self.change_count >= BUILD_BATCH_SIZE
     }
 
-    pub fn count_inserts(&self) -> usize {
+    pub(crate) fn count_inserts(&self) -> usize {
         (self.tables.values())
             .map(|slots| slots.written.len() + slots.queue.len())
             .sum()
@@ -103,7 +103,7 @@ impl PendingLinks {
 
     /// Gives each graph all of its pending deletes and one batch of its inserts. The caller holds
     /// the apply gate exclusively.
-    pub fn link_batch(&mut self, tables: &[Arc<Table>]) -> Result<(), GraphError> {
+    pub(crate) fn link_batch(&mut self, tables: &[Arc<Table>]) -> Result<(), GraphError> {
         for (table_id, slots) in &mut self.tables {
             let table = find_table(tables, *table_id);
             match table.and_then(|table| Some((table, table.graph.load_full()?))) {

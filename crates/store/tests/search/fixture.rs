@@ -40,7 +40,7 @@ impl Fixture {
         let store = Store::create(store_options).unwrap().into();
         let mut fixture = Self {
             store,
-            calibrator: Calibrator::new(),
+            calibrator: Calibrator::default(),
             planner: Planner::new(),
         };
         let fields = [
