@@ -22,6 +22,7 @@ product as it is.
 - [Snapshot chunks, the id map and what counts as damage](snapshot-chunks-and-renumbering.md)
 - [Codes as a snapshot section, and what the first stage costs](code-sections.md)
 - [Reads on a node without its vectors](vector-holders.md)
+- [A sync in two stages: presence, passes and what must wait](two-stage-sync.md)
 - [Distributing one snapshot to many replicas](snapshot-distribution.md)
 - [Where time-to-serve goes](time-to-serve-stages.md)
 - [Making a sync yield to commits and searches](sync-yields-to-clients.md)
