@@ -43,7 +43,7 @@ The chosen design in other conditions:
 | 2,000 searches/s, so few share a message | 0.86 to 1.0 | 0.19 to 0.22 | p99 12 to 13 ms; a full node's is 10 to 11 ms |
 | 4,000 writes/s | 0.66 to 0.87 | 0.16 to 0.21 | Changed documents need a second round |
 | 4,000 writes/s, `--vector-storage remote` | 0.81 to 0.84 | 0.22 to 0.23 | |
-| No writes, after about 190,000 of them | 0.79 to 0.83 | 0.21 to 0.23 | Written vectors are near-duplicates |
+| No writes, after about 185,000 of them | 0.79 to 0.83 | 0.21 to 0.23 | Written vectors are near-duplicates |
 
 So the replica's target is met or nearly met, and **the holder's is missed**. One core of a holder supports
 4 to 7 cores of such replicas. With one sequential client, a paused holder delayed a search by 43 to 47 ms, and a

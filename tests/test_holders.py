@@ -9,30 +9,19 @@ import pytest
 import redis
 
 from harness.background import repeat_in_background
-from harness.catalog import Catalog
+from harness.catalog import load_catalog
 from harness.cluster import Cluster
 from harness.node import Node
 from harness.proxy import Proxy
 from harness.search import (
     build_knn_command,
-    get_vector_info,
     parse_answer,
-    wait_for_background_work,
 )
 from harness.support import wait_until
 
-KEY_COUNT = 12_000
-DIMENSION = 64
 FAULTS = ["kill", "pause", "partition"]
 # Searches before a fault, during it and after it.
 PHASE_SEARCH_COUNT = 300
-
-
-def load_catalog(primary: Node) -> Catalog:
-    catalog = Catalog(primary, KEY_COUNT, DIMENSION)
-    wait_for_background_work(primary)
-    wait_until(lambda: get_vector_info(primary)["search_effort"], "a calibrated effort")
-    return catalog
 
 
 def start_incomplete_replica(cluster: Cluster, upstream: Node | Proxy) -> Node:
@@ -86,7 +75,7 @@ def test_fail_no_search_when_the_preferred_holder_fails(cluster, primary, fault)
         answers.append((client.execute_command(*build_knn_command(10, query)), query))
 
     def replace_vectors(client, random):
-        for key in random.integers(0, KEY_COUNT, 5):
+        for key in random.integers(0, catalog.key_count, 5):
             vector = catalog.create_vectors(random, 1)[0].astype(np.float32).tobytes()
             versions[f"d:{key}"].add(vector)
             client.hset(f"d:{key}", "v", vector)
@@ -102,7 +91,7 @@ def test_fail_no_search_when_the_preferred_holder_fails(cluster, primary, fault)
 
     def wait_until_holder_is_asked():
         """Each request carries its query, and nothing else sends the idle holder as much."""
-        expected_bytes = proxy.forwarded_byte_count + PHASE_SEARCH_COUNT * DIMENSION * 4
+        expected_bytes = proxy.forwarded_byte_count + PHASE_SEARCH_COUNT * catalog.dimension * 4
         wait_until(lambda: proxy.forwarded_byte_count >= expected_bytes, "requests to the holder")
 
     with repeat_in_background(*(bind_step(search_replica, replica, seed) for seed in range(3))):
@@ -135,7 +124,7 @@ def test_refuse_only_reads_of_absent_vectors_without_a_holder(cluster, fault):
         with pytest.raises(redis.BusyLoadingError, match="vectors that are on other nodes"):
             replica.execute(*command)
     assert replica.execute("HGET", "d:1", "v") == catalog.vectors[1]
-    assert replica.execute("FT.SEARCH", "i", "*", "LIMIT", 0, 0) == [KEY_COUNT]
+    assert replica.execute("FT.SEARCH", "i", "*", "LIMIT", 0, 0) == [catalog.key_count]
 
     def fetch_vector():
         try:
