@@ -341,27 +341,36 @@ fn return_no_vector_from_a_slot_that_was_reused_during_the_disk_read() {
     });
 }
 
-/// A traversal yields the lock after each term, and the terms of a dropped index match nothing. The
-/// short unfiltered searches meet the drop between their plan and their traversal.
+/// A traversal yields the lock after each term, and the terms of a dropped index match nothing.
 #[test]
 fn answer_completely_or_fail_if_the_index_is_dropped_during_a_traversal() {
     let select_tag = |tag: u32| Filter::Tag {
         attribute: "t".into(),
         tags: vec![tag.to_string().into()],
     };
-    let filters = [Filter::Or((0..3).map(select_tag).collect()), Filter::All];
-    for seed in 0..10 {
+    check_searches_during_drop(Filter::Or((0..3).map(select_tag).collect()), 8000, 10);
+}
+
+/// Short searches often meet the drop after their plan, and then find no graph.
+#[test]
+fn end_a_search_whose_index_is_dropped_during_its_planning() {
+    check_searches_during_drop(Filter::All, 1, 200);
+}
+
+fn check_searches_during_drop(filter: Filter, document_count: u32, round_count: u64) {
+    const SEARCHER_COUNT: usize = 6;
+    for seed in 0..round_count {
         let options = create_vector_options(VectorAlgorithm::Graph, DIMENSION as u32);
         let mut fixture = Fixture::new(options, StorageConfig::Memory);
         let mut random = SmallRng::seed_from_u64(seed);
-        fixture.commit_writes((0..8000).map(|number| {
+        fixture.commit_writes((0..document_count).map(|number| {
             let vector = encode_vector(&generate_vector(&mut random));
             let tag = (number % 4).to_string().into();
             create_write(&format!("d:{number}"), [("v", vector), ("t", tag)])
         }));
         let (sender, errors) = mpsc::channel();
-        let barrier = Arc::new(Barrier::new(4 * filters.len() + 1));
-        for filter in filters.iter().flat_map(|filter| [filter; 4]) {
+        let barrier = Arc::new(Barrier::new(SEARCHER_COUNT + 1));
+        for _ in 0..SEARCHER_COUNT {
             let request = create_knn_request(filter.clone(), &[0.5; DIMENSION], 10, Some(20));
             let expected_keys = list_keys(&fixture.search(&request).unwrap());
             let (store, barrier, sender) = (fixture.store.clone(), barrier.clone(), sender.clone());
@@ -384,7 +393,7 @@ fn answer_completely_or_fail_if_the_index_is_dropped_during_a_traversal() {
             index_name: "index".into(),
             deletes_documents: seed % 2 == 0,
         }]);
-        for _ in 0..4 * filters.len() {
+        for _ in 0..SEARCHER_COUNT {
             let error = errors.recv_timeout(Duration::from_secs(20));
             assert_eq!(error, Ok(CommandError::UnknownIndex));
         }
