@@ -24,6 +24,7 @@
 mod adopt;
 mod build_indexes;
 mod chunk;
+mod document_packing;
 mod error;
 mod export;
 mod ledger;
@@ -35,6 +36,7 @@ mod sections;
 
 pub use adopt::{AdoptGraph, LinkLoader};
 pub use chunk::ChunkId;
+pub use document_packing::{pack_documents, unpack_documents};
 pub use error::SnapshotError;
 pub use export::{ExportSnapshot, VectorTableHandle};
 pub use loader::{LoadedStore, Loader, LoaderOptions};

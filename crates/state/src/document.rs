@@ -103,6 +103,13 @@ impl<'a> Document<'a> {
         (bytes.len() <= MAX_ENCODED_BYTES).then_some(Self(bytes))
     }
 
+    /// Splits the bytes of a document before its first field. Returns `None` if they end earlier.
+    #[inline]
+    pub fn split_header(bytes: &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+        let fields = Self(bytes).parse_header()?.fields.0;
+        Some(bytes.split_at(bytes.len() - fields.len()))
+    }
+
     /// Wraps bytes that were obtained from [`Document::get_bytes`] or a [`DocumentBuilder`].
     #[inline]
     pub fn from_valid_bytes(bytes: &'a [u8]) -> Self {

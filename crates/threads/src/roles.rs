@@ -56,8 +56,9 @@ pub const TRANSFER_FETCH: Role = Role("transfer-fetch", Background, Dynamic);
 
 /// Loads a checkpoint. With 8 threads more than cores, the disk stays busy while all cores decode.
 pub const RESTORE: Role = Role("restore", Inherited, PerCore(|n| n + 8));
-/// Builds key tables and filter indexes, and leaves half of the cores to the arriving vectors.
-pub const INDEX_BUILD: Role = Role("index-build", Inherited, PerWorkers(2));
+/// Builds key tables and filter indexes, on all cores: the links and codes that arrive meanwhile
+/// need little CPU time.
+pub const INDEX_BUILD: Role = Role("index-build", Inherited, PerWorkers(1));
 /// Reads the next entries during a redo.
 pub const REDO_READER: Role = Role("redo-reader", Inherited, Fixed(1));
 /// One concurrent direct write of a flush.

@@ -19,9 +19,9 @@ use tokio_util::sync::CancellationToken;
 use vecgraft_model::{LogIndex, NodeAddress};
 use vecgraft_store::{ChunkId, LinkLoader, Loader, Manifest};
 
-/// Documents and labels are spread over this leading fraction of the transfer. Loading them then
-/// overlaps the wire time of links and codes, and losing the origin later costs nothing.
-const ORIGIN_SPECIFIC_FRACTION: f64 = 0.4;
+/// Documents and labels arrive with this leading fraction of the other chunks. Building the filter
+/// indexes then overlaps the wire time of links and codes, and losing the origin later costs nothing.
+const ORIGIN_SPECIFIC_FRACTION: f64 = 0.1;
 /// A table is filled in this many ranges in turn. Adjacent chunks share huge pages, and each of
 /// the threads that fault on one page together zeroes a page of its own.
 const TABLE_RANGE_COUNT: usize = 64;

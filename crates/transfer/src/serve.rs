@@ -169,6 +169,10 @@ async fn serve_chunks(
             let upper_bound = source.read_chunk(transfer, chunk_id, &mut buffer)?;
             if is_packable(chunk_id) {
                 pack_chunk(&mut buffer);
+            } else if matches!(chunk_id, ChunkId::Documents { .. }) {
+                let mut packed = Vec::with_capacity(buffer.capacity());
+                vecgraft_store::pack_documents(&buffer, &mut packed);
+                buffer = packed;
             }
             Ok(Some(ChunkHeader::describe_chunk(upper_bound, &buffer)))
         });

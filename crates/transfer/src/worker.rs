@@ -180,6 +180,13 @@ impl<'round> Worker<'round> {
             })?;
             round.load_chunk(chunk_id, header.upper_bound, bytes)?;
             round.unpacking_buffers.return_buffer(words);
+        } else if matches!(chunk_id, vecgraft_store::ChunkId::Documents { .. }) {
+            let mut documents = round.relay_buffers.take_buffer();
+            documents.clear();
+            vecgraft_store::unpack_documents(bytes, &mut documents)
+                .ok_or_else(|| TransferError::Protocol(format!("{chunk_id:?} does not unpack")))?;
+            round.load_chunk(chunk_id, header.upper_bound, &documents)?;
+            round.relay_buffers.return_buffer(documents);
         } else {
             round.load_chunk(chunk_id, header.upper_bound, bytes)?;
         }
