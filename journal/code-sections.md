@@ -41,3 +41,55 @@ more. The test that mutates records showed that a record could then commit and n
 
 A `FLAT` or small table has no codes, and every search of it reads many vectors. Its vectors stay in the
 first stage.
+
+## Bytes of the first stage
+
+For each vector of `bench load --distribution text --dimension 768 --fields`, measured at 100,000 and
+150,000 vectors. The wire column is extrapolated to 6M, where a link needs 23 bits.
+
+| Section | In the chunk | On the wire |
+|---|---|---|
+| Document | 164 | 128 |
+| Links and state | 129 | 93 |
+| Code | 128 | 128 |
+| Label | 8 | 5 |
+| Checksum | 4 | 4 |
+| Total, and its ratio to 3,311 raw bytes | 433 | 358: 0.108 |
+
+Documents were the largest section, and the only one with much to gain:
+
+| Packing | Bytes | Donor's speed on one busy core |
+|---|---|---|
+| `zstd -1` | 74 | 180 MB/s |
+| LZ4 | 107 | 350 MB/s |
+| **Repeated field names left out** (chosen) | 128, by count | Not measured; two copies for each field |
+
+To fill 10 Gbit/s with documents, LZ4 would need five such cores of a donor that is serving, and zstd 15.
+
+Documents arrived with the first 40% of the other chunks. Without vectors that is two thirds of the bytes,
+which left little wire time to overlap with building the indexes. It is now 10%, and the build uses all cores
+instead of half. Both follow from arithmetic; the machine was too busy to time either.
+
+## CPU time of the first stage
+
+`measure_filter_indexes` with link-time optimization, in seconds of CPU, on 32 cores with about 100 runnable
+threads. The first load of each run, which gets cold pages, is left out.
+
+| Version | 1.6M with fields |
+|---|---|
+| Before | 4.0 to 4.9 |
+| One pass over the documents for all fields, integer keys for terms of up to 12 bytes, word boundaries from a bit mask | 3.5 to 3.8 |
+| A term table that is prefetched | 3.4 to 3.5 |
+
+Looking up words was 24% of the samples. I expected a tight loop over a group of keys to overlap its cache
+misses without prefetching; it still took 12%, four fifths of it on one load. `hashbrown` cannot prefetch, so
+the batch has its own table, at 4%. With batches allocated from a sample as well, old and new side by side at
+2.1M took 5.5 to 6.4 and 3.6 to 4.5. A third of what remains is the kernel zeroing fresh pages.
+
+Without fields, I moved the listing of rows into the append, where the document is in the cache, and the segment
+build now skips the documents unless one has an expiry time. At 6M that lowered the user-mode samples by 4%, which
+is within the noise: the append got slower by most of what the passes had cost. That load remains slower than at
+`3d7dd7d`, and so does its redo.
+
+A redo with fields costs 15 µs for each write, mostly cache misses in posting lists. A sync of 2.5 s under
+15,000 writes/s would spend 0.6 s of CPU there, and I left it.

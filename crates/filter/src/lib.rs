@@ -25,4 +25,6 @@ pub use index::FilterIndex;
 pub use numeric_index::{parse_numeric, parse_numeric_key};
 pub use predicate::{CompiledFilter, RangeClause, find_field_index};
 pub use reader::IndexReader;
-pub use segment::{DocumentFields, RowUpdate, SEGMENT_ROW_COUNT, Segment, get_segment_index};
+pub use segment::{
+    DocumentFields, RowUpdate, SEGMENT_ROW_COUNT, Segment, VectorOnlyDocument, get_segment_index,
+};

@@ -48,6 +48,19 @@ pub trait DocumentFields {
     fn prefetch_fields(&self) {}
 }
 
+/// Stands for a document without an expiry time, in an index whose only field is a required vector.
+pub struct VectorOnlyDocument;
+
+impl DocumentFields for VectorOnlyDocument {
+    fn get_value(&self, _identifier: &[u8]) -> Option<&[u8]> {
+        None
+    }
+
+    fn has_vector(&self, _identifier: &[u8]) -> bool {
+        true
+    }
+}
+
 /// Replaces the document of a row. `None` means that the row is not a member.
 #[derive(Clone, Copy)]
 pub struct RowUpdate<Document> {

@@ -2,13 +2,14 @@
 //!
 //! Each stripe is one task. Once all are done, each segment of a node filter is one task.
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
-use vecgraft_filter::Segment;
+use vecgraft_filter::{Segment, VectorOnlyDocument};
 use vecgraft_model::TableId;
 use vecgraft_state::catalog::Catalog;
+use vecgraft_state::document::Document;
 use vecgraft_state::keyspace::{Keyspace, NodeFilters, RowLists, SegmentId, ShardLayout, Stripe};
 
 pub(crate) struct IndexBuilder {
@@ -83,14 +84,24 @@ impl IndexBuilder {
             return;
         };
         let stripes = Vec::from_iter(self.stripes.iter().map(RwLock::read));
-        let row_lists = node_rows.iter().map(|rows| rows.get_rows(segment_id));
-        let mut documents = Vec::with_capacity(row_lists.clone().map(<[_]>::len).sum());
-        for (rows, stripe) in row_lists.zip(&stripes) {
-            documents.extend(rows.iter().filter_map(|&(row, slot_index)| {
-                Some((row, stripe.get_documents().get_document(slot_index)?))
-            }));
-        }
-        let segment = filter.build_segment(segment_index, documents);
+        let has_filter_fields = (self.catalog.indexes.iter())
+            .any(|index| index.table_ids.len() > 1 && index.table_ids.contains(&Some(table_id)));
+        let has_expiries = (stripes.iter()).any(|stripe| {
+            stripe
+                .get_expiries()
+                .list_entries(0..=u64::MAX)
+                .next()
+                .is_some()
+        });
+        let segment = if has_filter_fields || has_expiries {
+            let documents = collect_documents(segment_id, node_rows, &stripes, |document| document);
+            filter.build_segment(segment_index, documents)
+        } else {
+            // Reading the documents would cost a cache miss for each.
+            let documents =
+                collect_documents(segment_id, node_rows, &stripes, |_| VectorOnlyDocument);
+            filter.build_segment(segment_index, documents)
+        };
         self.built_segments.lock().push((table_id, segment));
     }
 
@@ -109,4 +120,23 @@ impl IndexBuilder {
             node_filters: self.node_filters,
         }
     }
+}
+
+/// Returns the rows of a segment whose documents are still stored, each with its converted document.
+fn collect_documents<'a, Output>(
+    segment_id: SegmentId,
+    node_rows: &[&RowLists<u32>],
+    stripes: &'a [RwLockReadGuard<'_, Stripe>],
+    convert_document: impl Fn(Document<'a>) -> Output,
+) -> Vec<(u32, Output)> {
+    let row_lists = node_rows.iter().map(|rows| rows.get_rows(segment_id));
+    let mut documents = Vec::with_capacity(row_lists.clone().map(<[_]>::len).sum());
+    for (rows, stripe) in row_lists.zip(stripes) {
+        for &(row, slot_index) in rows {
+            if let Some(document) = stripe.get_documents().get_document(slot_index) {
+                documents.push((row, convert_document(document)));
+            }
+        }
+    }
+    documents
 }

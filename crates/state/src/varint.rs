@@ -18,7 +18,7 @@ pub fn push_string(output: &mut Vec<u8>, string: &[u8]) {
 }
 
 #[inline(always)]
-pub(crate) fn take_varint(input: &mut &[u8]) -> Option<u64> {
+pub fn take_varint(input: &mut &[u8]) -> Option<u64> {
     let mut value = u64::from(*input.split_off_first()?);
     if value < 0x80 {
         return Some(value);
