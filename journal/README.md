@@ -51,6 +51,7 @@ product as it is.
 - [The traversal loop at 20M: page walks, and bursts of prefetches](traversal-page-walks.md)
 - [Choosing the search effort](calibration.md)
 - [Filtered search](filtered-search.md)
+- [Convergence, links between clusters, and the recall promise measured as a whole](recall-convergence.md)
 - [Filter rows: the same answer on every node](filter-rows.md)
 - [Answering at one position: a publish lock and a ring of changes](publish-lock.md)
 - [Reads at a pinned position, with an undo log](pinned-reads.md)
