@@ -10,6 +10,7 @@ import redis
 from harness.cluster import Cluster, wait_for_convergence
 from harness.node import Node
 from harness.products import build_search, load_churned_products, load_products
+from harness.search import execute_commands
 from harness.support import encode_vector, wait_until
 
 SMALL_LOG_BYTES = 65536
@@ -155,3 +156,13 @@ def test_heal_the_stream_tree_without_a_new_snapshot(cluster: Cluster, primary: 
 
     wait_until(get_balanced_upstreams, "a tree with fan-out 2")
     assert [r.read_log().count("fetching a snapshot") for r in replicas] == [1] * 5
+
+
+def test_give_no_advice_to_discard_data_while_the_primary_replays_its_log(cluster):
+    primary = cluster.start_primary()
+    execute_commands(primary, (("HSET", n % 1000, "f", bytes(200 + n % 7)) for n in range(100_000)))
+    replica = cluster.start_replica(primary).wait_until_serving(primary.get_position())
+    for _ in range(3):
+        primary.restart().wait_until_serving()
+        wait_for_convergence([primary, replica])
+    assert "empty its data directory" not in replica.read_log()

@@ -32,6 +32,8 @@ enum PollError {
     Transport(#[from] TransportError),
     #[error("it is not the primary")]
     Redirected(Box<Redirect>),
+    #[error("it is still loading its data")]
+    Loading,
     #[error(
         "its history lacks this node's writes after position {0}, so it may have an old disk; \
          this node keeps its data: send it FAILOVER FORCE once that primary is stopped, or empty \
@@ -246,6 +248,11 @@ impl PrimaryLink {
             upstream: reply.upstream,
         };
         match history.map(|(lineage, position)| view.relate_history(&lineage, position)) {
+            Some(HistoryRelation::Diverged { .. } | HistoryRelation::OtherCluster)
+                if !reply.is_serving =>
+            {
+                return Err(PollError::Loading);
+            }
             Some(HistoryRelation::Diverged { fork_position }) => {
                 return Err(PollError::Diverged(fork_position));
             }

@@ -41,6 +41,8 @@ pub(super) struct PrimaryReply {
     pub lineage: Option<Lineage>,
     pub position: Position,
     pub commit_index: LogIndex,
+    /// If false, `lineage` and `position` may cover only a part of the primary's log.
+    pub is_serving: bool,
     /// Confirmed by a quorum after the lineage was last sent.
     pub confirmed_index: Option<LogIndex>,
     pub upstream: NodeAddress,

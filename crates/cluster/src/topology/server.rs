@@ -44,6 +44,8 @@ async fn answer_poll(context: &Context, peer: &mut PeerRecord, poll: Poll) -> Po
     let topology = &context.topology;
     let voters = context.list_voters();
     let is_primary = context.is_leader() && !context.is_forced_history_pending();
+    // Read before the history, which is complete if this is true.
+    let is_serving = context.local.get_serving_store().is_some();
     let history = copy_history(context).filter(|_| is_primary);
     let Some((lineage, position)) = history else {
         let status = context.get_status();
@@ -73,6 +75,7 @@ async fn answer_poll(context: &Context, peer: &mut PeerRecord, poll: Poll) -> Po
     PollReply::Primary(Box::new(PrimaryReply {
         lineage: is_new_leadership.then_some(lineage),
         position,
+        is_serving,
         commit_index: context.log.get_bounds().commit_index,
         confirmed_index: peer.confirmed_index,
         upstream: upstream.unwrap_or_else(|| address.clone()),
