@@ -20,6 +20,10 @@ A redo used to set the codes of a run's inserts first. That no longer works: a c
 than an insert of the same run, and a quantizer that the run begins would miss the inserts. It now
 applies the deltas first. The last insert into a slot is then right under whichever quantizers remain.
 
+The vectors must still precede the deltas. For a while they moved with the codes, and an upgrade run in disk mode then made
+all three voters, one after another, discard their data: a version 1 delta recoded a slot whose insert was not redone yet, and the file's newer bytes
+failed its checksum. Five earlier runs had passed; it needs flushed inserts that only the log holds, in the same run as the recode.
+
 A codes chunk names its quantizer by hash. A donor that has since dropped it sends an empty chunk, whose
 upper bound makes the redo pass the switch.
 

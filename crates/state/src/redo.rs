@@ -172,18 +172,22 @@ fn redo_table(
         .graph
         .load_full()
         .filter(|_| graph_mode == GraphMode::Shared);
-    let edit_result = graph.as_ref().map(|graph| edit_graph(run, table, graph));
+    // A version 1 delta reads stored vectors to recode them, so the vectors come first. Until then
+    // a vector file can be newer than the slots' checksums, which a read would report as damage.
     write_inserts(run, table.id, |inserts| {
-        (inserts.iter()).try_for_each(|&(node_id, vector)| {
-            graph
-                .as_ref()
-                .inspect(|graph| graph.set_codes(node_id, vector));
-            table.vectors.write_vector(node_id, vector)
-        })
+        (inserts.iter())
+            .try_for_each(|&(node_id, vector)| table.vectors.write_vector(node_id, vector))
     })?;
-    if let Some(Err(error)) = edit_result {
+    let Some(graph) = graph else {
+        return Ok(graph_mode);
+    };
+    if let Err(error) = edit_graph(run, table, &graph) {
         tracing::warn!(table_id = table.id.0, %error, "link edits cannot be redone");
         return Ok(GraphMode::Stale);
     }
+    write_inserts(run, table.id, |inserts| {
+        (inserts.iter()).for_each(|&(node_id, vector)| graph.set_codes(node_id, vector));
+        Ok(())
+    })?;
     Ok(graph_mode)
 }
