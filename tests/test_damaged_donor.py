@@ -85,6 +85,7 @@ def test_replace_the_data_of_a_damaged_donor(cluster: Cluster, damaged_role: str
     while "memory is damaged" not in damaged_node.read_log():
         assert len(replicas) < 20
         replicas.append(cluster.start_replica(*voters).wait_until_serving())
+        replicas[-1].wait_for_all_vectors()
         assert read_vectors(replicas[-1]) == VECTORS
         replicas[-1].kill()
     wait_until(lambda: "fetching a snapshot" in damaged_node.read_log(), "a resync")

@@ -9,7 +9,7 @@ use crate::round::ChunkSink;
 use crate::{Fetch, Transfer, TransferError};
 use parking_lot::Mutex;
 use std::cell::RefCell;
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -36,7 +36,8 @@ thread_local! {
 pub struct VectorInstaller {
     store: Arc<Store>,
     manifest: Manifest,
-    received_ids: Mutex<HashSet<ChunkId>>,
+    /// Whether each received chunk had vectors.
+    received_chunks: Mutex<HashMap<ChunkId, bool>>,
     upper_bound: AtomicU64,
 }
 
@@ -68,7 +69,14 @@ impl VectorInstaller {
                 table.install_vectors(NodeId(slots.start), vectors, buffer)
             })?;
         }
-        Ok(self.received_ids.lock().insert(chunk_id))
+        let old_entry = (self.received_chunks.lock()).insert(chunk_id, !bytes.is_empty());
+        Ok(old_entry.is_none())
+    }
+
+    /// Returns whether a slot is still absent although a vector arrived for it.
+    fn has_rejected_vectors(&self) -> bool {
+        (self.received_chunks.lock().iter())
+            .any(|(&chunk_id, &has_vectors)| has_vectors && self.needs_chunk(chunk_id))
     }
 
     /// Relays a chunk. It is empty unless the store has all of its vectors.
@@ -128,7 +136,7 @@ impl Transfer {
         let sink = ChunkSink::Vectors(Box::new(VectorInstaller {
             store: store.clone(),
             manifest: swarm.grant.manifest.clone(),
-            received_ids: Mutex::default(),
+            received_chunks: Mutex::default(),
             upper_bound: AtomicU64::new(0),
         }));
         let ChunkSink::Vectors(installer) =
@@ -145,7 +153,7 @@ impl Transfer {
             // The donors were then neither behind nor ahead for the slots that are still absent.
             let (absent_bytes, _) = store.count_vector_bytes();
             let were_donors_current = installer.manifest.get_cursor().log_index >= start_index;
-            if absent_bytes > 0 && !is_shared && were_donors_current {
+            if were_donors_current && installer.has_rejected_vectors() {
                 self.scrub_donors().await;
                 return Err(TransferError::VectorMismatch { absent_bytes });
             }
