@@ -83,7 +83,7 @@ def test_never_serve_a_vector_that_is_damaged_while_the_node_runs(
 ) -> None:
     keys = StoredKeys(primary)
     expected_vectors = execute_commands(primary, (("HGET", key, "v") for key in keys.keys))
-    replica = cluster.start_replica(primary, vector_storage="disk").wait_until_serving()
+    replica = cluster.start_replica(primary, vector_storage="disk").wait_for_all_vectors()
     overwrite_bytes(find_file(replica, "vectors/*.vectors"), 4096, 64 << 10)
     error_count = 0
     for key, expected_vector in zip(keys.keys, expected_vectors, strict=True):
@@ -98,6 +98,6 @@ def test_never_serve_a_vector_that_is_damaged_while_the_node_runs(
 
 def test_never_pass_a_damaged_vector_to_another_node(cluster: Cluster, primary: Node) -> None:
     keys = StoredKeys(primary)
-    donor = cluster.start_replica(primary, vector_storage="disk").wait_until_serving()
+    donor = cluster.start_replica(primary, vector_storage="disk").wait_for_all_vectors()
     overwrite_bytes(find_file(donor, "vectors/*.vectors"), 4096, len(keys.keys) * DIMENSION * 4)
     keys.check_node(cluster.start_replica(donor, shards=6))
