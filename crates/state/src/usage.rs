@@ -32,6 +32,12 @@ impl Store {
         state.tables.iter().map(count_bytes).sum()
     }
 
+    /// Repeats the failed flushes of vector files. It waits for the disk.
+    pub fn retry_flushes(&self) {
+        let tables = self.state.read().tables.clone();
+        tables.iter().for_each(|table| table.vectors.retry_flush());
+    }
+
     /// Returns why new vectors cannot reach their file. A full buffer is reported first.
     pub fn get_write_failure(&self) -> Option<WriteFailure> {
         if !self.options.vector_storage.is_disk() {

@@ -287,6 +287,13 @@ impl VectorTable {
         Ok(())
     }
 
+    /// Repeats a failed flush, so that [`Self::get_write_failure`] is current.
+    pub fn retry_flush(&self) {
+        if let Rows::Disk(rows) = &self.rows {
+            rows.buffer.retry_flush();
+        }
+    }
+
     /// Returns why the last flush to the file failed, as it does on a full disk.
     pub fn get_write_failure(&self) -> Option<WriteFailure> {
         match &self.rows {

@@ -87,6 +87,16 @@ impl WriteBuffer {
         })
     }
 
+    /// Repeats a failed flush now, instead of after `FLUSH_INTERVAL`.
+    pub fn retry_flush(&self) {
+        if self.state.lock().flush_error.is_none() {
+            return;
+        }
+        let _flush_guard = self.flush_lock.lock();
+        let flush_error = self.flush_vectors(Duration::ZERO).err();
+        self.state.lock().flush_error = flush_error;
+    }
+
     /// Flushes periodically until [`Self::close`] is called.
     pub fn run_flusher(&self) {
         let mut state = self.state.lock();

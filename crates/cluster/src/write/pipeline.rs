@@ -137,7 +137,12 @@ impl<'a> Pipeline<'a> {
     }
 
     fn decide_admission(&self) -> Admission {
-        let (context, failure) = (self.context, self.store.get_write_failure());
+        let (context, mut failure) = (self.context, self.store.get_write_failure());
+        if failure.is_some() && context.log.has_space() {
+            // Space may have returned since the flush failed.
+            self.store.retry_flushes();
+            failure = self.store.get_write_failure();
+        }
         let quorum = context.get_consensus().check_write_quorum();
         let resources = Resources {
             is_disk_full: context.log.is_space_exhausted()
