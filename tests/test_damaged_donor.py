@@ -85,6 +85,9 @@ def test_replace_the_data_of_a_damaged_donor(cluster: Cluster, damaged_role: str
     while "memory is damaged" not in damaged_node.read_log():
         assert len(replicas) < 20
         replicas.append(cluster.start_replica(*voters).wait_until_serving())
+        # A read installs the vectors that it returns, so every other replica syncs undisturbed.
+        if len(replicas) % 2 == 1:
+            assert read_vectors(replicas[-1]) == VECTORS
         replicas[-1].wait_for_all_vectors()
         assert read_vectors(replicas[-1]) == VECTORS
         replicas[-1].kill()

@@ -6,10 +6,15 @@ import time
 import pytest
 import redis
 
-from harness import Cluster, wait_for_convergence, wait_until
+from harness import Cluster, Node, wait_for_convergence, wait_until
 from harness.catalog import Catalog, count_syncs
 
 MIB = 1 << 20
+
+
+def wait_for_vector_percent(replica: Node, min_percent: int) -> None:
+    replica.wait_until_serving()
+    wait_until(lambda: int(replica.get_info()["local_vector_percent"]) >= min_percent, "vectors")
 
 
 def test_refuse_searches_until_a_slow_sync_is_consistent(cluster: Cluster) -> None:
@@ -36,19 +41,23 @@ def test_sync_once_when_writes_exceed_the_log_retention(cluster: Cluster) -> Non
     proxy.bytes_per_second = 4.2e6
     with catalog.write_in_background(1600):
         replica = cluster.start_replica(proxy, shards=6, log_retention=0)
-        replica.wait_until_serving(timeout_s=180)
+        replica.wait_until_serving(timeout_s=180).wait_for_all_vectors(180)
     catalog.assert_synced(primary, replica)
     assert count_syncs(replica) == 1
 
 
-def test_bound_the_memory_of_a_donor_whose_replica_stalls(cluster: Cluster) -> None:
+@pytest.mark.parametrize("stage", [1, 2])
+def test_bound_the_memory_of_a_donor_whose_replica_stalls(cluster: Cluster, stage: int) -> None:
     primary, proxy = cluster.start_proxied_primary()
     catalog = Catalog(primary, 200_000, 128)
     proxy.bytes_per_second = 30 * MIB
     with catalog.write_in_background(2000):
         start_bytes = primary.read_memory_bytes("RssAnon")
         replica = cluster.start_replica(proxy, shards=6)
-        wait_until(lambda: proxy.forwarded_byte_count > 30 * MIB, "a third of the snapshot")
+        if stage == 1:
+            wait_until(lambda: proxy.forwarded_byte_count > 15 * MIB, "a part of the first stage")
+        else:
+            wait_for_vector_percent(replica, 25)
         proxy.pause()
         for _ in range(60):
             write_count = catalog.write_count
@@ -56,17 +65,19 @@ def test_bound_the_memory_of_a_donor_whose_replica_stalls(cluster: Cluster) -> N
             wait_until(lambda count=write_count: catalog.write_count > count, "a write", 10)  # type: ignore[misc]
             assert len(catalog.search_nearest(primary)) == 10
             assert primary.read_memory_bytes("RssAnon") - start_bytes < 256 * MIB
-        assert replica.get_info()["state"] == "syncing"
+        info = replica.get_info()
+        assert info["state"] == "syncing" if stage == 1 else int(info["local_vector_percent"]) < 100
         proxy.bytes_per_second = None
         proxy.resume()
-        replica.wait_until_serving()
+        replica.wait_until_serving().wait_for_all_vectors()
     catalog.assert_synced(primary, replica)
 
 
+@pytest.mark.parametrize("stage", [1, 2])
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 @pytest.mark.parametrize("failed_role", ["origin", "primary"])
 def test_keep_the_loaded_chunks_when_a_donor_fails(
-    cluster: Cluster, fault: str, failed_role: str
+    cluster: Cluster, fault: str, failed_role: str, stage: int
 ) -> None:
     voters = [cluster.create_node(shards=shard_count) for shard_count in (4, 2, 7)]
     proxies = [cluster.create_proxy(voter) for voter in voters]
@@ -83,9 +94,14 @@ def test_keep_the_loaded_chunks_when_a_donor_fails(
     for proxy in proxies:
         proxy.bytes_per_second = 3 * MIB
     replica = cluster.start_replica(*proxies, shards=6)
-    fault_bytes = start_bytes + catalog.get_vector_bytes() // 4
-    wait_until(lambda: count_forwarded_bytes() > fault_bytes, "a quarter of the snapshot")
-    origin = next(voter for voter in voters if "sending a snapshot" in voter.read_log())
+    if stage == 1:
+        wait_until(lambda: count_forwarded_bytes() > start_bytes + 3 * MIB, "a third of the stage")
+        assert replica.get_info()["state"] == "syncing"
+        origin = next(voter for voter in voters if "sending a snapshot" in voter.read_log())
+    else:
+        wait_for_vector_percent(replica, 25)
+        followers = [pair for pair in zip(voters, proxies, strict=True) if pair[0] != primary]
+        origin, _ = max(followers, key=lambda pair: pair[1].forwarded_byte_count)
     failed_node = origin if failed_role == "origin" else primary
     getattr(failed_node, fault)()
     replica.wait_until_serving()
@@ -97,10 +113,11 @@ def test_keep_the_loaded_chunks_when_a_donor_fails(
     passes = re.findall(
         r"total_bytes=(\d+) elapsed_ms=\d+ received_bytes=(\d+)", replica.read_log()
     )
-    total_bytes = int(passes[0][0]) + catalog.get_vector_bytes()
-    received_bytes = sum(int(byte_count) for _, byte_count in passes)
-    # Fetching documents and labels again adds at most 3%.
-    assert received_bytes < 1.1 * total_bytes
+    (first_total_bytes, first_received_bytes), *vector_passes = [map(int, row) for row in passes]
+    vector_bytes = sum(received_bytes for _, received_bytes in vector_passes)
+    # Documents, labels and chunks in flight add up to an eighth, and starting over a third.
+    assert first_received_bytes < 1.2 * first_total_bytes
+    assert vector_bytes < 1.1 * catalog.get_vector_bytes()
 
 
 def test_send_about_one_copy_to_replicas_that_start_together(cluster: Cluster) -> None:

@@ -51,7 +51,8 @@ def test_sync_from_a_disk_donor_under_writes(cluster: Cluster, replica_storage: 
     with keys.write_in_background(primary):
         keys.wait_for_writes(batch_count=40)
         replica = cluster.start_replica(primary, shards=6, vector_storage=replica_storage)
-        assert replica.wait_until_serving().get_info()["rebuild_count"] == "0"
+        replica.wait_until_serving().wait_for_all_vectors()
+        assert replica.get_info()["rebuild_count"] == "0"
     keys.check_node(replica)
     wait_for_convergence([primary, replica])
 

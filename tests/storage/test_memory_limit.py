@@ -42,6 +42,7 @@ def test_give_the_memory_of_an_emptied_index_to_another(cluster: Cluster, algori
         cluster.wait_for_primary().execute("SAVE")
         assert get_used_bytes(primary) < 60 * MIB
     new_replica = cluster.start_replica(primary, max_memory="56mb").wait_until_serving()
+    new_replica.wait_for_all_vectors()
     assert get_used_bytes(new_replica) < 60 * MIB
     wait_for_convergence([primary, replica, new_replica])
     for node in (primary, replica, new_replica):
