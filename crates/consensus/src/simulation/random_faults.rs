@@ -1,7 +1,8 @@
 //! Random faults under a write load, followed by a check that the cluster recovers.
 //!
 //! The faults stay within the fault model: a disk loses data only while the disks that lost data
-//! before, and have not recovered, leave a holder of every committed entry.
+//! before, and have not recovered, leave a holder of every committed entry. A voter that missed the
+//! first election is no holder until it has a checkpoint or the whole log.
 
 use super::disk::DiskImage;
 use super::scheduler::{
@@ -10,6 +11,7 @@ use super::scheduler::{
 use super::store::Damage;
 use super::world::{Defect, Settings, World};
 use crate::OperatorError;
+use crate::storage::EntryLog;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -134,17 +136,27 @@ impl FaultInjector {
         self.unrecovered_nodes
             .insert(node, world.get_commit_index());
         let images = &self.old_images[node];
+        let is_only_holder = is_only_initial_holder(world, node);
+        let replace_disk = |image| {
+            if is_only_holder {
+                tracing::info!(node, "the only holder of committed entries keeps its disk");
+                world.crash_node(node);
+            } else {
+                world.replace_disk(node, image);
+            }
+        };
         match draw_number(0..6) {
             5 => {
                 let mut image = world.copy_disk(node);
                 image.damage_state_file();
                 world.replace_disk(node, image);
             }
+            0 if is_only_holder => return,
             0 => return self.damage_store(node, Damage::Data),
             1 | 2 if !images.is_empty() => {
-                world.replace_disk(node, images[draw_number(0..images.len())].clone())
+                replace_disk(images[draw_number(0..images.len())].clone())
             }
-            _ => world.replace_disk(node, DiskImage::default()),
+            _ => replace_disk(DiskImage::default()),
         }
         if draw_bool(0.7) {
             world.start_node(node);
@@ -209,6 +221,21 @@ impl FaultInjector {
             tracing::info!(leader, target, ?result, "FAULT: operator command");
         });
     }
+}
+
+/// True if `node` is the only voter that can rebuild a store after a restart, in a cluster that has
+/// committed its first entries but acknowledged no write. From the first acknowledgement on, the
+/// product must keep a second holder, so this is false whatever the disks hold.
+fn is_only_initial_holder(world: &World, node: usize) -> bool {
+    let is_holder = |voter: &usize| {
+        let disk = &world.disks[*voter];
+        let bounds = disk.get_bounds();
+        disk.image.lock().checkpoint.is_some()
+            || (bounds.first_index == 1 && bounds.synced_index > 0)
+    };
+    world.count_acknowledged() == 0
+        && world.get_commit_index() > 0
+        && (0..world.settings.voter_count).filter(is_holder).eq([node])
 }
 
 /// True if the latest membership of `leader` has `voter_count` voters and is not changing.
