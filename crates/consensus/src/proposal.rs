@@ -188,9 +188,7 @@ async fn commit_record(
 }
 
 async fn wait_for_caught_up_quorum(session: &Session, index: LogIndex) {
-    let holds_entry = |report: Report| {
-        report.synced_index >= index && report.fitness.readiness == Readiness::CaughtUp
-    };
+    let holds_entry = |report: Report| report.is_caught_up_holder(index);
     let mut reports = session.reports.subscribe();
     while !has_write_quorum(session, holds_entry) {
         reports

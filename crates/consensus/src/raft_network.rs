@@ -2,7 +2,7 @@
 
 use crate::control_channels::ControlChannels;
 use crate::entry::{Entry, RaftTypes, SessionId, Vote};
-use crate::message::{AppendOutcome, Fitness, RaftRequest, Request, Response};
+use crate::message::{AppendOutcome, Fitness, RaftRequest, Readiness, Request, Response};
 use crate::network::{CallResult, Channel, Network, describe_failure};
 use futures_util::future::{BoxFuture, ready};
 use futures_util::stream::BoxStream;
@@ -36,7 +36,39 @@ pub struct Report {
     pub term: u64,
     pub received_at: Instant,
     pub synced_index: LogIndex,
+    /// The greatest index that a response with `Readiness::CaughtUp` has matched. Heartbeats and
+    /// appends use separate connections, so `fitness` can be older than `synced_index`.
+    caught_up_index: LogIndex,
     pub fitness: Fitness,
+}
+
+impl Report {
+    fn new(term: u64, synced_index: LogIndex, fitness: Fitness) -> Self {
+        let is_caught_up = fitness.readiness == Readiness::CaughtUp;
+        Self {
+            term,
+            received_at: Instant::now(),
+            synced_index,
+            caught_up_index: if is_caught_up { synced_index } else { 0 },
+            fitness,
+        }
+    }
+
+    fn merge_report(&mut self, mut report: Report) {
+        if report.term == self.term {
+            // A heartbeat repeats an older index.
+            report.synced_index = report.synced_index.max(self.synced_index);
+            report.caught_up_index = report.caught_up_index.max(self.caught_up_index);
+        }
+        if report.term >= self.term {
+            *self = report;
+        }
+    }
+
+    /// True if the follower counts toward the acknowledgement of entry `index`.
+    pub fn is_caught_up_holder(&self, index: LogIndex) -> bool {
+        self.caught_up_index >= index && self.fitness.readiness == Readiness::CaughtUp
+    }
 }
 
 pub type Reports = watch::Sender<BTreeMap<SessionId, Report>>;
@@ -155,23 +187,10 @@ impl RaftClient {
                 });
             }
         };
+        let report = Report::new(term, log_id.map_or(0, |log_id| log_id.index), fitness);
         self.reports.send_modify(|reports| {
-            let synced_index = log_id.map_or(0, |log_id| log_id.index);
-            let mut report = Report {
-                term,
-                received_at: Instant::now(),
-                synced_index,
-                fitness,
-            };
-            match reports.get(&self.session_id) {
-                Some(previous) if previous.term > term => return,
-                // A heartbeat repeats an older index.
-                Some(previous) if previous.term == term => {
-                    report.synced_index = synced_index.max(previous.synced_index)
-                }
-                _ => {}
-            }
-            reports.insert(self.session_id, report);
+            let previous = reports.entry(self.session_id).or_insert(report);
+            previous.merge_report(report);
         });
         Ok(log_id)
     }
@@ -248,5 +267,42 @@ impl RaftNetworkV2<RaftTypes> for RaftClient {
             Ok(Response::TransferLeader(response)) => Ok(response),
             result => Err(RPCError::Unreachable(create_error(result))),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_report(term: u64, synced_index: LogIndex, readiness: Readiness) -> Report {
+        let fitness = Fitness {
+            readiness,
+            holds_shared_graph: true,
+        };
+        Report::new(term, synced_index, fitness)
+    }
+
+    #[test]
+    fn count_an_index_only_with_the_readiness_of_the_same_response() {
+        for readiness in [Readiness::Unavailable, Readiness::Lagging] {
+            let mut report = create_report(1, 101, readiness);
+            // The delayed response to a heartbeat that was sent before entry 101.
+            report.merge_report(create_report(1, 99, Readiness::CaughtUp));
+            assert_eq!(report.synced_index, 101);
+            assert!(!report.is_caught_up_holder(101));
+
+            report.merge_report(create_report(1, 101, Readiness::CaughtUp));
+            report.merge_report(create_report(1, 100, Readiness::CaughtUp));
+            assert!(report.is_caught_up_holder(101));
+        }
+    }
+
+    #[test]
+    fn ignore_the_indexes_of_an_earlier_term() {
+        let mut report = create_report(1, 101, Readiness::CaughtUp);
+        report.merge_report(create_report(2, 99, Readiness::CaughtUp));
+        report.merge_report(create_report(1, 102, Readiness::CaughtUp));
+        assert!(report.is_caught_up_holder(99));
+        assert!(!report.is_caught_up_holder(100));
     }
 }
