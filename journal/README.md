@@ -60,6 +60,7 @@ product as it is.
 
 ## Storage
 
+- [Splitting the store, and one replay of a record](store-layout.md)
 - [Documents: one byte string in a dense slab, found by linear hashing](document-storage.md)
 - [The log on disk](log-segments.md)
 - [Checkpoints](checkpoints.md)

@@ -288,3 +288,39 @@ too heavy for a default run, so `--large-document-bytes` selects it.
 After the fixes, 11 runs on five commits up to c71af94 had no violation, unforced rebuild or failed search on a surviving
 node: 232 faults, 3.5M writes and 2.7M searches, with 10,000 to 70,000 rows of 16 to 768 dimensions on 8 shared cores. The
 workload deletes no large part of the dataset at once, so it does not test cleared slots under faults.
+
+## The two-stage sync on separate machines
+
+Three voters (one in disk mode), five read replicas and the client each had a machine, with links capped at 400 Mbit/s and round
+trips of about 2 ms. The data were `--distribution text --fields` at 768 dimensions. Three replicas (one in disk mode) were restarted
+in a loop with a new shard count, mostly empty. The fifth stayed incomplete: by the failpoint in run 1, as `remote` afterwards.
+Faults were kills, pauses, partitions, power losses (of the primary, of all voters, and of replicas in either stage), `FAILOVER` and an emptied voter.
+
+| Run | Commit | Rows | Seconds | Acknowledged writes | Checked searches | Violations | Audit |
+|---|---|---|---|---|---|---|---|
+| 1 | 24f3036 | 150,000 | 200 | 198,714 | 109,912 | 0 | All 8 nodes |
+| 2 | 309da90 | about 165,000 | 170 | 243,135 | 92,079 | 0 | 1 node, then a timeout |
+| 3 | 8f755f7 | 60,000, cosine, drift | 120 | 181,053 | 84,232 | 0 | 7 nodes, then a timeout |
+
+- Incomplete replicas served for about 1,500 node-seconds in total. Recall was at least 0.989, and within 0.001 between nodes.
+- Every node but the `remote` one ended at 100 percent, and all digests were equal. Polls every 25 ms never saw a voting or leading node
+  below 100 percent. With one voter in its second stage and another paused, the commit position stood still.
+- Runs 2 and 3 exited with status 1, because the audit's 256 connections overload the client's capped link. In a repeat, sockets of
+  memory-mode nodes too had replies queued and no ACK for up to 34 s. The failures themselves were not traced. Separate short histories then audited
+  the missing nodes without a violation, but against the primary's documents. The audit should limit its connections over all nodes.
+- Half of a second index was replaced by vectors of another subspace, to provoke a new quantizer. 6,153 answers of three incomplete
+  replicas had exact scores. No field of `FT.INFO` shows whether the quantizer changed.
+
+One idle replica of 174,640 documents, on 8f755f7. The raw bytes, estimated at 578 MB, take 11.6 s at 400 Mbit/s; plain TCP reached 363 Mbit/s.
+
+| Measure | Seconds | Ratio to 11.6 s |
+|---|---|---|
+| First answer | 1.72, 1.85, 2.14 | 0.15, 0.16, 0.19 |
+| All vectors | 15.1, 13.5, 15.1 | 1.31, 1.17, 1.30 |
+
+On 24f3036, the longest gap between answers of a replica without vectors was under 25 ms when its holder was killed, 44 to 46 ms when it was
+paused, cut off or lost power, and 88 ms when two were cut off. No search failed.
+
+Open: the same measurement on a `remote` replica of 8f755f7 gave 47 answers in 22 s, six of them after 3.0 to 4.6 s, not in step with the
+faults. By mistake its queries could include vectors of the second index, which are unrelated to the data. The likely cause is that such a query
+falls back on a traversal with one round trip for each step. That was not confirmed.

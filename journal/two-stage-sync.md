@@ -63,3 +63,27 @@ A remote replica of 150,000 vectors of rank 8 and 768 dimensions had a `used_mem
 vector in two runs, against 3,420 and 3,484 on the primary. Under 4,000 writes/s the second rose to 426 in 8 s, with
 the slot count. The first rose to 617 within 10 s and stayed there, and the primary rose by more. That fits a
 retraining that chose a code of 256 more bytes, which was not confirmed.
+
+## At 3M vectors and 10 Gbit/s
+
+Commit 7ac182b against 3d7dd7d, alternating on an otherwise idle 32-core machine, both driven by the new load generator:
+`bench time-to-serve --distribution text --fields --rows 3m --dimension 768 --link-mbit 10000 --shards 16:48
+--voter-cores 0-15 --replica-cores 16-31 --search-rate 5000 --hold-seconds 10`. The raw copy took 8.1 to 9.6 s.
+
+| | 3d7dd7d | Two stages |
+|---|---|---|
+| First answer, s | 16.5, 22.2, 16.9 | 3.3, 4.6, 2.8 |
+| All vectors local, s | The same | 17.4, 20.5, 18.7 |
+| Replica's searches/s without vectors; their p99 in s | | 3,499, 3,952, 4,803; 4.2, 4.1, 1.4 |
+| Writes/s of 15,000 offered | 14,339, 9,385, 14,958 | 8,573, 9,393, 12,116 |
+| Primary's write p99 before the sync, ms | 269, 4,014, 182 | 3,504, 5,071, 239 |
+| Seconds that the host withheld | 33, 2.6, 0.4 | 11, 18, 1.1 |
+
+No answer was wrong, but **no two-stage run held its search rate**, so none has a time-to-serve. The first answer is at 0.34 to
+0.48 of the raw copy, against a target of 0.15 and a floor of 0.11 from the bytes.
+
+The small runs above had suggested that the target was met. They had a slow link and few writes, so the CPU never mattered.
+Here the honest workload saturates the primary before any sync, in both versions, and the same 16 cores are then the only donor
+and the only holder. The load generator had no cores of its own and reported itself as a limit too. Not yet separated: how much
+of the lower write rate is the audit and the links beyond clusters, and how much is holding; and how much of the 2 to 3.5 s above
+the floor is the redo, which costs 15 µs for each write with fields.
