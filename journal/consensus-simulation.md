@@ -81,3 +81,11 @@ original history. An assertion restored it, but a second reading found two gaps 
 The checker now learns the fork index when the forced entry is first appended, and each commit names
 the history that its node is on. Up to the fork index the two histories share one key, so there is one
 assertion and no exemption. Unit tests of the checker pin both directions.
+
+## An interrupted first formation
+
+Seeds 4243, 5906 and 6967 failed a safety check. A first formation that was interrupted had left entries on one
+node only. At the next formation the empty peers did not count as able to continue that log, so the node became the
+only Raft voter and committed entries that one disk held. An empty peer now continues a log that starts at index 1
+and has no commit. Seeds 430 and 8799, which failed a liveness check, also pass since, but the change shifts their
+schedules, so that is no proof of a common cause.
