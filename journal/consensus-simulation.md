@@ -87,5 +87,19 @@ assertion and no exemption. Unit tests of the checker pin both directions.
 Seeds 4243, 5906 and 6967 failed a safety check. A first formation that was interrupted had left entries on one
 node only. At the next formation the empty peers did not count as able to continue that log, so the node became the
 only Raft voter and committed entries that one disk held. An empty peer now continues a log that starts at index 1
-and has no commit. Seeds 430 and 8799, which failed a liveness check, also pass since, but the change shifts their
-schedules, so that is no proof of a common cause.
+and has no commit.
+
+## A readiness from one response, an index from another
+
+Seed 1371 acknowledged a write that only one caught-up voter of three held. The leader kept a follower's greatest
+index together with the readiness of whichever response came last, and heartbeats use another connection than
+appends. A follower dropped its store and matched entry 101 as unavailable; then a 231 ms old heartbeat response said
+"caught up". An acknowledgement now needs one response that says both. The default 200 seeds showed neither this fault
+nor the previous one.
+
+## A fault outside the model
+
+In seeds 430 and 8799, one of two voters missed the first election, and the injector then erased the other, the only
+holder of the first entries. No write had been acknowledged, but the voters cannot tell this from a loss of data, so
+they stay down. The product is unchanged. The injector now spares that disk until the first acknowledgement, and the
+fault model in `docs/guarantees.md` is narrower by this case. Recovery by `FAILOVER FORCE` was not tested here.
