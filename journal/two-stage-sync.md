@@ -87,3 +87,10 @@ Here the honest workload saturates the primary before any sync, in both versions
 and the only holder. The load generator had no cores of its own and reported itself as a limit too. Not yet separated: how much
 of the lower write rate is the audit and the links beyond clusters, and how much is holding; and how much of the 2 to 3.5 s above
 the floor is the redo, which costs 15 µs for each write with fields.
+
+## The default workload
+
+Three alternating runs of 3d7dd7d and 79ee820 at 3M × 768 with fields, 10 Gbit/s and 2,000 searches/s gave a median
+time-to-serve of 13.18 and 1.69 s, against a raw copy of 8.1 s. Every run held its search rate and 15,000 writes/s. That
+does not explain the failure to hold 5,000 searches/s on the `text` distribution. 3d7dd7d had taken about 9 s on this
+command with an earlier generator; the cause of the difference was not investigated.
