@@ -118,6 +118,8 @@ def test_keep_the_loaded_chunks_when_a_donor_fails(
     # Documents, labels and chunks in flight add up to an eighth, and starting over a third.
     assert first_received_bytes < 1.2 * first_total_bytes
     assert vector_bytes < 1.1 * catalog.get_vector_bytes()
+    total_bytes = first_total_bytes + catalog.get_vector_bytes()
+    assert first_received_bytes + vector_bytes < 1.1 * total_bytes
 
 
 def test_send_about_one_copy_to_replicas_that_start_together(cluster: Cluster) -> None:
