@@ -11,18 +11,18 @@ FIELDS = [
 ]
 
 
-def test_recover_the_schema_of_an_existing_index(primary):
-    url = f"redis://{primary.address}"
+def test_recover_the_schema_of_an_existing_index(endpoint):
+    url = f"redis://{endpoint.address}"
     schema = {"index": {"name": "i", "prefix": "p", "stopwords": []}, "fields": FIELDS}
     index = SearchIndex.from_dict(schema, redis_url=url)
     index.create()
     assert SearchIndex.from_existing("i", redis_url=url).schema.to_dict() == index.schema.to_dict()
 
 
-def test_open_a_semantic_cache_twice(primary):
+def test_open_a_semantic_cache_twice(endpoint):
     def open_cache():
         return SemanticCache(
-            redis_url=f"redis://{primary.address}",
+            redis_url=f"redis://{endpoint.address}",
             vectorizer=CustomVectorizer(lambda text: [1.0, float(len(text))]),
             filterable_fields=FIELDS,
         )
@@ -31,10 +31,10 @@ def test_open_a_semantic_cache_twice(primary):
     assert [hit["response"] for hit in open_cache().check("question")] == ["answer"]
 
 
-def test_report_index_options(primary):
+def test_report_index_options(endpoint):
     options = "SCORE 0.5 MAXTEXTFIELDS NOOFFSETS NOFIELDS NOFREQS"
-    primary.execute(*f"FT.CREATE i {options} SCHEMA t TEXT".split())
-    info = SearchIndex.from_existing("i", redis_url=f"redis://{primary.address}").info()
+    endpoint.execute(*f"FT.CREATE i {options} SCHEMA t TEXT".split())
+    info = SearchIndex.from_existing("i", redis_url=f"redis://{endpoint.address}").info()
     assert info["index_options"] == ["NOFREQS", "NOFIELDS", "NOOFFSETS", "NOHL", "MAXTEXTFIELDS"]
     assert info["index_definition"][-2:] == ["default_score", "0.5"]
     assert "stopwords_list" not in info

@@ -44,11 +44,11 @@ impl Host for NodeHost {
 
 impl TransferHost for NodeHost {
     fn get_donor_store(&self) -> Option<Arc<Store>> {
-        self.context
-            .local
-            .get_lifecycle()
+        let lifecycle = self.context.local.get_lifecycle();
+        (lifecycle
             .get_complete_store()
-            .cloned()
+            .or(lifecycle.get_serving_store()))
+        .cloned()
     }
 
     fn list_nodes(&self) -> Vec<NodeStatus> {

@@ -3,6 +3,7 @@
 //! `protocol` parses bytes into these types, `store` executes them, and `cluster` moves them
 //! between threads and nodes.
 
+mod aggregation;
 mod command;
 mod error;
 mod glob;
@@ -13,6 +14,7 @@ mod query;
 mod reply;
 mod schema;
 
+pub use aggregation::*;
 pub use command::*;
 pub use error::*;
 pub use glob::*;

@@ -6,6 +6,7 @@
 
 use crate::order::compute_sort_key;
 use crate::selection::{Shortlist, count_matches};
+use crate::source::measure_pinned_nodes;
 use crate::view::{RowLayout, RowSets};
 use crate::{Hit, Interruption, Search};
 use std::ops::Range;
@@ -33,7 +34,7 @@ impl Search<'_> {
         layout: RowLayout,
         mut proposal: Proposal,
         response: &mut SearchResponse,
-    ) -> Result<(), Interruption> {
+    ) -> Result<Option<RowSets>, Interruption> {
         drop(self.undo.lock_state(self.store)?);
         if let Proposal::Selection { matches, .. } = &mut proposal {
             self.remove_changed_rows(layout, matches)?;
@@ -52,7 +53,11 @@ impl Search<'_> {
             return Err(damage.into());
         }
         let page = self.order_hits(layout, &proposal, response)?;
-        Ok(self.write_hits(page, response)?)
+        self.write_hits(page, response)?;
+        Ok(match proposal {
+            Proposal::Nearest { .. } => None,
+            Proposal::Selection { matches, .. } => Some(matches),
+        })
     }
 
     /// Removes the row of each version that a changed document has had since the pinned position,
@@ -109,6 +114,15 @@ impl Search<'_> {
                 },
             )?;
             let distances = &mut context.changed_distances[clause_index * change_count..];
+            if let Some(fine_distances) = &clause.fine_distances {
+                let (store, node_ids) = (self.store, &context.node_ids);
+                let found =
+                    measure_pinned_nodes(store, self.undo, table, fine_distances, node_ids)?;
+                for (&change_index, distance) in change_indexes.iter().zip(found) {
+                    distances[change_index] = Some(distance);
+                }
+                continue;
+            }
             let buffer = &mut context.vector_buffer;
             let absent = (self.undo).visit_local_vectors(
                 table,

@@ -258,9 +258,13 @@ impl Reader {
                         .collect(),
                 )
             }
-            ReadCommand::Search(_) | ReadCommand::Digest => {
+            ReadCommand::Search(_)
+            | ReadCommand::Aggregate(_)
+            | ReadCommand::Profile(_)
+            | ReadCommand::TagValues { .. }
+            | ReadCommand::Digest => {
                 return Err(ReadError::Failure(CommandError::Invalid(
-                    "FT.SEARCH and DEBUG DIGEST are not supported in a transaction that also writes".to_owned(),
+                    "FT.SEARCH, FT.AGGREGATE, FT.TAGVALS and DEBUG DIGEST are not supported in a transaction that also writes".to_owned(),
                 )));
             }
         })

@@ -85,6 +85,7 @@ impl From<Catalog> for catalog::Catalog {
         Self {
             version: old.version,
             swept_version: old.swept_version,
+            later_swept_versions: Vec::new(),
             indexes: old.indexes.into_iter().map(Into::into).collect(),
             aliases: old.aliases,
             tables: old.tables.into_iter().map(Into::into).collect(),
@@ -148,6 +149,7 @@ impl From<VectorOptions> for model::VectorOptions {
             m: old.m,
             ef_construction: old.ef_construction,
             ef_runtime: old.ef_runtime,
+            compression: None,
         }
     }
 }

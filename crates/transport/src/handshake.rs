@@ -22,7 +22,6 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::either::Either;
 
 /// First byte of a connection from another node. No RESP or TLS client starts with it.
@@ -48,7 +47,7 @@ pub enum Service {
     Transfer = 2,
     Stream = 3,
     Topology = 4,
-    Reads = 5,
+    Forwarding = 5,
 }
 
 const SERVICES: [Service; 5] = [
@@ -56,7 +55,7 @@ const SERVICES: [Service; 5] = [
     Service::Transfer,
     Service::Stream,
     Service::Topology,
-    Service::Reads,
+    Service::Forwarding,
 ];
 
 #[derive(Clone, Copy, Debug)]
@@ -161,9 +160,8 @@ impl Transport {
             let socket = match &self.tls {
                 None => Either::Left(socket),
                 Some(tls) => {
-                    let host = split_address(address).0.to_owned();
-                    let name = ServerName::try_from(host).map_err(io::Error::other)?;
-                    Either::Right(Box::new(tls.connector.connect(name, socket).await?.into()))
+                    let (host, _) = split_address(address);
+                    Either::Right(Box::new(tls.connect_host(host, socket).await?))
                 }
             };
             let mut connection = self.exchange_proofs(socket, true).await?;

@@ -157,7 +157,9 @@ impl Process {
         loop {
             sleep(draw_duration(100..2000)).await;
             let lifecycle = self.get_lifecycle();
-            if !lifecycle.needs_checkpoint(self.get_role() == Role::Observer, || true) {
+            let has_primary = self.memory.lock().primary.is_some();
+            let serves_first = self.get_role() == Role::Observer && has_primary;
+            if !lifecycle.needs_checkpoint(serves_first, || true) {
                 continue;
             }
             let store = lifecycle.store.as_ref().unwrap().lock().clone();

@@ -5,6 +5,7 @@ use super::host::{Event, Process};
 use super::scheduler::{create_id, draw_bool, draw_duration, get_elapsed};
 use super::store::create_leadership_record;
 use crate::Origin;
+use crate::storage::EntryLog;
 use crate::{ProposeError, Role};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -94,7 +95,7 @@ impl Process {
         loop {
             sleep(draw_duration(1..self.world.settings.max_write_interval_ms)).await;
             (self.get_role() == role && self.lifecycle.borrow().is_complete()).then_some(())?;
-            if !self.world.faults.lock().is_writing {
+            if !self.world.faults.lock().is_writing || !self.disk.has_space() {
                 continue;
             }
             if draw_bool(0.1) {

@@ -10,7 +10,6 @@ use super::batch::Batch;
 use super::links::LinkChoice;
 use crate::rows::{Edit, FREE, RING_COLUMN};
 use hashbrown::HashMap;
-use std::ops::Range;
 
 struct RingEditor<'a> {
     batch: &'a Batch<'a>,
@@ -43,17 +42,18 @@ impl RingEditor<'_> {
     }
 }
 
+/// `swept_nodes` include each slot of the sweep's step whose ring link leads to an expiring node.
 pub fn plan_ring_edits(
     batch: &Batch<'_>,
     insert_choices: &[LinkChoice],
-    swept_slots: Range<u32>,
+    swept_nodes: impl Iterator<Item = u32>,
 ) -> Vec<Edit> {
     let rows = &batch.graph.rows;
     let mut editor = RingEditor {
         batch,
         new_links: HashMap::with_capacity(2 * insert_choices.len()),
     };
-    for node in swept_slots.filter(|&node| rows.get_state(node) != FREE) {
+    for node in swept_nodes.filter(|&node| rows.get_state(node) != FREE) {
         if rows
             .get_ring_link(node)
             .is_some_and(|next| batch.is_expiring(next))

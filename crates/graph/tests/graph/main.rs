@@ -2,6 +2,7 @@
 
 mod audit;
 mod filtered;
+mod fine_codes;
 mod harness;
 mod hints;
 mod minorities;

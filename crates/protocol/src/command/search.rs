@@ -1,11 +1,12 @@
 //! Parses the options of `FT.SEARCH`. The query string is parsed by `crate::query`.
 
-use super::arguments::{Arguments, check_unreserved, create_unsupported_error};
+use super::arguments::{Arguments, check_language, check_unreserved, create_unsupported_error};
 use crate::query::{Dialect, parse_query};
 use bytes::Bytes;
+use std::time::Duration;
 use vecgraft_model::{
     CommandError, Filter, POSITION_FIELD, Projection, ReturnField, SearchRequest, SortOrder,
-    quote_bytes,
+    TextMatching, quote_bytes,
 };
 
 /// Limit on the count of `KNN`, and on the offset plus the count of `LIMIT`.
@@ -18,6 +19,27 @@ pub(super) struct SearchParser {
     spare_request: Option<Box<SearchRequest>>,
     spare_fields: Vec<ReturnField>,
     parameters: Vec<(Bytes, Bytes)>,
+    /// The `TIMEOUT` of the last request.
+    pub timeout: Option<Duration>,
+}
+
+/// The options that change the meaning of the query string.
+struct QueryOptions {
+    dialect: Dialect,
+    matching: TextMatching,
+    keys: Option<Vec<Bytes>>,
+}
+
+impl QueryOptions {
+    fn adjust_filter(self, filter: &mut Filter) {
+        filter.restrict_matching(self.matching);
+        if let Some(keys) = self.keys {
+            *filter = Filter::And(vec![
+                Filter::Keys(keys),
+                std::mem::replace(filter, Filter::All),
+            ]);
+        }
+    }
 }
 
 impl SearchParser {
@@ -25,18 +47,19 @@ impl SearchParser {
         &mut self,
         arguments: &mut Arguments,
     ) -> Result<Box<SearchRequest>, CommandError> {
-        let mut request = self
-            .spare_request
-            .take()
-            .unwrap_or_else(|| Box::new(create_default_request()));
+        let mut request = self.spare_request.take().unwrap_or_default();
         request.index_name = arguments.take_bytes("index")?;
         let query = arguments.take_borrowed("query")?;
-        let parsed_query = self
+        let result = self
             .parse_options(arguments, &mut request)
-            .and_then(|dialect| parse_query(query, &self.parameters, dialect));
+            .and_then(|options| {
+                let parsed_query = parse_query(query, &self.parameters, options.dialect)?;
+                (request.filter, request.knn) = (parsed_query.filter, parsed_query.knn);
+                options.adjust_filter(&mut request.filter);
+                Ok(())
+            });
         self.parameters.clear();
-        let parsed_query = parsed_query?;
-        (request.filter, request.knn) = (parsed_query.filter, parsed_query.knn);
+        result?;
         match request.knn.as_ref().map(|knn| knn.neighbor_count) {
             Some(count) if count > MAX_RESULT_COUNT => Err(CommandError::Invalid(format!(
                 "KNN count {count} exceeds the limit of {MAX_RESULT_COUNT}"
@@ -46,7 +69,7 @@ impl SearchParser {
     }
 
     pub fn recycle_request(&mut self, mut request: Box<SearchRequest>) {
-        let used_request = std::mem::replace(&mut *request, create_default_request());
+        let used_request = std::mem::take(&mut *request);
         if let Projection::Fields(mut fields) = used_request.projection {
             fields.clear();
             self.spare_fields = fields;
@@ -58,8 +81,9 @@ impl SearchParser {
         &mut self,
         arguments: &mut Arguments,
         request: &mut SearchRequest,
-    ) -> Result<Dialect, CommandError> {
+    ) -> Result<QueryOptions, CommandError> {
         let (mut omits_content, mut dialect) = (false, Dialect::Version2);
+        let (mut matching, mut keys) = (TextMatching::UNQUOTED, None);
         while !arguments.is_empty() {
             let option = arguments.take_keyword("option")?;
             match &*option {
@@ -78,12 +102,26 @@ impl SearchParser {
                         _ => Dialect::Version2,
                     }
                 }
-                // A search always runs to completion, without stemming or stop words, and counts.
-                "TIMEOUT" => drop(arguments.take_number("TIMEOUT", 0..=u64::MAX)?),
-                "VERBATIM" | "NOSTOPWORDS" | "WITHCOUNT" | "WITHOUTCOUNT" => {}
+                "TIMEOUT" => {
+                    let timeout_ms = arguments.take_number("TIMEOUT", 0..=u64::MAX)?;
+                    self.timeout = Some(Duration::from_millis(timeout_ms));
+                }
+                "VERBATIM" => matching.uses_stems = false,
+                "NOSTOPWORDS" => matching.ignores_stop_words = false,
+                "LANGUAGE" => check_language(arguments)?,
+                "INKEYS" => {
+                    keys = Some(
+                        arguments
+                            .take_counted("INKEYS count", usize::MAX)?
+                            .take_rest()
+                            .to_vec(),
+                    )
+                }
+                // A search always counts.
+                "WITHCOUNT" | "WITHOUTCOUNT" => {}
                 "WITHSCORES" | "WITHPAYLOADS" | "WITHSORTKEYS" | "FILTER" | "GEOFILTER"
-                | "INKEYS" | "INFIELDS" | "SUMMARIZE" | "HIGHLIGHT" | "SLOP" | "INORDER"
-                | "LANGUAGE" | "EXPANDER" | "SCORER" | "EXPLAINSCORE" | "PAYLOAD" | "FORMAT" => {
+                | "INFIELDS" | "SUMMARIZE" | "HIGHLIGHT" | "SLOP" | "INORDER" | "EXPANDER"
+                | "SCORER" | "EXPLAINSCORE" | "PAYLOAD" | "FORMAT" => {
                     return Err(create_unsupported_error(format_args!(
                         "FT.SEARCH option {}",
                         &*option
@@ -95,7 +133,11 @@ impl SearchParser {
         if omits_content {
             request.projection = Projection::KeysOnly;
         }
-        Ok(dialect)
+        Ok(QueryOptions {
+            dialect,
+            matching,
+            keys,
+        })
     }
 
     fn parse_parameters(&mut self, arguments: &mut Arguments) -> Result<(), CommandError> {
@@ -138,18 +180,6 @@ impl SearchParser {
     }
 }
 
-fn create_default_request() -> SearchRequest {
-    SearchRequest {
-        index_name: Bytes::new(),
-        filter: Filter::All,
-        knn: None,
-        projection: Projection::AllFields,
-        sort_order: None,
-        offset: 0,
-        limit: 10,
-    }
-}
-
 fn parse_sort_order(arguments: &mut Arguments) -> Result<SortOrder, CommandError> {
     let attribute = strip_sigil(arguments.take_borrowed("SORTBY field")?);
     let is_descending = !arguments.skip_keyword("ASC") && arguments.skip_keyword("DESC");
@@ -160,6 +190,6 @@ fn parse_sort_order(arguments: &mut Arguments) -> Result<SortOrder, CommandError
 }
 
 /// Removes the optional `@` before a field name.
-fn strip_sigil(name: &Bytes) -> Bytes {
+pub(super) fn strip_sigil(name: &Bytes) -> Bytes {
     name.slice(usize::from(name.starts_with(b"@"))..)
 }

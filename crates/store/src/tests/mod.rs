@@ -2,6 +2,7 @@
 
 mod commands;
 mod expiry;
+mod fine_codes;
 pub(crate) mod fixture;
 mod index_lifecycle;
 mod limits;
