@@ -1,8 +1,7 @@
 # UNTESTED: these manifests have never been applied to a Kubernetes cluster.
 #
-# Three voters, routers, and read replicas that scale with their load. They need the image of the
-# Dockerfile, a Secret `vecgraft` with the key `password`, the Prometheus Operator, and an adapter
-# that offers `vecgraft_load` as a custom metric of the pods.
+# Three voters, and read replicas that scale with their CPU use. They need the image of the
+# Dockerfile, and a Secret `vecgraft` with the key `password`.
 apiVersion: v1
 kind: Service
 metadata:
@@ -30,7 +29,7 @@ spec:
     metadata:
       labels: { app: vecgraft, role: voter }
     spec:
-      # The Service named vecgraft would otherwise define VECGRAFT_PORT.
+      # A Service named vecgraft would otherwise define VECGRAFT_PORT.
       enableServiceLinks: false
       securityContext: { runAsNonRoot: true, fsGroup: 10001 }
       terminationGracePeriodSeconds: 40
@@ -79,63 +78,15 @@ spec:
   selector:
     matchLabels: { app: vecgraft, role: voter }
 ---
-# Clients connect here, for reads and writes. The routers find new replicas by themselves.
+# Searches go here. A replica is listed only while /ready succeeds.
 apiVersion: v1
 kind: Service
 metadata:
-  name: vecgraft
+  name: vecgraft-search
 spec:
-  selector: { app: vecgraft, role: router }
+  selector: { app: vecgraft, role: replica }
   ports:
     - { name: resp, port: 6379 }
----
-apiVersion: apps/v1
-kind: Deployment
-metadata:
-  name: vecgraft-router
-spec:
-  replicas: 3
-  selector:
-    matchLabels: { app: vecgraft, role: router }
-  template:
-    metadata:
-      labels: { app: vecgraft, role: router }
-    spec:
-      enableServiceLinks: false
-      securityContext: { runAsNonRoot: true, fsGroup: 10001 }
-      containers:
-        - name: vecgraft
-          image: vecgraft:0.1.0
-          args: [router]
-          env:
-            - name: VECGRAFT_CLUSTER
-              value: vecgraft-voter-0.vecgraft-voter:6379,vecgraft-voter-1.vecgraft-voter:6379,vecgraft-voter-2.vecgraft-voter:6379
-            - { name: VECGRAFT_PASSWORD_FILE, value: /secret/password }
-          resources:
-            requests: { cpu: "4", memory: 4Gi }
-            limits: { cpu: "4", memory: 4Gi }
-          livenessProbe:
-            httpGet: { path: /health, port: 8080 }
-            failureThreshold: 6
-          readinessProbe:
-            httpGet: { path: /ready, port: 8080 }
-            periodSeconds: 1
-          lifecycle:
-            # Lets the Service drop the pod before SIGTERM closes its connections.
-            preStop: { exec: { command: [sleep, "5"] } }
-          volumeMounts:
-            - { name: secret, mountPath: /secret, readOnly: true }
-      volumes:
-        - { name: secret, secret: { secretName: vecgraft } }
----
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata:
-  name: vecgraft-router
-spec:
-  maxUnavailable: 1
-  selector:
-    matchLabels: { app: vecgraft, role: router }
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -158,8 +109,6 @@ spec:
             - name: VECGRAFT_REPLICA_OF
               value: vecgraft-voter-0.vecgraft-voter:6379,vecgraft-voter-1.vecgraft-voter:6379,vecgraft-voter-2.vecgraft-voter:6379
             - { name: VECGRAFT_PASSWORD_FILE, value: /secret/password }
-          ports:
-            - { name: http, containerPort: 8080 }
           resources:
             requests: { cpu: "8", memory: 64Gi }
             limits: { cpu: "8", memory: 64Gi }
@@ -169,25 +118,15 @@ spec:
           readinessProbe:
             httpGet: { path: /ready, port: 8080 }
             periodSeconds: 1
+          lifecycle:
+            # Lets the Service drop the pod before SIGTERM closes its connections.
+            preStop: { exec: { command: [sleep, "5"] } }
           volumeMounts:
             - { name: data, mountPath: /data }
             - { name: secret, mountPath: /secret, readOnly: true }
       volumes:
         - { name: data, emptyDir: {} }
         - { name: secret, secret: { secretName: vecgraft } }
----
-apiVersion: monitoring.coreos.com/v1
-kind: PodMonitor
-metadata:
-  name: vecgraft-replica
-spec:
-  selector:
-    matchLabels: { app: vecgraft, role: replica }
-  podMetricsEndpoints:
-    - port: http
-      interval: 5s
-      authorization:
-        credentials: { name: vecgraft, key: password }
 ---
 apiVersion: autoscaling/v2
 kind: HorizontalPodAutoscaler
@@ -198,13 +137,12 @@ spec:
   minReplicas: 2
   maxReplicas: 32
   metrics:
-    # Unlike CPU use, it exceeds 1 during an overload, so one step adds enough replicas.
-    - type: Pods
-      pods:
-        metric: { name: vecgraft_load }
-        target: { type: AverageValue, averageValue: 600m }
+    - type: Resource
+      resource:
+        name: cpu
+        target: { type: Utilization, averageUtilization: 60 }
   behavior:
     # Replicas that join together relay the snapshot to one another.
     scaleUp:
       policies:
-        - { type: Pods, value: 32, periodSeconds: 15 }
+        - { type: Pods, value: 8, periodSeconds: 60 }

@@ -10,8 +10,7 @@ product as it is.
 - [One log and one applier on every node](one-log-one-applier.md)
 - [The lifecycle as one state machine](lifecycle-state-machine.md)
 - [Which Raft, and how much of it](raft-library.md)
-- [A restarted voter takes a new Raft id, unless the leader kept its old one](voter-recovery.md)
-- [Leaving a dead or a gray primary early](failure-detection.md)
+- [A restarted voter takes a new Raft id, always](voter-recovery.md)
 - [Where "caught up" is enforced](caught-up-voters.md)
 - [Telling histories apart](lineage.md)
 - [The stream tree, and measuring lag](stream-tree-and-lag.md)
@@ -25,7 +24,6 @@ product as it is.
 - [Reads on a node without its vectors](vector-holders.md)
 - [A sync in two stages: presence, passes and what must wait](two-stage-sync.md)
 - [Distributing one snapshot to many replicas](snapshot-distribution.md)
-- [Figures, runs and targets of version 0.1.0](first-release-figures.md)
 - [Where time-to-serve goes](time-to-serve-stages.md)
 - [Making a sync yield to commits and searches](sync-yields-to-clients.md)
 - [One table of thread roles](thread-roles.md)
@@ -44,13 +42,10 @@ product as it is.
 - [Searching a batch's neighbors ahead of its plan](write-lookahead.md)
 - [Shortening the serial path of a small batch](write-serial-path.md)
 - [Pruning on interleaved codes](graph-pruning.md)
-- [Publishing a record in slices](sliced-publication.md)
-- [What a write costs on text embeddings](write-cost.md)
 
 ## Searches
 
 - [Codes for traversal](graph-codes.md)
-- [Fine codes](fine-codes.md)
 - [Error bounds of codes, and re-ranking in one round](code-error-bounds.md)
 - [Search and insert speed](graph-traversal.md)
 - [The traversal loop at 20M: page walks, and bursts of prefetches](traversal-page-walks.md)
@@ -58,13 +53,10 @@ product as it is.
 - [Filtered search](filtered-search.md)
 - [Convergence, links between clusters, and the recall promise measured as a whole](recall-convergence.md)
 - [Filter rows: the same answer on every node](filter-rows.md)
-- [Facets: counts from a dictionary that queries fill](facets.md)
 - [Answering at one position: a publish lock and a ring of changes](publish-lock.md)
 - [Reads at a pinned position, with an undo log](pinned-reads.md)
 - [Reads that race with the reuse of a slot](racing-reads.md)
 - [Searches/s at 20M, beside the peers](search-against-peers.md)
-- [Unfiltered searches on real embeddings: instructions, and the rarest queries](search-instruction-count.md)
-- [Where a default search on `text` spends its time](default-search-cost.md)
 
 ## Storage
 
@@ -73,7 +65,6 @@ product as it is.
 - [The log on disk](log-segments.md)
 - [Checkpoints](checkpoints.md)
 - [Vectors on disk](disk-mode-vectors.md)
-- [Asynchronous reads in disk mode](disk-mode-reads.md)
 - [Redo and following in disk mode](disk-mode-writes.md)
 - [Resident memory under mixed writes](resident-memory.md)
 - [Memory and disk limits, and giving space back](resource-limits.md)
@@ -81,13 +72,9 @@ product as it is.
 ## Clients
 
 - [Event loops: thread per core, with a balancer](event-loops.md)
-- [Forwarding and the router](forwarding.md)
-- [Overload: an explicit queue, deadlines, and a queue for long reads](overload.md)
 - [Client connections: what real clients and fuzzing changed](client-compatibility.md)
-- [Importing documents, installing, and default certificates](import.md)
 - [One budget for all client buffers](client-budget.md)
 - [Text and query semantics](text-and-query-semantics.md)
-- [Roles and diagnostics](roles-and-diagnostics.md)
 
 ## Testing and measuring
 

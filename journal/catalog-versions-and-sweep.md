@@ -54,32 +54,3 @@ with one vector takes 12 mappings, and the write to the 22nd index of 256 vector
 server at the default `vm.max_map_count` of 65,530. The record is committed by then, so every node
 would fail on it. Dropping the huge-page advice from first segments would let mappings merge, but it
 would slow indexes of up to 65,536 vectors. `FT.CREATE` now refuses more than 2,048 tables.
-
-## Adding fields with `FT.ALTER`
-
-A new field needs a filter index over the existing documents, on every node, and a query must have one answer at one position.
-
-| Option | Result |
-|---|---|
-| Each node builds the field's index by itself | Not built. It sends nothing through the log, but the field would be ready at different positions on different nodes, and a word without a field name would get different answers or `LOADING`. It also needs a builder that runs beside `apply` and beside a redo. |
-| The catalog holds a row watermark, which records advance | Not built. Documents without a vector have rows that differ between nodes. |
-| **The sweep rewrites the documents that have the field** | Chosen. Failover, redo and the torn copy already handle such records. The cost is one copy of those documents, without vectors, in the log. |
-
-The first plan gave filter indexes the document's version, so that a field would hold exactly the rewritten documents. That
-was unnecessary: no query reads the field before the sweep ends, so it may hold any subset of them, and a bulk load indexes
-all. An update only has to stop skipping an unchanged value if the row lacks it.
-
-The expiry time was indexed under the number after the last field. A search that was compiled before the `FT.ALTER` would
-have read the new field instead, so the expiry now has a number of its own.
-
-## A small index behind a large backfill
-
-One pass served all catalog versions, so an empty index waited 29 s for another's 500,000 vectors.
-
-| Option | Result |
-|---|---|
-| Find out at `FT.CREATE` that no key matches | Not built. Keys are hashed, so that is a scan, and an index of 20 documents would still wait. |
-| One pass for each version | Not built. A burst of 1,024 indexes would scan all keys 1,024 times. |
-| **Versions share a pass until one has four times the work of another** | Chosen (6e732ab). Passes take turns, and the catalog lists the versions that ended out of order. |
-
-The empty index is now searchable after 0.3 s.

@@ -103,21 +103,3 @@ In seeds 430 and 8799, one of two voters missed the first election, and the inje
 holder of the first entries. No write had been acknowledged, but the voters cannot tell this from a loss of data, so
 they stay down. The product is unchanged. The injector now spares that disk until the first acknowledgement, and the
 fault model in `docs/guarantees.md` is narrower by this case. Recovery by `FAILOVER FORCE` was not tested here.
-
-## A forced history without the first record
-
-With slow, frozen and full disks and more clean stops among the faults, one of the first 2,000 seeds never recovered.
-A read replica was forced while its log ended just before the cluster's first record. That record identifies the
-cluster's data, so the old voters took the new primary for another cluster, and kept their data. `FAILOVER FORCE` now
-needs a first record that is known to be committed. Asking the store for it would have been simpler, but would refuse
-a node that holds acknowledged writes and lost its commit index in a crash.
-
-## Two older faults in the next 10,000 seeds
-
-| Seed | Symptom | Cause | Now |
-|---|---|---|---|
-| 4996 | A lone primary without a store, for good | A new replica was forced, acknowledged writes, and stopped before its first checkpoint. Its log began at its snapshot, so nothing could rebuild it. Through the socket, 50 MiB were enough to lose everything. | `FAILOVER FORCE` needs the checkpoint. A replica without a primary writes it at once and at full speed. |
-| 4601 | No formation, because a read replica had the latest log | A voter added by `VOTER ADD` has a replica's flags, and its damaged state file was recreated from those. | The membership in its log decides. |
-
-Holding back only the acknowledgements of the forced node would have kept the command fast. But its history would
-already supersede the old voters, and a crash would leave a primary without data.

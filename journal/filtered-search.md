@@ -301,48 +301,3 @@ matches on the real sets. Recall and distances for 10 matches, from a beam of 64
 
 The traversals now stop where a scan is cheaper. The scan used to rank each block again for doubling counts. It now
 makes one pass, and reads the vectors whose lower bound is within the radius.
-
-## Listing, the handoff and the frontier
-
-The plan was contiguous one-bit codes for each bucket and posting list. A profile at 5M × 128 came first, and showed that
-measuring codes was a sixth of a 1% scan. The machine was shared and overloaded, so shares decided.
-
-| Profile showed | Change |
-|---|---|
-| 31% of a 1% scan in sorting its rows, which only made ties independent of the buckets' history | The scan breaks ties by node, in any order. It sorts only above one match in 32 rows. |
-| 37% of a conjunction in building and converting bitmaps, and up to 25% of a tag list | Offsets go from buckets and posting lists to the scan. A conjunction marks its other operands in a bit set. |
-| 25 to 40% of a short search in the handoff to the pool | It starts on the event loop, and leaves once it expects 12,000 further distances or 100,000 matches. A lower budget cannot change an answer. |
-| 8% of a broad search in its estimate | Three segments suffice if they agree. Lookups in 16 segments are prefetched together. |
-| 20% of a long traversal in selection and sorting | The frontier is a log. A vectorized pass finds the next threshold, as the median of 64 lane minima. |
-| Three waits for memory in each step | Links, filter columns and the last step's codes are requested together. |
-| 54% of a search for 400 tags in checking them | Two-byte fingerprints, and rows grouped by fingerprint. One more byte for each document and TAG or TEXT field. |
-| A third of an independent 1% search in a traversal that was then abandoned | The prediction uses the routing width, and a traversed node counts as four scanned ones. |
-
-CPU time for each search at 5M × 128 with default settings, on one graph. Both servers answered blocks of 30 queries in turn, on one
-connection. `3d7dd7d` had a `search_effort` of 236 and the new build 288, which the recall of distant queries now requires. The p99 is
-of each query's faster of two runs.
-
-| Filter | `3d7dd7d`, µs | Now, µs | Gain | p99 in ms, before and now |
-|---|---|---|---|---|
-| None | 155 | 170 | 0.91 | 0.7, 0.9 |
-| 50%: independent; correlated; distant | 350; 379; 991 | 312; 359; 969 | 1.12; 1.05; 1.02 | Distant: 3.0, 4.7 |
-| 10%: the same | 1,065; 1,023; 3,006 | 1,000; 1,278; 3,819 | 1.06; 0.80; 0.79 | Distant: 7.2, 10.9 |
-| 1%: the same | 2,166; 1,521; 1,839 | 738; 837; 685 | 2.9; 1.8; 2.7 | Correlated: 7.0, 1.9 |
-| 0.1%; 0.001% | 430; 161 | 280; 77 | 1.5; 2.1 | 1.3, 0.9 |
-| The query's tag; all but it | 408; 1,014 | 187; 1,056 | 2.2; 0.96 | Negated: 4.7, 7.5 |
-| 1, 8 and 400 distant tags | 746; 3,026; 46,749 | 287; 1,041; 6,773 | 2.6; 2.9; 6.9 | 400 tags: 137, 18 |
-| A distant conjunction, 10%; 1% | 4,481; 5,833 | 4,967; 2,957 | 0.90; 2.0 | 10%: 11.7, 13.0 |
-
-Scans gained. Traversals only won back what [passing all nearer nodes](#isolated-matches) and the higher effort had cost, so half the
-unfiltered rate stays out of their reach.
-
-A long traversal takes a node for every few distances, and each taken node reads its links and a column entry. Charging it as eight
-distances was a wrong guess: more searches gave up after their work was done, and the distant 10% filter took 1.2 times as long. A limit of
-30,000 distances on the event loop, not 8,000, made the 10% conjunction 1.3 times as slow, because the pool starts over.
-
-Still not built:
-
-- **Contiguous one-bit codes.** A scan is now at the rate of random rows, 6 to 7 ns a match, so only they could make it faster: by
-  arithmetic 20 bytes a match instead of 64. They cost 24 bytes for each document and filter field, or a cache that every write
-  invalidates. They are the remaining way to bound the tail of distant 10% filters, which at 20M scan 2M matches.
-- **Checking the filter before reading a code.** A column entry is a random row, and costs what a code costs.

@@ -37,15 +37,3 @@ A write waits for the running step and for the repair that this step prepared, s
 The step is 32 vectors or 2,048 plain keys, a quarter of that beside writes, plus two keys for each `EXPIRE`
 in the batch so that it keeps up with any load. That frees memory at under half of the former rate, so at the
 memory limit the step is 16 times longer.
-
-## Deleting hidden keys without pacing the repair
-
-Steps of 32 vectors freed 4,000 to 6,000 keys a second. Each delete paid for 50 rows of repair, which keeps the dead nodes at 5%. In a
-mass expiry that sweeps the graph again for each 2.5% of it, and relinks rows that are about to be deleted too.
-
-Searches ignore hidden keys already, so their nodes may as well be dead. Deleting one no longer lengthens the sweep's step (6e732ab), and
-a step deletes 1,024. If the dead nodes exceed an eighth, inserts pay for the sweep instead, so the slots stay bounded. 495,000 of 500,000
-keys of 64 dimensions were deleted and repaired in 8.6 s on 8 shared cores, while another client's writes took 9 ms on average and 59 ms at most.
-
-That first version made a write wait 0.5 to 2.8 s when the survivors lay in adjacent slots: a step then relinked 2,048 rows, each by a long
-search among dead nodes. A live row now counts as up to 32 rows of a step, by the ratio of dead to live nodes.

@@ -21,11 +21,3 @@ another history.
 
 Sentinel reads the same list, and names only a node whose own status says that it accepts writes. Raft's
 leader hint, which it used before, also names a leader that is still loading.
-
-## Hundreds of nodes
-
-Probing every known node each second is 90,000 connections a second at 300 nodes, during each election. Now
-only a node without a parent searches at once. The others wait 1.5 s for a beacon, and then share a budget:
-100 probes a second for each voter, and 10 for each read replica. A replica's status lasts for 3 s plus
-one such sweep. A new primary inherits the list instead of starting empty, so Sentinel drops no replica in a
-failover. `WAIT` stays right, because a forced history's positions are above all older ones.

@@ -112,5 +112,3 @@ At 20M, on an overloaded machine, a full batch took 33 to 80 µs a write to comm
 
 Two designs to try: updating the stripes of a large record in parallel, since they share nothing; and touching the buckets and
 posting lists during the record's check, as is done for its documents.
-
-Both were built, in another form: see [publishing in slices](sliced-publication.md).

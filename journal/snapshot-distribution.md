@@ -154,88 +154,3 @@ most 64 connections.
 A member kept three buffers for each other member. They now come from a pool. That changed little
 where I measured it (peak 1.13 and 1.11 of the steady state, at 500,000 vectors), because on
 saturated cores most connections hold a chunk at once.
-
-## Any number of members
-
-The sections above describe 39ddde0. On separate machines 100 joiners took that design down: six and nine elections, and half of
-the writes failed. Every member connected to the origin and to all others, a 33rd joiner began another swarm, and each join and
-each chunk connection carried the manifest, which holds the quantizers.
-
-| Option | Verdict |
-|---|---|
-| A chain or a tree of members | Not built again. The chain lost above, and a tree leaves the links of its leaves unused. Both run at the rate of a slow inner node. |
-| Members from the list of nodes | Not built. The list is 0.1 to 0.3 s old, a tenth of the first stage. |
-| **A random graph of 4 to 12 peers, with the origin introducing each joiner** | Chosen. A join is one short connection, and the manifest comes from an earlier member. |
-
-- **Shares by rank need the whole member list.** The origin now offers each chunk once. That is the cursor which I had rejected,
-  but only as a hint: without it, members pick at random among the chunks that no peer holds. The origin sent 1.3 copies of the
-  first stage to 100 members, and no member received a duplicate worth a percent.
-- **Four receivers for each donor and stage.** Refused nodes get retry times 50 ms apart, and one of them replaces the slowest
-  receiver every 500 ms. Six receivers, 3 to 7 peers, or chunks of 128 KiB in place of 512 changed the median by under 0.3 s.
-- **A complete member lingers** for a tenth of its time. Otherwise its last chunks would never be passed on, because it can send
-  nothing while it redoes.
-- **A relay sends zeros for an absent vector.** It used to send an empty chunk, which every later member would pass on and then
-  fetch from a donor.
-- **A serving replica donates the first stage before it has vectors,** so from the third wave on no voter sends it.
-- **A swarm closes once a member is complete.** In waves it had stayed open for 12 s, and the last joiners redid all of that.
-- **Replicas before voters conflicts with slow links.** No status tells whether the only replica is slow, so a member tries a
-  follower beside it and keeps that only at twice the bytes of all other sources. With two healthy replicas and 98 joiners, the
-  follower still sent a third of a copy. A slow origin is replaced once.
-
-**The redo's page faults.** On a fresh cluster the redo took 0.1 s, and later 1 to 2.5 s, all of it system time. Once the primary
-reuses slots, the redo writes all over the vector table and zeroes each of its huge pages. A thread now takes those faults during
-the transfer. My first version skipped tables with any released slot, and so did nothing under churn. At 10 Gbit/s on four cores
-it made the first stage 40% longer, also at niceness +20, so it runs only below 150 MB/s. Some two-core replicas still need 1 to 2 s,
-and those are the slowest in every row below.
-
-### On separate machines
-
-`scripts/measure_many_replicas.py machine --cases serving kill lone waves donors donors-kill --sync-seconds 42`, with the code of
-8ba9fe3: three voters of 8 cores, 98 to 100 replicas of 2, 400 Mbit/s each, 300,000 × 768 with fields that grow to about 400,000,
-and 2,000 writes/s. The traffic goes through tunnels that use the machines' own cores, and their processors differ by up to a
-factor of 2. Cells list three runs. No run had an election, a failed write or a repeated sync.
-
-| Case | Slowest to serve, s | Ratio | Target | Median, s | Slowest to hold all vectors, s |
-|---|---|---|---|---|---|
-| One replica | 4.2, 2.9, 3.8 | | | | 28, 27, 28 |
-| All at once | 6.1, 6.2, 6.8 | 1.45, **2.13**, 1.81 | 2 | 4.6, 4.4, 5.2 | 40, 37, 45 |
-| Ten waves, 2 s apart | 6.6, 6.8, 7.7 | 1.58, **2.32**, **2.03** | 2 | 4.9, 4.9, 5.1 | 49, 45, 47 |
-| The origin, a voter, and ten joiners killed after 1.5 s | 7.4, 7.7, 8.3 | 1.20, 1.23, 1.21 | 1.3 | 5.8, 5.7, 5.8 | 43, 41, 43 |
-| Two serving replicas first (two runs) | 6.7, 7.7 | | | 5.6, 5.3 | Over 44, over 46 |
-| The same; the origin replica, a follower and ten joiners killed | 7.3, 7.9 | 1.09, 1.03 | 1.3 | 6.3, 6.6 | Over 46, over 46 |
-| 299 at once, 201 of them with one core (one run) | 16.4 | | | 9.8 | Over 49 |
-| 90 at once, beside ten with 100 Mbit/s (one run) | 7.8; the ten from 16 on | | | 5.9 | |
-
-"Over" means that one to four replicas were not complete when the case ended. With 299, every transfer of the first stage had ended
-after 7.8 s, and the rest was the redo on one core. Two further series were void, because my wrapper skipped the load.
-
-| p99 in ms, before; in the first stage. Target: twice the first. | At once | Waves | Origin killed |
-|---|---|---|---|
-| Writes | 38; 33 and 28; 30 and 48; 49 | 19; 27 and 35; 49 and 79; 33 | **23; 69** and 38; 73 and **20; 49** |
-| Searches on the primary | 8.3; 6.6 and 7.7; 6.9 and 13; 11 | 4.8; 6.2 and 7.1; 9.1 and 22; 9.4 | 5.2; 6.0 and 8.6; 8.4 and 7.7; 9.4 |
-| Searches on the origin | 6.5; 13 and **7.6; 18** and **7.0; 15** | **5.9; 18** and **6.1; 20** and **5.6; 20** | The new one: **5.6; 30** and **6.6; 31** and **8.6; 18** |
-
-With 299 replicas, writes went from 30 to 83 ms. The primary sent 11 MB/s during a sync of 100 or of 299 replicas, and the origin 36 to 46.
-
-| 100 serving | Result | Target |
-|---|---|---|
-| Lag p99, ms | 39, **66**, 35 | 50 |
-| The primary's stream and consensus threads without clients, cores | 0.06, 0.07, 0.06 | 0.1 |
-| A top relay is killed: greatest lag in ms; other nodes than its children that move | **220, 301, 303**; 0, 0, 0 | 200; 0 |
-| A top relay is paused: the same | **582, 608, 649**; **2, 5, 9** | 500; 0 |
-
-**What is missed**
-
-- **Documents are fetched again if the origin dies before the swarm has them,** which was so in every run with a kill: with fields
-  they are about 40% of the first stage. Links, codes and vectors are kept. Avoiding it needs documents chunks that any node can
-  send, by key hash, and labels that the receiver derives.
-- In waves, 10 to 19 joiners replaced an origin that was slow because it was relaying vectors. Those of the first run served after
-  about 5 s, like the median. A donor should prefer the first stage to the second, and does not.
-- With two thirds of the voters left, the new origin is in every quorum, so its queue delays commits.
-- Slow links cost the others 0.8 to 1.5 s at the median, against the runs without them.
-- A follower had up to 199 connections with 100 replicas, and 383 with 299. They jump from about 20 when the replicas get their first
-  search, so nearly all are links to a holder, of which each searched replica without vectors keeps at least one.
-
-On one machine, 40 replicas of 40,000 vectors behind 80 Mbit/s on 8 shared cores served within 10.8 s at once and 5.0 s in waves,
-without an election. The cores were the limit. `tests/test_many_replicas.py` finds 22 to 29 lasting connections on the origin, and
-203 with version 0.1.0.

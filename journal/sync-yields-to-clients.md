@@ -174,76 +174,3 @@ The following come from reasoning, and were not compared by measurement.
   16 KiB per acquisition. A low-priority thread preempted inside the lock would stall every write.
 - Exporting threads use `try_read` and sleep. A queued reader is handed the lock while it is asleep,
   which causes the same inversion.
-
-## The pacer against a receive window
-
-Everything above about probes and rate control describes 39ddde0, the last commit with the pacer: 710 lines and about
-40 constants. Its first stage also started at 32 MB/s, which is a large part of a sync of one second.
-
-| Simple design | Outcome |
-|---|---|
-| A fixed number of chunks in flight | Not built. 10 Gbit/s needs about 1 MB in flight, which is a queue of 20 ms at 400 Mbit/s. |
-| A share of a measured link rate | Not built. The measurement has to fill the queue, and is wrong once the stream or the clients change. |
-| At most two or three chunks leaving a relay at once, beside the window | 100 replicas took 6.8 and 6.0 s for the transfer, against 4.8. A permit is held across a round trip. |
-| **A TCP window of what the connection lately received in 1 ms and two round trips, plus a base** | Chosen: about 100 lines and five constants |
-
-The rates on a link add up to at most its capacity, so the windows add up to at most 1 ms of it, whichever end is the
-bottleneck and however many connections there are. No node needs to know of another connection. `TCP_WINDOW_CLAMP` limits
-the bytes in flight and not the receive buffer, so it avoids the loss that small buffers had above.
-
-One replica, 400,000 × 768 with fields, 2,000 writes/s, four cores for each node, one queue. The runs alternate on a shared
-machine with a load average of 100 to 270, so p99 figures were noise, and the pacer's binary is 45 minutes of other
-changes older. Cells list the runs.
-
-| Link | | Pacer | Window | Neither |
-|---|---|---|---|---|
-| 10 Gbit/s | Vectors, GB/s | 0.36, 0.32, 0.95 | 1.15, 1.01, 1.14 | 1.12, 1.13, 1.17 |
-| | Both stages / raw copy | 3.43, 3.84, 1.84 | 1.60, 2.38, 1.43 | 1.60, 1.92, 1.41 |
-| Loopback | Both stages, s | 3.3, 2.1 | 1.7, 1.2 | |
-| 2 Gbit/s | Both stages / raw copy | 1.26, 1.22 | 2.08, 1.26, 1.19 | 1.21, 1.32, 1.19 |
-| | Search p50 before; in the first stage, ms | 0.38; 0.49 and 0.81; 1.85 | 0.72; 1.31 and 0.50; 1.24 and 0.35; 1.57 | 0.45; 1.51 and 0.44; 1.48 and 0.68; 3.26 |
-| | Runs that held their lag and search rate | 2 of 2 | 3 of 3 | 0 of 3 |
-
-In the run of 2.08 the index build waited 4.6 s for a core, after the transfer. A third run of the pacer at 2 Gbit/s ended with
-a client's timeout. While the machine was quiet, the window moved a first stage of 148 MB in 130 ms and 1.24 GB of vectors in
-1.02 s at 10 Gbit/s: 1.33 times the raw copy.
-
-The pacer keeps the queue about 1 ms shorter. It takes a busy host's jitter for a queue, and then runs at a third of the link.
-That is not a clear win for it, so the window stays.
-
-On separate machines at 400 Mbit/s, one replica left the voters' write p99 at 31 ms (36 before the sync) with the window,
-and at 50 ms (31) without. One run each.
-
-**A wrong first version.** Each connection used its own least round trip. One that opens behind a queue measures the queue
-too, and a donor replaces a receiver twice a second, so the queue grew: with 100 replicas the origin's search p99 was 77 ms
-against 9. The sender now reports the least round trip of its connections since it was last idle, which gave 18 ms. The cost,
-by reasoning only: a donor with near and distant receivers at once sends slowly to the distant ones.
-
-**The base is a trade.** The machines below have segments of 60,000 bytes, so two segments for each of four receivers are
-already 10 ms at 400 Mbit/s. Their tunnels also delay acknowledgements by several milliseconds under load. 100 replicas, one run each:
-
-| Base | Median end of the first stage's transfer | Origin's search p99, before; during |
-|---|---|---|
-| **Two segments, 120 KB** | 4.0, 4.4, 4.5 s | 7.2; 18 and 9.0; 15 and 6.9; 18 ms |
-| One segment | 4.5 s, beside 4.0 | 8.7; 11 ms |
-| Segments of 9,000 bytes, 54 KB | 5.0 s, beside 4.5 | 9.3; 12 ms |
-| The same, 18 KB | 6.0 s | 9.3; 10 ms |
-| The same, 18 KB and 4 ms in place of 1 | 5.6 s | 9.1; 11 ms |
-
-Time-to-serve matters most, and the origin is not on the path of a commit, so the base stays at two segments. Its minimum rose
-from 16 to 32 KiB, a value between those measured. With 18 KB a lone replica took 2.6 s for 2.1 s of bytes on those machines.
-
-## A donor without an idle core
-
-At niceness 10 a sync nearly stops on a saturated donor. Four busy loops on the donor's four cores, 10 Gbit/s, one run each:
-
-| Connections at normal priority | Both stages, s | Write p99 before; in the second stage, ms |
-|---|---|---|
-| None | 6.1 | 70; 165 |
-| Two | 3.0 | 52; 359 |
-| All four | 2.4 | 76; 144 |
-
-The raw copy took 1.2 to 2.4 s. One connection for each eight cores now keeps normal priority, which bounds the sync's claim
-at an eighth of the donor, or one core. With the one connection that this gives on four cores, two runs took 4.1 and 8.8 s,
-against 5.5 and 4.6 s for the pacer's binary; in the second the primary was overloaded, with a write p50 of 0.5 s. So the gain is
-not shown at that size, and 16 cores were not measured.

@@ -60,18 +60,3 @@ log or sockets):
 | One field, batches of 256 | 24% (0.7 µs) | 22% (0.7 µs) |
 
 Since that measurement, a record of 256 KiB or more has its documents and its graphs checked in parallel.
-
-## Wide hashes, long commands and many indexes
-
-Each command on a hash searched its fields, summed their sizes twice and counted its stored nodes. 30,000 `HSET`s of new fields took
-25 s. A limit on the field count would have broken programs that work today. Instead a hash of over 128 fields gets a map of its names and
-running sizes when a batch uses it a second time, and they now take 0.4 s. A record still ships the whole document, once for each batch.
-
-A `DEL` of 495,000 keys has one position, so later writes must wait for its record. It now prefetches its keys, decodes no document, is
-checked in parallel, and pays for at most 4,096 deletes of repair. That shortened the wait from 3.6 s to 1.4 s on a busy machine, and reads no
-longer wait at all. Marking the keys in small records and hiding them at one position, as expiry does, would remove the rest. It was not
-built: the mark needs a place in the document and a filter column, and every write in between must be checked against the pending keys.
-
-Every batch ran a long step of background work for each graph that it did not write to. Graphs now take turns. An idle node with 1,024 indexes
-asked each table for work 100 times a second and estimated a checkpoint 10 times; both now wait for a change. A write on such a node
-still takes about 4 ms, because its record's digests are sums over all tables.

@@ -15,7 +15,7 @@ slot absent. A late vector is installed only if its slot is still absent and has
 |---|---|
 | Vector chunks of the first manifest, made exact by a second redo | Rejected without building it. The log would stay pinned for the whole transfer, and a chunk would overwrite newer vectors under running searches. |
 | Install by checksum | Chosen. Any complete node at any position is a donor, so a failover needs no code. |
-| Only on demand, or fine codes first | Measured later: [on demand](vector-holders.md), [fine codes](fine-codes.md) |
+| Only on demand, or fine codes first | Not built or measured |
 
 - A checksum of 0 does not mean a zero vector: among 300 million vectors, one has it with a probability
   of 7%. So those slots are absent too. They are only *counted* as released until their bytes arrive.
@@ -94,62 +94,3 @@ Three alternating runs of 3d7dd7d and 79ee820 at 3M × 768 with fields, 10 Gbit/
 time-to-serve of 13.18 and 1.69 s, against a raw copy of 8.1 s. Every run held its search rate and 15,000 writes/s. That
 does not explain the failure to hold 5,000 searches/s on the `text` distribution. 3d7dd7d had taken about 9 s on this
 command with an earlier generator; the cause of the difference was not investigated.
-
-## At 20M × 128 with fields
-
-8c3bda6 against 3d7dd7d, alternating on an idle 32-core machine: `bench time-to-serve --distribution text --fields --rows 20m
---shards 16:48 --voter-cores 0-15 --replica-cores 16-31 --search-rate 10000 --hold-seconds 5`, with and without `--link-mbit 10000`.
-No answer was wrong. The generator shared the nodes' cores, and reported itself as a limit in every run.
-
-| | 10 Gbit/s, 3d7dd7d | Two stages | Loopback, 3d7dd7d | Two stages |
-|---|---|---|---|---|
-| Raw copy, s | 12.2 | 12.2 | 1.1 to 1.5 | 1.2 to 1.3 |
-| First answer, s | 25.1, 27.1, 24.1 | 5.98, 5.90, 6.78 | 12.8, 12.7, 13.0 | 4.69, 4.87, 5.15 |
-| To the raw copy; target | 2.0 to 2.2 | 0.49, 0.48, 0.55; 0.55 | 8.7 to 11 | **3.8, 3.8, 4.0**; 1.5 |
-| The search rate held | No, yes, yes | **No**, yes, yes | Yes, yes, yes | **No, no, no** |
-| All vectors, to the raw copy; target 1.3 | | **1.38**, 1.23, 1.28 | | **6.0, 6.0, 6.4** |
-| Replica's p99 without vectors, ms; target 10 | | **780, 368, 108** | | **882, 560, 921** |
-| Its failed searches | 0 | **41,475**, 0, 0 | 0 | 0, 0, **12,944** |
-| Write p99 before; in the first stage, ms | 139 to 238; 794 to 2,722 | 24 to 243; 661 to 950 | 120 to 724; 1,372 to 3,824 | 49 to 72; 1,003 to 1,441 |
-
-At 10 Gbit/s the first stage moves 0.42 of the raw bytes, and the redo and the verification take 0.4 s. On loopback the replica's CPU
-is the limit: 3.7 µs for each document in a profile at 3M, of which 2.1 µs built filter indexes. Without any index, 20M documents would
-still take 16 cores 1.6 times the raw copy. Building the text index after serving has begun would come close to that, but gains
-nothing on a real link, so I did not build it.
-
-Two small changes took the index build from 6.6, 7.2 and 7.4 CPU seconds to 5.8, 6.3 and 4.8 (91bdcff). A zeroed term table was read
-before it was written, so each page cost a copy on write and an interrupt of every core: 7% of the replica's samples. And each posting
-mispredicted a branch on its row's fingerprint, in a loop with 6% of them. I timed only both together.
-
-**Wrong guess: the donor takes the primary's cores.** It took 0.6 to 2.4 of 16. But as soon as other threads were runnable, the write
-path got less CPU than before (its pool 0.5 cores instead of 1.4) while one or two cores idled, and a batch of 2,000 writes took 150 to
-230 ms to commit and apply. It seems to wait for preempted pool threads and for readers between its holds of the publish lock. That
-profile was taken beside other jobs, and the cause is not confirmed. The failed searches had three causes in the links to holders,
-which 1fdd0b9 addresses.
-
-## At 6M × 768 with fields
-
-d927b06 against 3d7dd7d, alternating on an idle 32-core machine, with the flags above and `--rows 6m --dimension 768 --link-mbit 10000
---search-rate 5000`. The new version held for 60 s and reused its directory, which grew; the old one held for 5 s on a fresh copy.
-The generator shared the replica's cores and reported itself as a limit. No answer was wrong.
-
-| | 3d7dd7d | Two stages | Target |
-|---|---|---|---|
-| Raw copy, s | 16.2, 16.0, 16.0 | 16.0, 17.3, 18.5 | |
-| First answer, s | 29.7, 29.1, 28.7 | 2.20, 2.53, 2.69 | |
-| To the raw copy | 1.8 | 0.137, 0.146, 0.145 | 0.15 |
-| The search rate held | Yes, yes, yes | **No, no**, yes | |
-| All vectors, to the raw copy | | 1.14, **1.51**, 1.24 | 1.3 |
-| Searches/s without vectors, of 5,000; their p99 in ms | | 4,596, **3,840**, 4,987; **894, 715, 97** | 4,000; 10 |
-| Failed searches on the replica | 0 | **6,030, 27,184**, 0 | 0 |
-| Writes/s of 15,000 | 14,100 | 13,776, 13,636, 13,869 | |
-| Write p99 before the sync; after the first answer, ms | 116 to 298; 3,000 | 46 to 79; 3,700 | |
-| Disk mode: first answer, s; all vectors | | 2.60, 2.56, 2.80; **not within 4 minutes** | |
-
-The first stage takes 1.9 to 2.25 s, and the redo and the verification 0.2 to 0.35 s. So the sync meets its target, and the load after it does
-not: the primary cannot take 15,000 writes/s beside its searches, the second stage and the distances. The failed searches remain after
-1fdd0b9; their error was not recorded.
-
-The disk-mode transfer is slow, not stalled: at 400,000 vectors under 15,000 writes/s, on a loaded machine, it moved 1 to 3 MB/s for
-40 s and then 40 to 110 MB/s. A chunk is written under `flush_lock`, which the flusher holds for a whole flush, so while that is busy six
-chunks get one turn for each flush. That arithmetic fits, but I have not confirmed it. Excluding only the chunk's own slots would remove the wait.

@@ -26,7 +26,7 @@ better ratios come from that; the holder's cost stayed at 50 to 57 µs.
 - **Wrong guess: thread switches are cheap beside a search.** I expected 30 µs for the four hand-overs. They
   cost over 150 µs: the event loop alone spent 70 µs on a search that it did not run.
 - **Suspension uses a stack for each search** (`corosensei`), so filters, ranges, the resolve step and the
-  reply need no asynchronous version. A state machine around a two-step search would have covered
+  reply need no asynchronous version. A state machine around `Graph::select_candidates` would have covered
   only the first round of an unfiltered search. Each event loop has its own connections, and the requests of one
   turn share a message. The price is one `unsafe` block, and the rule that no lock is held during a request.
 - **Wrong guess: a search is one round trip.** About one query in a thousand falls back on a traversal with
@@ -76,45 +76,8 @@ candidate instead of 12 bytes, over the link that the second stage fills, and `r
   time. So each connection holds two recent positions of the holder's undo log, which then keeps the overwritten
   vectors. The replica's undo log keeps the old checksum of an absent slot.
 
-## On the forwarding links
+## Not built
 
-Distances now share [the links of forwarding](forwarding.md) and run on the holder's event loops. These figures are from
-`scripts/measure_forwarding.py holder` on 100,000 of the same embeddings: a holder with one core, the primary as a second one, and a
-`remote` replica with four cores and 64 connections. The machine was shared again. A whole search had fallen to 185 to 275 µs.
-
-| Design | Holders' CPU for each search | To a whole search |
-|---|---|---|
-| The wait for holders counts as the replica's own load (2 cores, 32 connections) | 127 to 130 µs | 0.60 to 0.69 |
-| It does not; a search goes whole to a holder beyond 1,024 distances | 75 to 81 µs | 0.38 to 0.42 |
-| A busy loop collects requests for up to 1 ms | 68 to 77 µs | 0.25 to 0.34 |
-| **A search goes whole only beyond 16,384 distances** | **32 to 45 µs** | **0.14 to 0.17** |
-| The same at 4,000 searches/s, when few share a message | 69 to 87 µs | 0.26 to 0.37 |
-
-So the holder's target is about met when the replica is saturated, which is when it matters, and missed at a lighter load,
-where each message wakes the holder. Reading the vectors is about 15 µs of it.
-
-- **Wrong guess: a replica that waits should forward.** It sent 23 to 27% of its searches whole to the holder that it was waiting
-  for, which made it wait longer. It now reports that wait to others, but does not act on it.
-- **Wrong guess: a thousand distances cost as much as a search.** The 0.3% of searches that need so many have first traversed
-  codes for about 10 ms, and the holder repeated that. Those few were half of its CPU time.
-- Collecting requests cut the kernel's share of the holder's time from 25% to 14%. It waits only while each turn adds one.
-
-One sequential client, with the holder 2 ms away. Median in milliseconds:
-
-| Search | On the holder | Distances only | Forwarded whole beyond the limits |
-|---|---|---|---|
-| k = 10 | 0.3 | 3.6 | 3.5, not forwarded |
-| k = 1,000 | 3.3 | 9.6 | 7.9, not forwarded |
-| `ADHOC_BF` over 100,000 | 22 | 112 | 43 |
-| A wide range | 24 | 96 | 51 |
-
-The gap grows with the index, because the round trips before a search is forwarded are at most 8.
-
-### Many replicas, few holders
-
-- A replica reports its holders' delay as its own, so routed and forwarded load stops before the holders are overloaded.
-- **Wrong guess: a slow holder is an overloaded one.** At first a link carried one request at a time once its delay passed 10 ms. A
-  primary under 15,000 writes/s stalls for longer than that by itself. At 20 million vectors the replica's p50 was then 20 to 500 ms,
-  and in two of six runs thousands of searches failed. A link's window is now 320 ms divided by its delay, and a search waits for a stalled
-  holder for 1 s instead of moving to the pool after 100 ms. That run has not been repeated for this entry.
-- A voter gives distances half of each loop. The time is estimated from the bytes, since a measured one included lock waits.
+Forwarding a whole scan. A request measures 4,096 vectors, so the holder does the same work either way, and a
+forwarded answer would be at the holder's position. `Request` in `holder/src/messages.rs` has room for whole reads,
+under the admission rule of `holder/src/server.rs`.

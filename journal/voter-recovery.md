@@ -1,4 +1,4 @@
-# A restarted voter takes a new Raft id, unless the leader kept its old one
+# A restarted voter takes a new Raft id, always
 
 ## Problem
 
@@ -84,26 +84,3 @@ as its own, which is Raft's rule for granting a vote.
 It first stopped the node, which a random fault run showed to be needless: the same voter recovers
 from an empty disk. Moving the file aside is wrong, because a log without it is taken for a backup and
 starts a new cluster. So it is recreated from the flags and handled as an old disk.
-
-## A clean stop
-
-With one voter of three down, a clean restart of another stopped writes until the first returned: a new id needs a
-membership change, and that needs the quorum which the old id was part of.
-
-| Option | Verdict |
-|---|---|
-| A "stopped cleanly" mark on the disk | Unsafe. An image taken after any earlier clean stop has it too. |
-| A nonce on the disk, which the leader also keeps | Not built. It proves that the state file is current, but not the log beside it, and changes a format. |
-| **The stopping voter deposits its id, its vote and its last log id with the leader** | Chosen. Nothing is written. A log that ends at that id is the same log, however old the disk. |
-
-To Raft this is a restart of a node that forgot nothing. What keeps it so is that the id exists once: the deposit is
-sent once without a retry, handed out once, and ends with the holder's session, and so with any formation. Two
-planted defects show that each half is needed. If a deposit is handed out twice, or without comparing the log, a
-follower with the image of an earlier stop elects the third voter, and acknowledged writes are lost. The random faults
-now keep each cleanly stopped disk as an old image, and stop nodes three times as often.
-
-Resuming only when the quorum is missing was the first plan, to keep the usual path. But for 1.2 s the leader does not
-know that it has no quorum. It would append a membership change that can never commit, and the voter's log would no
-longer match its deposit. So every clean restart resumes, and needs no membership change.
-
-A crash still takes a new id. So does a stop that no primary records, and it logs a warning.

@@ -19,7 +19,7 @@ from harness import Cluster, Node, allocate_port, get_binary_path, wait_until
 
 def run_vecgraft(arguments: str, tmp_path: Path) -> subprocess.CompletedProcess[str]:
     command = [str(get_binary_path()), *arguments.split()]
-    environment = os.environ | {"TMPDIR": str(tmp_path), "HOME": str(tmp_path)}
+    environment = os.environ | {"TMPDIR": str(tmp_path)}
     return subprocess.run(command, capture_output=True, text=True, env=environment, timeout=900)
 
 
@@ -34,52 +34,18 @@ def test_run_the_demo_and_remove_its_data(tmp_path: Path) -> None:
     result = run_vecgraft("demo --rows 10k", tmp_path)
     assert result.returncode == 0, result.stdout + result.stderr
     assert re.search(r"sync mode +graph\n.*\ndigests +equal\n.* 0 wrong\n", result.stdout)
-    assert re.search(r"time-to-relief .*\nwith the replicas .*\n.* 0 wrong\n", result.stdout)
     assert list(tmp_path.iterdir()) == []
 
 
 @pytest.mark.timeout(900)  # About 160 s on 2 idle cores.
 def test_check_every_kind_of_fault_without_a_violation(tmp_path: Path) -> None:
     can_partition = subprocess.run(["sh", "-c", "unshare --net ip link"]).returncode == 0
-    faults = "--faults 31" if can_partition else "--faults 24 --no-partitions"
+    faults = "--faults 30" if can_partition else "--faults 24 --no-partitions"
     load = "--rows 10k --dimension 32 --write-rate 500 --search-rate 100"
     [summary] = run_bench(f"faults {faults} {load}", tmp_path)
     assert summary["check"]["violations"] == {}
     assert summary["check"]["acknowledged_write_count"] > 5000
     assert summary["check"]["digest_comparison_count"] > 0
-    assert summary["check"]["forwarded_count"] > 0
-    assert summary["check"]["routed_count"] > 1000
-
-
-def test_measure_a_fault_behind_a_router_and_a_spike_on_given_addresses(
-    cluster: Cluster, primary: Node, tmp_path: Path
-) -> None:
-    load = "--capacity 500 --connections 4 --write-rate 100 --phase-seconds 0.4 --seconds 1.2"
-    data = "--rows 2k --dimension 16"
-    [kill] = run_bench(f"spike --case kill --clients router {load} {data}", tmp_path)
-    assert kill["after_event"]["failed_count"] == 0
-    assert kill["after_event"]["offered_per_second"] == pytest.approx(350, rel=0.2)
-    assert kill["search_counts"][-1] is None
-    assert kill["check"]["routed_count"] > 100
-
-    run_bench(f"load --address {primary.address} {data}", tmp_path)
-    replicas = [cluster.start_replica(primary).wait_until_serving() for _ in range(2)]
-    addresses = f"--address {primary.address},{replicas[0].address}"
-    [spike] = run_bench(f"spike {addresses} --added-address {replicas[1].address} {load}", tmp_path)
-    assert spike["baseline"]["offered_per_second"] == pytest.approx(250, rel=0.2)
-    assert spike["after_event"]["offered_per_second"] == pytest.approx(1000, rel=0.2)
-    assert len(spike["timeline"]["intervals"]) >= 12
-
-
-def test_measure_every_case_of_peak_writes(tmp_path: Path) -> None:
-    load = "--rows 2k --dimension 16 --fields --shards 2 --write-rate 500 --seconds 0.8"
-    sync, replica, *throughputs = run_bench(f"peak-writes {load} --search-rate 100", tmp_path)
-    assert sync["normal"]["write_latency"]["count"] == pytest.approx(400, rel=0.3)
-    assert sync["normal"]["search_latency"]["count"] == pytest.approx(240, rel=0.3)
-    assert replica["backlog_count"] > 0
-    assert replica["catch_up_writes_per_second"] > 0
-    assert replica["idle_searches_per_second"] > 0
-    assert [result["search_rates"] for result in throughputs] == [None, [100, 100, 100]]
 
 
 def test_report_the_trend_of_a_short_soak(tmp_path: Path) -> None:
@@ -189,7 +155,7 @@ def test_import_fbin_and_npy_files_through_a_replica(
     np.save(tmp_path / "c.npy", vectors)
     result = run_vecgraft(f"import {tmp_path / 'c.npy'} --address {primary.address}", tmp_path)
     assert result.returncode == 1
-    assert 'row 3: field "v": column 2 is NaN' in result.stderr
+    assert "row 3, column 2 is NaN" in result.stderr
 
 
 def test_show_a_replica_below_its_primary(cluster: Cluster, primary: Node, tmp_path: Path) -> None:

@@ -1,6 +1,7 @@
 """A replica without its vectors answers like a full node, or not at all, while its holders fail."""
 
 import time
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -10,16 +11,15 @@ import redis
 from harness.background import repeat_in_background
 from harness.catalog import load_catalog
 from harness.cluster import Cluster
-from harness.faults import FAULTS, inject_fault, start_proxied_replica
 from harness.node import Node
 from harness.proxy import Proxy
 from harness.search import (
     build_knn_command,
-    execute_commands,
     parse_answer,
 )
 from harness.support import wait_until
 
+FAULTS = ["kill", "pause", "partition"]
 # Searches before a fault, during it and after it.
 PHASE_SEARCH_COUNT = 300
 
@@ -30,9 +30,22 @@ def start_incomplete_replica(cluster: Cluster, upstream: Node | Proxy) -> Node:
     return replica
 
 
-def build_vector_search(query: Any) -> list[object]:
-    """Returns a search whose reply has more vectors than a replica would fetch for it."""
-    return build_knn_command(3000, query, returned_fields=("s", "v"))
+def start_proxied_holder(cluster: Cluster, primary: Node) -> tuple[Node, Proxy]:
+    holder = cluster.create_node(replica_of=primary.address)
+    proxy = cluster.create_proxy(holder)
+    return holder.start(advertise=proxy.address).wait_for_all_vectors(), proxy
+
+
+def inject_fault(fault: str, node: Node, proxy: Proxy) -> Callable[[], object]:
+    """Returns the function that ends the fault."""
+    actions: dict[str, tuple[Callable[[], object], Callable[[], object]]] = {
+        "kill": (node.kill, node.start),
+        "pause": (node.pause, node.resume),
+        "partition": (proxy.pause, proxy.resume),
+    }
+    inject, end = actions[fault]
+    inject()
+    return end
 
 
 def list_hits(node: Node, searches: list[list[object]]) -> list[tuple[list[str], list[float]]]:
@@ -52,7 +65,7 @@ def check_answer(reply: Any, query: Any, versions: dict[str, set[bytes]]) -> Non
 @pytest.mark.parametrize("fault", FAULTS)
 def test_fail_no_search_when_the_preferred_holder_fails(cluster, primary, fault):
     catalog = load_catalog(primary)
-    holder, proxy = start_proxied_replica(cluster, primary)
+    holder, proxy = start_proxied_holder(cluster, primary)
     replica = start_incomplete_replica(cluster, primary)
     versions = {f"d:{key}": {vector} for key, vector in catalog.vectors.items()}
     answers = []
@@ -133,51 +146,3 @@ def test_keep_answering_when_the_primary_is_lost(cluster, primary):
     expected = list_hits(primary, searches)
     primary.kill()
     assert list_hits(replica, searches) == expected
-
-
-def test_leave_a_search_that_needs_many_vectors_to_a_holder(cluster, primary):
-    catalog = load_catalog(primary)
-    replica = start_incomplete_replica(cluster, primary)
-    query = catalog.create_vectors(np.random.default_rng(3), 1)[0]
-    assert replica.get_count("forwarding_link_count") == 0
-    for search, expected_count in [
-        (build_knn_command(10, query, knn_options="EF_RUNTIME 40"), 0),
-        (build_vector_search(query), 1),
-    ]:
-        assert list_hits(replica, [search]) == list_hits(primary, [search])
-        assert replica.get_count("forwarded_count") == expected_count
-
-
-def test_prefer_a_complete_replica_to_the_primary_as_holder(cluster, primary):
-    catalog = load_catalog(primary)
-    replica, other = (start_incomplete_replica(cluster, primary) for _ in range(2))
-    query = catalog.create_vectors(np.random.default_rng(4), 1)[0]
-    search = build_vector_search(query)
-    expected = list_hits(replica, [search])
-    assert (primary.get_count("search_count"), other.get_count("search_count")) == (1, 0)
-    (other.data_directory / "fetch-vectors").touch()
-
-    def is_answered_by_other():
-        assert list_hits(replica, [search]) == expected
-        return other.get_count("search_count")
-
-    wait_until(is_answered_by_other, "a search on the replica that has completed")
-
-
-def test_fail_no_search_while_the_only_holder_stalls_repeatedly(cluster, primary):
-    catalog = load_catalog(primary)
-    replica = start_incomplete_replica(cluster, primary)
-    queries = catalog.create_vectors(np.random.default_rng(5), 20)
-    searches = [build_knn_command(10, query, knn_options="EF_RUNTIME 40") for query in queries]
-    expected = [parse_answer(reply).keys for reply in execute_commands(primary, searches)]
-
-    def check_searches():
-        replies = execute_commands(replica, searches)
-        assert [parse_answer(reply).keys for reply in replies] == expected
-
-    with repeat_in_background(*[check_searches] * 48):
-        for _ in range(6):
-            primary.pause()
-            time.sleep(0.25)
-            primary.resume()
-            time.sleep(0.05)

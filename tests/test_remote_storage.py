@@ -2,14 +2,12 @@
 
 import re
 
-import numpy as np
 import pytest
 import redis
 
-from harness import Cluster, Node, allocate_port, wait_for_convergence, wait_until
+from harness import Cluster, Node, wait_for_convergence, wait_until
 from harness.catalog import Catalog, assert_equal_answers, count_syncs, load_catalog
-from harness.raw_client import RawClient
-from harness.search import build_knn_command, parse_answer, wait_for_background_work
+from harness.search import wait_for_background_work
 
 
 def get_used_bytes(node: Node) -> int:
@@ -95,26 +93,3 @@ def test_refuse_to_start_as_a_primary(cluster: Cluster) -> None:
     node = cluster.create_node(vector_storage="remote").spawn()
     assert node.wait_for_exit() != 0
     assert "only for a read replica" in node.read_log()
-
-
-def test_route_a_transaction_past_a_replica_that_reaches_no_holder(cluster: Cluster) -> None:
-    primary, proxy = cluster.start_proxied_primary()
-    catalog = load_catalog(primary)
-    search = build_knn_command(3, catalog.create_vectors(np.random.default_rng(1), 1))
-    expected_keys = parse_answer(primary.execute(*search)).keys
-    replica = cluster.start_replica(proxy, vector_storage="remote").wait_until_serving()
-    router = cluster.start_router(proxy)
-    router.execute("HSET", "k", "f", 1)
-    # The replica has not dialed a holder yet. Its stream and the router's links stay open.
-    proxy.target_port = allocate_port()
-
-    def is_refused_by_replica() -> bool:
-        with RawClient(router.port) as client:
-            client.execute("MULTI")
-            client.execute(*search)
-            (reply,) = client.execute("EXEC")
-        assert isinstance(reply, list), reply
-        assert parse_answer(reply).keys == expected_keys
-        return "errorstat_LOADING" in replica.get_info("errorstats")
-
-    wait_until(is_refused_by_replica, "a transaction on the replica")

@@ -1,99 +1,40 @@
-"""The stream tree: what it costs the voters, and which nodes a failure moves."""
+"""Replicas that sync together open their streams level by level."""
 
-import json
 import re
-from collections import Counter
-from pathlib import Path
+from datetime import datetime, timedelta
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
 
-REPLICA_COUNT = 12
-FAN_OUT = 2
+MIB = 1 << 20
+TREE_LEVEL_DELAY = timedelta(milliseconds=150)
 
 
-def start_replicas(cluster: Cluster, primary: Node, replica_count: int) -> list[Node]:
-    """Starts them one by one, so that none is ever below a node that still syncs."""
-    flags = {"data_dir": None, "shards": 1, "threads": 1}
-    replicas = (cluster.start_replica(primary, **flags) for _ in range(replica_count))
-    return [replica.wait_for_all_vectors() for replica in replicas]
+def wait_for_log_line(node: Node, text: str) -> str:
+    """Returns the first line that contains `text`."""
+    return wait_until(lambda: re.search(f"^.*{text}.*\n", node.read_log(), re.MULTILINE), text)[0]
 
 
-def wait_for_tree(voters: list[Node], replicas: list[Node]) -> dict[str, str]:
-    """Waits until a write has reached all nodes through a tree, and returns the parents."""
-    nodes = [*voters, *replicas]
-    addresses = {node.address for node in nodes}
-
-    def read_parents() -> dict[str, str] | None:
-        parents = {node.address: node.get_info().get("upstream", "") for node in replicas}
-        child_counts = Counter(parents.values())
-        is_tree = set(child_counts) <= addresses and max(child_counts.values()) <= FAN_OUT
-        return parents if is_tree else None
-
-    voters[0].execute("HINCRBY", "counter", "field", 1)
-    wait_for_convergence(nodes)
-    return wait_until(read_parents, "a tree of running nodes")
+def parse_time(log_line: str) -> datetime:
+    return datetime.fromisoformat(log_line.split()[0])
 
 
-def check_moves(before: dict[str, str], after: dict[str, str], lost: Node, logs: str) -> None:
-    """On a busy machine a node can take its running parent for lost, and says so in `logs`."""
-    failed_parents = {lost.address, *re.findall(r"replace the parent (\S+)", logs)}
-    for child, parent in after.items():
-        assert parent == before[child] or {child, before[child]} & failed_parents, (before, after)
+def test_delay_the_stream_of_a_replica_below_the_first_level(cluster: Cluster) -> None:
+    primary, proxy = cluster.start_proxied_primary()
+    pipeline = primary.connect().pipeline(transaction=False)
+    for key in range(10_000):
+        pipeline.hset(key, "field", bytes(4096))
+    pipeline.execute()
 
+    # The snapshot would take 10 s, so all replicas share it.
+    proxy.bytes_per_second = 4 * MIB
+    flags = {"replica_of": proxy.address, "log_level": "info,vecgraft_cluster=debug"}
+    replicas = [cluster.create_node(**flags).spawn() for _ in range(3)]
+    fetch_lines = [wait_for_log_line(replica, "fetching a snapshot") for replica in replicas]
+    proxy.bytes_per_second = None
 
-def read_logs(cluster: Cluster) -> str:
-    return "".join(node.read_log() for node in cluster.nodes)
-
-
-def count_accepted_connections(node: Node) -> int:
-    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
-    established = "01"
-    return sum(row[1].endswith(f":{node.port:04X}") and row[3] == established for row in rows)
-
-
-def wait_for_ready_replicas(observers: list[Node], replicas: list[Node]) -> None:
-    expected = {replica.address for replica in replicas}
-
-    def has_all(observer: Node) -> bool:
-        rows = json.loads(observer.execute("NODES"))
-        return expected == {
-            r["address"] for r in rows if r["role"] == "ReadReplica" and r["is_ready"]
-        }
-
-    wait_until(lambda: all(map(has_all, observers)), "the ready replicas in each node's list")
-
-
-def test_move_only_the_children_of_a_lost_relay(cluster: Cluster, primary: Node) -> None:
-    replicas = start_replicas(cluster, primary, REPLICA_COUNT)
-    for stop_node in (Node.pause, Node.kill):
-        before = wait_for_tree([primary], replicas)
-        relay = next(replica for replica in replicas if replica.address in before.values())
-        stop_node(relay)
-        replicas.remove(relay)
-        check_moves(before, wait_for_tree([primary], replicas), relay, read_logs(cluster))
-        wait_for_ready_replicas([primary, *replicas], replicas)
-
-
-def test_keep_the_tree_and_few_connections_across_a_failover(cluster: Cluster) -> None:
-    primary, *followers = cluster.start_voters()
-    replicas = start_replicas(cluster, primary, REPLICA_COUNT)
-    before = wait_for_tree([primary, *followers], replicas)
-    primary.kill()
-    successor = cluster.wait_for_primary(followers)
-    voters = sorted(followers, key=lambda voter: voter is not successor)
-    check_moves(before, wait_for_tree(voters, replicas), primary, read_logs(cluster))
-    wait_for_ready_replicas([*voters, *replicas], replicas)
-    expected = {str(successor.port)}
-    wait_until(lambda: {r.get_info().get("master_port") for r in replicas} == expected, "one view")
-    # Two for each child, and the rest for the other voter and this test.
-    wait_until(lambda: max(map(count_accepted_connections, voters)) <= 10, "few connections")
-
-
-def test_feed_replicas_that_cannot_reach_one_another(cluster: Cluster, primary: Node) -> None:
-    unreachable_addresses = [cluster.create_node().address for _ in range(4)]
-    replicas = [cluster.start_replica(primary, advertise=a) for a in unreachable_addresses]
-    for replica in replicas:
-        replica.wait_until_serving()
-    primary.execute("HSET", "k", "f", 1)
-    wait_for_convergence([primary, *replicas])
-    wait_until(lambda: len(primary.execute("SENTINEL", "REPLICAS", "vecgraft")) == 4, "4 replicas")
+    levels = [int(line.split("tree_level=")[1]) for line in fetch_lines]
+    assert sorted(levels) == [0, 0, 1]
+    index = levels.index(1)
+    stream_line = wait_for_log_line(replicas[index], "opening a stream")
+    assert parse_time(stream_line) - parse_time(fetch_lines[index]) >= TREE_LEVEL_DELAY
+    wait_for_convergence([primary, *(replica.wait_until_serving() for replica in replicas)])

@@ -1,6 +1,5 @@
 """Syncs that are slow, stalled or lose their donor, while writes continue."""
 
-import json
 import re
 import time
 
@@ -16,10 +15,6 @@ MIB = 1 << 20
 def wait_for_vector_percent(replica: Node, min_percent: int) -> None:
     replica.wait_until_serving()
     wait_until(lambda: int(replica.get_info()["local_vector_percent"]) >= min_percent, "vectors")
-
-
-def count_complete_nodes(node: Node) -> int:
-    return sum(row["local_vector_percent"] == 100 for row in json.loads(node.execute("NODES")))
 
 
 def test_refuse_searches_until_a_slow_sync_is_consistent(cluster: Cluster) -> None:
@@ -137,29 +132,3 @@ def test_send_about_one_copy_to_replicas_that_start_together(cluster: Cluster) -
     for replica in replicas:
         catalog.assert_synced(primary, replica.wait_until_serving())
     assert proxy.forwarded_byte_count < 1.6 * catalog.get_vector_bytes()
-
-
-def test_fetch_from_a_serving_replica_unless_it_is_much_slower(cluster: Cluster) -> None:
-    primary, primary_proxy = cluster.start_proxied_primary()
-    catalog = Catalog(primary, 40_000, 256)
-    donor = cluster.create_node(replica_of=primary_proxy.address)
-    donor_proxy = cluster.create_proxy(donor)
-    donor.start(advertise=donor_proxy.address).wait_for_all_vectors()
-    wait_until(lambda: count_complete_nodes(primary) == 2, "the donor in the list of nodes")
-
-    def measure_primary_share() -> float:
-        """Returns the primary's fraction of the bytes that one more replica receives."""
-        proxies = primary_proxy, donor_proxy
-        for proxy in proxies:
-            proxy.forwarded_byte_count = 0
-        replica = cluster.start_replica(primary_proxy, shards=6)
-        catalog.assert_synced(primary, replica.wait_for_all_vectors())
-        assert count_syncs(replica) == 1
-        replica.kill()
-        wait_until(lambda: count_complete_nodes(primary) == 2, "the removal of the replica")
-        return primary_proxy.forwarded_byte_count / sum(p.forwarded_byte_count for p in proxies)
-
-    primary_proxy.bytes_per_second = donor_proxy.bytes_per_second = 16 * MIB
-    assert measure_primary_share() < 0.4
-    donor_proxy.bytes_per_second = MIB / 8
-    assert measure_primary_share() > 0.9

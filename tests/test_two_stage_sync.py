@@ -68,8 +68,7 @@ def test_refuse_what_needs_all_vectors(cluster: Cluster, primary: Node) -> None:
         replica.execute("SAVE")
     assert not (replica.data_directory / "checkpoint" / "manifest").exists()
     other_replica = cluster.start_replica(replica).wait_for_all_vectors()
-    assert "sending a snapshot" in replica.read_log()
-    assert "sending vectors" not in replica.read_log()
+    assert "sending" not in replica.read_log()
     other_replica.kill()
 
     primary.kill()

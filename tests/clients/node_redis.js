@@ -27,15 +27,6 @@ async function runDocuments() {
   assert.equal(await client.del("p:3"), 1);
   assert.deepEqual(await searchProducts(), ["p:29=1", "p:5=25", "p:7=49"]);
   assert.equal(Number((await client.ft.info("products")).num_docs), 29);
-
-  await client.ft.alter("products", { price: { type: "TAG", AS: "label" } });
-  const REDUCE = { type: "COUNT", AS: "n" };
-  const STEPS = [{ type: "GROUPBY", properties: "@category", REDUCE }];
-  const { results } = await client.ft.aggregate("products", "@label:{1*}", { STEPS });
-  assert.deepEqual(results.map(({ category, n }) => `${category}=${n}`), ["even=5", "odd=6"]);
-  assert.deepEqual([...(await client.ft.tagVals("products", "category"))], ["even", "odd"]);
-  const page = await client.ft.aggregateWithCursor("products", "*", { LOAD: "@price", COUNT: 20 });
-  assert.equal((await client.ft.cursorRead("products", page.cursor)).results.length, 9);
 }
 
 async function runFailover() {

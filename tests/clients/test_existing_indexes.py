@@ -11,18 +11,18 @@ FIELDS = [
 ]
 
 
-def test_recover_the_schema_of_an_existing_index(endpoint):
-    url = f"redis://{endpoint.address}"
+def test_recover_the_schema_of_an_existing_index(primary):
+    url = f"redis://{primary.address}"
     schema = {"index": {"name": "i", "prefix": "p", "stopwords": []}, "fields": FIELDS}
     index = SearchIndex.from_dict(schema, redis_url=url)
     index.create()
     assert SearchIndex.from_existing("i", redis_url=url).schema.to_dict() == index.schema.to_dict()
 
 
-def test_open_a_semantic_cache_twice(endpoint):
+def test_open_a_semantic_cache_twice(primary):
     def open_cache():
         return SemanticCache(
-            redis_url=f"redis://{endpoint.address}",
+            redis_url=f"redis://{primary.address}",
             vectorizer=CustomVectorizer(lambda text: [1.0, float(len(text))]),
             filterable_fields=FIELDS,
         )
@@ -31,10 +31,10 @@ def test_open_a_semantic_cache_twice(endpoint):
     assert [hit["response"] for hit in open_cache().check("question")] == ["answer"]
 
 
-def test_report_index_options(endpoint):
+def test_report_index_options(primary):
     options = "SCORE 0.5 MAXTEXTFIELDS NOOFFSETS NOFIELDS NOFREQS"
-    endpoint.execute(*f"FT.CREATE i {options} SCHEMA t TEXT".split())
-    info = SearchIndex.from_existing("i", redis_url=f"redis://{endpoint.address}").info()
+    primary.execute(*f"FT.CREATE i {options} SCHEMA t TEXT".split())
+    info = SearchIndex.from_existing("i", redis_url=f"redis://{primary.address}").info()
     assert info["index_options"] == ["NOFREQS", "NOFIELDS", "NOOFFSETS", "NOHL", "MAXTEXTFIELDS"]
     assert info["index_definition"][-2:] == ["default_score", "0.5"]
     assert "stopwords_list" not in info

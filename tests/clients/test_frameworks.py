@@ -48,8 +48,8 @@ def load_index(url: str) -> Any:
     return index
 
 
-def test_create_load_search_update_and_delete_with_redisvl(endpoint: Node) -> None:
-    url = f"redis://{endpoint.address}"
+def test_create_load_search_update_and_delete_with_redisvl(primary: Node) -> None:
+    url = f"redis://{primary.address}"
     index = load_index(url)
     assert index.info()["num_docs"] == 600
     assert index.listall() == ["products"]
@@ -84,10 +84,10 @@ def test_follow_failover_through_sentinel_with_redisvl(cluster: Cluster) -> None
 
 
 @pytest.mark.parametrize("algorithm", ["FLAT", "HNSW"])
-def test_add_search_update_and_delete_with_langchain(endpoint: Node, algorithm: str) -> None:
+def test_add_search_update_and_delete_with_langchain(primary: Node, algorithm: str) -> None:
     config = RedisConfig(
         index_name="shop-items",
-        redis_url=f"redis://{endpoint.address}",
+        redis_url=f"redis://{primary.address}",
         indexing_algorithm=algorithm,
         metadata_schema=[{"name": "brand", "type": "tag"}, {"name": "price", "type": "numeric"}],
     )
@@ -111,22 +111,3 @@ def test_add_search_update_and_delete_with_langchain(endpoint: Node, algorithm: 
     assert [document.page_content for document in store.get_by_ids(["1"])] == ["hat hat"]
     assert store.delete(["0"])
     assert search_texts()[0] == "blue shoe"
-
-
-@pytest.mark.parametrize("uses_router", [False, True])
-def test_update_by_filter_with_redisvl(cluster, primary, uses_router):
-    cluster.start_replica(primary, shards=7).wait_until_serving()
-    index = load_index(
-        f"redis://{(cluster.start_router(primary) if uses_router else primary).address}"
-    )
-
-    def delete_a_later_key(*_):
-        primary.execute("DEL", "p:99")
-
-    result = index.update_by_filter(
-        Tag("category") == "hat & cap", {"price": -1}, batch_size=70, on_progress=delete_a_later_key
-    )
-
-    assert (result.matched, result.processed) == (300, 299)
-    assert index.query(CountQuery(Num("price") < 0)) == 299
-    assert primary.execute("EXISTS", "p:99") == 0

@@ -44,10 +44,10 @@ def run_script(name: str, scenario: str, nodes: list[Node]) -> Iterator[Script]:
 
 
 @pytest.mark.parametrize("name", SCRIPTS)
-def test_create_load_search_update_and_delete(endpoint: Node, name: str) -> None:
-    with run_script(name, "documents", [endpoint]):
+def test_create_load_search_update_and_delete(primary: Node, name: str) -> None:
+    with run_script(name, "documents", [primary]):
         pass
-    assert endpoint.execute("DBSIZE") == 29
+    assert primary.execute("DBSIZE") == 29
 
 
 @pytest.mark.parametrize("name", SCRIPTS)

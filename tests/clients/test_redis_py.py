@@ -28,8 +28,8 @@ def search_keys(index: Any, query: Any) -> list[str]:
 
 
 @pytest.mark.parametrize("protocol", [None, 2, 3])
-def test_create_load_search_update_and_delete(endpoint: Node, protocol: int | None) -> None:
-    client: Any = redis.Redis("127.0.0.1", endpoint.port, protocol=protocol, client_name="test")
+def test_create_load_search_update_and_delete(primary: Node, protocol: int | None) -> None:
+    client: Any = redis.Redis("127.0.0.1", primary.port, protocol=protocol, client_name="test")
     index = client.ft("products")
     index.create_index(SCHEMA, definition=IndexDefinition(prefix=["p:"]))
     pipeline = client.pipeline()
@@ -71,8 +71,8 @@ def test_expire_key_on_primary_and_replica(cluster: Cluster, primary: Node) -> N
     wait_until(lambda: replica.execute("DBSIZE") == 0, "FLUSHALL on the replica")
 
 
-def test_swap_index_behind_alias(endpoint: Node) -> None:
-    client = endpoint.connect()
+def test_swap_index_behind_alias(primary: Node) -> None:
+    client = primary.connect()
     for name in ("old", "new"):
         client.ft(name).create_index(SCHEMA, definition=IndexDefinition(prefix=[f"{name}:"]))
         client.hset(f"{name}:1", "v", encode_vector([1, 0]))
@@ -81,7 +81,7 @@ def test_swap_index_behind_alias(endpoint: Node) -> None:
     assert search_keys(client.ft("live"), query) == ["old:1"]
     client.ft("new").aliasupdate("live")
     assert search_keys(client.ft("live"), query) == ["new:1"]
-    assert sorted(endpoint.execute("FT._LIST")) == [b"new", b"old"]
+    assert sorted(primary.execute("FT._LIST")) == [b"new", b"old"]
 
 
 @pytest.mark.parametrize("protocol", [2, 3])
@@ -120,18 +120,3 @@ def test_discover_replica_only_once_it_serves(cluster: Cluster) -> None:
     addresses = wait_until(lambda: sentinel.discover_slaves("vecgraft"), "a discovered replica")
     assert addresses == [("127.0.0.1", replica.port)]
     assert sentinel.slave_for("vecgraft").dbsize() == 20
-
-
-def test_discover_voters_only_while_no_read_replica_is_ready(cluster: Cluster) -> None:
-    primary, *followers = cluster.start_voters()
-    sentinel = Sentinel([("127.0.0.1", primary.port)])
-
-    def wait_for_replicas(nodes: list[Node]) -> None:
-        expected = {("127.0.0.1", node.port) for node in nodes}
-        wait_until(lambda: set(sentinel.discover_slaves("vecgraft")) == expected, str(expected))
-
-    wait_for_replicas(followers)
-    replica = cluster.start_replica(primary)
-    wait_for_replicas([replica])
-    replica.kill()
-    wait_for_replicas(followers)

@@ -41,19 +41,19 @@ def test_create_load_search_update_and_delete_with_redis_cli(
     assert "role:master" in run_cli("-3", "INFO", "replication")
 
 
-def test_load_search_update_and_delete_with_redis_benchmark(endpoint: Node) -> None:
+def test_load_search_update_and_delete_with_redis_benchmark(primary: Node) -> None:
     def run_benchmark(*arguments: str) -> list[dict[str, str]]:
         options = ("--csv", "-n", "2000", "-c", "8", "-r", "20")
-        output = run_tool("redis-benchmark", endpoint, *options, *arguments)
+        output = run_tool("redis-benchmark", primary, *options, *arguments)
         return list(csv.DictReader(output.splitlines()))
 
-    endpoint.execute(*CREATE_PRODUCTS.split())
+    primary.execute(*CREATE_PRODUCTS.split())
     rows = run_benchmark("-t", "ping,hset")
     assert [row["test"] for row in rows] == ["PING_INLINE", "PING_MBULK", "HSET"]
     run_benchmark("-P", "16", "HSET", "p:__rand_int__", "price", "__rand_int__", "v", VECTOR_TEXT)
-    assert endpoint.execute("FT.SEARCH", "products", "*", "LIMIT", 0, 0) == [20]
+    assert primary.execute("FT.SEARCH", "products", "*", "LIMIT", 0, 0) == [20]
     query = "@price:[0 10]=>[KNN 3 @v $q]"
     run_benchmark("FT.SEARCH", "products", query, "NOCONTENT", "PARAMS", "2", "q", VECTOR_TEXT)
-    assert int(endpoint.get_info("stats")["search_count"]) > 2000
+    assert int(primary.get_info("stats")["search_count"]) > 2000
     run_benchmark("DEL", "p:__rand_int__")
-    assert endpoint.execute("FT.SEARCH", "products", "*", "LIMIT", 0, 0) == [0]
+    assert primary.execute("FT.SEARCH", "products", "*", "LIMIT", 0, 0) == [0]

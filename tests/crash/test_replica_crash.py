@@ -22,7 +22,6 @@ class Setup:
     replica: Node
     proxy: Proxy
     load: CheckedLoad
-    first_stage_bytes: int
 
 
 def start_empty(setup: Setup, **flags: object) -> None:
@@ -38,7 +37,7 @@ def reach_connection(setup: Setup) -> None:
 
 def reach_transfer(fraction: float, setup: Setup) -> None:
     setup.proxy.bytes_per_second = SYNC_BYTES_PER_SECOND
-    target_count = setup.proxy.forwarded_byte_count + fraction * setup.first_stage_bytes
+    target_count = setup.proxy.forwarded_byte_count + fraction * VECTOR_BYTES
     start_empty(setup)
     wait_until(lambda: setup.proxy.forwarded_byte_count >= target_count, "a partial transfer")
     setup.proxy.pause()
@@ -49,16 +48,6 @@ def reach_end_of_transfer(setup: Setup) -> None:
     setup.proxy.bytes_per_second = SYNC_BYTES_PER_SECOND
     start_empty(setup)
     wait_until(lambda: setup.replica.get_info()["state"] != "syncing", "the end of the transfer")
-
-
-def reach_second_stage(fraction: float, setup: Setup) -> None:
-    reach_end_of_transfer(setup)
-    target_count = setup.proxy.forwarded_byte_count + fraction * VECTOR_BYTES
-    wait_until(lambda: setup.proxy.forwarded_byte_count >= target_count, "some vectors")
-    # The proxy also counts the stream's bytes, and those that it has not delivered yet.
-    wait_until(lambda: setup.replica.get_local_vector_percent() > 0, "a stored vector")
-    setup.proxy.pause()
-    assert setup.replica.get_local_vector_percent() < 100
 
 
 def reach_catch_up(setup: Setup) -> None:
@@ -100,8 +89,6 @@ STAGES: dict[str, Callable[[Setup], None]] = {
     "serving": reach_serving,
     "serving_after_rebuild": partial(reach_serving, failpoints="renumber"),
     "checkpoint": reach_checkpoint,
-    "second_stage": partial(reach_second_stage, 0.3),
-    "late_second_stage": partial(reach_second_stage, 0.8),
 }
 
 
@@ -112,10 +99,7 @@ def test_answer_correctly_after_a_kill_with_own_old_and_empty_directory(
     primary, proxy = cluster.start_proxied_primary()
     load = CheckedLoad(primary, seed=list(STAGES).index(stage))
     load.load_documents()
-    replica = cluster.start_replica(proxy, shards=6, failpoints="second-stage").wait_until_serving()
-    first_stage_bytes = proxy.forwarded_byte_count
-    replica.kill()
-    replica.start(failpoints=None).wait_until_serving()
+    replica = cluster.start_replica(proxy, shards=6).wait_until_serving()
     replica.execute("SAVE")
     replica.kill()
     old_directory = shutil.copytree(replica.data_directory, tmp_path / "old")
@@ -125,7 +109,7 @@ def test_answer_correctly_after_a_kill_with_own_old_and_empty_directory(
     with run_in_background(load.write_until_stopped, partial(load.search_until_stopped, replica)):
         for directory_kind in ["own", "old", "empty"]:
             replica.kill()
-            STAGES[stage](Setup(replica, proxy, load, first_stage_bytes))
+            STAGES[stage](Setup(replica, proxy, load))
             replica.kill()
             proxy.bytes_per_second = None
             proxy.resume()

@@ -37,21 +37,6 @@ def test_elect_a_new_primary_and_keep_searching(cluster: Cluster, fault: str) ->
     assert replica.read_log().count("fetching a snapshot") == 1
 
 
-def test_elect_at_once_only_if_the_primarys_process_has_ended(cluster: Cluster) -> None:
-    def count_early_elections() -> int:
-        return sum("electing another one at once" in node.read_log() for node in cluster.nodes)
-
-    primary, *followers = cluster.start_voters()
-    primary.pause()
-    successor = cluster.wait_for_primary(followers)
-    primary.resume()
-    wait_for_convergence(cluster.nodes)
-    assert count_early_elections() == 0
-    successor.kill()
-    assert try_write(cluster.wait_for_primary()) == "OK"
-    assert count_early_elections() > 0
-
-
 def test_search_the_last_acknowledged_writes_on_the_new_primary(cluster: Cluster) -> None:
     primary, *followers = cluster.start_voters()
     load_products(primary, 10_000)

@@ -124,21 +124,6 @@ def test_promote_a_read_replica_and_demote_the_old_primary(cluster: Cluster, pri
     assert try_write(primary) == "READONLY"
 
 
-def test_keep_the_writes_of_a_new_replica_that_crashes_after_its_promotion(
-    cluster: Cluster, primary: Node
-) -> None:
-    pipeline = primary.connect().pipeline(transaction=False)
-    for key in range(50):
-        pipeline.hset(key, "field", bytes(1 << 20))
-    pipeline.execute()
-    replica = cluster.start_replica(primary).wait_for_all_vectors()
-    primary.kill()
-    force_failover(replica)
-    assert try_write(replica, "forced") == "OK"
-    replica.restart()
-    assert cluster.wait_for_primary([replica], timeout_s=20).execute("EXISTS", 0, "forced") == 2
-
-
 def test_refuse_to_force_a_node_without_data(cluster: Cluster, primary: Node) -> None:
     primary.kill()
     replica = cluster.start_replica(primary)

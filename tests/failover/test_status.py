@@ -54,7 +54,7 @@ def test_list_a_lost_voter_until_it_is_removed(cluster: Cluster, fault: str) -> 
     wait_until(lambda: read_rows(replica)[lost.address]["age_ms"] > 1500, "a growing age")
     assert "\nvecgraft_voting_voters 2\n" in fetch_path(replica, "/metrics")[1]
     assert primary.get_info()["connected_slaves"] == "2"
-    assert len(primary.execute("SENTINEL", "REPLICAS", "vecgraft")) == 1
+    assert len(primary.execute("SENTINEL", "REPLICAS", "vecgraft")) == 2
     primary.execute("VOTER", "REMOVE", "127.0.0.1", lost.port)
     for observer in running_states:
         wait_for_states(observer, running_states)

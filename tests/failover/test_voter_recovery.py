@@ -1,7 +1,6 @@
 """Voters that return with their own, an old or an empty disk."""
 
 import random
-import shutil
 import time
 
 import pytest
@@ -106,33 +105,6 @@ def test_wait_for_the_paused_follower_when_the_primary_returns_empty(cluster: Cl
     current.resume()
     assert cluster.wait_for_primary().execute("DBSIZE") == 200
     wait_for_convergence(cluster.nodes)
-
-
-def test_write_after_clean_restarts_while_one_voter_is_down(cluster: Cluster) -> None:
-    primary, follower, lost = cluster.start_voters()
-    with FailoverLoad(primary, cluster.nodes) as load:
-        lost.kill()
-        for voter in (follower, primary, primary):
-            load.wait_for_writes(20)
-            assert voter.terminate() == 0
-            voter.start().wait_until_serving(timeout_s=30)
-        load.wait_for_writes(20)
-    load.check_nodes([primary, follower])
-
-
-def test_count_no_cleanly_stopped_voter_that_returns_with_an_old_disk(cluster: Cluster) -> None:
-    primary, follower, lost = cluster.start_voters()
-    lost.kill()
-    follower.terminate()
-    image = shutil.copytree(follower.data_directory, follower.data_directory.with_name("image"))
-    follower.start().wait_until_serving(timeout_s=30)
-    wait_until(lambda: try_write(primary, "acknowledged") == "OK", "a write")
-    follower.terminate()
-    replace_disk(follower, image)
-    expect_no_service([primary, follower.start()], [follower])
-    wait_for_voters([lost.start(), follower, primary])
-    wait_for_convergence(cluster.nodes)
-    assert follower.execute("EXISTS", "acknowledged") == 1
 
 
 def purge_log(node: Node) -> None:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import redis
 
-from harness.node import Node, Router
+from harness.node import Node
 from harness.ports import release_ports
 from harness.proxy import Proxy
 from harness.support import wait_until
@@ -15,7 +15,6 @@ class Cluster:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.nodes: list[Node] = []
-        self.routers: list[Router] = []
         self.proxies: list[Proxy] = []
 
     def create_node(self, **flags: object) -> Node:
@@ -42,16 +41,6 @@ class Cluster:
         """Starts a read replica. It may still be syncing: see `Node.wait_until_serving`."""
         addresses = ",".join(upstream.address for upstream in upstreams)
         return self.create_node(replica_of=addresses, **flags).start()
-
-    def create_router(self, *nodes: Node | Proxy, **flags: object) -> Router:
-        """Returns a router that is not started yet."""
-        flags["cluster"] = ",".join(node.address for node in nodes)
-        self.routers.append(Router(self.directory / f"router{len(self.routers)}", flags))
-        return self.routers[-1]
-
-    def start_router(self, *nodes: Node | Proxy, **flags: object) -> Node:
-        """Starts a router and waits until it knows a serving node."""
-        return self.create_router(*nodes, **flags).start().wait_until_serving()
 
     def start_voters(self, shard_counts: Sequence[int] = (4, 2, 7), **flags: object) -> list[Node]:
         """Starts one voter per shard count and waits until all serve. The primary is first."""
@@ -92,14 +81,13 @@ class Cluster:
 
     def close(self) -> None:
         """Ends every process, and fails if one crashed."""
-        nodes = [*self.routers, *self.nodes]
-        crashed = [n.address for n in nodes if n.process is not None and n.process.poll()]
-        for node in nodes:
+        crashed = [n.address for n in self.nodes if n.process is not None and n.process.poll()]
+        for node in self.nodes:
             node.kill()
         for proxy in self.proxies:
             proxy.close()
         release_ports()
-        crashed += [node.address for node in nodes if "panicked at" in node.read_log()]
+        crashed += [node.address for node in self.nodes if "panicked at" in node.read_log()]
         assert not crashed, f"nodes crashed: {crashed}"
 
 

@@ -1,4 +1,4 @@
-"""One `vecgraft server` or `vecgraft router` process."""
+"""One `vecgraft server` process."""
 
 import os
 import signal
@@ -22,8 +22,6 @@ def get_binary_path() -> Path:
 class Node:
     """`flags` maps a flag name, such as `replica_of`, to its value. `None` omits the flag."""
 
-    subcommand = "server"
-
     def __init__(self, directory: Path, flags: dict[str, object]) -> None:
         directory.mkdir(parents=True)
         self.port = allocate_port()
@@ -43,8 +41,7 @@ class Node:
         """Starts the process without waiting. `flags` also apply to later starts."""
         assert not self.is_running(), f"{self.address} is already running"
         self.flags.update(flags)
-        command = [*self.command_prefix, str(get_binary_path()), self.subcommand]
-        command.append(f"--port={self.port}")
+        command = [*self.command_prefix, str(get_binary_path()), "server", f"--port={self.port}"]
         for name, value in self.flags.items():
             flag = "--" + name.replace("_", "-")
             if value is not None:
@@ -57,9 +54,7 @@ class Node:
 
     def start(self, **flags: object) -> "Node":
         """Starts the process and waits until it answers PING. It may still be loading."""
-        return self.spawn(**flags).wait_until_listening()
-
-    def wait_until_listening(self) -> "Node":
+        self.spawn(**flags)
         wait_until(lambda: self._check_running() and self.execute("PING"), f"{self.address} PONG")
         return self
 
@@ -116,7 +111,7 @@ class Node:
         if password_file := self.flags.get("password_file"):
             defaults["password"] = Path(str(password_file)).read_text().strip()
         options = defaults | self.client_options | options
-        return redis.Redis(host=self.address.split(":")[0], port=self.port, **options)
+        return redis.Redis(host="127.0.0.1", port=self.port, **options)
 
     def execute(self, *arguments: object) -> Any:
         """Returns the RESP2 reply without redis-py's conversions. Errors are raised."""
@@ -128,10 +123,6 @@ class Node:
     def get_info(self, section: str = "replication") -> dict[str, str]:
         lines = self.execute("INFO", section).decode().splitlines()
         return dict(line.split(":", 1) for line in lines if ":" in line)
-
-    def get_count(self, name: str) -> int:
-        """Returns a field of `INFO stats`."""
-        return int(self.get_info("stats")[name])
 
     def get_position(self) -> int:
         return int(self.get_info()["position"])
@@ -180,10 +171,3 @@ class Node:
     def _check_running(self) -> bool:
         assert self.is_running(), f"{self.address} exited:\n{self.read_log()[-2000:]}"
         return True
-
-
-class Router(Node):
-    subcommand = "router"
-
-    def __init__(self, directory: Path, flags: dict[str, object]) -> None:
-        super().__init__(directory, {"data_dir": None, "shards": None, **flags})

@@ -8,15 +8,6 @@ import time
 from collections.abc import Iterator
 
 CHUNK_BYTES = 16 << 10
-REPLY_TIMEOUT_S = 30
-
-
-class ChunkHold:
-    def __init__(self, marker: bytes) -> None:
-        self.marker = marker
-        self.is_released = threading.Event()
-        self.has_reply = threading.Event()
-        self.destination: socket.socket | None = None
 
 
 class Proxy:
@@ -36,7 +27,6 @@ class Proxy:
         self._next_send_time = 0.0
         self._is_forwarding = threading.Event()
         self._is_forwarding.set()
-        self._hold: ChunkHold | None = None
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
     def pause(self) -> None:
@@ -45,21 +35,6 @@ class Proxy:
 
     def resume(self) -> None:
         self._is_forwarding.set()
-
-    @contextlib.contextmanager
-    def hold_chunk(self, marker: bytes) -> Iterator[None]:
-        """Delays the chunk that contains `marker` until the block ends, and drops later ones.
-
-        The receiver's connection stays open, and the block's exit waits for its reply.
-        """
-        self._hold = hold = ChunkHold(marker)
-        try:
-            yield
-            assert hold.destination in self._sockets, f"no open connection has sent {marker!r}"
-        finally:
-            hold.is_released.set()
-        assert hold.has_reply.wait(REPLY_TIMEOUT_S), "the held chunk got no reply"
-        self._hold = None
 
     def drop_connections(self) -> None:
         with self._lock:
@@ -95,13 +70,6 @@ class Proxy:
             for chunk in receive_chunks(source, self.round_trip_s / 2):
                 time.sleep(self._reserve_bandwidth(len(chunk)))
                 self._is_forwarding.wait()
-                if (hold := self._hold) and hold.marker in chunk:
-                    hold.destination = destination
-                    hold.is_released.wait()
-                    destination.sendall(chunk)
-                    return
-                if hold and source is hold.destination and hold.is_released.is_set():
-                    hold.has_reply.set()
                 destination.sendall(chunk)
         shut_down_socket(source)
         shut_down_socket(destination)

@@ -94,7 +94,7 @@ def test_refuse_bad_searches(primary: Node) -> None:
             ((*search, "*", "SORTBY", "absent"), ["absent"]),
             ((*search, "*", "LIMIT", 0, -1), ["LIMIT", "-1"]),
             ((*search, "*", "HIGHLIGHT"), ["HIGHLIGHT", "not supported"]),
-            ((*search, "@title:*hoe"), ["not supported"]),
+            ((*search, "@title:sho*"), ["not supported"]),
         ],
     )
 
@@ -107,7 +107,7 @@ def test_refuse_bad_indexes_and_unsupported_commands(primary: Node) -> None:
         (f"{CREATE_VECTOR} DIM 2 DISTANCE_METRIC L1", ["DISTANCE_METRIC", "'L1'"]),
         ("FT.CREATE i ON JSON SCHEMA a TAG", ["JSON", "not supported"]),
         ("FT.DROPINDEX absent", ["Unknown Index name"]),
-        ("FT.HYBRID products", ["FT.HYBRID", "not supported"]),
+        ("FT.AGGREGATE products *", ["FT.AGGREGATE", "not supported"]),
         ("SET p:1 x", ["strings", "not supported"]),
         ("WATCH p:1", ["WATCH", "not supported"]),
         ("BACKUP ../outside", ["../outside"]),

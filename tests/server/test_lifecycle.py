@@ -3,17 +3,13 @@
 import contextlib
 import itertools
 import json
-import signal
 import threading
 from functools import partial
-from typing import Any
 
 import redis
-from redis.backoff import NoBackoff
-from redis.retry import Retry
 
 from harness import Cluster, Node, encode_vector, wait_for_convergence, wait_until
-from harness.background import repeat_in_background, run_in_background
+from harness.background import run_in_background
 from harness.products import build_search, load_products
 from harness.raw_client import RawClient, encode_request
 
@@ -50,33 +46,6 @@ def test_acknowledge_exactly_the_applied_writes_at_sigterm(primary: Node) -> Non
         assert primary.terminate() == 0
         acknowledged_count = 1 + len(client.read_until_closed().splitlines())
     assert int(primary.start().wait_until_serving().execute("HGET", "k", "n")) == acknowledged_count
-
-
-def test_answer_every_search_that_has_arrived_at_sigterm(cluster: Cluster, primary: Node) -> None:
-    load_products(primary, 1000)
-    replica = cluster.start_replica(primary).wait_until_serving(primary.get_position())
-    with RawClient(replica.port) as client:
-        client.send_bytes(encode_request(*build_search(0)) * 5000)
-        assert client.read_reply() == [3, b"p:0", b"p:1", b"p:2"]
-        replica.send_signal(signal.SIGTERM)
-        assert all(client.read_reply() == [3, b"p:0", b"p:1", b"p:2"] for _ in range(4999))
-    assert replica.wait_for_exit() == 0
-
-
-def test_fail_no_search_of_a_pool_or_a_router_at_sigterm(cluster: Cluster, primary: Node) -> None:
-    load_products(primary)
-    replicas = [cluster.start_replica(primary) for _ in range(3)]
-    sentinel = redis.Sentinel([("127.0.0.1", primary.port)], retry=Retry(NoBackoff(), 0))
-    wait_until(lambda: len(sentinel.discover_slaves("vecgraft")) == 3, "three listed replicas")
-    clients = [sentinel.slave_for("vecgraft", protocol=2), cluster.start_router(primary).connect()]
-
-    def search_products(client: Any) -> None:
-        assert client.execute_command(*build_search(0)) == [3, b"p:0", b"p:1", b"p:2"]
-
-    with repeat_in_background(*(partial(search_products, client) for client in clients * 6)):
-        for replica in replicas[:2]:
-            wait_until(partial(replica.get_count, "search_count"), "searches on the replica")
-            assert replica.terminate() == 0
 
 
 def test_restart_voters_in_turn_without_failed_search_or_lost_write(cluster: Cluster) -> None:

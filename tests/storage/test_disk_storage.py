@@ -1,18 +1,12 @@
 """`--vector-storage disk` as replica, donor and voter."""
 
-import os
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-
 import numpy as np
 import pytest
 import redis
 from stored_keys import DIMENSION, StoredKeys, find_file, overwrite_bytes
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
-from harness.catalog import assert_equal_answers, load_catalog
-from harness.search import build_knn_command, execute_commands, search_knn
-from harness.support import skip_test
+from harness.search import execute_commands, search_knn
 
 
 @pytest.mark.parametrize("has_data_directory", [True, False])
@@ -34,42 +28,6 @@ def test_sync_a_disk_replica_under_writes(
         assert answers[0].keys == answers[1].keys
     if not has_data_directory:
         assert replica.terminate() == 0
-
-
-@pytest.mark.parametrize("is_holder", [False, True])
-def test_read_uncached_vectors_asynchronously(
-    cluster: Cluster, primary: Node, is_holder: bool
-) -> None:
-    catalog = load_catalog(primary)
-    flags = {"vector_storage": "disk", "threads": 2, "failpoints": "forwarding"}
-    disk_node = cluster.start_replica(primary, **flags).wait_for_all_vectors()
-    searched_node = disk_node
-    if is_holder:
-        searched_node = cluster.start_replica(primary, **flags | {"vector_storage": "remote"})
-        searched_node.wait_until_serving()
-        primary.pause()
-    process_directory = Path(f"/proc/{disk_node.get_info('server')['process_id']}")
-    random = np.random.default_rng(3)
-
-    def search_after_eviction() -> bool:
-        with find_file(disk_node, "vectors/*.vectors").open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        commands = [build_knn_command(10, query) for query in catalog.create_vectors(random, 20)]
-        with ThreadPoolExecutor(8) as executor:
-            answers = list(executor.map(execute_commands, [searched_node] * 8, [commands] * 8))
-        hits = [[reply[1] for reply in replies] for replies in answers]
-        assert all(len(reply) == 21 for replies in hits for reply in replies)
-        if "read_bytes: 0\n" in (process_directory / "io").read_text():
-            skip_test("the file system keeps every file in memory")
-        # The kernel maps the ring of each asynchronous queue under this name.
-        return "[aio]" in (process_directory / "maps").read_text()
-
-    wait_until(search_after_eviction, "asynchronous reads")
-    primary.resume()
-    with catalog.write_in_background(500):
-        for _ in range(3):
-            search_after_eviction()
-            assert_equal_answers(catalog, primary, searched_node, 10)
 
 
 def test_keep_one_copy_of_the_vectors_on_disk(cluster: Cluster) -> None:

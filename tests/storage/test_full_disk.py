@@ -223,18 +223,6 @@ def test_acknowledge_nothing_that_only_a_full_follower_could_hold(
     wait_for_convergence(voters)
 
 
-def test_hand_over_from_a_primary_with_a_full_disk(small_disk: Path, cluster: Cluster) -> None:
-    full_voter = cluster.create_node(data_dir=small_disk / "data")
-    voters = [full_voter, cluster.create_node(), cluster.create_node()]
-    if (primary := cluster.start_group(voters)[0]) is not full_voter:
-        primary.execute("FAILOVER", "TO", "127.0.0.1", full_voter.port)
-    keys = StoredKeys(cluster.wait_for_primary([full_voter]))
-    fill_disk(small_disk, free_bytes=64 << 20)
-    keys.write_batches(cluster.wait_for_primary(voters[1:], timeout_s=30), 3)
-    for voter in voters:
-        keys.check_node(voter)
-
-
 def test_resume_a_replica_whose_log_failed_once_space_returns(
     small_disk: Path, cluster: Cluster, primary: Node
 ) -> None:

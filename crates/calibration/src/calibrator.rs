@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use vecgraft_graph::{Graph, SearchScratch, SlotCounts, VectorSource};
 use vecgraft_model::{NodeId, TableId};
 use vecgraft_state::Store;
-use vecgraft_state::effort::{Calibration, EffortModel, MEASURED_NEIGHBOR_COUNT, get_min_level};
+use vecgraft_state::effort::{Calibration, EffortModel, get_min_level};
 use vecgraft_state::query_sampler::push_bounded;
 use vecgraft_state::search_cost::is_traversal_useful;
 use vecgraft_state::table::Table;
@@ -54,7 +54,6 @@ struct Observation {
 struct GraphVersion {
     digest: u64,
     counts: SlotCounts,
-    has_fine_codes: bool,
 }
 
 impl GraphVersion {
@@ -77,8 +76,6 @@ struct Probe {
 /// Each queue has its oldest element first.
 #[derive(Default)]
 struct TableState {
-    /// The target for which the probes were measured.
-    target_recall: f32,
     stored_probes: VecDeque<Probe>,
     query_probes: VecDeque<Probe>,
     new_queries: VecDeque<Bytes>,
@@ -125,7 +122,6 @@ impl Calibrator {
         let (priority, _, observation) = (observations.into_values())
             .filter_map(|observation| {
                 let state = self.tables.entry(observation.table.id).or_default();
-                state.set_target_recall(observation.model.target_recall);
                 let priority = state.compute_priority(&observation)?;
                 // Tables take turns, except that a first calibration is completed before the next.
                 let time = state.last_step_time.filter(|_| priority != Priority::First);
@@ -140,8 +136,7 @@ impl Calibrator {
         };
         let pause = get_thread_cpu_time().saturating_sub(start_cpu_time) * pause_factor;
         if let Some(calibration) = result
-            && (observation.model.calibration).map(|old| (old.level, old.uses_fine_codes))
-                != Some((calibration.level, calibration.uses_fine_codes))
+            && observation.model.calibration.map(|old| old.level) != Some(calibration.level)
         {
             tracing::info!(?calibration, "new search effort");
         }
@@ -163,13 +158,13 @@ impl Calibrator {
             version,
         } = observation;
         let (state, version) = (self.tables.get_mut(&table.id)?, *version);
-        let target_recall = model.target_recall;
+        let target_recall = table.options.target_recall;
         let min_level = get_min_level(target_recall);
         let mut prober = Prober {
             table,
             graph,
             first_level: min_level,
-            current_level: model.get_level().unwrap_or(min_level),
+            current_level: model.get_level(target_recall).unwrap_or(min_level),
             scratch: &mut self.scratch,
             // A thread that does not yield keeps a core for a whole scheduler slice, which shows in
             // the tail latency of searches. One that does gets almost no time on a saturated machine.
@@ -224,16 +219,6 @@ impl Calibrator {
 }
 
 impl TableState {
-    /// A measurement starts at the level of its target, so a new target repeats all of them.
-    fn set_target_recall(&mut self, target_recall: f32) {
-        if std::mem::replace(&mut self.target_recall, target_recall) != target_recall {
-            self.stored_probes.clear();
-            for probe in std::mem::take(&mut self.query_probes) {
-                push_bounded(&mut self.new_queries, probe.query, QUERY_WINDOW_LENGTH);
-            }
-        }
-    }
-
     /// A repeated query counts once.
     fn add_query(&mut self, query: Bytes) {
         let measured_queries = self.query_probes.iter().map(|probe| &probe.query);
@@ -274,13 +259,10 @@ impl TableState {
             || has_new_queries && self.query_probes.len() < QUERY_WINDOW_LENGTH;
         let has_graph_changed = self.list_oldest_versions().any(|old| old != version);
         let has_grown = (self.list_oldest_versions()).any(|old| version.has_more_nodes(old));
-        let has_new_fine_codes =
-            (self.list_oldest_versions()).any(|old| version.has_fine_codes && !old.has_fine_codes);
         if observation.model.calibration.is_none() {
             Some(Priority::First)
         } else if is_window_open
             || has_grown
-            || has_new_fine_codes
             || has_graph_changed && self.precedes_mass_delete(version)
         {
             Some(Priority::Urgent)
@@ -301,25 +283,22 @@ fn get_thread_cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
-/// Lists the tables that are large enough for a traversal, or have fine codes.
+/// Lists the tables that are large enough for a traversal.
 fn observe_tables(store: &Store) -> BTreeMap<TableId, Observation> {
     let state = store.state.read();
     let observe_table = |table: &Arc<Table>| {
         let graph = table.graph.load_full()?;
         let counts = graph.get_counts();
-        let has_fine_codes = graph.has_fine_codes();
-        let is_approximate = is_traversal_useful(table, counts.live_count, 0.0)
-            || has_fine_codes && counts.live_count as usize > MEASURED_NEIGHBOR_COUNT;
-        let observation = is_approximate.then(|| Observation {
-            table: table.clone(),
-            model: state.get_effort_model(table),
-            version: GraphVersion {
-                digest: graph.get_digest(),
-                counts,
-                has_fine_codes,
-            },
-            graph,
-        })?;
+        let observation =
+            is_traversal_useful(table, counts.live_count, 0.0).then(|| Observation {
+                table: table.clone(),
+                model: state.get_effort_model(table),
+                version: GraphVersion {
+                    digest: graph.get_digest(),
+                    counts,
+                },
+                graph,
+            })?;
         Some((table.id, observation))
     };
     state.tables.iter().filter_map(observe_table).collect()

@@ -3,7 +3,7 @@
 //! The ground truth is computed for each measurement and then dropped, so later writes cannot
 //! invalidate it.
 
-use vecgraft_graph::{FineDistances, Graph, Neighbor, SearchQuery, SearchScratch};
+use vecgraft_graph::{Graph, Neighbor, SearchQuery, SearchScratch};
 use vecgraft_model::NodeId;
 use vecgraft_state::effort::*;
 use vecgraft_state::search_cost::{get_nominal_width, is_traversal_useful};
@@ -17,31 +17,14 @@ const SCAN_BATCH_SLOT_COUNT: u32 = 1 << 16;
 /// expands, within bounds: a narrower one stays in local minima, and a wider one is too slow.
 const REFERENCE_WIDTH_FACTOR: usize = 16;
 const REFERENCE_WIDTHS: [usize; 2] = [2048, 16_384];
-/// Fine codes order this many true neighbors. They misplace a farther one only if they fail anyway.
-const FINE_NEIGHBOR_COUNT: usize = 3 * MEASURED_NEIGHBOR_COUNT;
 
 /// The result for one vector.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Measurement {
     /// The true neighbors that a search misses, for each level from `Prober::first_level`.
     pub miss_counts: [u8; EXACT_LEVEL + 1],
-    /// The true neighbors that an exhaustive search on fine codes misses, if the table has them.
-    pub code_miss_count: Option<u8>,
     /// To the last true neighbor. Hard queries tend to be far from the data.
     pub distance: f32,
-}
-
-impl Measurement {
-    /// Returns the result with fine codes. The sum errs on the safe side: both can miss one neighbor.
-    pub fn add_code_misses(&self) -> Option<Self> {
-        let code_miss_count = self.code_miss_count?;
-        let add_misses = |count: u8| (count + code_miss_count).min(MEASURED_NEIGHBOR_COUNT as u8);
-        let miss_counts = self.miss_counts.map(add_misses);
-        Some(Self {
-            miss_counts,
-            ..*self
-        })
-    }
 }
 
 /// Measures vectors on one graph.
@@ -72,20 +55,12 @@ impl Prober<'_> {
                 ..create_level_query(table, level, vector)?
             })
         };
-        let mut current_query = create_query(self.current_level.min(EXACT_LEVEL - 1))?;
-        let fine_distances = FineDistances::new(self.graph, vector);
-        if fine_distances.is_some() {
-            current_query.result_count = FINE_NEIGHBOR_COUNT;
-        }
-        let mut true_neighbors = self.find_true_neighbors(current_query);
-        let distance = true_neighbors.get(MEASURED_NEIGHBOR_COUNT - 1)?.distance;
+        let current_query = create_query(self.current_level.min(EXACT_LEVEL - 1))?;
+        let true_neighbors = self.find_true_neighbors(current_query);
         let mut measurement = Measurement {
-            code_miss_count: fine_distances
-                .map(|fine_distances| count_code_misses(&fine_distances, &true_neighbors)),
-            distance,
+            distance: true_neighbors.get(MEASURED_NEIGHBOR_COUNT - 1)?.distance,
             ..Measurement::default()
         };
-        true_neighbors.truncate(MEASURED_NEIGHBOR_COUNT);
         let live_count = self.graph.get_counts().live_count;
         let queries = (self.first_level..).map_while(create_query);
         let traversals = queries
@@ -114,9 +89,7 @@ impl Prober<'_> {
             0 => table.vectors.get_vector_bytes(),
             code_bytes => code_bytes,
         };
-        if graph.get_counts().live_count as usize * node_bytes > MAX_SCAN_BYTES
-            && graph.get_max_link_count() > 0
-        {
+        if graph.get_counts().live_count as usize * node_bytes > MAX_SCAN_BYTES {
             graph.search(query, table, self.scratch);
             let width = REFERENCE_WIDTH_FACTOR * self.scratch.get_costs().expansion_count;
             query.effort = width.clamp(REFERENCE_WIDTHS[0], REFERENCE_WIDTHS[1]) as u32;
@@ -132,22 +105,7 @@ impl Prober<'_> {
             neighbors.extend_from_slice(graph.scan(query, &nodes, table, self.scratch));
         }
         neighbors.sort_by(|left, right| left.distance.total_cmp(&right.distance));
-        neighbors.truncate(query.result_count);
+        neighbors.truncate(MEASURED_NEIGHBOR_COUNT);
         neighbors
     }
-}
-
-/// `true_neighbors` are sorted, and at least `MEASURED_NEIGHBOR_COUNT`.
-fn count_code_misses(fine_distances: &FineDistances, true_neighbors: &[Neighbor]) -> u8 {
-    let nodes = Vec::from_iter(true_neighbors.iter().map(|neighbor| neighbor.node));
-    let mut distance_pairs: Vec<_> = (fine_distances.measure_nodes(&nodes).into_iter())
-        .zip(true_neighbors)
-        .map(|(distance, neighbor)| (distance.unwrap_or(neighbor.distance), neighbor.distance))
-        .collect();
-    // Among equal fine distances, the farthest comes first.
-    distance_pairs.reverse();
-    distance_pairs.sort_by(|left, right| left.0.total_cmp(&right.0));
-    let max_distance = true_neighbors[MEASURED_NEIGHBOR_COUNT - 1].distance;
-    let results = distance_pairs.iter().take(MEASURED_NEIGHBOR_COUNT);
-    results.filter(|pair| pair.1 > max_distance).count() as u8
 }

@@ -18,6 +18,8 @@ const START_LEVEL_MARGIN: usize = 1;
 const MASS_DELETE_LEVEL_MARGIN: usize = 3;
 /// Groups are runs of this many measurements, ordered by time and by distance.
 const GROUP_SIZES: [usize; 2] = [32, 128];
+/// A group may miss this many times more neighbors than the mean: recall 0.95 for a target of 0.97.
+const GROUP_MISS_RATIO: f64 = 5.0 / 3.0;
 /// Groups of stored vectors are judged this many levels higher. Hiding a vector's node also hides the
 /// paths through it, which costs about as much recall as one level.
 const HIDDEN_NODE_LEVEL_COST: usize = 1;
@@ -29,9 +31,6 @@ const GROUP_TOLERANCE: f64 = 2.0;
 const HYSTERESIS: f64 = 1.0;
 /// A change of `measured_recall` alone is published only if it exceeds this, about a standard error.
 const RECALL_TOLERANCE: f32 = 0.003;
-/// Fine codes are used only if this many further levels, at about three times the cost, make up for
-/// the neighbors that they misorder.
-const MAX_FINE_CODE_LEVEL_COST: usize = 4;
 
 /// The latest measurements of one table, oldest first.
 pub(crate) struct Evidence {
@@ -47,61 +46,8 @@ pub(crate) struct Evidence {
 impl Evidence {
     /// Returns the calibration that should replace that of `model`, if any.
     pub fn select_calibration(&self, model: &EffortModel) -> Option<Calibration> {
-        let add_code_misses = |measurements: &[Measurement]| {
-            Vec::from_iter(measurements.iter().filter_map(Measurement::add_code_misses))
-        };
-        let fine_evidence = Self {
-            stored: add_code_misses(&self.stored),
-            queries: add_code_misses(&self.queries),
-            ..*self
-        };
-        match self.find_max_fine_level(&fine_evidence, model) {
-            None => self.select_level(model, None),
-            max_fine_level => fine_evidence.select_level(model, max_fine_level),
-        }
-    }
-
-    /// Returns the highest level for searches on fine codes, or `None` if that misses the target.
-    /// Giving up exact distances takes as many sampled queries as lowering the level does.
-    fn find_max_fine_level(&self, fine_evidence: &Self, model: &EffortModel) -> Option<usize> {
-        let (is_used, query_count) = (model.calibration).map_or((false, 0), |current| {
-            (current.uses_fine_codes, current.query_count.into())
-        });
-        let has_queries = self.queries.len().max(query_count) >= MIN_MEASUREMENT_COUNT;
-        let (decisive, fine_decisive) = match has_queries {
-            true => (&self.queries, &fine_evidence.queries),
-            false => (&self.stored, &fine_evidence.stored),
-        };
-        let has_too_few_queries = has_queries && fine_decisive.len() < query_count;
-        if !is_used && (fine_decisive.len() < MIN_MEASUREMENT_COUNT || has_too_few_queries) {
-            return None;
-        }
-        // Either change moves load between memory, disks and holders, so noise must not cause one.
-        let strictness = if is_used { -HYSTERESIS } else { HYSTERESIS };
-        let mut levels = get_min_level(self.target_recall)..EXACT_LEVEL;
-        let level = levels.find(|&level| self.is_level_sufficient(decisive, level, 0.0));
-        let max_level = level.map_or(EXACT_LEVEL, |level| {
-            (level + MAX_FINE_CODE_LEVEL_COST).min(EXACT_LEVEL - 1)
-        });
-        (fine_evidence.is_level_sufficient(fine_decisive, max_level, strictness))
-            .then_some(max_level)
-    }
-
-    /// Returns whether the mean of `decisive`, and all groups, pass by `strictness` standard errors.
-    fn is_level_sufficient(&self, decisive: &[Measurement], level: usize, strictness: f64) -> bool {
-        let (mean, standard_error) = estimate_recall(decisive, level);
-        (decisive.len() < MIN_MEASUREMENT_COUNT
-            || mean - strictness * standard_error >= self.target_recall.into())
-            && self.do_groups_pass(level, GROUP_TOLERANCE - strictness)
-    }
-
-    fn select_level(
-        &self,
-        model: &EffortModel,
-        max_fine_level: Option<usize>,
-    ) -> Option<Calibration> {
-        let (current, uses_fine_codes) = (model.calibration, max_fine_level.is_some());
-        let current_level = model.get_level();
+        let current = model.calibration;
+        let current_level = model.get_level(self.target_recall);
         let current_query_count = current.map_or(0, |current| current.query_count.into());
         let query_count = self.queries.len().max(current_query_count);
         // A rebuilt graph follows the primary's level until its own measurements contradict it.
@@ -113,12 +59,16 @@ impl Evidence {
         };
         let has_mean = decisive.len() >= MIN_MEASUREMENT_COUNT;
         let mean_recall = |level| has_mean.then(|| estimate_recall(decisive, level));
-        let is_sufficient =
-            |level, strictness| self.is_level_sufficient(decisive, level, strictness);
-        let find_level = |first_level: usize| {
-            let last_level = max_fine_level.unwrap_or(EXACT_LEVEL).max(first_level);
-            ((first_level..last_level).find(|&level| is_sufficient(level, HYSTERESIS)))
-                .unwrap_or(last_level)
+        let is_sufficient = |level: usize, strictness: f64| {
+            let reaches_target = |(mean, standard_error): (f64, f64)| {
+                mean - strictness * standard_error >= self.target_recall.into()
+            };
+            mean_recall(level).is_none_or(reaches_target)
+                && self.do_groups_pass(level, GROUP_TOLERANCE - strictness)
+        };
+        let find_level = |first_level| {
+            ((first_level..EXACT_LEVEL).find(|&level| is_sufficient(level, HYSTERESIS)))
+                .unwrap_or(EXACT_LEVEL)
         };
         let mut min_level = get_min_level(self.target_recall);
         let margin = match self.precedes_mass_delete {
@@ -138,15 +88,13 @@ impl Evidence {
             Some(level) if may_lower => find_level(min_level).min(level),
             Some(level) => level,
         };
-        let is_same_search = current_level == Some(level)
-            && current.is_some_and(|current| current.uses_fine_codes == uses_fine_codes);
-        if model.is_from_other_graph && is_same_search {
+        if model.is_from_other_graph && current_level == Some(level) {
             return None;
         }
         let measured_recall = (mean_recall(level).map(|(mean, _)| mean as f32))
             .or(current.map(|current| current.measured_recall))?;
         let is_unchanged = current.is_some_and(|current| {
-            is_same_search
+            current_level == Some(level)
                 && (measured_recall - current.measured_recall).abs() <= RECALL_TOLERANCE
                 && query_count < MIN_MEASUREMENT_COUNT.max(2 * current_query_count)
         });
@@ -155,7 +103,6 @@ impl Evidence {
             level: level as u8,
             measured_recall,
             query_count: query_count as u16,
-            uses_fine_codes,
         })
     }
 
@@ -181,6 +128,10 @@ impl Evidence {
     }
 }
 
+fn compute_group_target(target_recall: f32) -> f64 {
+    1.0 - (1.0 - f64::from(target_recall)) * GROUP_MISS_RATIO
+}
+
 /// Returns the mean recall of `measurements` at `level`, and its standard error.
 fn estimate_recall(measurements: &[Measurement], level: usize) -> (f64, f64) {
     let miss_rates = (measurements.iter()).map(|measurement| {
@@ -203,7 +154,6 @@ mod tests {
         let miss_counts = std::array::from_fn(|level| if level < needed_level { 2 } else { 0 });
         let measurement = Measurement {
             miss_counts,
-            code_miss_count: None,
             distance,
         };
         vec![measurement; count]
@@ -212,13 +162,11 @@ mod tests {
     /// `current` is a level and its query count.
     fn create_model(current: Option<(usize, u16)>) -> EffortModel {
         EffortModel {
-            target_recall: TARGET_RECALL,
             calibration: current.map(|(level, query_count)| Calibration {
                 table_id: TableId(0),
                 level: level as u8,
                 measured_recall: 0.98,
                 query_count,
-                uses_fine_codes: false,
             }),
             is_from_other_graph: false,
         }
@@ -243,7 +191,7 @@ mod tests {
         let (mut model, evidence) = (create_model(current), create_evidence(stored, queries));
         model.calibration = evidence.select_calibration(&model).or(model.calibration);
         assert_eq!(evidence.select_calibration(&model), None);
-        model.get_level()
+        model.get_level(TARGET_RECALL)
     }
 
     #[test]
@@ -319,25 +267,6 @@ mod tests {
         );
         let calibration = create_evidence(&easy, &hard).select_calibration(&model);
         assert_eq!(calibration.unwrap().level, 9);
-    }
-
-    #[test]
-    fn use_fine_codes_only_while_their_misses_leave_the_target_within_reach() {
-        // One neighbor in 50 is missed below level 8, and one in `code_miss_interval × 10` by the codes.
-        let select_calibration = |code_miss_interval: usize, model: &EffortModel| {
-            let mut measurements = create_measurements(1000, 0, 0.0);
-            for (index, measurement) in measurements.iter_mut().enumerate() {
-                measurement.miss_counts[..8].fill(u8::from(index % 5 == 0));
-                measurement.code_miss_count = Some(u8::from(index % code_miss_interval == 1));
-            }
-            create_evidence(&measurements, &measurements).select_calibration(model)
-        };
-        let mut model = create_model(None);
-        for (code_miss_interval, expected) in [(6, (true, 8)), (2, (false, 6)), (50, (true, 6))] {
-            let calibration = select_calibration(code_miss_interval, &model).unwrap();
-            assert_eq!((calibration.uses_fine_codes, calibration.level), expected);
-            model.calibration = Some(calibration);
-        }
     }
 
     #[test]

@@ -5,17 +5,14 @@ use crate::context::Context;
 use crate::local_state::{Event, Lifecycle};
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use vecgraft_consensus::Role;
 use vecgraft_persistence::WriteOptions;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// Estimating a checkpoint takes time in the number of indexes, so an unchanged store gets fewer checks.
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 pub(crate) fn run_checkpointer(context: Arc<Context>) {
-    let mut last_check = None::<(_, Instant)>;
     while !context.shutdown.is_cancelled() {
         sleep(CHECK_INTERVAL);
         let lifecycle = context.local.get_lifecycle();
@@ -26,18 +23,6 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
             purge_applied_entries(&context);
             continue;
         }
-        let subject = (
-            lifecycle.get_version(),
-            lifecycle.progress.cursor,
-            context.get_role(),
-        );
-        let is_recent = |(last_subject, time): (_, Instant)| {
-            last_subject == subject && time.elapsed() < IDLE_CHECK_INTERVAL
-        };
-        if lifecycle.is_recoverable && last_check.is_some_and(is_recent) {
-            continue;
-        }
-        last_check = Some((subject, Instant::now()));
         if !is_checkpoint_due(&context, &lifecycle) {
             continue;
         }
@@ -45,7 +30,7 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
         drop(lifecycle);
         // A voter cannot join until it is recoverable, so that checkpoint runs at full speed.
         // `VOTER ADD` can make a read replica a voter while its first checkpoint is being written.
-        let is_paced = || is_recoverable || is_following_replica(&context);
+        let is_paced = || is_recoverable || context.get_role() == Role::Observer;
         match write_checkpoint(&context, &is_paced) {
             Ok(()) | Err(NodeError::StateReplaced) => {}
             Err(error) => {
@@ -54,11 +39,6 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
             }
         }
     }
-}
-
-/// A read replica without a primary may be promoted, which waits for its first checkpoint.
-fn is_following_replica(context: &Context) -> bool {
-    context.get_role() == Role::Observer && context.topology.get_primary().is_some()
 }
 
 fn purge_applied_entries(context: &Context) {
@@ -74,7 +54,7 @@ fn is_checkpoint_due(context: &Context, lifecycle: &Lifecycle) -> bool {
         return false;
     };
     checkpoints.reserve_space(store, &context.log);
-    lifecycle.needs_checkpoint(is_following_replica(context), || {
+    lifecycle.needs_checkpoint(context.get_role() == Role::Observer, || {
         context
             .log
             .has_damage_before(lifecycle.progress.cursor.log_index)

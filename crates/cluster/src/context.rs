@@ -1,13 +1,13 @@
 //! What the threads and tasks of a node share.
 
 use crate::NodeConfig;
-use crate::forwarding::LinkAcceptor;
+use crate::holders::HolderService;
 use crate::local_state::LocalState;
 use crate::topology::Topology;
 use crate::write::WriteQueue;
 use parking_lot::Mutex;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -29,9 +29,8 @@ pub(crate) struct Context {
     pub local: LocalState,
     pub topology: Topology,
     pub writes: WriteQueue,
-    pub link_acceptor: LinkAcceptor,
+    pub holders: HolderService,
     pub searches_per_second: AtomicU64,
-    pub is_busy: AtomicBool,
     /// Runs the stream and topology tasks. Consensus has its own runtime.
     pub runtime: Handle,
     pub shutdown: CancellationToken,

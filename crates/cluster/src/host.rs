@@ -44,11 +44,11 @@ impl Host for NodeHost {
 
 impl TransferHost for NodeHost {
     fn get_donor_store(&self) -> Option<Arc<Store>> {
-        let lifecycle = self.context.local.get_lifecycle();
-        (lifecycle
+        self.context
+            .local
+            .get_lifecycle()
             .get_complete_store()
-            .or(lifecycle.get_serving_store()))
-        .cloned()
+            .cloned()
     }
 
     fn list_nodes(&self) -> Vec<NodeStatus> {

@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::temporary_directory::TemporaryDirectory;
-use crate::{NodeError, PendingWrite, StoreGuard, forwarding, stream, topology};
+use crate::{NodeError, PendingWrite, StoreGuard, holders, stream, topology};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -26,11 +26,6 @@ impl Node {
     pub fn get_serving_store(&self) -> Result<StoreGuard, CommandError> {
         let store = self.context.local.get_serving_store();
         store.ok_or_else(|| self.context.describe_loading())
-    }
-
-    /// Identifies the current leadership, if this node accepts writes. Takes no lock.
-    pub fn get_leadership_nonce(&self) -> Option<u64> {
-        self.context.writes.get_leadership_nonce()
     }
 
     /// Resolves once the write queue has room. Await it before each [`Self::submit`].
@@ -149,9 +144,9 @@ async fn serve_peer(context: &Arc<Context>, socket: std::net::TcpStream) -> Resu
     match peer.get_service() {
         Service::Consensus => context.get_consensus().accept_peer(peer),
         Service::Transfer => context.get_transfer().accept_peer(peer),
-        Service::Forwarding => forwarding::accept_peer(context, peer),
+        Service::Reads => holders::accept_peer(context, peer),
         Service::Stream => stream::send_stream(context, transport.accept(peer).await?).await?,
-        Service::Topology => topology::serve_link(context, transport.accept(peer).await?).await?,
+        Service::Topology => topology::answer_polls(context, transport.accept(peer).await?).await?,
     }
     Ok(())
 }

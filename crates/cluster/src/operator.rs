@@ -9,8 +9,6 @@ use vecgraft_model::{CommandError, NodeAddress, NodeRole, Position};
 
 const MAX_BACKUP_NAME_BYTES: usize = 100;
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
-/// Spares `FAILOVER FORCE` on a new replica a retry, unless the data set is large.
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Spares a script that has waited for `serving` a retry, unless the data set is large.
 const VECTOR_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -38,15 +36,7 @@ impl Node {
             Some(primary) => Err(OperatorError::PrimaryIsReachable {
                 address: primary.address.clone(),
             }),
-            None => {
-                let is_writing_first_checkpoint = || {
-                    let lifecycle = context.local.get_lifecycle();
-                    lifecycle.is_complete() && lifecycle.get_host_state().lacks_checkpoint
-                };
-                self.poll_until(CHECKPOINT_TIMEOUT, || !is_writing_first_checkpoint())
-                    .await;
-                context.get_consensus().force_new_history().await
-            }
+            None => context.get_consensus().force_new_history().await,
         };
         let history = result.map_err(|error| self.describe_operator_error(error))?;
         // The client's next command is usually a write. A node that is still loading takes longer.

@@ -7,7 +7,7 @@ use crate::local_state::{Event, Lifecycle, LocalState};
 use crate::temporary_directory::TemporaryDirectory;
 use crate::topology::{self, Topology};
 use crate::{
-    Node, NodeConfig, NodeError, VectorStorage, calibration, checkpointer, graph_adoption,
+    Node, NodeConfig, NodeError, VectorStorage, calibration, checkpointer, graph_adoption, holders,
     second_stage, write,
 };
 use parking_lot::Mutex;
@@ -56,9 +56,8 @@ impl Node {
             local: LocalState::new(lifecycle),
             topology: Topology::new(),
             writes: Default::default(),
-            link_acceptor: Default::default(),
+            holders: Default::default(),
             searches_per_second: Default::default(),
-            is_busy: Default::default(),
             runtime: roles::REPLICATION.start_runtime()?,
             shutdown: Default::default(),
             consensus: OnceLock::new(),
@@ -100,6 +99,7 @@ impl Node {
         runtime.spawn(watch_role(context.clone()));
         runtime.spawn(graph_adoption::run_adoption(context.clone()));
         runtime.spawn(second_stage::run_second_stage(context.clone()));
+        runtime.spawn(holders::track_holders(context.clone()));
         Ok(Arc::new(Self {
             context,
             temporary_directory: Mutex::new(temporary_directory),

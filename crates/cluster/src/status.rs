@@ -141,7 +141,6 @@ impl Context {
             sync_progress: (diagnostics.restore_progress)
                 .or_else(|| self.transfer.get()?.get_progress()),
             searches_per_second: self.searches_per_second.load(Relaxed),
-            is_busy: self.is_busy.load(Relaxed),
         };
         let readiness = status.check_ready(self.config.ready_max_lag_ms);
         status.is_ready = readiness.is_ok();

@@ -96,13 +96,11 @@ impl Consensus {
         let Some((transport, runtime)) = &self.acceptor else {
             return;
         };
-        let context = self.context.clone();
-        let connection = serve_peer(context.clone(), transport.clone(), peer);
-        runtime.spawn(async move {
+        let connection = serve_peer(self.context.clone(), transport.clone(), peer);
+        runtime.spawn(async {
             if let Err(error) = connection.await {
                 tracing::debug!(%error, "consensus connection ended");
             }
-            context.closed_connections.notify_one();
         });
     }
 
@@ -177,8 +175,7 @@ impl Consensus {
         self.context.volatile.lock().needs_following = true;
     }
 
-    /// Hands leadership to another voter if one can take it, then stops writing to the log. The
-    /// leader keeps this voter's session, so that a restart needs no other voter.
+    /// Hands leadership to another voter if one can take it, then stops writing to the log.
     pub async fn shutdown(&self) {
         self.context.volatile.lock().is_stopping = true;
         // Without a successor, the others elect one after their timeout.

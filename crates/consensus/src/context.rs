@@ -3,7 +3,6 @@
 //! Invariant: only the supervisor changes `session` and `is_following`, and never has both.
 
 use crate::control_channels::ControlChannels;
-use crate::disk_health::DiskHealth;
 use crate::durable_state::DurableState;
 use crate::entry::History;
 use crate::error::OperatorError;
@@ -21,7 +20,7 @@ use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use vecgraft_model::NodeAddress;
 
 /// A node that does not describe itself within this time is taken to be unreachable.
@@ -56,8 +55,6 @@ pub struct Context {
     pub volatile: Mutex<VolatileState>,
     /// The `leadership_id` of the latest `Role::Leader`.
     pub leadership_count: AtomicU64,
-    /// Notified when another node's connection to this one has ended.
-    pub closed_connections: Notify,
     durable: Mutex<DurableState>,
     state_file: tokio::sync::Mutex<Arc<dyn StateFile>>,
     channels: ControlChannels,
@@ -69,7 +66,6 @@ pub struct VolatileState {
     pub is_following: bool,
     pub needs_following: bool,
     pub is_stopping: bool,
-    pub disk: DiskHealth,
     /// What to report while the node has no session that knows better.
     pub leader_address: Option<NodeAddress>,
     pub voters: Addresses,
@@ -93,7 +89,6 @@ impl Context {
             status: watch::Sender::default(),
             volatile: Mutex::default(),
             leadership_count: AtomicU64::new(0),
-            closed_connections: Notify::new(),
             durable: Mutex::new(durable),
             state_file: tokio::sync::Mutex::new(environment.state_file),
         }
@@ -111,13 +106,11 @@ impl Context {
     pub fn get_fitness(&self, session: &Session) -> Fitness {
         let (host, bounds) = (self.host.get_state(), self.log.get_bounds());
         let volatile = self.volatile.lock();
-        let is_leaving = volatile.needs_following || volatile.is_stopping;
-        Fitness {
-            readiness: session.get_readiness(host, bounds, is_leaving),
-            holds_shared_graph: host.holds_shared_graph,
-            is_space_low: volatile.disk.is_space_low,
-            is_disk_suspect: volatile.disk.is_suspect(),
-        }
+        session.get_fitness(
+            host,
+            bounds,
+            volatile.needs_following || volatile.is_stopping,
+        )
     }
 
     pub fn end_leadership(&self, session: &Session, id: u64) {
@@ -164,9 +157,6 @@ impl Context {
             is_voter: durable.is_voter,
             has_directory: self.config.directory.is_some(),
             session: session.map(Session::get_state),
-            depositors: session.map_or_else(Addresses::new, |session| {
-                session.deposits.lock().keys().cloned().collect()
-            }),
             is_following: volatile.is_following,
             needs_following: volatile.needs_following,
             max_term: (durable.promised_term)

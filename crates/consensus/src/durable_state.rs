@@ -68,7 +68,7 @@ impl DurableState {
         config: &ConsensusConfig,
         last_header: Option<&Header>,
     ) -> Result<Self, StartError> {
-        let mut state = Self::resolve_start(None, config, None)?;
+        let state = Self::resolve_start(None, config, None)?;
         // Only the log can show that this is not a read replica whose flags were dropped.
         let is_named =
             last_header.is_some() && state.list_voters(last_header).contains(&config.address);
@@ -78,8 +78,6 @@ impl DurableState {
                 path: directory.join(STATE_FILE_NAME),
             });
         }
-        // A node that `VOTER ADD` made a voter has the flags of a read replica.
-        state.is_voter |= is_named && state.list_voters(last_header).len() > 1;
         Ok(state)
     }
 

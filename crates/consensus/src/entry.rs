@@ -50,14 +50,6 @@ pub fn get_generation(term: u64) -> u32 {
     (term >> 32) as u32
 }
 
-/// Returns the vote with which a new session of `generation` starts.
-pub fn get_initial_vote(generation: u32) -> LeaderId {
-    LeaderId {
-        term: u64::from(generation) << 32,
-        node_id: 0,
-    }
-}
-
 /// Returns a term above every term that elections in the generation of `term` can reach.
 pub fn get_next_generation_term(term: u64) -> u64 {
     (u64::from(get_generation(term)) + 1) << 32

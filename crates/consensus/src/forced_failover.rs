@@ -11,32 +11,10 @@ use crate::membership::create_membership;
 use crate::peer_state::PeerState;
 use crate::runtime::{generate_id, get_unix_ms};
 use crate::status::ForcedHistory;
-use crate::storage::EntryLog;
 use crate::supervisor::Supervisor;
 use futures_util::future::join_all;
 use std::collections::BTreeSet;
 use std::io;
-
-/// The first record identifies a cluster's data. A history without it would be another cluster to
-/// the old nodes, which would never follow it.
-async fn has_committed_record(log: &dyn EntryLog) -> io::Result<bool> {
-    let bounds = log.get_bounds();
-    let mut has_earlier_record = false;
-    for index in 1..=bounds.last_index {
-        let entries = match log.read_entries(index, index, 0).await {
-            Err(_) if log.get_bounds().first_index > 1 => return Ok(true),
-            result => result?,
-        };
-        if !entries[0].record.is_empty() {
-            // A second record is proposed only after the first one is committed.
-            if index <= bounds.commit_index || has_earlier_record {
-                return Ok(true);
-            }
-            has_earlier_record = true;
-        }
-    }
-    Ok(false)
-}
 
 impl Supervisor {
     /// Forms a group of this node alone, in a history that supersedes the current one.
@@ -76,19 +54,12 @@ impl Supervisor {
             );
             let is_complete =
                 host.has_store && host.redo_until <= last_index && own.commit_log_id.is_some();
-            let reason = match (is_complete, host.lacks_checkpoint) {
-                (true, false) => return Ok(()),
-                // After a crash, nothing would rebuild the store that acknowledged writes rest on.
-                (true, true) => "this node has not finished its first checkpoint",
-                (false, _) => "this node has not loaded a complete copy of the data",
-            };
-            Err(OperatorError::Refused(reason.to_owned()))
+            let reason = "this node has not loaded a complete copy of the data";
+            is_complete
+                .then_some(())
+                .ok_or_else(|| OperatorError::Refused(reason.to_owned()))
         };
         check_state()?;
-        if !has_committed_record(&*context.log).await? {
-            let reason = "this node has received no write of the cluster";
-            return Err(OperatorError::Refused(reason.to_owned()));
-        }
         self.release_log().await;
         check_state()?;
         let session_id = own.session.map(|session| session.id);

@@ -223,6 +223,10 @@ impl Supervisor {
         let addresses = last_header.map_or(own.voters.clone(), |header| {
             list_addresses(&finish_change(header.membership.membership()))
         });
+        // An interrupted first formation leaves entries on this node alone. Without the empty
+        // peers, it would be the only Raft voter, and commit entries that one disk holds.
+        let is_first_formation =
+            own.commit_log_id.is_none() && context.log.get_bounds().first_index == 1;
         let own_id = generate_id();
         let mut nodes = BTreeMap::from([(own_id, own.address.clone())]);
         let mut voter_ids = BTreeSet::from([own_id]);
@@ -230,8 +234,8 @@ impl Supervisor {
             .iter()
             .filter(|peer| addresses.contains(&peer.address))
         {
-            let is_continuable =
-                compare_log(&context, &own, peer).await? == LogRelation::Continuable;
+            let is_continuable = (is_first_formation && peer.last_index == 0)
+                || compare_log(&context, &own, peer).await? == LogRelation::Continuable;
             let session_id = peer
                 .session
                 .filter(|_| is_continuable)

@@ -8,7 +8,6 @@ use crate::context::{Command, Context};
 use crate::entry::{Entry, SessionId};
 use crate::leadership::confirm_commit_index;
 use crate::message::{AppendOutcome, RaftRequest, Request, Response};
-use crate::resumption::{accept_deposit, release_deposit};
 use crate::voter_commands::remove_voter;
 use openraft::raft::{AppendEntriesRequest, AppendError};
 use std::error::Error;
@@ -31,11 +30,6 @@ async fn dispatch_request(context: &Context, request: Request) -> HandlerResult 
             request,
         } => handle_raft_request(context, session_id, request).await?,
         Request::Ping => Response::Pong,
-        Request::Deposit(address, stopped) => match accept_deposit(context, address, stopped) {
-            true => Response::Pong,
-            false => Response::Refused("the session is not a voter here".to_owned()),
-        },
-        Request::Resume(peer) => Response::Resumed(release_deposit(context, &peer)),
         Request::Probe => Response::State(context.read_peer_state().await?.into()),
         Request::Announce(leader) => {
             // The leader repeats it, so it must not take the capacity of other commands.

@@ -1,10 +1,9 @@
 //! Decides the role of a node and commits log entries among the voters.
 //!
 //! Raft (the openraft crate) assumes that a voter never forgets what it wrote, but a disk can be
-//! old without looking so. Therefore **no disk ever restores a Raft id**, and Raft sees only
-//! voters that stop for good or forget nothing. A restarted voter returns in one of three ways:
+//! old without looking so. Therefore **a Raft id never outlives one [`session`]**, and Raft sees
+//! only voters that stop for good. A restarted voter returns in one of two ways:
 //!
-//! - [`resumption`]: after a clean stop, the leader hands the voter's [`session`] back.
 //! - [`admission`]: a leader with a quorum replaces the voter's old id by a membership change.
 //! - [`formation`]: without such a leader, all voters end their sessions, and the one with the
 //!   latest log starts a new group. The first start of a cluster, each start of a lone primary
@@ -22,9 +21,7 @@ mod announcement;
 mod consensus;
 mod context;
 mod control_channels;
-mod disk_health;
 mod durable_state;
-mod early_election;
 mod entry;
 mod error;
 mod forced_failover;
@@ -44,7 +41,6 @@ mod proposal;
 mod raft_network;
 mod raft_storage;
 mod rejoin;
-mod resumption;
 mod runtime;
 mod session;
 #[cfg(test)]

@@ -19,10 +19,7 @@ pub async fn compare_log(
     own: &PeerState,
     peer: &PeerState,
 ) -> io::Result<LogRelation> {
-    // An interrupted first formation leaves entries on one node alone. Without the empty peers, it
-    // would be the only Raft voter, and commit entries that one disk holds.
-    let is_new_cluster = own.commit_log_id.is_none() && context.log.get_bounds().first_index == 1;
-    if is_new_cluster && peer.last_index == 0 {
+    if own.last_index == 0 && peer.last_index == 0 {
         return Ok(LogRelation::Continuable);
     }
     let (Some(last_log_id), true) = (peer.last_log_id, peer.history == own.history) else {

@@ -38,7 +38,7 @@ pub async fn run_supervisor(context: Arc<Context>, mut commands: mpsc::Receiver<
                 Command::ForceNewHistory(reply) => {
                     drop(reply.send(supervisor.force_new_history().await))
                 }
-                Command::Stop(_reply) => return supervisor.deposit_session().await,
+                Command::Stop(_reply) => return supervisor.release_log().await,
             }
             context.publish_status();
             if Instant::now() >= deadline {

@@ -3,7 +3,6 @@
 use crate::entry::{History, LogId, RaftTypes, SessionId, Vote};
 use crate::error::OperatorError;
 use crate::peer_state::PeerState;
-use crate::resumption::StoppedSession;
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 use vecgraft_log::LogEntry;
@@ -29,10 +28,6 @@ pub enum Request {
     RemoveVoter(NodeAddress),
     /// Answered with `Response::Pong`.
     Ping,
-    /// The voter at this address has stopped. Answered with `Response::Pong`, and never repeated.
-    Deposit(NodeAddress, StoppedSession),
-    /// Asks for the sender's deposit. Answered with `Response::Resumed`.
-    Resume(Box<PeerState>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,7 +58,6 @@ pub enum Response {
     Outcome(Result<(), OperatorError>),
     Refused(String),
     Pong,
-    Resumed(Option<StoppedSession>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,20 +72,15 @@ pub enum AppendOutcome {
 }
 
 /// Whether a voter may count toward an acknowledgement, and whether it should lead.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub struct Fitness {
     pub readiness: Readiness,
     pub holds_shared_graph: bool,
-    /// As the leader it would soon refuse writes.
-    pub is_space_low: bool,
-    /// It has recently handed leadership over because its disk was slow.
-    pub is_disk_suspect: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub enum Readiness {
     /// Writes are refused if they would need this voter.
-    #[default]
     Unavailable,
     /// Acknowledgements wait if they need this voter.
     Lagging,

@@ -12,8 +12,6 @@ pub struct PeerState {
     pub is_voter: bool,
     pub has_directory: bool,
     pub session: Option<SessionState>,
-    /// The voters whose stopped sessions this node holds.
-    pub depositors: Addresses,
     /// The host owns the log.
     pub is_following: bool,
     /// The host has no usable state, so the node must follow before it joins.

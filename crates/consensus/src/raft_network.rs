@@ -277,7 +277,7 @@ mod tests {
     fn create_report(term: u64, synced_index: LogIndex, readiness: Readiness) -> Report {
         let fitness = Fitness {
             readiness,
-            ..Fitness::default()
+            holds_shared_graph: true,
         };
         Report::new(term, synced_index, fitness)
     }

@@ -1,11 +1,10 @@
 //! Presents the log to openraft. "Applying" an entry only advances the log's commit index.
 //!
-//! Invariants: the vote is kept in memory only, because no disk restores a Raft id. Raft
+//! Invariants: the vote is kept in memory only, because its Raft id ends with the session. Raft
 //! sees the entry before its first one as purged: the log's first entry, or a virtual entry 0.
 
 use crate::entry::{
-    Entry, Header, LeaderId, LogId, Membership, Payload, RaftTypes, StoredMembership, Vote,
-    create_log_id,
+    Entry, Header, LogId, Membership, Payload, RaftTypes, StoredMembership, Vote, create_log_id,
 };
 use crate::runtime::Task;
 use crate::storage::EntryLog;
@@ -53,10 +52,10 @@ pub struct StateMachine {
     applied: SnapshotMetaOf<RaftTypes>,
 }
 
-/// Opens `log`, which must start at index 1 or hold an entry. The vote is at least `min_vote`.
+/// Opens `log`, which must start at index 1 or hold an entry. The vote is at least `min_term`.
 pub async fn open_storage(
     log: Arc<dyn EntryLog>,
-    min_vote: LeaderId,
+    min_term: u64,
 ) -> io::Result<(LogStorage, StateMachine)> {
     let bounds = log.get_bounds();
     // openraft takes the entries that it finds at startup to be durable.
@@ -73,7 +72,9 @@ pub async fn open_storage(
         .read_last_header()
         .await?
         .map_or(purged_log_id, |header| header.log_id);
-    let leader_id = last_log_id.leader_id.max(min_vote);
+    let leader_id = last_log_id
+        .leader_id
+        .max(create_log_id(min_term, 0, 0).leader_id);
     let (pending_syncs, receiver) = mpsc::channel(MAX_PENDING_SYNC_COUNT);
     let storage = LogStorage {
         reader: LogReader {
@@ -171,10 +172,6 @@ impl RaftLogReader<RaftTypes> for LogReader {
 }
 
 impl LogStorage {
-    pub fn share_vote(&self) -> Arc<Mutex<Vote>> {
-        self.reader.vote.clone()
-    }
-
     async fn create_header(&mut self, entry: &Entry) -> io::Result<Bytes> {
         let mut header = match &self.last_header {
             Some((index, bytes)) => Header::decode(*index, bytes)?,

@@ -45,7 +45,6 @@ impl Supervisor {
         while let Some((address, result)) = probes.next().await {
             let is_required = own.voters.contains(&address);
             match result {
-                Ok(peer) if self.resume_session(&peer).await? => return Ok(String::new()),
                 Ok(peer) if peer.is_leading() => match self.contact_leader(&peer).await {
                     Ok(detail) => return Ok(detail),
                     Err(error) => refusal = Some(error),
@@ -120,9 +119,6 @@ impl Supervisor {
             return Err(io::Error::other(format!(
                 "FAILOVER FORCE abandoned the history of the primary {address}"
             )));
-        }
-        if self.resume_session(leader).await? {
-            return Ok(String::new());
         }
         if own.is_voter && own.is_following && context.host.get_state().may_stop_following {
             self.release_log().await;

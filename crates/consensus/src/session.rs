@@ -1,24 +1,23 @@
 //! One run of Raft under one random id.
 //!
 //! Invariant: once `stop` has returned, the id never votes, acknowledges or writes to the log
-//! again, unless `resumption` gives it to a later session together with its vote and its log.
+//! again, and no later session takes it.
 
 use crate::control_channels::ControlChannels;
-use crate::entry::{LeaderId, SessionId, StoredMembership, Vote};
+use crate::entry::{LeaderId, SessionId, StoredMembership};
 use crate::error::ProposeError;
 use crate::membership::{Addresses, is_joint, is_raft_quorum, list_addresses};
-use crate::message::Readiness;
+use crate::message::{Fitness, Readiness};
 use crate::network::Network;
 use crate::peer_state::SessionState;
 use crate::raft_network::{RaftNetwork, Report, Reports};
 use crate::raft_storage::{Raft, StateMachine, open_storage};
-use crate::resumption::StoppedSession;
 use crate::status::Role;
 use crate::storage::EntryLog;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Config, Instant as _, ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,9 +62,6 @@ pub struct Session {
     /// When this node last began to change the voters.
     pub membership_changed_at: Mutex<Option<Instant>>,
     pub control_channels: Arc<ControlChannels>,
-    /// The sessions of other voters that have stopped cleanly.
-    pub deposits: Mutex<BTreeMap<NodeAddress, StoppedSession>>,
-    saved_vote: Arc<Mutex<Vote>>,
     state_machine: StateMachine,
     /// Term and time of the latest answer from a quorum. Raft forgets it when a voter is added.
     quorum_contact: Mutex<Option<(u64, Instant)>>,
@@ -95,10 +91,9 @@ impl Session {
         network: &Arc<dyn Network>,
         id: SessionId,
         generation: u32,
-        min_vote: LeaderId,
     ) -> io::Result<Self> {
-        let (storage, state_machine) = open_storage(log.clone(), min_vote).await?;
-        let saved_vote = storage.share_vote();
+        let (storage, state_machine) =
+            open_storage(log.clone(), u64::from(generation) << 32).await?;
         let reports = Reports::default();
         let control_channels = Arc::new(ControlChannels::new(network.clone()));
         let network = RaftNetwork {
@@ -118,8 +113,6 @@ impl Session {
             membership_lock: tokio::sync::Mutex::default(),
             invited_addresses: Mutex::default(),
             control_channels,
-            deposits: Mutex::default(),
-            saved_vote,
             state_machine,
             membership_changed_at: Mutex::default(),
             quorum_contact: Mutex::default(),
@@ -150,18 +143,9 @@ impl Session {
         state.as_ref().err().map(ToString::to_string)
     }
 
-    pub fn get_vote(&self) -> Vote {
-        self.raft.metrics().borrow_watched().vote
-    }
-
-    /// Unlike `get_vote`, this is never behind a vote that another node has seen.
-    pub fn get_saved_vote(&self) -> Vote {
-        *self.saved_vote.lock()
-    }
-
     /// Returns the term and the node of this session's vote.
     pub fn get_leader_id(&self) -> LeaderId {
-        self.get_vote().leader_id
+        self.raft.metrics().borrow_watched().vote.leader_id
     }
 
     pub fn get_membership(&self) -> Arc<StoredMembership> {
@@ -238,7 +222,7 @@ impl Session {
         (is_recent && report.term == self.get_leader_id().term).then_some(report)
     }
 
-    pub fn get_readiness(&self, host: HostState, bounds: LogBounds, is_leaving: bool) -> Readiness {
+    pub fn get_fitness(&self, host: HostState, bounds: LogBounds, is_leaving: bool) -> Fitness {
         let samples = self.bounds_samples.lock();
         let (oldest_time, oldest_bounds) = samples[0];
         let is_stalled = oldest_time.elapsed() >= STALL_TIMEOUT
@@ -249,10 +233,14 @@ impl Session {
             confirmed_index: Some(oldest_bounds.commit_index),
             recent_index: Some(recent_sample.unwrap_or(&samples[0]).1.commit_index),
         };
-        match target.is_caught_up(host.applied_index) {
+        let readiness = match target.is_caught_up(host.applied_index) {
             _ if !host.may_vote || is_leaving || is_stalled => Readiness::Unavailable,
             true => Readiness::CaughtUp,
             false => Readiness::Lagging,
+        };
+        Fitness {
+            readiness,
+            holds_shared_graph: host.holds_shared_graph,
         }
     }
 

@@ -45,7 +45,7 @@ pub struct ConsensusStatus {
     pub leader_address: Option<NodeAddress>,
     /// The latest voters that this node knows of. An observer's list may be empty.
     pub voters: Vec<NodeAddress>,
-    /// A committed entry that names this voter's current session.
+    /// A committed entry that names this voter's current session, so it postdates the process.
     pub joined_index: Option<LogIndex>,
     /// What the node is waiting for, for operators. Empty in normal operation.
     pub detail: String,

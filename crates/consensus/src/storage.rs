@@ -1,7 +1,7 @@
 //! The seams between consensus and the disk, and their production implementations.
 //!
 //! Invariant: no method blocks the calling thread on the disk, unless the log's writer is more than
-//! `max_unsynced_bytes` behind. The free space comes from `statvfs`, which does no I/O on a local disk.
+//! `max_unsynced_bytes` behind.
 
 use crate::entry::Header;
 use futures_util::future::BoxFuture;
@@ -17,10 +17,6 @@ pub const STATE_FILE_NAME: &str = "consensus.state";
 pub trait EntryLog: Send + Sync + 'static {
     fn get_bounds(&self) -> LogBounds;
     fn get_failure(&self) -> Option<String>;
-    /// False if the primary would refuse writes that add data.
-    fn has_space(&self) -> bool;
-    /// Turns true shortly before `has_space` turns false.
-    fn is_space_low(&self) -> bool;
     fn set_commit_index(&self, index: LogIndex);
     /// The entries are readable, but not durable, when this resolves.
     fn append_entries(&self, entries: Vec<LogEntry>) -> BoxFuture<'_, io::Result<()>>;
@@ -83,14 +79,6 @@ impl EntryLog for DiskLog {
 
     fn get_failure(&self) -> Option<String> {
         self.0.get_failure().map(|failure| failure.to_string())
-    }
-
-    fn has_space(&self) -> bool {
-        self.0.has_space()
-    }
-
-    fn is_space_low(&self) -> bool {
-        self.0.is_space_low()
     }
 
     fn set_commit_index(&self, index: LogIndex) {

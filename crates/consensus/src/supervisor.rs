@@ -5,9 +5,7 @@
 
 use crate::announcement::run_announcements;
 use crate::context::Context;
-use crate::disk_health::watch_disk;
-use crate::early_election::run_early_elections;
-use crate::entry::{LeaderId, SessionId, get_initial_vote};
+use crate::entry::SessionId;
 use crate::leadership::run_leadership;
 use crate::membership::Addresses;
 use crate::monitor::{monitor_session, run_pings};
@@ -33,21 +31,11 @@ impl Supervisor {
         id: SessionId,
         generation: u32,
     ) -> io::Result<Arc<Session>> {
-        self.start_session_with_vote(id, generation, get_initial_vote(generation))
-            .await
-    }
-
-    pub async fn start_session_with_vote(
-        &mut self,
-        id: SessionId,
-        generation: u32,
-        vote: LeaderId,
-    ) -> io::Result<Arc<Session>> {
         self.release_log().await;
         let context = &self.context;
         let session = loop {
             let first_index = context.log.get_bounds().first_index;
-            match Session::start(&context.log, &context.network, id, generation, vote).await {
+            match Session::start(&context.log, &context.network, id, generation).await {
                 // The host purged an entry that Raft was about to read.
                 Err(_) if context.log.get_bounds().first_index > first_index => {}
                 result => break Arc::new(result?),
@@ -59,8 +47,6 @@ impl Supervisor {
             Task::spawn(run_pings(context.clone(), session.clone())),
             Task::spawn(run_leadership(context.clone(), session.clone())),
             Task::spawn(run_announcements(context.clone(), session.clone())),
-            Task::spawn(run_early_elections(context.clone(), session.clone())),
-            Task::spawn(watch_disk(context.clone(), session.clone())),
         ];
         Ok(session)
     }

@@ -29,7 +29,6 @@ impl Host for InstantHost {
             applied_index: self.0.get_bounds().commit_index,
             has_store: true,
             redo_until: 0,
-            lacks_checkpoint: false,
             may_vote: true,
             may_stop_following: false,
             holds_shared_graph: true,

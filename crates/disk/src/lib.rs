@@ -2,17 +2,12 @@
 
 mod aligned_buffer;
 mod block_file;
-mod device_queue;
-mod direct_reads;
 mod directory;
-mod kernel_queue;
 mod page_cache;
-mod scattered_reader;
 mod step_hook;
 
 pub use aligned_buffer::AlignedBuffer;
 pub use block_file::{BLOCK_BYTES, BlockFile};
 pub use directory::{remove_file_gradually, sync_directory};
 pub use page_cache::CachedPages;
-pub use scattered_reader::{MAX_RANGE_COUNT, ScatteredBytes, ScatteredReader};
 pub use step_hook::StepHook;

@@ -40,13 +40,6 @@ const MAX_NORM: f32 = 4e18;
 #[repr(C, align(64))]
 pub struct CodeLine([AtomicU64; 8]);
 
-impl Clone for CodeLine {
-    #[inline]
-    fn clone(&self) -> Self {
-        Self(self.0.each_ref().map(|word| word.load(Relaxed).into()))
-    }
-}
-
 // SAFETY: A line is an array of atomic integers.
 unsafe impl AtomicCell for CodeLine {}
 

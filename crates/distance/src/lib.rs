@@ -9,7 +9,6 @@
 mod code;
 mod element;
 mod exact;
-mod fine;
 mod kernels;
 mod lanes;
 mod linear_algebra;
@@ -18,16 +17,13 @@ mod quantizer;
 mod selection;
 mod sorted_keys;
 mod training;
-mod visited_cache;
 
 pub use code::{CodeBlocks, CodeLine, CodeQuery, DistancePredictions, is_outside_basis};
 pub use element::{decode_vector, is_finite_vector};
 pub use exact::ExactQuery;
-pub use fine::{FineQuantizer, FineQuery, FineScratch};
 pub use kernels::{BLOCK_CODE_COUNT, run_vectorized};
 pub use measure::Measure;
 pub use quantizer::{EncodeScratch, Quantizer};
 pub use selection::{MAX_SELECTION_LENGTH, find_values_below};
 pub use sorted_keys::SortedKeys;
 pub use training::TrainingSample;
-pub use visited_cache::VisitedCache;

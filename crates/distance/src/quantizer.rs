@@ -158,11 +158,6 @@ impl Quantizer {
         self.format
     }
 
-    /// Returns the metric, the center and the matrix, from which fine codes decode a code.
-    pub(crate) fn get_projection(&self) -> (Metric, &[f32], &[MatrixBlock]) {
-        (self.metric, &self.center, &self.blocks)
-    }
-
     /// Returns the length of a code.
     pub fn get_line_count(&self) -> usize {
         self.blocks.len() / self.center.len().div_ceil(4)

@@ -32,15 +32,9 @@ impl SortedKeys {
         self.key_count -= 1;
     }
 
-    /// Returns the index of the first key from `start` on whose lowest bit is 0.
+    /// Inserts `new_keys`.
     #[inline(always)]
-    pub fn find_even_key(&self, start: usize) -> Option<usize> {
-        run_task(EvenKeyTask { list: self, start })
-    }
-
-    /// Inserts `new_keys`, and may reorder them.
-    #[inline(always)]
-    pub fn insert_keys(&mut self, new_keys: &mut [u64]) {
+    pub fn insert_keys(&mut self, new_keys: &[u64]) {
         let block_count = (self.key_count + new_keys.len()).div_ceil(BLOCK_KEY_COUNT);
         if self.blocks.len() < block_count {
             self.blocks
@@ -55,7 +49,7 @@ impl SortedKeys {
 
 struct InsertTask<'a> {
     list: &'a mut SortedKeys,
-    new_keys: &'a mut [u64],
+    new_keys: &'a [u64],
 }
 
 impl KernelTask for InsertTask<'_> {
@@ -66,30 +60,5 @@ impl KernelTask for InsertTask<'_> {
         let SortedKeys { blocks, key_count } = self.list;
         kernels.insert_keys(blocks, *key_count, self.new_keys);
         *key_count += self.new_keys.len();
-    }
-}
-
-struct EvenKeyTask<'a> {
-    list: &'a SortedKeys,
-    start: usize,
-}
-
-impl KernelTask for EvenKeyTask<'_> {
-    type Output = Option<usize>;
-
-    #[inline(always)]
-    fn run(self, kernels: impl Kernels) -> Option<usize> {
-        let SortedKeys { blocks, key_count } = self.list;
-        let mut lane_mask = u8::MAX << (self.start % BLOCK_KEY_COUNT);
-        let block_indexes = self.start / BLOCK_KEY_COUNT..key_count.div_ceil(BLOCK_KEY_COUNT);
-        for (block_index, block) in block_indexes.clone().zip(blocks.get(block_indexes)?) {
-            let bits = kernels.find_even_keys(block) & lane_mask;
-            if bits != 0 {
-                let index = block_index * BLOCK_KEY_COUNT + bits.trailing_zeros() as usize;
-                return (index < *key_count).then_some(index);
-            }
-            lane_mask = u8::MAX;
-        }
-        None
     }
 }

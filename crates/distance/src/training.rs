@@ -12,12 +12,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use vecgraft_model::{Metric, VectorFormat};
 
-/// Iterations of the subspace with equal weights. The later ones weight each vector by its residual.
-const PLAIN_ITERATION_COUNT: usize = 2;
-const WEIGHTED_ITERATION_COUNT: usize = 4;
-/// Bounds on the residual's share of a squared norm, as a weight. Below the first it is too small to
-/// matter, and above the second the vector is outside the basis either way.
-const RESIDUAL_WEIGHT_RANGE: [f32; 2] = [0.02, 0.4];
+const SUBSPACE_ITERATION_COUNT: usize = 3;
 /// A vector whose squared norm exceeds this multiple of the 90th percentile is an outlier.
 const OUTLIER_RATIO: f64 = 16.0;
 
@@ -74,12 +69,10 @@ impl TrainingSample {
         let mut matrix = rotation.to_transposed();
         if rank < dimension {
             let mut basis = Matrix::generate_gaussian(rank, dimension, &mut rng);
-            for iteration in 0..PLAIN_ITERATION_COUNT + WEIGHTED_ITERATION_COUNT {
-                let mut projections = basis.multiply_by(&self.transposed_directions);
-                if iteration >= PLAIN_ITERATION_COUNT {
-                    weight_by_residuals(&mut projections);
-                }
-                basis = projections.multiply_by(&self.directions);
+            for _ in 0..SUBSPACE_ITERATION_COUNT {
+                basis = basis
+                    .multiply_by(&self.transposed_directions)
+                    .multiply_by(&self.directions);
                 basis.orthonormalize_rows(&mut rng);
             }
             matrix = matrix.multiply_by(&basis);
@@ -93,22 +86,6 @@ impl TrainingSample {
             row.copy_from_slice(source);
         }
         Quantizer::new(self.metric, self.format, self.center.clone(), &rows)
-    }
-}
-
-/// Scales each column, the projection of a unit vector, by the share of that vector that it misses.
-/// The few queries among vectors with large residuals cost up to 50 times as much as others, so a
-/// basis should trade a little of the mean residual for the largest ones.
-fn weight_by_residuals(projections: &mut Matrix) {
-    let mut shares = vec![1.0; projections.column_count];
-    for row in projections.values.chunks(shares.len()) {
-        (shares.iter_mut().zip(row)).for_each(|(share, value)| *share -= value * value);
-    }
-    let [min_weight, max_weight] = RESIDUAL_WEIGHT_RANGE;
-    for row in projections.values.chunks_mut(shares.len()) {
-        for (value, share) in row.iter_mut().zip(&shares) {
-            *value *= share.clamp(min_weight, max_weight);
-        }
     }
 }
 
@@ -134,41 +111,4 @@ fn compute_trimmed_mean(values: &[f32], dimension: usize) -> Vec<f32> {
     sums.iter()
         .map(|sum| (sum / row_count.max(1.0)) as f32)
         .collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{CodeLine, EncodeScratch, is_outside_basis};
-    use vecgraft_model::ElementType;
-
-    /// Each axis of the majority has more variance than those of the group, and they alone would fill
-    /// the basis.
-    #[test]
-    fn give_a_small_group_room_in_the_basis() {
-        const DIMENSION: usize = 160;
-        const MAJORITY_AXIS_COUNT: usize = 122;
-        const GROUP_AXIS_COUNT: usize = 4;
-        const ROWS_PER_GROUP_ROW: usize = 64;
-        let mut rows = Matrix::generate_gaussian(4096, DIMENSION, &mut SmallRng::seed_from_u64(1));
-        for (index, row) in rows.values.chunks_mut(DIMENSION).enumerate() {
-            match index % ROWS_PER_GROUP_ROW {
-                0 => row[..DIMENSION - GROUP_AXIS_COUNT].fill(0.0),
-                _ => row[MAJORITY_AXIS_COUNT..].fill(0.0),
-            }
-        }
-        let format = VectorFormat {
-            element_type: ElementType::Float32,
-            dimension: DIMENSION as u32,
-        };
-        let vectors: &[u8] = bytemuck::cast_slice(&rows.values);
-        let quantizer = TrainingSample::new(Metric::L2, format, vectors).train_quantizer(1);
-        let (code, scratch) = ([CodeLine::default()], &mut EncodeScratch::default());
-        let is_outside = |vector: &&[u8]| {
-            quantizer.encode_vector(vector, scratch, &code);
-            is_outside_basis(&code)
-        };
-        let outside_count = (vectors.chunks(format.get_byte_count()).filter(is_outside)).count();
-        assert!(outside_count < 8, "outside_count is {outside_count}");
-    }
 }

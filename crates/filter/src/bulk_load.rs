@@ -54,7 +54,6 @@ impl OffsetSet {
     }
 }
 
-#[expect(clippy::large_enum_variant, reason = "a build has one for each field")]
 enum FieldBuilder {
     Terms(TermIndex, TermBatch, OffsetSet),
     Numeric(NumericIndexBuilder),
@@ -95,7 +94,7 @@ impl FieldBuilder {
                 if let Some(value) = document.get_value(identifier) {
                     present.insert_offset(offset);
                     batch.begin_row(row);
-                    visit_terms(definition, value, |term| batch.push_term(term));
+                    visit_terms(&definition.kind, value, |term| batch.push_term(term));
                     if batch.is_full() {
                         terms.insert_batch(std::mem::take(batch));
                     }

@@ -40,7 +40,7 @@ impl<Value: Copy + Default + Eq> Column<Value> {
     pub fn set_value(&mut self, offset: u32, value: Value) {
         let is_present = |value: Value| value != Value::default();
         if is_present(value) && offset as usize >= self.dense.len() {
-            self.reserve_values(self.value_count + 1, offset as usize + 1);
+            self.grow_if_dense(offset);
         }
         let old_value = match self.dense.get_mut(offset as usize) {
             Some(element) => std::mem::replace(element, value),
@@ -51,10 +51,9 @@ impl<Value: Copy + Default + Eq> Column<Value> {
             self.value_count + usize::from(is_present(value)) - usize::from(is_present(old_value));
     }
 
-    /// Extends the array to `end_offset`, if `value_count` values would be dense enough in it.
-    pub fn reserve_values(&mut self, value_count: usize, end_offset: usize) {
-        self.end_offset = self.end_offset.max(end_offset);
-        if self.end_offset <= MAX_ELEMENTS_PER_VALUE * value_count {
+    fn grow_if_dense(&mut self, new_offset: u32) {
+        self.end_offset = self.end_offset.max(new_offset as usize + 1);
+        if self.end_offset <= MAX_ELEMENTS_PER_VALUE * (self.value_count + 1) {
             self.dense.resize(self.end_offset, Value::default());
             if self.sparse.capacity() > 0 {
                 for (offset, value) in std::mem::take(&mut self.sparse) {

@@ -4,7 +4,7 @@
 
 use crate::numeric_index::{encode_key, parse_numeric_key};
 use crate::predicate::{CompiledFilter, Predicate};
-use crate::segment::{DocumentFields, EXPIRY_FIELD_INDEX, get_expiry, visit_terms};
+use crate::segment::{DocumentFields, get_expiry, visit_terms};
 use crate::term_index::Term;
 use crate::tokenizer::split_words;
 use smallvec::SmallVec;
@@ -38,7 +38,7 @@ fn matches_predicate(
         Predicate::Not(operand) => !matches(operand),
         Predicate::Term { field_index, term } => get_value(*field_index).is_some_and(|value| {
             let mut has_term = false;
-            visit_terms(&definition.fields[*field_index], value, |stored| {
+            visit_terms(&definition.fields[*field_index].kind, value, |stored| {
                 has_term |= *stored == *term.bytes;
             });
             has_term
@@ -46,7 +46,7 @@ fn matches_predicate(
         Predicate::Phrase { field_index, words } => {
             get_value(*field_index).is_some_and(|value| contains_phrase(value, words))
         }
-        Predicate::Numeric { field_index, keys } if *field_index == EXPIRY_FIELD_INDEX => {
+        Predicate::Numeric { field_index, keys } if *field_index == definition.fields.len() => {
             get_expiry(document).is_some_and(|time| keys.contains(&encode_key(time)))
         }
         Predicate::Numeric { field_index, keys } => (get_value(*field_index)
@@ -56,13 +56,9 @@ fn matches_predicate(
             FieldKind::Vector(_) => {
                 !document.has_vector(&definition.fields[*field_index].identifier)
             }
-            FieldKind::Numeric => get_value(*field_index)
-                .and_then(parse_numeric_key)
-                .is_none(),
             _ => get_value(*field_index).is_none(),
         },
         Predicate::VectorRange { range_index } => is_in_range(*range_index),
-        Predicate::RowSet { clause, .. } => clause.matches_document(definition, document),
     }
 }
 

@@ -2,14 +2,12 @@
 //!
 //! Invariant: they are exactly the members that `row_check` accepts.
 
-mod listing;
-
 use crate::estimate::Estimator;
 use crate::numeric_index::ALL_KEYS;
 use crate::predicate::{CompiledFilter, Predicate};
 use crate::reader::{IndexReader, open_segment};
 use crate::row_check::{retain_phrases, retain_rows};
-use crate::segment::{FieldIndex, Segment};
+use crate::segment::{FieldIndex, SEGMENT_ROW_COUNT, Segment, get_segment_rows, sort_offsets};
 use crate::term_index::Term;
 use roaring::RoaringBitmap;
 use smallvec::SmallVec;
@@ -29,6 +27,27 @@ impl CompiledFilter {
             segment_index,
         }
         .select_matches(&self.root)
+    }
+
+    /// Appends `convert_row(row)` for each match in one segment, in ascending order of the rows.
+    pub fn append_matches<Output>(
+        &self,
+        reader: &mut impl IndexReader,
+        segment_index: usize,
+        convert_row: impl Fn(u32) -> Output,
+        outputs: &mut Vec<Output>,
+    ) {
+        let mut offsets = Vec::new();
+        Evaluator {
+            reader,
+            segment_index,
+        }
+        .append_offsets(&self.root, &mut offsets);
+        if matches!(self.root, Predicate::Numeric { .. } | Predicate::Or(_)) {
+            sort_offsets(&mut offsets);
+        }
+        let first_row = *get_segment_rows(segment_index).start();
+        outputs.extend(offsets.iter().map(|offset| convert_row(first_row + offset)));
     }
 }
 
@@ -77,19 +96,43 @@ impl<Reader: IndexReader> Evaluator<'_, Reader> {
                     FieldIndex::RequiredVector => RoaringBitmap::new(),
                 })
             }
-            Predicate::VectorRange { .. } | Predicate::RowSet { .. } => {
+            Predicate::VectorRange { range_index } => {
                 let members = self.select_conjunction(&[]);
-                (predicate.find_selected_rows(self.reader))
+                (self.reader.get_range_matches(*range_index))
                     .map_or_else(RoaringBitmap::new, |matches| members & matches)
             }
         }
     }
 
-    /// Returns `operands` with their estimated counts, the most selective first.
-    fn rank_operands<'p>(
-        &mut self,
-        operands: &'p [Predicate],
-    ) -> SmallVec<[(f64, &'p Predicate); 8]> {
+    /// Appends the offsets of the matches in the segment. Those of a range or a union come in no
+    /// particular order and may repeat, because their bitmap would cost more than the rest of a scan.
+    fn append_offsets(&mut self, predicate: &Predicate, offsets: &mut Vec<u32>) {
+        if offsets.len() > SEGMENT_ROW_COUNT as usize * 2 {
+            self.reader.run_unlocked(|| sort_offsets(offsets));
+        }
+        match predicate {
+            Predicate::Numeric { field_index, keys } => {
+                if let Some(segment) = open_segment(self.reader, self.segment_index) {
+                    segment
+                        .get_numbers(*field_index)
+                        .append_offsets(keys, offsets);
+                }
+            }
+            Predicate::Or(operands) => {
+                (operands.iter()).for_each(|operand| self.append_offsets(operand, offsets));
+            }
+            _ => {
+                let (matches, first_index) = (self.select_matches(predicate), offsets.len());
+                offsets.resize(first_index + matches.len() as usize, 0);
+                let new_offsets = matches.iter().next_many(&mut offsets[first_index..]);
+                (new_offsets.iter_mut()).for_each(|offset| *offset %= SEGMENT_ROW_COUNT);
+            }
+        }
+    }
+
+    /// Starts from the most selective operand. Each further one is intersected as a bitmap, or
+    /// checked per document if few documents are left.
+    fn select_conjunction(&mut self, operands: &[Predicate]) -> RoaringBitmap {
         let estimator = Estimator::new(self.reader, self.segment_index);
         let mut ranked: SmallVec<[_; 8]> = (operands.iter())
             .map(|operand| (estimator.estimate_count(self.reader, operand), operand))
@@ -101,13 +144,6 @@ impl<Reader: IndexReader> Evaluator<'_, Reader> {
             true => self.reader.run_unlocked(sort_operands),
             false => sort_operands(),
         }
-        ranked
-    }
-
-    /// Starts from the most selective operand. Each further one is intersected as a bitmap, or
-    /// checked per document if few documents are left.
-    fn select_conjunction(&mut self, operands: &[Predicate]) -> RoaringBitmap {
-        let ranked = self.rank_operands(operands);
         let Some(((_, first), rest)) = ranked.split_first() else {
             return self.read_rows(|segment| segment.members.clone());
         };

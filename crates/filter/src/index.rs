@@ -1,11 +1,9 @@
 //! The filter index of one set of rows: a list of segments.
 
-use crate::edits::{EditList, EditTarget};
 use crate::numeric_index::LEAST_KEY;
 use crate::predicate::encode_expired_keys;
 use crate::segment::{
-    DocumentFields, EXPIRY_FIELD_INDEX, RowUpdate, SEGMENT_ROW_COUNT, Segment, get_segment_index,
-    get_segment_rows,
+    DocumentFields, RowUpdate, SEGMENT_ROW_COUNT, Segment, get_segment_index, get_segment_rows,
 };
 use rayon::prelude::*;
 use roaring::RoaringBitmap;
@@ -32,16 +30,6 @@ impl FilterIndex {
         }
     }
 
-    /// Adopts the fields that `definition` has beyond the current ones. A row is indexed in them from
-    /// its next update on.
-    pub fn add_fields(&mut self, definition: &Arc<IndexDefinition>) {
-        let added_fields = &definition.fields[self.definition.fields.len()..];
-        if !added_fields.is_empty() {
-            (self.segments.iter_mut()).for_each(|segment| segment.add_fields(added_fields));
-            self.definition = definition.clone();
-        }
-    }
-
     /// Indexes `documents`, several times faster than one update at a time. Their rows lie in one
     /// segment, in any order. Pass the result to [`Self::insert_segment`].
     pub fn build_segment<Document: DocumentFields>(
@@ -62,49 +50,15 @@ impl FilterIndex {
         self.segments[segment_index] = segment;
     }
 
-    /// Returns the edits of `target` for `updates`, or `None` if there are none. The updates are not
-    /// empty and lie in one segment. They are sorted by row, and the removals from a row precede its
-    /// insertions. Each `old_document` must have been inserted at its row.
-    pub fn prepare_edits<Document: DocumentFields>(
-        &self,
-        target: EditTarget,
-        updates: &[RowUpdate<Document>],
-    ) -> Option<EditList> {
-        let segment = self.find_segment(updates[0].row);
-        EditList::prepare_edits(&self.definition.fields, segment, target, updates)
-    }
-
-    pub fn list_edit_targets(&self) -> impl Iterator<Item = EditTarget> + use<> {
-        EditTarget::list_targets(&self.definition.fields)
-    }
-
-    /// Loads what the next `row_count` rows of `list` will touch into the CPU cache. Call it for each
-    /// `depth` below `PREFETCH_DEPTH` in turn.
-    pub fn prefetch_edits(&self, list: &EditList, row_count: usize, depth: usize) {
-        if let (Some(segment), EditTarget::Field(field_index)) =
-            (self.segments.get(list.segment_index), list.target)
-        {
-            list.prefetch_edits(segment.get_field(field_index), row_count, depth);
-        }
-    }
-
-    /// Moves the target of `list` to it, so that lists can be applied on different threads. Do not
-    /// read this index before [`Self::restore_field`].
-    pub fn lend_field(&mut self, list: &mut EditList) {
-        self.reserve_segments(list.segment_index + 1);
-        self.restore_field(list);
-    }
-
-    pub fn restore_field(&mut self, list: &mut EditList) {
-        let segment = &mut self.segments[list.segment_index];
-        let target = list.target;
-        let count_members = |segment: &Segment| match target {
-            EditTarget::Members => segment.members.len(),
-            EditTarget::Field(_) => 0,
-        };
-        self.document_count -= count_members(segment);
-        segment.exchange_field(list);
-        self.document_count += count_members(segment);
+    /// `update.old_document` must have been inserted at that row.
+    #[inline]
+    pub fn update_row<Document: DocumentFields>(&mut self, update: RowUpdate<Document>) {
+        let segment_index = get_segment_index(update.row);
+        self.reserve_segments(segment_index + 1);
+        let segment = &mut self.segments[segment_index];
+        self.document_count -= segment.members.len();
+        segment.update_rows(&self.definition.fields, &[update]);
+        self.document_count += segment.members.len();
     }
 
     /// Applies `list_updates(segment_index)` to each of the first `segment_count` segments, on the
@@ -141,10 +95,6 @@ impl FilterIndex {
         Segment::new(segment_index, definitions, self.required_field_index)
     }
 
-    pub fn get_segment(&self, segment_index: usize) -> Option<&Segment> {
-        self.segments.get(segment_index)
-    }
-
     pub fn contains_row(&self, row: u32) -> bool {
         self.find_segment(row)
             .is_some_and(|segment| segment.members.contains(row))
@@ -156,7 +106,7 @@ impl FilterIndex {
 
     /// Returns the number of members that expire at or before `unix_ms`.
     pub fn count_expired_rows(&self, unix_ms: u64) -> u64 {
-        let (field_index, keys) = (EXPIRY_FIELD_INDEX, encode_expired_keys(unix_ms));
+        let (field_index, keys) = (self.definition.fields.len(), encode_expired_keys(unix_ms));
         let count_rows = |segment: &Segment| segment.get_numbers(field_index).count_range(&keys);
         self.segments.iter().map(count_rows).sum::<usize>() as u64
     }

@@ -8,7 +8,6 @@
 mod bulk_load;
 mod column;
 mod document_match;
-mod edits;
 mod estimate;
 mod evaluation;
 mod index;
@@ -17,23 +16,15 @@ mod postings;
 mod predicate;
 mod reader;
 mod row_check;
-mod row_set;
 mod segment;
-mod stemming;
 mod term_batch;
 mod term_index;
-mod text_predicate;
 mod tokenizer;
-mod value_cache;
 
-pub use edits::{EditList, EditTarget, PREFETCH_DEPTH};
 pub use index::FilterIndex;
 pub use numeric_index::{parse_numeric, parse_numeric_key};
 pub use predicate::{CompiledFilter, RangeClause, find_field_index};
 pub use reader::IndexReader;
-pub use row_set::RowSetClause;
 pub use segment::{
     DocumentFields, RowUpdate, SEGMENT_ROW_COUNT, Segment, VectorOnlyDocument, get_segment_index,
-    visit_terms,
 };
-pub use value_cache::{Dictionary, UNKNOWN_VALUE_ID, ValueCache, ValueId};

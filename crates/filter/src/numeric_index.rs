@@ -4,10 +4,9 @@
 //! Invariant: a document with a value is in exactly one bucket, the last whose lower bound is not
 //! above its (key, offset) pair. Including the offset lets buckets of equal values split.
 
-mod ranges;
-
 use crate::column::Column;
 use crate::segment::SEGMENT_ROW_COUNT;
+use roaring::RoaringBitmap;
 use std::ops::{Bound, Range, RangeInclusive};
 use vecgraft_memory::prefetch_bytes;
 
@@ -15,6 +14,10 @@ const MAX_BUCKET_LENGTH: usize = 256;
 /// Leaves room for inserts before the first split.
 const BUILT_BUCKET_LENGTH: usize = MAX_BUCKET_LENGTH / 4 * 3;
 const OFFSET_BITS: u32 = SEGMENT_ROW_COUNT.ilog2();
+/// Selections up to this size are sorted; larger ones go through a dense bit set.
+const MAX_SORTED_SELECTION_LENGTH: usize = 256;
+/// A range that covers more than this fraction of the buckets is read from the column.
+const COLUMN_SCAN_DIVISOR: usize = 5;
 /// A search for a rank gives up after this many buckets, which take about 0.3 ms.
 const MAX_RANKED_BUCKET_COUNT: usize = 128;
 /// The key of a NaN, which is never stored.
@@ -41,11 +44,6 @@ pub(crate) fn encode_key(number: f64) -> u64 {
     } else {
         !bits
     }
-}
-
-#[inline]
-pub(crate) fn decode_key(key: u64) -> f64 {
-    f64::from_bits(if key >> 63 == 0 { !key } else { key ^ 1 << 63 })
 }
 
 /// Returns the keys of the numbers between two bounds. The range never contains `ABSENT_KEY`.
@@ -136,7 +134,6 @@ impl NumericIndex {
     }
 
     /// Returns a key that is ordered like the document's value, or `None` if it has no value.
-    #[inline]
     pub fn get_key(&self, offset: u32) -> Option<u64> {
         Some(self.keys.get_value(offset)).filter(|&key| key != ABSENT_KEY)
     }
@@ -156,45 +153,6 @@ impl NumericIndex {
         if old_key != new_key {
             old_key.inspect(|&key| self.remove_key(offset, key));
             new_key.inspect(|&key| self.insert_key(offset, key));
-        }
-    }
-
-    /// Starts the cache miss of number `depth` on the way to the buckets that `set_value` changes.
-    pub fn prefetch_value(&self, offset: u32, number: Option<f64>, depth: usize) {
-        if depth == 0 {
-            return prefetch_bytes(self.get_key_address(offset), 1);
-        }
-        for key in self
-            .get_key(offset)
-            .into_iter()
-            .chain(number.map(encode_key))
-        {
-            let bucket = &self.buckets[self.find_bucket(key, offset)];
-            match depth {
-                1 => prefetch_bytes(std::ptr::from_ref(bucket).cast(), 1),
-                _ => prefetch_bytes(bucket.as_ptr().cast(), size_of_val(&bucket[..])),
-            }
-        }
-    }
-
-    /// Starts the cache miss of number `depth` on the way to the outer buckets of `range`.
-    #[inline]
-    pub fn prefetch_range(&self, range: &RangeInclusive<u64>, depth: usize) {
-        let outer_buckets = || {
-            let indexes = self.find_buckets(range);
-            indexes
-                .clone()
-                .next()
-                .into_iter()
-                .chain(indexes.skip(1).next_back())
-        };
-        match depth {
-            0 => {}
-            1 => outer_buckets().for_each(|index| {
-                prefetch_bytes(std::ptr::from_ref(&self.buckets[index]).cast(), 1)
-            }),
-            _ => (outer_buckets().map(|index| &self.buckets[index][..]))
-                .for_each(|bucket| prefetch_bytes(bucket.as_ptr().cast(), size_of_val(bucket))),
         }
     }
 
@@ -304,6 +262,94 @@ impl NumericIndex {
             let pairs = Vec::from_iter(entries.map(|&entry| self.read_entry(entry)));
             self.fill_bucket(bucket_index - 1, &pairs);
         }
+    }
+
+    /// Returns the exact number of documents in `range`. An estimate from the buckets would depend
+    /// on the order of the updates.
+    pub fn count_range(&self, range: &RangeInclusive<u64>) -> usize {
+        let mut bucket_indexes = self.find_buckets(range);
+        let mut count = 0;
+        for bucket_index in [bucket_indexes.next(), bucket_indexes.next_back()]
+            .into_iter()
+            .flatten()
+        {
+            self.visit_outer_bucket(bucket_index, range, |_| count += 1);
+        }
+        let inner_lengths = self.bucket_lengths[bucket_indexes].iter();
+        count + inner_lengths.map(|&length| u32::from(length)).sum::<u32>() as usize
+    }
+
+    /// Calls `visit` with the offset of each of a bucket's documents that is in `range`.
+    #[inline]
+    fn visit_outer_bucket(
+        &self,
+        bucket_index: usize,
+        range: &RangeInclusive<u64>,
+        mut visit: impl FnMut(u32),
+    ) {
+        let get_key = |bound: &u128| (bound >> 64) as u64;
+        let first_key = get_key(&self.lower_bounds[bucket_index]).max(LEAST_KEY);
+        let last_key = (self.lower_bounds.get(bucket_index + 1)).map_or(u64::MAX, get_key);
+        let [first, last] =
+            [range.start(), range.end()].map(|&key| self.compute_digit(bucket_index, key));
+        for &entry in &self.buckets[bucket_index] {
+            let (digit, offset) = (entry >> OFFSET_BITS, entry % SEGMENT_ROW_COUNT);
+            let is_inside = (first < digit || *range.start() <= first_key)
+                & (digit < last || last_key <= *range.end());
+            if is_inside || ((digit == first || digit == last) && self.is_in_range(offset, range)) {
+                visit(offset);
+            }
+        }
+    }
+
+    /// Appends the offsets of the documents in `range`, in no particular order.
+    pub fn append_offsets(&self, range: &RangeInclusive<u64>, offsets: &mut Vec<u32>) {
+        let bucket_indexes = self.find_buckets(range);
+        let mut later_buckets = self.buckets[bucket_indexes.clone()].iter();
+        offsets.reserve(later_buckets.len() * MAX_BUCKET_LENGTH);
+        let mut prefetch_next_bucket = || {
+            let bucket = later_buckets.next().map_or(&[][..], Vec::as_slice);
+            prefetch_bytes(bucket.as_ptr().cast(), size_of_val(bucket));
+        };
+        (0..3).for_each(|_| prefetch_next_bucket());
+        for bucket_index in bucket_indexes.clone() {
+            prefetch_next_bucket();
+            let entries = self.buckets[bucket_index].iter();
+            if bucket_index > bucket_indexes.start && bucket_index + 1 < bucket_indexes.end {
+                offsets.extend(entries.map(|entry| entry % SEGMENT_ROW_COUNT));
+            } else {
+                self.visit_outer_bucket(bucket_index, range, |offset| offsets.push(offset));
+            }
+        }
+    }
+
+    /// Returns `first_row + offset` for every document in `range`.
+    pub fn select_range(&self, range: &RangeInclusive<u64>, first_row: u32) -> RoaringBitmap {
+        if self.find_buckets(range).len() * COLUMN_SCAN_DIVISOR > self.buckets.len()
+            && let Some(keys) = self.keys.get_dense_values()
+        {
+            let (first_key, span) = (*range.start(), range.end() - range.start());
+            let create_byte = |keys: &[u64]| {
+                let is_inside = |key: &u64| u8::from(key.wrapping_sub(first_key) <= span);
+                keys.iter().rfold(0, |byte, key| byte << 1 | is_inside(key))
+            };
+            let (groups, last_keys) = keys.as_chunks::<8>();
+            let bytes = groups.iter().map(|keys| create_byte(keys));
+            let bytes = bytes.chain((!last_keys.is_empty()).then(|| create_byte(last_keys)));
+            return RoaringBitmap::from_lsb0_bytes(first_row, &Vec::from_iter(bytes));
+        }
+        let mut offsets = Vec::new();
+        self.append_offsets(range, &mut offsets);
+        if offsets.len() <= MAX_SORTED_SELECTION_LENGTH {
+            offsets.sort_unstable();
+            let rows = offsets.iter().map(|offset| first_row + offset);
+            return RoaringBitmap::from_sorted_iter(rows).expect("offsets must be distinct");
+        }
+        let mut bits = vec![0_u8; SEGMENT_ROW_COUNT as usize / 8];
+        for offset in offsets {
+            bits[offset as usize / 8] |= 1 << (offset % 8);
+        }
+        RoaringBitmap::from_lsb0_bytes(first_row, &bits)
     }
 
     /// Returns the key of the document at `rank`, counted from 1 at the least or the greatest key,

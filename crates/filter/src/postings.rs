@@ -1,17 +1,12 @@
 //! The rows of one segment that have one term.
 
-use crate::segment::SEGMENT_ROW_COUNT;
 use roaring::RoaringBitmap;
 use std::borrow::Cow;
-use std::hint::black_box;
-use vecgraft_memory::prefetch_bytes;
 
 /// A longer list becomes a bitmap, which needs five allocations but only 2 bytes for each row.
 const MAX_LIST_LENGTH: usize = 256;
 /// A shorter bitmap becomes a list. The gap keeps a term from changing its form with every write.
 const MIN_BITMAP_LENGTH: u64 = 64;
-/// A union with a shorter bitmap merges arrays, in time proportional to both.
-const MAX_LISTED_BITMAP_LENGTH: u64 = 4096;
 /// Approximate heap bytes of a bitmap with four containers, without its values.
 const BITMAP_OVERHEAD_BYTES: usize = 256;
 
@@ -39,18 +34,6 @@ impl Postings {
         }
     }
 
-    /// Starts the cache miss of number `depth` on the way to `row`. A bitmap hides its containers,
-    /// so it is read instead.
-    #[inline]
-    pub fn prefetch_row(&self, row: u32, depth: usize) {
-        match (self, depth) {
-            (Self::List(rows), 0) => prefetch_bytes(rows.as_ptr().cast(), size_of_val(&rows[..])),
-            (Self::Bitmap(rows), 0) => _ = black_box(rows.len()),
-            (Self::Bitmap(rows), _) => _ = black_box(rows.max() >= Some(row) && rows.contains(row)),
-            _ => {}
-        }
-    }
-
     pub fn get_document_count(&self) -> u64 {
         match self {
             Self::Single(_) => 1,
@@ -59,29 +42,11 @@ impl Postings {
         }
     }
 
-    pub fn append_offsets(&self, offsets: &mut Vec<u32>) {
-        match self {
-            Self::Single(only_row) => offsets.push(only_row % SEGMENT_ROW_COUNT),
-            Self::List(rows) => offsets.extend(rows.iter().map(|row| row % SEGMENT_ROW_COUNT)),
-            Self::Bitmap(rows) => append_bitmap_offsets(rows, offsets),
-        }
-    }
-
     pub fn to_bitmap(&self) -> Cow<'_, RoaringBitmap> {
         match self {
             Self::Single(only_row) => Cow::Owned(RoaringBitmap::from([*only_row])),
             Self::List(rows) => Cow::Owned(create_bitmap(rows)),
             Self::Bitmap(rows) => Cow::Borrowed(rows),
-        }
-    }
-
-    /// Adds the rows to `bitmap` or to `list`, whichever is cheaper.
-    pub fn add_rows_to(&self, bitmap: &mut RoaringBitmap, list: &mut Vec<u32>) {
-        match self {
-            Self::Single(only_row) => list.push(*only_row),
-            Self::List(rows) => list.extend(rows),
-            Self::Bitmap(rows) if rows.len() < MAX_LISTED_BITMAP_LENGTH => list.extend(&**rows),
-            Self::Bitmap(rows) => *bitmap |= &**rows,
         }
     }
 
@@ -146,14 +111,6 @@ impl Postings {
             Self::Bitmap(rows) => BITMAP_OVERHEAD_BYTES + rows.serialized_size(),
         }
     }
-}
-
-/// Appends the offset of each of `rows` in its segment.
-pub(crate) fn append_bitmap_offsets(rows: &RoaringBitmap, offsets: &mut Vec<u32>) {
-    let first_index = offsets.len();
-    offsets.resize(first_index + rows.len() as usize, 0);
-    let new_offsets = rows.iter().next_many(&mut offsets[first_index..]);
-    (new_offsets.iter_mut()).for_each(|offset| *offset %= SEGMENT_ROW_COUNT);
 }
 
 fn create_bitmap(rows: &[u32]) -> RoaringBitmap {

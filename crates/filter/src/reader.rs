@@ -19,10 +19,6 @@ pub trait IndexReader {
     /// Returns the rows that match a `VECTOR_RANGE` term, or `None` if there are none.
     fn get_range_matches(&self, range_index: usize) -> Option<&RoaringBitmap>;
 
-    /// Returns the rows of a [`crate::RowSetClause`], or `None` if there are none. They may include
-    /// rows that are not members.
-    fn get_row_set(&self, set_index: usize) -> Option<&RoaringBitmap>;
-
     /// Lets a waiting writer run.
     fn yield_lock(&mut self);
 

@@ -4,7 +4,7 @@ use crate::document_match::contains_phrase;
 use crate::predicate::{CompiledFilter, Predicate};
 use crate::reader::IndexReader;
 use crate::segment::{FieldIndex, SEGMENT_ROW_COUNT, Segment, get_segment_index};
-use crate::term_index::{SEVERAL_TERMS, Term};
+use crate::term_index::Term;
 use smallvec::SmallVec;
 use vecgraft_memory::prefetch_cache_line;
 
@@ -13,8 +13,6 @@ type RowMask = u64;
 const GROUP_ROW_COUNT: usize = RowMask::BITS as usize;
 /// The column entries of this many groups are prefetched together, so that their page walks overlap.
 const PREFETCH_GROUP_COUNT: usize = 2;
-/// From this many terms of one field on, a union first groups the rows by their fingerprints.
-const MIN_GROUPED_TERM_COUNT: usize = 4;
 /// A phrase check copies values until it has this many bytes, and splits them without the lock.
 const MAX_COPIED_BYTES: usize = 256 << 10;
 
@@ -52,7 +50,7 @@ impl CompiledFilter {
             };
             let find_address = |row| {
                 let offset = row % SEGMENT_ROW_COUNT;
-                match (index.segments.get(get_segment_index(row))?).get_field(field_index) {
+                match &index.segments.get(get_segment_index(row))?.fields[field_index] {
                     FieldIndex::Numeric(numbers) => Some(numbers.get_key_address(offset)),
                     FieldIndex::Terms(terms, _) => Some(terms.get_fingerprint_address(offset)),
                     FieldIndex::Vector(_) | FieldIndex::RequiredVector => None,
@@ -142,12 +140,6 @@ fn check_rows(
         Predicate::And(operands) => (operands.iter()).fold(candidates, |matches, operand| {
             check_rows(reader, operand, rows, matches)
         }),
-        Predicate::Or(operands)
-            if operands.len() >= MIN_GROUPED_TERM_COUNT
-                && let Predicate::Term { field_index, .. } = operands[0] =>
-        {
-            check_term_union(reader, field_index, operands, rows, candidates)
-        }
         Predicate::Or(operands) => (operands.iter()).fold(0, |matches, operand| {
             matches | check_rows(reader, operand, rows, candidates & !matches)
         }),
@@ -178,9 +170,9 @@ fn check_rows(
                 }
             })
         }
-        Predicate::VectorRange { .. } | Predicate::RowSet { .. } => {
+        Predicate::VectorRange { range_index } => {
             reader.yield_lock();
-            (predicate.find_selected_rows(reader)).map_or(0, |matches| {
+            (reader.get_range_matches(*range_index)).map_or(0, |matches| {
                 filter_mask(candidates, |index| matches.contains(rows[index]))
             })
         }
@@ -219,47 +211,6 @@ fn check_term(
     check_each(reader, rows, candidates, |segment, row| {
         segment.get_terms(field_index).has_term(term, row)
     })
-}
-
-/// Checks each term of the field `field_index` only on the rows that have its fingerprint.
-#[inline(never)]
-fn check_term_union(
-    reader: &mut impl IndexReader,
-    field_index: usize,
-    operands: &[Predicate],
-    rows: &[u32],
-    candidates: RowMask,
-) -> RowMask {
-    // On the heap, because unions nest.
-    let (mut masks, mut fingerprints) = (vec![0; 1 << u8::BITS], vec![0; rows.len()]);
-    let segments = reader.get_index().map_or(&[][..], |index| &index.segments);
-    for index in list_indexes(candidates) {
-        if let Some(segment) = segments.get(get_segment_index(rows[index])) {
-            fingerprints[index] = segment.get_terms(field_index).get_fingerprint(rows[index]);
-            masks[usize::from(fingerprints[index] as u8)] |= 1 << index;
-        }
-    }
-    let find_rows = |fingerprint: u16| {
-        filter_mask(masks[usize::from(fingerprint as u8)], |index| {
-            fingerprints[index] == fingerprint
-        })
-    };
-    let (multivalued_rows, mut matches) = (find_rows(SEVERAL_TERMS), 0);
-    for operand in operands {
-        let mask = match operand {
-            Predicate::Term {
-                field_index: other_index,
-                term,
-            } if *other_index == field_index => {
-                find_rows(term.get_fingerprint()) | multivalued_rows
-            }
-            _ => candidates,
-        };
-        if mask & !matches != 0 {
-            matches |= check_rows(reader, operand, rows, mask & !matches);
-        }
-    }
-    matches
 }
 
 /// Splitting a value into words takes about 50 times as long as copying it.

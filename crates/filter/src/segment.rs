@@ -7,22 +7,20 @@
 //! In a torn copy several documents can claim one row. Such a row is *contested*: it has only terms
 //! of its current claimants, but may lack some. Every other row is exact.
 
-use crate::edits::{EditList, EditTarget};
-use crate::numeric_index::{NumericIndex, decode_key};
+use crate::numeric_index::{NumericIndex, parse_numeric};
+use crate::term_batch::TermBatch;
 use crate::term_index::TermIndex;
 use crate::tokenizer::{split_tags, visit_words};
-use crate::value_cache::ValueCache;
-use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use roaring::RoaringBitmap;
-use std::collections::BTreeMap;
-use std::ops::{Deref, DerefMut, RangeInclusive};
+use std::ops::RangeInclusive;
 use vecgraft_model::{FieldDefinition, FieldKind};
 
 /// Rows that share `row / SEGMENT_ROW_COUNT` are in one segment.
 pub const SEGMENT_ROW_COUNT: u32 = 1 << 18;
-/// Stands for the expiry time, which is indexed like a NUMERIC field. It is no real index, because a
-/// filter can be evaluated on a segment that has gained fields since it was compiled.
-pub(crate) const EXPIRY_FIELD_INDEX: usize = usize::MAX;
+/// A loop over documents prefetches this many ahead, which covers the latency of memory.
+const PREFETCH_DISTANCE: usize = 8;
+/// Fewer updates share too few terms to repay grouping them by term.
+const MIN_BATCH_UPDATE_COUNT: usize = 1024;
 
 #[inline]
 pub fn get_segment_index(row: u32) -> usize {
@@ -41,11 +39,6 @@ pub trait DocumentFields {
 
     /// Returns whether the document has the hash field `identifier`, which has the type VECTOR.
     fn has_vector(&self, identifier: &[u8]) -> bool;
-
-    /// Only `INKEYS` reads it.
-    fn get_key(&self) -> &[u8] {
-        &[]
-    }
 
     fn get_expiry_unix_ms(&self) -> Option<u64> {
         None
@@ -87,13 +80,67 @@ pub(crate) enum FieldIndex {
 }
 
 impl FieldIndex {
-    fn new(definition: &FieldDefinition) -> Self {
-        match definition.kind {
-            FieldKind::Tag { .. } | FieldKind::Text => {
-                Self::Terms(TermIndex::default(), RoaringBitmap::new())
+    /// With `uses_batches`, the removals from a row must precede its insertions.
+    #[inline]
+    fn update_rows<'a, Document: DocumentFields + 'a>(
+        &mut self,
+        definition: &FieldDefinition,
+        updates: impl Iterator<Item = RowUpdate<&'a Document>>,
+        uses_batches: bool,
+    ) {
+        let identifier = &definition.identifier;
+        let get_value = |document: Option<&'a Document>| document?.get_value(identifier);
+        match self {
+            Self::Terms(terms, present) => {
+                let mut batch = uses_batches.then(TermBatch::default);
+                for RowUpdate {
+                    row,
+                    old_document,
+                    new_document,
+                } in updates
+                {
+                    let (old_value, new_value) = (get_value(old_document), get_value(new_document));
+                    if old_value == new_value {
+                        continue;
+                    }
+                    if let Some(value) = old_value {
+                        present.remove(row);
+                        visit_terms(&definition.kind, value, |term| {
+                            terms.remove_posting(term, row)
+                        });
+                    }
+                    if let Some(value) = new_value {
+                        present.insert(row);
+                        if let Some(batch) = &mut batch {
+                            batch.begin_row(row);
+                        }
+                        visit_terms(&definition.kind, value, |term| match &mut batch {
+                            Some(batch) => batch.push_term(term),
+                            None => terms.insert_postings(term, &[row]),
+                        });
+                    }
+                    if let Some(batch) = batch.as_mut().filter(|batch| batch.is_full()) {
+                        terms.insert_batch(std::mem::take(batch));
+                    }
+                }
+                if let Some(batch) = batch {
+                    terms.insert_batch(batch);
+                }
             }
-            FieldKind::Numeric => Self::Numeric(NumericIndex::new()),
-            FieldKind::Vector(_) => Self::Vector(RoaringBitmap::new()),
+            Self::Numeric(numbers) => updates.for_each(|update| {
+                let number = get_value(update.new_document).and_then(parse_numeric);
+                numbers.set_value(update.row % SEGMENT_ROW_COUNT, number);
+            }),
+            Self::Vector(present) => updates.for_each(|update| {
+                match update
+                    .new_document
+                    .is_some_and(|document| document.has_vector(identifier))
+                {
+                    true => present.insert(update.row),
+                    false => present.remove(update.row),
+                };
+            }),
+            Self::RequiredVector => {}
         }
     }
 }
@@ -104,8 +151,6 @@ pub struct Segment {
     pub(crate) contested_rows: RoaringBitmap,
     /// Parallel to the schema's fields, and then a NUMERIC index of the expiry times.
     pub(crate) fields: Vec<FieldIndex>,
-    /// By field index. Readers fill them while they hold the lock that excludes edits.
-    value_caches: RwLock<BTreeMap<usize, ValueCache>>,
 }
 
 impl Segment {
@@ -114,11 +159,17 @@ impl Segment {
         definitions: &[FieldDefinition],
         required_field_index: Option<usize>,
     ) -> Self {
-        let create_index =
-            |(field_index, definition)| match Some(field_index) == required_field_index {
-                true => FieldIndex::RequiredVector,
-                false => FieldIndex::new(definition),
-            };
+        let create_index = |(field_index, definition): (_, &FieldDefinition)| match definition.kind
+        {
+            FieldKind::Tag { .. } | FieldKind::Text => {
+                FieldIndex::Terms(TermIndex::default(), RoaringBitmap::new())
+            }
+            FieldKind::Numeric => FieldIndex::Numeric(NumericIndex::new()),
+            FieldKind::Vector(_) if Some(field_index) == required_field_index => {
+                FieldIndex::RequiredVector
+            }
+            FieldKind::Vector(_) => FieldIndex::Vector(RoaringBitmap::new()),
+        };
         Self {
             first_row: segment_index as u32 * SEGMENT_ROW_COUNT,
             members: RoaringBitmap::new(),
@@ -126,81 +177,54 @@ impl Segment {
             fields: (definitions.iter().enumerate().map(create_index))
                 .chain([FieldIndex::Numeric(NumericIndex::new())])
                 .collect(),
-            value_caches: RwLock::default(),
         }
     }
 
-    pub fn read_value_cache(&self, field_index: usize) -> impl Deref<Target = ValueCache> {
-        if !self.value_caches.read().contains_key(&field_index) {
-            self.write_value_cache(field_index);
-        }
-        RwLockReadGuard::map(self.value_caches.read(), |caches| &caches[&field_index])
-    }
-
-    pub fn write_value_cache(&self, field_index: usize) -> impl DerefMut<Target = ValueCache> {
-        RwLockWriteGuard::map(self.value_caches.write(), |caches| {
-            let cache = caches.entry(field_index).or_default();
-            cache.reserve_rows(&self.members);
-            cache
-        })
-    }
-
-    /// Appends the value of a NUMERIC field for each of `rows`, or NaN if it has none.
-    pub fn append_numbers(&self, field_index: usize, rows: &[u32], numbers: &mut Vec<f64>) {
-        let index = self.get_numbers(field_index);
-        let get_number = |row: &u32| {
-            index
-                .get_key(row % SEGMENT_ROW_COUNT)
-                .map_or(f64::NAN, decode_key)
-        };
-        numbers.extend(rows.iter().map(get_number));
-    }
-
-    pub(crate) fn add_fields(&mut self, definitions: &[FieldDefinition]) {
-        let end = self.fields.len() - 1;
-        (self.fields).splice(end..end, definitions.iter().map(FieldIndex::new));
-    }
-
-    /// Applies `updates`, which are sorted by row. The removals from a row must precede its insertions.
+    /// Applies `updates` one field at a time. The removals from a row must precede its insertions.
+    #[inline]
     pub(crate) fn update_rows<Document: DocumentFields>(
         &mut self,
         definitions: &[FieldDefinition],
         updates: &[RowUpdate<Document>],
     ) {
-        for target in EditTarget::list_targets(definitions).filter(|_| !updates.is_empty()) {
-            if let Some(mut list) =
-                EditList::prepare_edits(definitions, Some(self), target, updates)
-            {
-                self.exchange_field(&mut list);
-                list.apply_edits(usize::MAX, None, false);
-                self.exchange_field(&mut list);
+        for update in updates {
+            if update.new_document.is_none() {
+                self.members.remove(update.row);
+            } else if !self.members.insert(update.row) && update.old_document.is_none() {
+                self.contested_rows.insert(update.row);
             }
+        }
+        for (field, definition) in self.fields.iter_mut().zip(definitions) {
+            let prefetched_updates = updates.iter().enumerate().map(|(index, update)| {
+                if let Some(later) = updates.get(index + PREFETCH_DISTANCE) {
+                    (later.old_document.iter().chain(&later.new_document))
+                        .for_each(Document::prefetch_fields);
+                }
+                RowUpdate {
+                    row: update.row,
+                    old_document: update.old_document.as_ref(),
+                    new_document: update.new_document.as_ref(),
+                }
+            });
+            field.update_rows(
+                definition,
+                prefetched_updates,
+                updates.len() >= MIN_BATCH_UPDATE_COUNT,
+            );
+        }
+        let expiries = self.get_expiries_mut();
+        for update in updates {
+            let time = update.new_document.as_ref().and_then(get_expiry);
+            expiries.set_value(update.row % SEGMENT_ROW_COUNT, time);
         }
     }
 
-    /// Moves the target of `list` to it, or back.
-    pub(crate) fn exchange_field(&mut self, list: &mut EditList) {
-        let lent_field = &mut list.lent_field;
-        let EditTarget::Field(field_index) = list.target else {
-            match std::mem::replace(lent_field, FieldIndex::RequiredVector) {
-                FieldIndex::Vector(members) => self.members = members,
-                _ => *lent_field = FieldIndex::Vector(std::mem::take(&mut self.members)),
-            }
-            let changed_rows = list.take_changed_members();
-            for cache in self.value_caches.get_mut().values_mut() {
-                changed_rows.clone().for_each(|row| cache.clear_row(row));
-            }
-            drop(changed_rows);
-            return self.contested_rows |= std::mem::take(&mut list.contested_rows);
-        };
-        let field_index = field_index.min(self.fields.len() - 1);
-        std::mem::swap(&mut self.fields[field_index], lent_field);
-    }
-
-    /// `field_index` may be `EXPIRY_FIELD_INDEX`.
     #[inline]
-    pub(crate) fn get_field(&self, field_index: usize) -> &FieldIndex {
-        &self.fields[field_index.min(self.fields.len() - 1)]
+    fn get_expiries_mut(&mut self) -> &mut NumericIndex {
+        match self.fields.last_mut() {
+            Some(FieldIndex::Numeric(expiries)) => expiries,
+            _ => unreachable!("the last field index must hold the expiry times"),
+        }
     }
 
     #[inline]
@@ -213,7 +237,7 @@ impl Segment {
 
     #[inline]
     pub(crate) fn get_numbers(&self, field_index: usize) -> &NumericIndex {
-        match self.get_field(field_index) {
+        match &self.fields[field_index] {
             FieldIndex::Numeric(numbers) => numbers,
             _ => unreachable!("field_index {field_index} must name a NUMERIC field"),
         }
@@ -227,16 +251,7 @@ impl Segment {
             FieldIndex::Vector(present) => bitmap_bytes(present),
             FieldIndex::RequiredVector => 0,
         });
-        let cache_bytes: usize = (self
-            .value_caches
-            .read()
-            .values()
-            .map(ValueCache::get_memory_bytes))
-        .sum();
-        size_of_val(&self.fields[..])
-            + bitmap_bytes(&self.members)
-            + cache_bytes
-            + field_bytes.sum::<usize>()
+        size_of_val(&self.fields[..]) + bitmap_bytes(&self.members) + field_bytes.sum::<usize>()
     }
 }
 
@@ -266,19 +281,15 @@ pub(crate) fn sort_offsets(offsets: &mut Vec<u32>) {
     }
 }
 
-/// Calls `visit` with each tag or word that `field` indexes for `value`.
 #[inline]
-pub fn visit_terms(field: &FieldDefinition, value: &[u8], mut visit: impl FnMut(&[u8])) {
-    let indexes_empty = field.options.indexes_empty;
-    match field.kind {
-        _ if field.options.is_unindexed => {}
+pub(crate) fn visit_terms(kind: &FieldKind, value: &[u8], mut visit: impl FnMut(&[u8])) {
+    match *kind {
         FieldKind::Tag {
             separator,
             is_case_sensitive,
-        } => (split_tags(value, separator, is_case_sensitive))
-            .filter(|tag| indexes_empty || !tag.is_empty())
-            .for_each(|tag| visit(&tag)),
-        _ if indexes_empty && value.is_empty() => visit(value),
+        } => {
+            split_tags(value, separator, is_case_sensitive).for_each(|tag| visit(&tag));
+        }
         _ => visit_words(value, visit),
     }
 }

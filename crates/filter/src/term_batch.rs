@@ -15,9 +15,7 @@ const MAX_SHORT_TERM_BYTES: usize = 12;
 /// A short term's key has its bytes and length in the bits above these, which hold its number.
 const NUMBER_BITS: u32 = 28;
 const NUMBER_MASK: u128 = (1 << NUMBER_BITS) - 1;
-/// Not zero: a zeroed table is read before it is written, and each page then costs a copy on write
-/// that interrupts every core.
-const NO_KEY: u128 = u128::MAX;
+const NO_KEY: u128 = 0;
 /// Short terms are prefetched one at a time, and looked up in groups of this many.
 const LOOKUP_GROUP_SIZE: usize = 128;
 
@@ -165,14 +163,6 @@ impl TermBatch {
 
     pub fn is_full(&self) -> bool {
         self.postings.len() >= MAX_POSTING_COUNT
-    }
-
-    /// Lists the rows that have more than one posting, even of one term.
-    pub fn list_rows_with_several_postings(&self) -> impl Iterator<Item = u32> {
-        let starts = self.rows.iter().map(|&(_, start)| start);
-        let ends = starts.skip(1).chain([self.postings.len() as u32]);
-        (self.rows.iter().zip(ends))
-            .filter_map(|(&(row, start), end)| (end - start > 1).then_some(row))
     }
 
     pub fn count_terms(&mut self) -> usize {

@@ -34,7 +34,7 @@ const BYTE_CLASSES: [u8; 256] = {
     classes
 };
 
-/// Splits a TAG value at `separator`. A blank tag becomes an empty one.
+/// Splits a TAG value at `separator` and drops the tags that are blank.
 pub(crate) fn split_tags(
     value: &[u8],
     separator: u8,
@@ -43,14 +43,11 @@ pub(crate) fn split_tags(
     value
         .split(move |&byte| byte == separator)
         .map(move |tag| normalize_tag(tag, is_case_sensitive))
+        .filter(|tag| !tag.is_empty())
 }
 
 pub(crate) fn normalize_tag(tag: &[u8], is_case_sensitive: bool) -> Cow<'_, [u8]> {
-    normalize_tag_prefix(tag.trim_ascii_end(), is_case_sensitive)
-}
-
-pub(crate) fn normalize_tag_prefix(tag: &[u8], is_case_sensitive: bool) -> Cow<'_, [u8]> {
-    let tag = tag.trim_ascii_start();
+    let tag = tag.trim_ascii();
     if is_case_sensitive {
         Cow::Borrowed(tag)
     } else {
@@ -58,7 +55,7 @@ pub(crate) fn normalize_tag_prefix(tag: &[u8], is_case_sensitive: bool) -> Cow<'
     }
 }
 
-/// Splits a TEXT value into case-folded words. Stems and stop words concern only queries.
+/// Splits a TEXT value into case-folded words. There is no stemming and there are no stop words.
 ///
 /// Space and punctuation other than `_` separate words, unless they are ASCII and follow a
 /// backslash. Between them, non-ASCII text is split at Unicode's word boundaries (UAX 29).
@@ -246,7 +243,7 @@ mod tests {
         let value = " Red Shoes ,, ÉTÉ,ΟΔΟΣ,οδος".as_bytes();
         assert_eq!(
             join_terms(split_tags(value, b',', false)),
-            "red shoes//été/οδοσ/οδοσ"
+            "red shoes/été/οδοσ/οδοσ"
         );
         assert_eq!(join_terms(split_tags(b"A,b| C", b'|', true)), "A,b/C");
     }

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 use vecgraft_filter::{
-    CompiledFilter, DocumentFields, FilterIndex, IndexReader, PREFETCH_DEPTH, RowUpdate,
-    SEGMENT_ROW_COUNT, get_segment_index,
+    CompiledFilter, DocumentFields, FilterIndex, IndexReader, RowUpdate, SEGMENT_ROW_COUNT,
+    get_segment_index,
 };
 use vecgraft_model::{
     ElementType, FieldDefinition, FieldKind, Filter, IndexDefinition, Metric, VectorAlgorithm,
@@ -57,10 +57,6 @@ impl IndexReader for Reader<'_> {
         Some(&self.1.range_matches)
     }
 
-    fn get_row_set(&self, _: usize) -> Option<&RoaringBitmap> {
-        None
-    }
-
     fn yield_lock(&mut self) {}
 
     fn run_unlocked(&mut self, task: impl FnOnce()) {
@@ -86,7 +82,6 @@ fn create_definition() -> IndexDefinition {
             target_recall: 1.0,
             m: None,
             ef_construction: None,
-            compression: None,
             ef_runtime: None,
         }),
     ];
@@ -154,7 +149,7 @@ fn generate_filter(random: &mut StdRng, depth: u32) -> Filter {
     match random.random_range(0..if depth == 0 { 6 } else { 12 }) {
         0 => Filter::Tag {
             attribute: "tag".into(),
-            tags: generate_terms(random, 6)
+            tags: generate_terms(random, 3)
                 .into_iter()
                 .map(Bytes::from)
                 .collect(),
@@ -167,7 +162,6 @@ fn generate_filter(random: &mut StdRng, depth: u32) -> Filter {
         3 => Filter::Text {
             attribute: random.random_bool(0.5).then(|| "text".into()),
             phrase: generate_terms(random, 2).join("-").into(),
-            matching: Default::default(),
         },
         4 => Filter::Missing {
             attribute: ATTRIBUTES[random.random_range(0..4)].into(),
@@ -201,9 +195,6 @@ fn evaluate_directly(filter: &Filter, source: &Source, row: u32, document: &Docu
         Filter::Numeric { lower, upper, .. } => number_value
             .as_ref()
             .is_some_and(|value| (*lower, *upper).contains(&value.parse::<f64>().unwrap())),
-        Filter::TextPrefix { .. } | Filter::TagPrefix { .. } | Filter::Keys(_) => {
-            unreachable!("the search crate selects row sets, and the store's tests cover them")
-        }
         Filter::Text { phrase, .. } => text_value.as_ref().is_some_and(|value| {
             let phrase = str::from_utf8(phrase)
                 .unwrap()
@@ -256,7 +247,6 @@ fn check_filter(
     for segment_index in 0..index.get_segment_count() {
         compiled.append_matches(reader, segment_index, |row| row, &mut listed_rows);
     }
-    listed_rows.sort_unstable();
     assert!(expected_matches.iter().eq(listed_rows), "{filter:?}");
     let mut checked_rows = Vec::from_iter(ROWS.rev());
     compiled.retain_matches(reader, &mut checked_rows, |row| row);
@@ -292,22 +282,11 @@ fn build_index<'a>(documents: impl Iterator<Item = (&'a u32, &'a Document)>) -> 
 }
 
 fn update_row(index: &mut FilterIndex, row: u32, old: Option<&Document>, new: Option<&Document>) {
-    let updates = [RowUpdate {
+    index.update_row(RowUpdate {
         row,
         old_document: old.cloned(),
         new_document: new.cloned(),
-    }];
-    for target in index.list_edit_targets() {
-        let Some(mut list) = index.prepare_edits(target, &updates) else {
-            continue;
-        };
-        while list.get_pending_row_count() > 0 {
-            (0..PREFETCH_DEPTH).for_each(|depth| index.prefetch_edits(&list, 1, depth));
-            index.lend_field(&mut list);
-            list.apply_edits(1, None, true);
-            index.restore_field(&mut list);
-        }
-    }
+    });
 }
 
 fn create_source() -> Source {
@@ -386,45 +365,6 @@ fn restore_rows_that_several_documents_have_claimed() {
             &index,
             &source,
         );
-    }
-}
-
-#[test]
-fn estimate_broad_and_uneven_ranges_over_many_segments() {
-    const SEGMENT_COUNT: u32 = 12;
-    const ROWS_PER_SEGMENT: u32 = 100;
-    let create_entry = |index: u32| {
-        let (segment_index, offset) = (index / ROWS_PER_SEGMENT, index % ROWS_PER_SEGMENT);
-        // Half of the values are alike in all segments, and the others grow with the row.
-        let number = if offset % 2 == 0 {
-            -1.0
-        } else {
-            f64::from(index)
-        };
-        let values = [None, Some(number.to_string()), None];
-        (
-            segment_index * SEGMENT_ROW_COUNT + offset,
-            Document {
-                values,
-                has_vector: true,
-            },
-        )
-    };
-    let entries = Vec::from_iter((0..SEGMENT_COUNT * ROWS_PER_SEGMENT).map(create_entry));
-    let index = build_index(entries.iter().map(|(row, document)| (row, document)));
-    for (lower, upper, expected_count) in [
-        (-1.0, -1.0, 600.0),
-        (100.0, 500.0, 200.0),
-        (1100.0, 2000.0, 50.0),
-    ] {
-        let filter = Filter::Numeric {
-            attribute: "number".into(),
-            lower: Bound::Included(lower),
-            upper: Bound::Included(upper),
-        };
-        let compiled = CompiledFilter::compile_filter(&filter, &create_definition()).unwrap();
-        let estimate = compiled.estimate_match_count(&mut Reader(&index, &create_source()));
-        assert_eq!(estimate, expected_count, "{filter:?}");
     }
 }
 

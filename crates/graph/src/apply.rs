@@ -3,7 +3,7 @@
 //! Invariant: a delta is decoded and checked in full before anything is written.
 
 use crate::code_digests::{CodeDigests, hash_code, hash_new_code};
-use crate::codes::{CodeTable, encode_slots};
+use crate::codes::CodeTable;
 use crate::delta::Delta;
 use crate::graph::View;
 use crate::rows::{Edit, FREE, STATE_COLUMN};
@@ -184,21 +184,12 @@ impl Graph {
         recode_steps
             .retain(|step| (view.list_code_tables()).any(|codes| Arc::ptr_eq(codes, &step.codes)));
         // The steps of one table cover distinct slots.
-        recode_steps.into_par_iter().for_each(|step| {
-            // A later replacement in `deltas` has the fine codes of the slots below its cursor.
-            let first_row_slot = match &view.next_codes {
-                Some(codes) if !Arc::ptr_eq(codes, &step.codes) => {
-                    view.header.training.recode_cursor
-                }
-                _ => 0,
-            };
-            match step.bytes {
-                Some(bytes) => self.import_slots(&step.codes, step.slots, first_row_slot, bytes),
-                None => encode_slots(step.slots, &self.rows, vectors, |node, vector| {
-                    step.codes.set_codes(node, vector)
-                }),
-            }
-        });
+        recode_steps
+            .into_par_iter()
+            .for_each(|step| match step.bytes {
+                Some(bytes) => step.codes.import_codes(step.slots, bytes),
+                None => step.codes.encode_slots(step.slots, &self.rows, vectors),
+            });
         if let Some(delta) = deltas.last() {
             self.store_code_digests(delta.get_code_digests());
         }

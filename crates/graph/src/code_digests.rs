@@ -21,8 +21,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Slots that one task hashes: about 50 µs of work.
 const TASK_SLOT_COUNT: usize = 4096;
-/// Vectors that one task encodes: up to 50 µs of work.
-const TASK_INSERT_COUNT: usize = 16;
+/// Vectors that one task encodes: up to 200 µs of work.
+const TASK_INSERT_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CodeDigests {
@@ -155,17 +155,14 @@ impl Graph {
                             .chain(inserted_nodes.map(|node| (node, true)))
                             .filter(|(node, _)| slots.contains(node))
                             .collect();
-                    (slots.zip(recoded_bytes.chunks(codes.get_slot_bytes())))
+                    (slots.zip(recoded_bytes.chunks(codes.get_code_bytes())))
                         .filter(|(node, _)| {
                             new_uses
                                 .get(node)
                                 .copied()
                                 .unwrap_or_else(|| is_used(*node))
                         })
-                        .map(|(node, bytes)| {
-                            let lines = bytes[..codes.get_code_bytes()].as_chunks().0;
-                            hash_lines(node, lines.iter().copied())
-                        })
+                        .map(|(node, code)| hash_lines(node, code.as_chunks().0.iter().copied()))
                         .fold(0, u64::wrapping_add)
                 });
         (digests.add_digests(insert_digests))
@@ -200,10 +197,8 @@ impl Graph {
         starts.map(hash_task).reduce(|| 0, u64::wrapping_add)
     }
 
-    /// Compares every code with the digests of the last delta or header, and every fine code with
-    /// its checksum.
+    /// Compares every code with the digests of the last delta or header.
     pub fn verify_codes(&self) -> Result<(), GraphError> {
-        self.verify_fine_codes()?;
         match self.load_code_digests() {
             Some(expected) => self.compute_code_digests().compare_digests(expected),
             None => Ok(()),

@@ -1,15 +1,14 @@
 //! The codes of all slots under one quantizer.
 
 use crate::config::Config;
-use crate::fine_codes::count_row_bytes;
 use crate::header::hash_value;
 use crate::rows::{FREE, Rows};
 use crate::{GraphError, VectorSource};
 use rayon::prelude::*;
 use std::cell::RefCell;
 use std::ops::Range;
-use vecgraft_distance::{CodeLine, CodeQuery, EncodeScratch, FineQuantizer, Quantizer};
-use vecgraft_memory::AtomicTable;
+use vecgraft_distance::{CodeLine, EncodeScratch, Quantizer};
+use vecgraft_memory::{AtomicTable, prefetch_cache_line};
 use vecgraft_model::NodeId;
 
 /// Slots that one task encodes.
@@ -22,9 +21,6 @@ thread_local! {
 pub struct CodeTable {
     pub quantizer: Quantizer,
     pub quantizer_hash: u64,
-    /// `None` and 0 without compression.
-    pub fine_quantizer: Option<FineQuantizer>,
-    pub fine_row_bytes: usize,
     lines: AtomicTable<CodeLine>,
 }
 
@@ -39,9 +35,6 @@ impl CodeTable {
         }
         Ok(Self {
             quantizer_hash: hash_value(&quantizer),
-            fine_quantizer: (config.compression)
-                .map(|compression| FineQuantizer::new(&quantizer, compression)),
-            fine_row_bytes: count_row_bytes(config),
             lines: AtomicTable::new(quantizer.get_line_count()),
             quantizer,
         })
@@ -81,18 +74,11 @@ impl CodeTable {
 
     #[inline(always)]
     pub fn prefetch_codes(&self, nodes: &[u32]) {
-        self.lines.prefetch_rows(nodes);
-    }
-
-    /// Replaces `estimates` with those of `query` for `nodes`, which must be below the capacity.
-    #[inline(always)]
-    pub fn estimate_distances(&self, query: &CodeQuery, nodes: &[u32], estimates: &mut Vec<f32>) {
-        let lines = &self.lines;
-        match query.get_line_count() {
-            _ if nodes.is_empty() => estimates.clear(),
-            1 => query.estimate_distances(nodes, lines.create_array_getter::<1>(), estimates),
-            2 => query.estimate_distances(nodes, lines.create_array_getter::<2>(), estimates),
-            _ => query.estimate_distances(nodes, self.create_code_getter(), estimates),
+        let get_code = self.create_code_getter();
+        for line_index in 0..self.quantizer.get_line_count() {
+            for &node in nodes {
+                prefetch_cache_line(std::ptr::from_ref(&get_code(node)[line_index]).cast());
+            }
         }
     }
 
@@ -107,9 +93,9 @@ impl CodeTable {
         (self.lines).export_bytes(slots.start as usize..slots.end as usize, output);
     }
 
-    /// Fails unless `bytes` has the length of the slot bytes of `slots`.
+    /// Fails unless `bytes` has the length of the codes of `slots`.
     pub fn check_byte_count(&self, slots: &Range<u32>, bytes: &[u8]) -> Result<(), GraphError> {
-        let (byte_count, code_bytes) = (bytes.len(), self.get_slot_bytes());
+        let (byte_count, code_bytes) = (bytes.len(), self.get_code_bytes());
         match byte_count == slots.len() * code_bytes {
             true => Ok(()),
             false => Err(GraphError::from_malformed(format!(
@@ -118,7 +104,7 @@ impl CodeTable {
         }
     }
 
-    /// Overwrites the codes of `slots`. Panics unless `bytes` has their length.
+    /// Overwrites the codes of `slots`. `bytes` must have passed `check_byte_count`.
     pub fn import_codes(&self, slots: Range<u32>, bytes: &[u8]) {
         self.reserve_slots(slots.end);
         (self.lines).import_bytes(slots.start as usize..slots.end as usize, bytes);
@@ -139,25 +125,22 @@ impl CodeTable {
         ENCODE_SCRATCH
             .with_borrow_mut(|scratch| self.quantizer.encode_vectors(vectors, scratch, get_code));
     }
-}
 
-/// Calls `encode` with the vector of each live and dead slot in `slots`, in parallel.
-pub fn encode_slots(
-    slots: Range<u32>,
-    rows: &Rows,
-    vectors: &dyn VectorSource,
-    encode: impl Fn(NodeId, &[u8]) + Sync,
-) {
-    let end = slots.end;
-    let starts = slots.into_par_iter().step_by(TASK_SLOT_COUNT);
-    starts.for_each(|start| {
-        let task_slots = (start..end).take(TASK_SLOT_COUNT);
-        let nodes: Vec<NodeId> = task_slots
-            .filter(|&node| rows.get_state(node) != FREE)
-            .map(NodeId)
-            .collect();
-        vectors.visit_vectors(&nodes, &mut Vec::new(), &mut |index, vector| {
-            encode(nodes[index], vector)
-        });
-    });
+    /// Computes the codes of the live and dead slots in `slots`, in parallel.
+    pub fn encode_slots(&self, slots: Range<u32>, rows: &Rows, vectors: &dyn VectorSource) {
+        let end = slots.end;
+        slots
+            .into_par_iter()
+            .step_by(TASK_SLOT_COUNT)
+            .for_each(|start| {
+                let task_slots = (start..end).take(TASK_SLOT_COUNT);
+                let nodes: Vec<NodeId> = task_slots
+                    .filter(|&node| rows.get_state(node) != FREE)
+                    .map(NodeId)
+                    .collect();
+                vectors.visit_vectors(&nodes, &mut Vec::new(), &mut |index, vector| {
+                    self.set_codes(nodes[index], vector)
+                });
+            });
+    }
 }

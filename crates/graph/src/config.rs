@@ -1,7 +1,7 @@
 //! The fixed parameters of a graph, derived from the options of its vector field.
 
 use vecgraft_distance::Measure;
-use vecgraft_model::{Compression, Metric, VectorAlgorithm, VectorFormat, VectorOptions};
+use vecgraft_model::{Metric, VectorAlgorithm, VectorFormat, VectorOptions};
 
 /// Link words that fill one cache line.
 pub const LINE_WORD_COUNT: usize = 16;
@@ -20,7 +20,6 @@ pub struct Config {
     /// Link words per slot, including the ring link and the pinned link. It is 0 in a flat graph.
     pub row_width: usize,
     pub insert_beam_width: usize,
-    pub compression: Option<Compression>,
 }
 
 impl Config {
@@ -31,7 +30,6 @@ impl Config {
         Self {
             format: options.format,
             metric: options.metric,
-            compression: options.compression,
             link_measure: match options.metric {
                 Metric::InnerProduct => Measure::InvertedL2,
                 metric => metric.into(),

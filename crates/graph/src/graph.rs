@@ -1,9 +1,8 @@
 //! The graph and its accessors.
 
 use crate::code_digests::CodeDigests;
-use crate::codes::{CodeTable, encode_slots};
+use crate::codes::CodeTable;
 use crate::config::Config;
-use crate::fine_codes::{FineTable, count_row_bytes};
 use crate::header::{Header, hash_value};
 use crate::plan::AuditQueue;
 use crate::rows::{FREE, LIVE, Rows};
@@ -27,8 +26,6 @@ pub struct Graph {
     pub(crate) config: Config,
     pub(crate) rows: Rows,
     pub(crate) view: ArcSwap<View>,
-    /// `None` without compression.
-    pub(crate) fine_table: Option<Arc<FineTable>>,
     /// Those of the last delta or header.
     pub(crate) code_digests: Mutex<Option<CodeDigests>>,
     /// Used only on a node that plans.
@@ -77,14 +74,13 @@ impl View {
 }
 
 impl Graph {
-    /// `VectorAlgorithm::Flat` gives a graph without links, and with codes only if it is compressed.
+    /// `VectorAlgorithm::Flat` gives a graph with slot states only: no links and no codes.
     pub fn new(options: &VectorOptions) -> Self {
         let config = Config::new(options);
         Self {
             config,
             rows: Rows::new(config.row_width),
             view: ArcSwap::default(),
-            fine_table: FineTable::new(&config).map(Arc::new),
             code_digests: Mutex::default(),
             audit_queue: Mutex::default(),
         }
@@ -141,8 +137,7 @@ impl Graph {
             .list_code_tables()
             .map(|codes| codes.get_code_bytes())
             .sum();
-        let fine_bytes = usize::from(code_bytes > 0) * count_row_bytes(&self.config);
-        let slot_bytes = self.get_row_bytes() + code_bytes + fine_bytes;
+        let slot_bytes = self.config.row_width * size_of::<u32>() + size_of::<u8>() + code_bytes;
         u64::from(view.header.counts.slot_count) * slot_bytes as u64
     }
 
@@ -177,26 +172,16 @@ impl Graph {
     /// Computes the codes of the consecutive vectors of the slots from `first_node`, on this thread.
     /// Unlike `set_code` it is for a load or a redo, whose code digests cover these vectors already.
     pub fn set_codes(&self, first_node: NodeId, vectors: &[u8]) {
-        let view = self.view.load();
-        for codes in view.list_code_tables() {
+        for codes in self.view.load().list_code_tables() {
             codes.set_codes(first_node, vectors);
-        }
-        if let Some(fine_table) = &self.fine_table {
-            let vectors = vectors.chunks(self.config.format.get_byte_count());
-            for (vector, node) in vectors.zip(first_node.0..) {
-                fine_table.set_row(&view, node, vector);
-            }
         }
     }
 
     /// Computes the codes of all live and dead slots in parallel.
     pub fn compute_codes(&self, vectors: &dyn VectorSource) {
         let view = self.view.load_full();
-        if view.list_code_tables().next().is_some() {
-            let slots = 0..view.header.counts.slot_count;
-            encode_slots(slots, &self.rows, vectors, |node, vector| {
-                self.set_codes(node, vector)
-            });
+        for codes in view.list_code_tables() {
+            codes.encode_slots(0..view.header.counts.slot_count, &self.rows, vectors);
         }
     }
 }

@@ -7,7 +7,7 @@
 //! - The first link of each row forms one ring through all live nodes, so each is reachable.
 //! - No reachable row links to a free slot, and a free slot's row is empty.
 //! - The entry points are live, and there is one if any node is live.
-//! - The code and the fine code of a live or dead slot are functions of its vector and of the header.
+//! - The code of a live or dead slot is a function of its vector and of the header.
 
 mod apply;
 mod code_digests;
@@ -15,7 +15,6 @@ mod codes;
 mod config;
 mod delta;
 mod error;
-mod fine_codes;
 mod graph;
 mod header;
 mod plan;
@@ -27,7 +26,6 @@ mod training;
 mod verify;
 
 pub use error::GraphError;
-pub use fine_codes::FineDistances;
 pub use graph::Graph;
 pub use header::SlotCounts;
 pub use plan::{
@@ -36,7 +34,7 @@ pub use plan::{
 };
 pub use rows::SlotState;
 pub use search::filtered::NodeFilter;
-pub use search::{Neighbor, SearchCosts, SearchQuery, SearchScratch};
+pub use search::{Neighbor, Ranking, SearchCosts, SearchQuery, SearchScratch};
 pub use snapshot::CodeSection;
 pub use source::VectorSource;
 pub use training::TrainingOutcome;

@@ -19,7 +19,6 @@ const WORD_BYTES: usize = size_of::<u32>();
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CodeSection {
     pub quantizer_hash: u64,
-    /// Includes the fine code, if the graph is compressed.
     pub code_bytes: u32,
     /// The slots below this bound have codes.
     pub slot_count: u32,
@@ -88,7 +87,7 @@ impl Graph {
         let describe_table = |(codes, slot_count): (&Option<Arc<CodeTable>>, u32)| {
             codes.as_ref().map(|codes| CodeSection {
                 quantizer_hash: codes.quantizer_hash,
-                code_bytes: codes.get_slot_bytes() as u32,
+                code_bytes: codes.get_code_bytes() as u32,
                 slot_count,
             })
         };
@@ -105,7 +104,7 @@ impl Graph {
         let view = self.view.load_full();
         let mut tables = view.list_code_tables();
         if let Some(codes) = tables.find(|codes| codes.quantizer_hash == quantizer_hash) {
-            self.export_slots(codes, slots, output);
+            codes.export_codes(slots, output);
         }
     }
 
@@ -129,7 +128,7 @@ impl Graph {
             )));
         };
         codes.check_byte_count(&slots, bytes)?;
-        self.import_slots(codes, slots, 0, bytes);
+        codes.import_codes(slots, bytes);
         Ok(())
     }
 }

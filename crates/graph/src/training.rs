@@ -23,13 +23,6 @@ use vecgraft_model::NodeId;
 /// A smaller graph is searched by exact distance.
 const MIN_LIVE_COUNT: u32 = 1024;
 const MAX_SAMPLE_COUNT: u32 = 4096;
-/// From this many live nodes on, training takes a larger sample, within a bound on its bytes. That
-/// lowers the residuals of text embeddings by a tenth.
-const MIN_LARGE_LIVE_COUNT: u32 = 1 << 16;
-const LARGE_SAMPLE_COUNT: u32 = 1 << 14;
-const MAX_LARGE_SAMPLE_BYTES: u32 = 64 << 20;
-/// Up to this many live nodes, recomputing all codes is worth the gain of that larger sample.
-const MAX_REFINED_LIVE_COUNT: u32 = 1 << 20;
 /// The error is measured whenever the inserts amount to this fraction of the live nodes.
 const CHECK_DIVISOR: u32 = 8;
 /// The fraction of the vectors that may lie outside the basis. A search among them reads full vectors
@@ -81,7 +74,7 @@ impl Graph {
         view.header.training.insert_countdown == 0
             && view.header.counts.live_count >= MIN_LIVE_COUNT
             && view.next_codes.is_none()
-            && (!self.config.is_flat() || self.config.compression.is_some())
+            && !self.config.is_flat()
     }
 
     /// Checks the quantizer and trains a new one if necessary, on the current rayon pool. That
@@ -106,10 +99,8 @@ impl Graph {
         if groups.len() < GROUP_COUNT {
             return None;
         }
-        let max_sample_count = compute_max_sample_count(config, live_count);
-        let sample_count = live_count.min(max_sample_count);
-        let test_count = live_count.min(MAX_SAMPLE_COUNT);
-        let mut test_nodes = sample_live_nodes(self, test_count as usize, &mut rng);
+        let sample_count = live_count.min(MAX_SAMPLE_COUNT);
+        let mut test_nodes = sample_live_nodes(self, sample_count as usize, &mut rng);
         // The code table may lack a slot that a concurrent delta adds.
         test_nodes.retain(|node| node.0 < view.header.counts.slot_count);
         let current = view.codes.as_ref().map(|codes| {
@@ -121,10 +112,7 @@ impl Graph {
             (codes.quantizer.get_line_count(), fit)
         });
         let is_sample_larger = sample_count > state.sample_count
-            && sample_count >= max_sample_count.min(2 * state.sample_count);
-        let is_refinement = is_sample_larger
-            && sample_count > MAX_SAMPLE_COUNT
-            && live_count <= MAX_REFINED_LIVE_COUNT;
+            && sample_count >= MAX_SAMPLE_COUNT.min(2 * state.sample_count);
         if let Some((_, fit)) = current
             && fit.get_error_ratio() <= SIGNIFICANT_ERROR_FACTOR * state.error_ratio
             && !is_sample_larger
@@ -148,7 +136,6 @@ impl Graph {
         };
         let kept_fit = current.filter(|&(line_count, current_fit)| {
             line_count == quantizer.get_line_count()
-                && !(is_refinement && fit.get_error_ratio() < current_fit.get_error_ratio())
                 && current_fit.get_error_ratio() <= SIGNIFICANT_ERROR_FACTOR * fit.get_error_ratio()
         });
         let fit = kept_fit.map_or(fit, |(_, fit)| fit);
@@ -158,16 +145,6 @@ impl Graph {
             state.recode_cursor = 0;
             QuantizerChange::Begin(quantizer)
         })
-    }
-}
-
-fn compute_max_sample_count(config: &Config, live_count: u32) -> u32 {
-    let vector_bytes = config.format.dimension * size_of::<f32>() as u32;
-    match live_count < MIN_LARGE_LIVE_COUNT {
-        true => MAX_SAMPLE_COUNT,
-        false => {
-            (MAX_LARGE_SAMPLE_BYTES / vector_bytes).clamp(MAX_SAMPLE_COUNT, LARGE_SAMPLE_COUNT)
-        }
     }
 }
 
@@ -273,31 +250,17 @@ struct Group {
 
 fn sample_groups(graph: &Graph, vectors: &dyn VectorSource, rng: &mut SmallRng) -> Vec<Group> {
     let config = &graph.config;
-    // A flat graph has no links, so the neighbors are taken from a sample.
-    let sample_count = usize::from(config.is_flat()) * MAX_SAMPLE_COUNT as usize;
-    let sample_nodes = match sample_count {
-        0 => Vec::new(),
-        _ => sample_live_nodes(graph, sample_count, rng),
-    };
-    let sample_vectors = collect_vectors(vectors, &sample_nodes);
     let build_group = |node: NodeId| {
         let vector = collect_vectors(vectors, &[node]);
         let mut query = ExactQuery::default();
         query.set_vector(get_error_measure(config), config.format, &vector);
-        let nodes: Vec<NodeId> = match config.is_flat() {
-            true => Vec::new(),
-            false => graph.rows.list_neighbors(node.0).map(NodeId).collect(),
-        };
-        let linked_vectors = collect_vectors(vectors, &nodes);
-        let sampled_vectors = (sample_vectors.chunks(vector.len()).zip(&sample_nodes))
-            .filter_map(|(sampled_vector, &other)| (other != node).then_some(sampled_vector));
-        let mut neighbors: Vec<_> = (linked_vectors.chunks(vector.len()).chain(sampled_vectors))
-            .map(|neighbor| (query.compute_distance(neighbor), neighbor))
-            .collect();
+        let nodes: Vec<NodeId> = graph.rows.list_neighbors(node.0).map(NodeId).collect();
+        let mut neighbors = Vec::new();
+        vectors.visit_vectors(&nodes, &mut Vec::new(), &mut |_, neighbor| {
+            neighbors.push((query.compute_distance(neighbor), neighbor.to_vec()));
+        });
         neighbors.sort_by(|left, right| left.0.total_cmp(&right.0));
-        let neighbors = (neighbors.into_iter().take(GROUP_NEIGHBOR_COUNT))
-            .map(|(distance, neighbor)| (distance, neighbor.to_vec()))
-            .collect();
+        neighbors.truncate(GROUP_NEIGHBOR_COUNT);
         Group { vector, neighbors }
     };
     sample_live_nodes(graph, GROUP_COUNT, rng)

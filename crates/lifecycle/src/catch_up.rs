@@ -29,8 +29,7 @@ pub struct ClusterView {
     pub primary: Option<Arc<PrimaryView>>,
     /// [`CatchUpTarget::recent_index`] according to the primary's replies.
     pub recent_index: Option<LogIndex>,
-    /// On a voter, the committed entry that admitted its session to Raft. It lets a copy be
-    /// verified, but not serve: a session can be older than its process.
+    /// On a voter, the committed entry that admitted it to Raft after this process started.
     pub joined_index: Option<LogIndex>,
     /// False on a voter that does not vote yet, because operators restart the next voter once this
     /// one serves. Also false between `FAILOVER FORCE` and the record that starts its history.

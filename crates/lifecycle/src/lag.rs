@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 use vecgraft_model::LogIndex;
 
-/// How often the primary sends its commit index down the stream tree.
+/// How often a node asks the primary for its commit index.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Beyond this count, a new sample replaces the newest one.
 const MAX_SAMPLE_COUNT: usize = 16_384;
@@ -34,10 +34,6 @@ impl LagTracker {
 
     /// `time` must precede the moment at which the primary read `commit_index`.
     pub fn add_sample(&mut self, time: Instant, commit_index: LogIndex, applied_index: LogIndex) {
-        // After a move in the tree, a sample can come by a slower path than its predecessor.
-        if self.samples.back().is_some_and(|last| time < last.time) {
-            return;
-        }
         // A sample above the new index belongs to a history that `FAILOVER FORCE` replaced.
         let is_replaced = |sample: &Sample| sample.commit_index > commit_index;
         while self.samples.len() >= MAX_SAMPLE_COUNT

@@ -97,8 +97,6 @@ pub struct HostState {
     pub has_store: bool,
     /// The store is a torn copy until the log has been redone through this entry.
     pub redo_until: LogIndex,
-    /// The node has a data directory, but it would not rebuild the store after a crash.
-    pub lacks_checkpoint: bool,
     /// The store is complete, and the checkpoint and the log rebuild it after a crash.
     pub may_vote: bool,
     /// `may_vote`, and the node has caught up through the stream since it began to follow.

@@ -62,7 +62,6 @@ impl<Store> Lifecycle<Store> {
                 State::Redoing { redo_until } => redo_until,
                 _ => 0,
             },
-            lacks_checkpoint: self.has_data_directory && !self.is_recoverable,
             may_vote,
             may_stop_following: may_vote && self.has_caught_up_by_stream,
             holds_shared_graph: self.progress.holds_shared_graph,
@@ -102,7 +101,7 @@ impl<Store> Lifecycle<Store> {
         self.store.is_some() && !self.is_verified() && self.state != State::Rebuilding
     }
 
-    /// Returns the store if its vectors may be donated, and it may be checkpointed or planned on.
+    /// Returns the store if it may be donated, checkpointed or planned on.
     pub fn get_complete_store(&self) -> Option<&Store> {
         self.store.as_ref().filter(|_| self.is_complete())
     }
@@ -127,12 +126,11 @@ impl<Store> Lifecycle<Store> {
         (self.generation, self.rebuild_count)
     }
 
-    /// `is_due` says whether the log calls for a checkpoint. A read replica that has a primary
-    /// `serves_first`. Without one it may be promoted, which needs a checkpoint.
-    pub fn needs_checkpoint(&self, serves_first: bool, is_due: impl FnOnce() -> bool) -> bool {
+    /// `is_due` says whether the log calls for a checkpoint. A read replica serves first.
+    pub fn needs_checkpoint(&self, is_read_replica: bool, is_due: impl FnOnce() -> bool) -> bool {
         let can_add_links = self.checkpoint_lacks_links && self.progress.holds_shared_graph;
         self.is_complete()
-            && (self.state == State::Serving || !serves_first)
+            && (self.state == State::Serving || !is_read_replica)
             && (!self.is_recoverable || can_add_links || is_due())
     }
 }

@@ -1,6 +1,6 @@
 //! Commands that read or change the keyspace and its indexes.
 
-use crate::{AggregateRequest, FieldDefinition, IndexDefinition, SearchRequest};
+use crate::{IndexDefinition, SearchRequest};
 use bytes::Bytes;
 
 /// Executed by any serving node, at one position.
@@ -55,35 +55,11 @@ pub enum ReadCommand {
     },
     DatabaseSize,
     Search(Box<SearchRequest>),
-    Aggregate(Box<AggregateRequest>),
-    /// `FT.PROFILE` of a search, or of an aggregation without a cursor.
-    Profile(Box<ReadCommand>),
-    TagValues {
-        index_name: Bytes,
-        attribute: Bytes,
-    },
     IndexInfo {
         index_name: Bytes,
     },
     ListIndexes,
     Digest,
-}
-
-impl ReadCommand {
-    /// Returns the search that the command runs, if it has a query.
-    pub fn find_search(&self) -> Option<&SearchRequest> {
-        match self {
-            Self::Search(request) => Some(request),
-            Self::Aggregate(request) => Some(&request.search),
-            Self::Profile(command) => command.find_search(),
-            _ => None,
-        }
-    }
-
-    /// Returns whether the command leaves a cursor in the process that executes it.
-    pub fn opens_cursor(&self) -> bool {
-        matches!(self, Self::Aggregate(request) if request.cursor.is_some())
-    }
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -110,11 +86,6 @@ pub enum WriteCommand {
         key: Bytes,
         fields: Vec<(Bytes, Bytes)>,
         replies_ok: bool,
-    },
-    /// `HSET` only if the key exists. Replies 1 if it does, and otherwise 0.
-    HashUpdate {
-        key: Bytes,
-        fields: Vec<(Bytes, Bytes)>,
     },
     HashSetIfAbsent {
         key: Bytes,
@@ -149,17 +120,6 @@ pub enum WriteCommand {
     },
     FlushAll,
     CreateIndex(Box<IndexDefinition>),
-    /// `FT.ALTER … SCHEMA ADD`.
-    AddFields {
-        index_name: Bytes,
-        fields: Vec<FieldDefinition>,
-    },
-    /// `FT.ALTER … SCHEMA SET`.
-    SetTargetRecall {
-        index_name: Bytes,
-        attribute: Bytes,
-        target_recall: f32,
-    },
     DropIndex {
         index_name: Bytes,
         deletes_documents: bool,

@@ -26,9 +26,6 @@ pub enum CommandError {
     /// The memory or disk limit is reached. The write was not applied.
     #[error("OOM {0}")]
     OutOfMemory(String),
-    /// The connection's user lacks the role for the command. Nothing changed.
-    #[error("NOPERM {0}")]
-    NoPermission(String),
     /// A wait ended. For a write, the outcome is unknown.
     #[error("TIMEOUT {0}")]
     Timeout(String),

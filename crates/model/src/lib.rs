@@ -3,7 +3,6 @@
 //! `protocol` parses bytes into these types, `store` executes them, and `cluster` moves them
 //! between threads and nodes.
 
-mod aggregation;
 mod command;
 mod error;
 mod glob;
@@ -14,7 +13,6 @@ mod query;
 mod reply;
 mod schema;
 
-pub use aggregation::*;
 pub use command::*;
 pub use error::*;
 pub use glob::*;

@@ -53,12 +53,6 @@ impl Lineage {
         self.leaderships.last().map(|leadership| leadership.nonce)
     }
 
-    /// Returns the leaderships after the one with `nonce`, or `None` if that one is not kept.
-    pub fn list_successors(&self, nonce: u64) -> Option<&[Leadership]> {
-        let index = (self.leaderships.iter()).rposition(|leadership| leadership.nonce == nonce)?;
-        Some(&self.leaderships[index + 1..])
-    }
-
     pub fn push_leadership(&mut self, leadership: Leadership) {
         if self.leaderships.len() > MAX_RECENT_LEADERSHIP_COUNT {
             self.leaderships.remove(1);

@@ -116,8 +116,6 @@ pub struct NodeStatus {
     pub upstream_address: Option<NodeAddress>,
     pub sync_progress: Option<SyncProgress>,
     pub searches_per_second: u64,
-    /// Reads fill the node's cores, so other nodes open no links in order to pass theirs to it.
-    pub is_busy: bool,
 }
 
 impl NodeStatus {

@@ -26,22 +26,6 @@ pub fn remove_escapes(escaped: &[u8]) -> Vec<u8> {
     .collect()
 }
 
-/// How a single word matches. The default is that of a word in quotes.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct TextMatching {
-    /// Whether other words with its stem match too, in the fields without `NOSTEM`.
-    pub uses_stems: bool,
-    /// Whether it is no condition if it is one of the index's stop words.
-    pub ignores_stop_words: bool,
-}
-
-impl TextMatching {
-    pub const UNQUOTED: Self = Self {
-        uses_stems: true,
-        ignores_stop_words: true,
-    };
-}
-
 /// Predicate over the documents of an index. `attribute` names a field of its schema.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Filter {
@@ -64,19 +48,7 @@ pub enum Filter {
     Text {
         attribute: Option<Bytes>,
         phrase: Bytes,
-        matching: TextMatching,
     },
-    /// Like `Text`, for the words that begin with `prefix`.
-    TextPrefix {
-        attribute: Option<Bytes>,
-        prefix: Bytes,
-    },
-    TagPrefix {
-        attribute: Bytes,
-        prefix: Bytes,
-    },
-    /// `INKEYS`.
-    Keys(Vec<Bytes>),
     Missing {
         attribute: Bytes,
     },
@@ -99,29 +71,14 @@ impl Filter {
         }
     }
 
-    /// Keeps only the expansions of each word that `allowed` has too.
-    pub fn restrict_matching(&mut self, allowed: TextMatching) {
-        match self {
-            Self::And(operands) | Self::Or(operands) => {
-                (operands.iter_mut()).for_each(|operand| operand.restrict_matching(allowed))
-            }
-            Self::Not(operand) => operand.restrict_matching(allowed),
-            Self::Text { matching, .. } => {
-                matching.uses_stems &= allowed.uses_stems;
-                matching.ignores_stop_words &= allowed.ignores_stop_words;
-            }
-            _ => {}
-        }
-    }
-
-    /// Counts each condition, negation, tag and key.
+    /// Counts each condition, negation and tag.
     pub fn count_terms(&self) -> usize {
         match self {
             Self::And(operands) | Self::Or(operands) => {
                 operands.iter().map(Self::count_terms).sum()
             }
             Self::Not(operand) => 1 + operand.count_terms(),
-            Self::Tag { tags: items, .. } | Self::Keys(items) => 1 + items.len(),
+            Self::Tag { tags, .. } => 1 + tags.len(),
             _ => 1,
         }
     }
@@ -176,21 +133,6 @@ pub struct SearchRequest {
     pub limit: usize,
 }
 
-impl Default for SearchRequest {
-    /// The defaults of `FT.SEARCH`.
-    fn default() -> Self {
-        Self {
-            index_name: Bytes::new(),
-            filter: Filter::All,
-            knn: None,
-            projection: Projection::AllFields,
-            sort_order: None,
-            offset: 0,
-            limit: 10,
-        }
-    }
-}
-
 impl SearchRequest {
     /// Returns whether the KNN clause asks for an exact search.
     pub fn is_exact(&self) -> bool {
@@ -203,8 +145,6 @@ impl SearchRequest {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct SearchResponse {
     pub position: Position,
-    /// Identifies the index, whichever name the request used.
-    pub index_id: u32,
     /// Number of matches, which can exceed the number of hits in this page.
     pub total_count: u64,
     /// False for `Projection::KeysOnly`.
@@ -253,10 +193,6 @@ impl SearchResponse {
         self.buffer.len()
     }
 
-    pub fn get_memory_bytes(&self) -> usize {
-        self.buffer.len() + size_of_val(&self.string_ends[..]) + size_of_val(&self.hit_starts[..])
-    }
-
     pub fn get_hit_count(&self) -> usize {
         self.hit_starts.len()
     }
@@ -271,10 +207,6 @@ impl SearchResponse {
         (self.hit_starts[hit_index] + 1..next_start.unwrap_or(self.string_ends.len()))
             .step_by(2)
             .map(|index| (self.get_string(index), self.get_string(index + 1)))
-    }
-
-    pub fn find_field(&self, hit_index: usize, name: &[u8]) -> Option<&[u8]> {
-        (self.get_fields(hit_index)).find_map(|(other, value)| (other == name).then_some(value))
     }
 
     fn push_string(&mut self, string: &[u8]) {

@@ -1,6 +1,6 @@
 //! Command results, independent of the RESP version.
 
-use crate::{AggregatePage, CommandError, IndexDefinition, Position, SearchResponse};
+use crate::{CommandError, IndexDefinition, Position, SearchResponse};
 use bytes::Bytes;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -13,8 +13,6 @@ pub enum Reply {
     Map(Vec<(Reply, Reply)>),
     Error(CommandError),
     Search(Box<SearchResponse>),
-    Aggregation(Box<AggregatePage>),
-    Profile(Box<(Reply, SearchProfile)>),
     IndexInfo(Box<IndexInfo>),
 }
 
@@ -27,18 +25,6 @@ impl Reply {
 pub struct TransactionResult {
     pub position: Position,
     pub replies: Vec<Reply>,
-}
-
-/// What a search or an aggregation has done.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct SearchProfile {
-    pub node_address: String,
-    pub duration: std::time::Duration,
-    /// In the order of their first use.
-    pub methods: Vec<&'static str>,
-    /// Distances from full-precision vectors, and from the fine codes that replace them.
-    pub vector_count: u64,
-    pub fine_code_count: u64,
 }
 
 /// The content of `FT.INFO`.
@@ -65,6 +51,4 @@ pub struct VectorFieldInfo {
     /// Calibrated search effort, or `None` while searches are exact.
     pub search_effort: Option<u32>,
     pub measured_recall: Option<f32>,
-    /// Whether order and distances now come from fine codes.
-    pub uses_fine_codes: bool,
 }

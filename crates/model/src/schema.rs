@@ -52,23 +52,6 @@ pub enum VectorAlgorithm {
     Flat,
 }
 
-/// The size of the fine codes from which a field's distances come.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
-pub enum Compression {
-    Sq4,
-    Sq8,
-}
-
-impl Compression {
-    /// Returns the bits for each dimension.
-    pub fn get_bit_count(self) -> usize {
-        match self {
-            Self::Sq4 => 4,
-            Self::Sq8 => 8,
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VectorOptions {
     pub algorithm: VectorAlgorithm,
@@ -81,8 +64,6 @@ pub struct VectorOptions {
     pub ef_construction: Option<u32>,
     /// `EF_RUNTIME`, if given: a floor for the calibrated search effort.
     pub ef_runtime: Option<u32>,
-    /// `COMPRESSION`, if given.
-    pub compression: Option<Compression>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,7 +77,7 @@ pub enum FieldKind {
     Vector(VectorOptions),
 }
 
-/// Options without an effect are kept too, because clients compare `FT.INFO` with their schema.
+/// The options of a field that change no result. Clients compare `FT.INFO` with their schema.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FieldOptions {
     /// `SORTABLE`.
@@ -109,13 +90,6 @@ pub struct FieldOptions {
     pub indexes_missing: bool,
     /// `WEIGHT`, if given.
     pub weight: Option<f64>,
-    /// `NOINDEX`.
-    pub is_unindexed: bool,
-    /// `INDEXEMPTY`.
-    pub indexes_empty: bool,
-    /// The catalog version of the `FT.ALTER` that added the field, until all older documents that
-    /// have it are indexed. Queries cannot use the field meanwhile.
-    pub pending_version: Option<u32>,
 }
 
 /// Like [`FieldOptions`], for an index.
@@ -155,38 +129,4 @@ pub struct IndexDefinition {
     pub fields: Vec<FieldDefinition>,
     pub skips_initial_scan: bool,
     pub options: IndexOptions,
-}
-
-impl IndexDefinition {
-    pub fn list_pending_fields(&self) -> impl Iterator<Item = &FieldDefinition> {
-        (self.fields.iter()).filter(|field| field.options.pending_version.is_some())
-    }
-
-    /// Returns whether `FT.ALTER` and its backfill can turn `older` into this definition.
-    pub fn is_successor_of(&self, older: &Self) -> bool {
-        let is_kept = |(new, old): (&FieldDefinition, &FieldDefinition)| {
-            let has_same_kind = match (&new.kind, &old.kind) {
-                (FieldKind::Vector(new), FieldKind::Vector(old)) => new.is_successor_of(old),
-                (new, old) => new == old,
-            };
-            has_same_kind && new.identifier == old.identifier
-        };
-        let is_filter_field = |field: &FieldDefinition| !matches!(field.kind, FieldKind::Vector(_));
-        (&self.prefixes, self.skips_initial_scan) == (&older.prefixes, older.skips_initial_scan)
-            && self.fields.iter().zip(&older.fields).all(is_kept)
-            && (self.fields.get(older.fields.len()..))
-                .is_some_and(|added_fields| added_fields.iter().all(is_filter_field))
-    }
-}
-
-impl VectorOptions {
-    /// Returns whether the options differ at most in `target_recall`, which `FT.ALTER` can change.
-    pub fn is_successor_of(&self, older: &Self) -> bool {
-        let target_recall = self.target_recall;
-        *self
-            == Self {
-                target_recall,
-                ..older.clone()
-            }
-    }
 }

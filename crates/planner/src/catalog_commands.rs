@@ -53,9 +53,7 @@ impl BatchPlan<'_> {
         {
             return Err(CommandError::DuplicateIndex);
         }
-        let index_count = self.overlay.catalog.indexes.len() + 1;
-        check_limit("index count", index_count, MAX_INDEX_COUNT)?;
-        check_definition(&self.overlay.catalog, definition, &definition.fields)?;
+        check_definition(&self.overlay.catalog, definition)?;
         let catalog = self.edit_catalog();
         catalog.version += 1;
         let create_table = |field: &FieldDefinition| {
@@ -78,65 +76,6 @@ impl BatchPlan<'_> {
             definition: Arc::new(definition.clone()),
             table_ids,
         });
-        Ok(Reply::OK)
-    }
-
-    /// The sweep rewrites the documents that have one of `added_fields`. Their nodes stay.
-    pub(crate) fn add_fields(
-        &mut self,
-        index_name: &[u8],
-        added_fields: &[FieldDefinition],
-    ) -> Result<Reply, CommandError> {
-        let catalog = &self.overlay.catalog;
-        let index_number = catalog.find_index_number(index_name)?;
-        if let Some(field) = added_fields.iter().find(|field| is_vector(field)) {
-            return Err(CommandError::Invalid(format!(
-                "adding the VECTOR field {} is not supported: create another index for it",
-                quote_bytes(&field.attribute)
-            )));
-        }
-        let mut definition = (*catalog.indexes[index_number].definition).clone();
-        for mut field in added_fields.iter().cloned() {
-            field.options.pending_version = Some(catalog.version + 1);
-            definition.fields.push(field);
-        }
-        check_definition(catalog, &definition, added_fields)?;
-        let catalog = self.edit_catalog();
-        catalog.version += 1;
-        let index = &mut catalog.indexes[index_number];
-        index.table_ids.resize(definition.fields.len(), None);
-        index.definition = Arc::new(definition);
-        Ok(Reply::OK)
-    }
-
-    pub(crate) fn set_target_recall(
-        &mut self,
-        index_name: &[u8],
-        attribute: &[u8],
-        target_recall: f32,
-    ) -> Result<Reply, CommandError> {
-        let index_number = self.overlay.catalog.find_index_number(index_name)?;
-        let index = &self.overlay.catalog.indexes[index_number];
-        let field_index = (index.definition.fields.iter())
-            .position(|field| field.attribute == attribute && is_vector(field))
-            .ok_or_else(|| {
-                let (index_name, attribute) = (quote_bytes(index_name), quote_bytes(attribute));
-                CommandError::Invalid(format!(
-                    "index {index_name} has no VECTOR field {attribute}"
-                ))
-            })?;
-        let catalog = self.edit_catalog();
-        let index = &mut catalog.indexes[index_number];
-        let field = &mut Arc::make_mut(&mut index.definition).fields[field_index];
-        if let FieldKind::Vector(options) = &mut field.kind {
-            options.target_recall = target_recall;
-        }
-        let table_id = index.table_ids[field_index];
-        for table in (catalog.tables.iter_mut()).filter(|table| Some(table.id) == table_id) {
-            table.options.target_recall = target_recall;
-            // The level stays until measurements lower it, and no query supports it any more.
-            (table.calibration.iter_mut()).for_each(|calibration| calibration.query_count = 0);
-        }
         Ok(Reply::OK)
     }
 
@@ -226,16 +165,12 @@ fn check_limit(quantity: &str, value: usize, max_value: usize) -> Result<(), Com
     }
 }
 
-/// `new_fields` are those of `definition` that `catalog` does not have.
-fn check_definition(
-    catalog: &Catalog,
-    definition: &IndexDefinition,
-    new_fields: &[FieldDefinition],
-) -> Result<(), CommandError> {
+fn check_definition(catalog: &Catalog, definition: &IndexDefinition) -> Result<(), CommandError> {
     let fields = &definition.fields;
+    check_limit("index count", catalog.indexes.len() + 1, MAX_INDEX_COUNT)?;
     check_limit("field count", fields.len(), MAX_FIELD_COUNT)?;
     check_limit("prefix count", definition.prefixes.len(), MAX_PREFIX_COUNT)?;
-    let new_table_count = new_fields.iter().filter(|field| is_vector(field)).count();
+    let new_table_count = fields.iter().filter(|field| is_vector(field)).count();
     if new_table_count > 0 {
         let table_count = catalog.tables.len() + new_table_count;
         check_limit(

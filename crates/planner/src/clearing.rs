@@ -42,10 +42,6 @@ impl SlotClearer {
         (state.tables.iter()).any(|table| self.get_progress(state, table).next_slot.is_some())
     }
 
-    pub fn forget_dropped_tables(&mut self, state: &State) {
-        self.tables.retain(|id, _| state.find_table(*id).is_some());
-    }
-
     /// Returns sorted ranges of whole groups, none of which holds one of `inserts`.
     pub fn plan_step(
         &mut self,
@@ -82,6 +78,7 @@ impl SlotClearer {
             true => _ = self.tables.insert(table.id, progress),
             false => _ = self.tables.remove(&table.id),
         }
+        self.tables.retain(|id, _| state.find_table(*id).is_some());
         ranges
     }
 

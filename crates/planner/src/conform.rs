@@ -1,8 +1,8 @@
 //! Brings a document up to the current catalog version.
 
 use std::sync::Arc;
-use vecgraft_model::{FieldDefinition, FieldKind};
-use vecgraft_state::catalog::Catalog;
+use vecgraft_model::FieldKind;
+use vecgraft_state::catalog::{Catalog, IndexEntry};
 use vecgraft_state::decoded_document::DecodedDocument;
 use vecgraft_state::document::Exclusion;
 use vecgraft_state::overlay::Overlay;
@@ -20,7 +20,6 @@ pub enum Writer {
 ///
 /// Afterwards every value that an index has yet to copy into its table, or that it needs inline, is
 /// loaded. An index that contained the document still does, because written values were checked.
-/// An older value that is invalid for an added NUMERIC field counts as missing.
 pub fn conform_document(
     document: &mut DecodedDocument,
     catalog: &Catalog,
@@ -35,9 +34,6 @@ pub fn conform_document(
     document.exclusions.clear();
     for index in catalog.list_matching_indexes(document.key) {
         if membership.contains_index(index.id) {
-            for definition in index.definition.list_pending_fields() {
-                load_indexed_value(document, definition, tables);
-            }
             continue;
         }
         let (index_id, was_invalid) = (index.id, membership.is_invalid_for(index.id));
@@ -46,16 +42,13 @@ pub fn conform_document(
                 index_id,
                 is_invalid: was_invalid,
             });
-        } else if !(index.definition.fields.iter())
-            .all(|definition| load_indexed_value(document, definition, tables))
-        {
+        } else if !load_indexed_values(document, index, tables) {
             document.exclusions.push(Exclusion {
                 index_id,
                 is_invalid: true,
             });
         }
     }
-    document.recount_sizes();
 }
 
 /// Brings documents that were written before a catalog change of this batch up to date.
@@ -76,20 +69,25 @@ pub fn conform_entries(overlay: &mut Overlay) {
     }
 }
 
-/// Loads the value that `definition` reads, and returns whether it is valid.
-fn load_indexed_value(
+/// Loads the values that `index` reads, and returns whether all are valid.
+fn load_indexed_values(
     document: &mut DecodedDocument,
-    definition: &FieldDefinition,
+    index: &IndexEntry,
     tables: &[Arc<Table>],
 ) -> bool {
-    let Some(field_index) = document.find_field_index(&definition.identifier) else {
-        return true;
-    };
-    let field = &mut document.fields[field_index];
-    let is_valid = check_value(&definition.kind, field.load_value(tables)).is_ok();
-    if !matches!(definition.kind, FieldKind::Vector(_)) {
-        // Only tables of dropped indexes can hold it: a schema with conflicting types is refused.
-        field.references.clear();
-    }
-    is_valid
+    index.definition.fields.iter().all(|definition| {
+        let Some(field) = document
+            .fields
+            .iter_mut()
+            .find(|field| field.name == definition.identifier)
+        else {
+            return true;
+        };
+        let is_valid = check_value(&definition.kind, field.load_value(tables)).is_ok();
+        if !matches!(definition.kind, FieldKind::Vector(_)) {
+            // Only tables of dropped indexes can hold it: `FT.CREATE` refuses conflicting types.
+            field.references.clear();
+        }
+        is_valid
+    })
 }

@@ -9,11 +9,8 @@ use vecgraft_model::*;
 use vecgraft_state::document::Document;
 use vecgraft_state::store::State;
 
-/// Deleting a graph node costs as much as deleting this many keys, if it advances the repair.
+/// Deleting a graph node costs as much as deleting this many keys, because it advances the repair.
 const NODE_COST: usize = 64;
-/// The same for the node of a key that is hidden already. It does not advance the repair, so that one
-/// pass over the graph can repair all of a mass expiry.
-const HIDDEN_NODE_COST: usize = 1;
 /// A step is this many times shorter when clients wait for its batch.
 const BUSY_STEP_DIVISOR: usize = 4;
 /// A step is this many times longer at the memory limit, where writes need the space that it frees.
@@ -38,19 +35,19 @@ fn list_documents(state: &State, times: RangeInclusive<u64>) -> impl Iterator<It
 struct StepBudget {
     /// Keys of any cost.
     key_count: usize,
-    /// A key costs 1, and a node cost for each of its vectors.
+    /// A key costs 1, and `NODE_COST` for each of its vectors.
     cost: usize,
 }
 
 impl StepBudget {
     /// Returns false if the budget was used up before.
-    fn charge_document(&mut self, document: Document, node_cost: usize) -> bool {
+    fn charge_document(&mut self, document: Document) -> bool {
         if self.key_count > 0 {
             self.key_count -= 1;
             return true;
         }
         let has_budget = self.cost > 0;
-        let cost = 1 + node_cost * document.get_vector_references().count();
+        let cost = 1 + NODE_COST * document.get_vector_references().count();
         self.cost = self.cost.saturating_sub(cost);
         has_budget
     }
@@ -74,8 +71,7 @@ impl<'a> BatchPlan<'a> {
             cost: step_cost,
         };
         let mut remaining_budget = budget;
-        if list_documents(state, due_times.clone())
-            .all(|due| remaining_budget.charge_document(due, NODE_COST))
+        if list_documents(state, due_times.clone()).all(|due| remaining_budget.charge_document(due))
         {
             list_documents(state, due_times).for_each(|due| self.remove_key(due.get_key()));
             budget = remaining_budget;
@@ -94,7 +90,7 @@ impl<'a> BatchPlan<'a> {
             self.edit_catalog().expired_through_unix_ms = last_unix_ms;
         }
         list_documents(state, 1..=old_unix_ms)
-            .take_while(|&expired| budget.charge_document(expired, HIDDEN_NODE_COST))
+            .take_while(|&expired| budget.charge_document(expired))
             .for_each(|expired| self.remove_key(expired.get_key()));
         self.take_position();
     }
@@ -159,7 +155,8 @@ impl<'a> BatchPlan<'a> {
 
     /// Deletes a stored key, whether or not clients still see it.
     fn remove_key(&mut self, key: &'a [u8]) {
-        let (entry_index, _) = self.overlay.clear_entry(key);
+        let entry_index = self.overlay.load_entry(key);
+        self.overlay.entries[entry_index].current = None;
         self.mark_written(entry_index);
     }
 }

@@ -4,11 +4,10 @@
 //! Only the last version of each key is recorded, so rewriting a hot key costs one graph insert.
 
 use crate::clearing::SlotClearer;
-use crate::lookahead::{HASH_TASK_VECTOR_COUNT, RecentNodes};
+use crate::lookahead::RecentNodes;
 use crate::record_size::MAX_BATCH_BYTES;
 use crate::training::Trainer;
 use crate::{BatchPlan, NeighborHints, RepairSteps, TableRepairs};
-use rayon::prelude::*;
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,13 +25,9 @@ use vecgraft_vectors::StorageConfig;
 pub(crate) struct GraphInputs<'a> {
     pub hints: &'a NeighborHints,
     pub repairs: &'a TableRepairs,
-    pub is_repair_running: bool,
-    pub deferred_delete_counts: &'a mut hashbrown::HashMap<TableId, usize>,
     pub trainer: &'a Trainer,
     pub clearer: &'a mut SlotClearer,
     pub recent_nodes: &'a mut RecentNodes,
-    /// The graphs that take a long step of background work, if the batch does not write to them.
-    pub background_table_ids: &'a [TableId],
 }
 
 /// The changes of one table.
@@ -44,8 +39,6 @@ struct TablePlan<'a> {
     free_slots: Option<Box<dyn Iterator<Item = NodeId> + 'a>>,
     inserts: Vec<(NodeId, &'a [u8])>,
     releases: Vec<NodeId>,
-    /// Those of `releases` that searches have ignored since an earlier record.
-    hidden_release_count: usize,
     cleared_slots: Vec<Range<u32>>,
     graph_delta: Vec<u8>,
     next_repair_step: Option<RepairStep>,
@@ -122,6 +115,7 @@ impl BatchPlan<'_> {
                 .filter_map(TablePlan::take_change)
                 .collect(),
         };
+        inputs.recent_nodes.push_batch(&record.table_changes);
         if record.position == state.cursor.position {
             if record.catalog.is_none()
                 && record.changes.is_empty()
@@ -132,7 +126,6 @@ impl BatchPlan<'_> {
             // Background work alone takes a position, so that equal positions have equal digests.
             record.position.0 += 1;
         }
-        inputs.recent_nodes.push_record(&record);
         Ok((Some(record.encode_record()), repair_steps))
     }
 }
@@ -163,10 +156,7 @@ fn encode_entries<'a: 'o, 'o>(
             .flat_map(Document::get_vector_references)
         {
             if document.and_then(|document| document.find_node_id(table_id)) != Some(node_id) {
-                let plan = find_plan(plans, table_id);
-                plan.releases.push(node_id);
-                let is_hidden = |stored| overlay.state.catalog.is_deleted(stored);
-                plan.hidden_release_count += usize::from(entry.stored.is_some_and(is_hidden));
+                find_plan(plans, table_id).releases.push(node_id);
             }
         }
         changes.push((entry.key, start..output.len()));
@@ -247,7 +237,6 @@ impl<'a> TablePlan<'a> {
             free_slots: None,
             inserts: Vec::new(),
             releases: Vec::new(),
-            hidden_release_count: 0,
             cleared_slots: Vec::new(),
             graph_delta: Vec::new(),
             next_repair_step: None,
@@ -274,36 +263,20 @@ impl<'a> TablePlan<'a> {
         let cleared_digest = (self.cleared_slots.iter().cloned().flatten())
             .map(|slot| vectors.compute_clearing_delta(NodeId(slot)))
             .fold(vectors.get_digest(), u64::wrapping_add);
-        (self.inserts.par_iter().with_min_len(HASH_TASK_VECTOR_COUNT))
-            .map(|&(node_id, vector)| vectors.compute_digest_delta(node_id, vector))
-            .reduce(|| 0, u64::wrapping_add)
-            .wrapping_add(cleared_digest)
+        (self.inserts.iter()).fold(cleared_digest, |digest, &(node_id, vector)| {
+            digest.wrapping_add(vectors.compute_digest_delta(node_id, vector))
+        })
     }
 
     /// Returns the link digest after the planned delta. Without `has_space`, the graph's background
     /// work waits for a later record, so that thousands of graphs cannot overfill this one.
-    fn plan_graph(
-        &mut self,
-        inputs: &mut GraphInputs<'_>,
-        has_space: bool,
-    ) -> Result<u64, GraphError> {
+    fn plan_graph(&mut self, inputs: &GraphInputs<'_>, has_space: bool) -> Result<u64, GraphError> {
         self.free_slots = None;
         let Some(graph) = self.graph else {
             return Ok(0);
         };
-        let repairs = inputs.repairs.0.get(&self.table.id);
-        let has_turn = inputs.background_table_ids.contains(&self.table.id);
-        let has_background_work = has_space && (has_turn || repairs.is_some());
-        if !has_background_work && self.inserts.is_empty() && self.releases.is_empty() {
+        if !has_space && self.inserts.is_empty() && self.releases.is_empty() {
             return Ok(graph.get_digest());
-        }
-        let paced_delete_count = self.releases.len() - self.hidden_release_count
-            + inputs
-                .deferred_delete_counts
-                .remove(&self.table.id)
-                .unwrap_or(0);
-        if inputs.is_repair_running {
-            (inputs.deferred_delete_counts).insert(self.table.id, paced_delete_count);
         }
         let hints = inputs.hints.find_hints(self.table.id, &self.inserts);
         let request = PlanRequest {
@@ -313,12 +286,9 @@ impl<'a> TablePlan<'a> {
                 true => inputs.trainer.get_training(self.table.id),
                 false => Training::Deferred,
             },
-            recent_nodes: &inputs.recent_nodes.list_nodes(self.table.id, inputs.hints),
-            repairs,
-            is_urgent: !has_turn,
+            recent_nodes: &inputs.recent_nodes.list_nodes(self.table.id),
+            repairs: inputs.repairs.0.get(&self.table.id),
             deletes: &self.releases,
-            paced_delete_count: Some(paced_delete_count),
-            is_repair_running: inputs.is_repair_running,
         };
         let Some(delta) = graph.plan(request, self.table)? else {
             return Ok(graph.get_digest());

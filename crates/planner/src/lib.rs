@@ -6,7 +6,6 @@
 //! An overlay has no undo. If a transaction reaches a resource limit, the overlay is discarded and
 //! the transactions before it are planned again; it is refused once it fails as the first of a batch.
 
-mod background_turns;
 mod catalog_commands;
 mod clearing;
 mod conform;
@@ -18,7 +17,6 @@ mod memory;
 mod record_size;
 mod repairs;
 mod sweep;
-mod sweep_tasks;
 mod training;
 mod transaction;
 
@@ -28,7 +26,6 @@ pub use repairs::{RepairSteps, TableRepairs};
 use bytes::Bytes;
 use finalize::GraphInputs;
 use memory::{MemoryEstimator, MemoryUse};
-use parking_lot::Mutex;
 use record_size::{MAX_RECORD_BYTES, check_record_bytes};
 use std::mem::take;
 use std::time::{Duration, Instant};
@@ -70,23 +67,16 @@ pub struct PlannedBatch {
 #[derive(Default)]
 pub struct Planner {
     /// The sweep before and after the last batch, each with the record hash at which it is valid.
-    sweeps: [(u64, Sweep); 2],
+    sweeps: [(u64, Option<Sweep>); 2],
     recent_nodes: lookahead::RecentNodes,
     /// Used by the next plan, which clears them unless it defers a transaction.
     pub hints: NeighborHints,
     /// Used and cleared by the next plan.
     pub repairs: TableRepairs,
-    /// While set, plans leave the repair where it is, and return no `repair_steps`.
-    pub is_repair_running: bool,
-    /// The deletes of those plans, which lengthen the next step of each table.
-    deferred_delete_counts: hashbrown::HashMap<TableId, usize>,
     trainer: training::Trainer,
-    turns: background_turns::BackgroundTurns,
     clearer: clearing::SlotClearer,
     memory: MemoryEstimator,
     last_failure_time: Option<Instant>,
-    /// The state in which no table had background work. Asking thousands of them takes 0.5 ms.
-    idle_record_hash: Mutex<Option<u64>>,
     pub limits: StepLimits,
 }
 
@@ -161,9 +151,7 @@ impl Planner {
     ) -> PlannedBatch {
         let _gate = store.apply_gate.read();
         let state = store.state.read();
-        *self.idle_record_hash.get_mut() = None;
         self.trainer.update_jobs(&state.tables);
-        self.clearer.forget_dropped_tables(&state);
         let position = state.cursor.position;
         let (mut results, mut end) = (Vec::new(), transactions.len());
         let mut planned = loop {
@@ -208,7 +196,7 @@ impl Planner {
         let parent_hash = state.cursor.record_hash;
         let old_sweep = (self.sweeps.iter().rev())
             .find(|(record_hash, _)| *record_hash == parent_hash)
-            .map_or_else(Sweep::default, |(_, sweep)| sweep.clone());
+            .and_then(|(_, sweep)| sweep.clone());
         let mut sweep = old_sweep.clone();
         let mut batch = BatchPlan {
             overlay: Overlay::new(state, transactions.len()),
@@ -242,17 +230,10 @@ impl Planner {
         } else if !transactions.is_empty() {
             return Err(PlanError::Internal("the graph must be rebuilt".to_owned()));
         }
-        let sweep_percent = sweep.get_percent(state);
+        let sweep_percent = sweep.as_ref().map_or(0, |sweep| sweep.get_percent(state));
         let mut inputs = GraphInputs {
-            background_table_ids: &(self.turns).choose_tables(
-                state,
-                &self.trainer,
-                !transactions.is_empty(),
-            ),
             hints: &self.hints,
             repairs: &self.repairs,
-            is_repair_running: self.is_repair_running,
-            deferred_delete_counts: &mut self.deferred_delete_counts,
             trainer: &self.trainer,
             clearer: &mut self.clearer,
             recent_nodes: &mut self.recent_nodes,
@@ -288,23 +269,20 @@ impl Planner {
     /// Such a batch may still yield no record.
     pub fn has_pending_work(&self, store: &Store, now_unix_ms: u64) -> bool {
         let state = store.state.read();
-        let has_table_work = || {
-            // Without a training, only a record or a plan gives an idle table work.
-            let record_hash = state.cursor.record_hash;
-            if *self.idle_record_hash.lock() == Some(record_hash) && self.trainer.is_idle() {
-                return false;
-            }
-            let has_work = (state.tables.iter()).any(|table| self.trainer.has_graph_work(table))
-                || self.clearer.has_pending_work(&state);
-            *self.idle_record_hash.lock() = (!has_work).then_some(record_hash);
-            has_work
+        let needs_repair = || {
+            (state.tables.iter()).any(|table| {
+                table.graph.load().as_ref().is_some_and(|graph| {
+                    graph.has_pending_work_with(self.trainer.get_training(table.id))
+                })
+            })
         };
         state.holds_shared_graph()
+            && state.get_damage().is_none()
             && (self.last_failure_time).is_none_or(|time| time.elapsed() >= FAILURE_BACKOFF)
             && (expiry::has_expired_keys(&state, now_unix_ms)
-                || has_table_work()
+                || needs_repair()
+                || self.clearer.has_pending_work(&state)
                 || sweep::has_pending_work(&state, || self.memory.measure_store(store, &state)))
-            && state.get_damage().is_none()
     }
 }
 

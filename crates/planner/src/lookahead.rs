@@ -4,40 +4,30 @@
 //! Their results are hints: the graph checks them against the state on which the batch is planned.
 
 use hashbrown::HashMap;
-use rayon::prelude::*;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use vecgraft_graph::NeighborHint;
-use vecgraft_model::{DataCommand, NodeId, Position, TableId, Transaction, WriteCommand};
+use vecgraft_model::{DataCommand, NodeId, TableId, Transaction, WriteCommand};
 use vecgraft_state::Store;
 use vecgraft_state::catalog::Catalog;
-use vecgraft_state::record::Record;
+use vecgraft_state::record::TableChange;
 use vecgraft_state::table::{Table, find_table};
 use vecgraft_state::value_check::check_vector;
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAX_TRANSACTION_VECTOR_COUNT: usize = 16;
-/// Vectors that one task hashes: up to 100 µs of work.
-pub(crate) const HASH_TASK_VECTOR_COUNT: usize = 256;
 
 /// Input of [`Planner::plan`](super::Planner::plan). Hints give the best links if at most the
 /// planner's last two batches were applied after their search began.
 #[derive(Default)]
-pub struct NeighborHints {
-    hints: SmallVec<[(HintKey, NeighborHint); 1]>,
-    /// Every search for `hints` saw the nodes up to this position.
-    position: Position,
-}
+pub struct NeighborHints(SmallVec<[(HintKey, NeighborHint); 1]>);
 
 /// A table and the hash of a vector.
 type HintKey = (TableId, u64);
 
 impl NeighborHints {
     pub fn append_hints(&mut self, other: Self) {
-        if self.hints.is_empty() || (!other.hints.is_empty() && other.position < self.position) {
-            self.position = other.position;
-        }
-        self.hints.extend(other.hints);
+        self.0.extend(other.0);
     }
 
     /// Returns the hint, if any, for each of `inserts` into `table_id`.
@@ -46,11 +36,8 @@ impl NeighborHints {
         table_id: TableId,
         inserts: &[(NodeId, &[u8])],
     ) -> Vec<Option<&NeighborHint>> {
-        if self.hints.is_empty() || inserts.is_empty() {
-            return Vec::new();
-        }
-        let hints: HashMap<_, _> = self.hints.iter().map(|(key, hint)| (*key, hint)).collect();
-        (inserts.par_iter().with_min_len(HASH_TASK_VECTOR_COUNT))
+        let hints: HashMap<_, _> = self.0.iter().map(|(key, hint)| (*key, hint)).collect();
+        (inserts.iter())
             .map(|(_, vector)| hints.get(&(table_id, xxh3_64(vector))).copied())
             .collect()
     }
@@ -61,7 +48,6 @@ impl NeighborHints {
 pub struct NeighborFinder {
     catalog: Option<Arc<Catalog>>,
     tables: Vec<Arc<Table>>,
-    position: Position,
 }
 
 impl NeighborFinder {
@@ -85,7 +71,7 @@ impl NeighborFinder {
         if let Some(state) = state.as_ref().filter(|state| !is_known(&state.catalog)) {
             (self.catalog, self.tables) = (Some(state.catalog.clone()), state.tables.clone());
         }
-        self.position = state.map_or(self.position, |state| state.cursor.position);
+        drop(state);
         let find_hint = |(table_id, vector): (TableId, &[u8])| {
             let table = find_table(&self.tables, table_id)?;
             check_vector(&table.options, vector).ok()?;
@@ -99,33 +85,24 @@ impl NeighborFinder {
         let vectors = (self.catalog.iter())
             .map(|catalog| list_written_vectors(catalog, transaction))
             .filter(|vectors| vectors.len() <= MAX_TRANSACTION_VECTOR_COUNT);
-        NeighborHints {
-            hints: vectors.flatten().filter_map(find_hint).collect(),
-            position: self.position,
-        }
+        NeighborHints(vectors.flatten().filter_map(find_hint).collect())
     }
 }
 
 /// The nodes that hints may have missed: the inserts of the last two batches, and those of the
-/// current one if it is divided over several records. Each has the position of its record.
+/// current one if it is divided over several records.
 #[derive(Default)]
-pub(crate) struct RecentNodes([HashMap<TableId, Vec<(Position, NodeId)>>; 3]);
+pub(crate) struct RecentNodes([HashMap<TableId, Vec<NodeId>>; 3]);
 
 impl RecentNodes {
-    pub fn list_nodes(&self, table_id: TableId, hints: &NeighborHints) -> Vec<NodeId> {
+    pub fn list_nodes(&self, table_id: TableId) -> Vec<NodeId> {
         let lists = self.0.iter().filter_map(|batch| batch.get(&table_id));
-        let missed_nodes = lists
-            .flatten()
-            .filter(|(position, _)| *position > hints.position);
-        missed_nodes.map(|&(_, node_id)| node_id).collect()
+        lists.flatten().copied().collect()
     }
 
-    pub fn push_record(&mut self, record: &Record) {
-        for change in &record.table_changes {
-            let nodes = change
-                .inserts
-                .iter()
-                .map(|&(node_id, _)| (record.position, node_id));
+    pub fn push_batch(&mut self, changes: &[TableChange]) {
+        for change in changes {
+            let nodes = change.inserts.iter().map(|&(node_id, _)| node_id);
             self.0[2].entry(change.table_id).or_default().extend(nodes);
         }
     }

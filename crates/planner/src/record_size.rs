@@ -59,19 +59,19 @@ impl BatchPlan<'_> {
 
 /// A record has the whole document, and one copy of a new vector for each table that receives it.
 fn estimate_entry_bytes(entry: &Entry, catalog: &Catalog) -> usize {
-    let mut byte_count =
-        DOCUMENT_OVERHEAD_BYTES + entry.key.len() + NODE_BYTES * entry.stored_node_count;
+    let stored_node_count =
+        (entry.stored).map_or(0, |stored| stored.get_vector_references().count());
+    let mut byte_count = DOCUMENT_OVERHEAD_BYTES + entry.key.len() + NODE_BYTES * stored_node_count;
     let Some(document) = &entry.current else {
         return byte_count;
     };
-    byte_count += document.get_sizes().inline_bytes;
     let mut copied_field_indexes = smallvec::SmallVec::<[usize; 4]>::new();
     let definitions = (catalog.list_matching_indexes(entry.key))
         .flat_map(|index| index.definition.fields.iter().zip(&index.table_ids));
     for (definition, table_id) in definitions {
         if let FieldKind::Vector(options) = &definition.kind
-            && let Some(field_index) = document.find_field_index(&definition.identifier)
-            && let field = &document.fields[field_index]
+            && let Some((field_index, field)) = (document.fields.iter().enumerate())
+                .find(|(_, field)| field.name == definition.identifier)
             && !(field.references.iter()).any(|reference| Some(reference.table_id) == *table_id)
         {
             let has_links = options.algorithm == VectorAlgorithm::Graph;
@@ -80,9 +80,13 @@ fn estimate_entry_bytes(entry: &Entry, catalog: &Catalog) -> usize {
                 + LINK_EDIT_BYTES * usize::from(has_links);
             if !copied_field_indexes.contains(&field_index) {
                 copied_field_indexes.push(field_index);
-                byte_count -= field.get_sizes().inline_bytes - field.name.len();
             }
         }
+    }
+    for (field_index, field) in document.fields.iter().enumerate() {
+        let is_inline = field.references.is_empty() && !copied_field_indexes.contains(&field_index);
+        let inline_value = field.value.as_deref().filter(|_| is_inline);
+        byte_count += field.name.len() + inline_value.map_or(0, <[u8]>::len);
     }
     byte_count
 }

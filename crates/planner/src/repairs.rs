@@ -1,4 +1,4 @@
-//! Prepares a step of delete repair while records are committed and applied.
+//! Prepares the next batch's delete repair while the last batch is committed and applied.
 
 use hashbrown::HashMap;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ impl RepairSteps {
         self.0.is_empty()
     }
 
-    /// Takes no lock. Until it returns, every plan needs `Planner::is_repair_running`.
+    /// Takes no lock. It must return before the next batch is planned.
     pub fn prepare_repairs(self) -> TableRepairs {
         let prepare = |(table, graph, step): (Arc<Table>, Arc<Graph>, _)| {
             (table.id, graph.prepare_repairs(step, &*table))

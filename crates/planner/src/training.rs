@@ -36,16 +36,6 @@ impl Trainer {
         }
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.jobs.is_empty()
-    }
-
-    /// Returns whether a plan without writes would have work for the graph of `table`.
-    pub fn has_graph_work(&self, table: &Table) -> bool {
-        (table.graph.load().as_ref())
-            .is_some_and(|graph| graph.has_pending_work_with(self.get_training(table.id)))
-    }
-
     pub fn get_training(&self, table_id: TableId) -> Training<'_> {
         match self.jobs.get(&table_id) {
             Some(job) => job

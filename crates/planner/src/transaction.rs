@@ -23,8 +23,7 @@ impl<'a> BatchPlan<'a> {
                 break;
             }
             if index % PREFETCH_GROUP_SIZE == 0 {
-                let group = transactions[index..].iter().take(PREFETCH_GROUP_SIZE);
-                self.prefetch_keys(group.filter_map(|later| list_written_keys(later).next()));
+                self.prefetch_keys(&transactions[index..]);
             }
             let result = self.execute_transaction(transaction);
             let result = result.map_err(|error| PlanError::Limit {
@@ -37,10 +36,13 @@ impl<'a> BatchPlan<'a> {
         Ok(results)
     }
 
-    pub(crate) fn prefetch_keys<'k>(&self, keys: impl Iterator<Item = &'k Bytes>) {
+    fn prefetch_keys(&self, transactions: &[Transaction]) {
         let keyspace = &self.overlay.state.keyspace;
-        let locations: smallvec::SmallVec<[_; PREFETCH_GROUP_SIZE]> =
-            keys.map(|key| keyspace.layout.locate_key(key)).collect();
+        let locations: smallvec::SmallVec<[_; PREFETCH_GROUP_SIZE]> = (transactions.iter())
+            .take(PREFETCH_GROUP_SIZE)
+            .filter_map(|transaction| list_written_keys(transaction).next())
+            .map(|key| keyspace.layout.locate_key(key))
+            .collect();
         keyspace.prefetch_lookups(locations.iter().copied());
     }
 
@@ -103,16 +105,6 @@ impl<'a> BatchPlan<'a> {
                     reply_integer(added_count)
                 })
             }
-            WriteCommand::HashUpdate { key, fields } => {
-                let exists = self.overlay.find_document(key).is_some();
-                if exists {
-                    let fields = fields
-                        .iter()
-                        .map(|(name, value)| (&name[..], value[..].into()));
-                    self.set_fields(key, fields)?;
-                }
-                Ok(reply_integer(exists.into()))
-            }
             WriteCommand::HashSetIfAbsent { key, field, value } => {
                 self.set_absent_field(key, field, value).map(reply_integer)
             }
@@ -129,7 +121,9 @@ impl<'a> BatchPlan<'a> {
                 field,
                 increment,
             } => self.increment_float(key, field, *increment),
-            WriteCommand::Delete { keys } => Ok(reply_integer(self.delete_keys(keys))),
+            WriteCommand::Delete { keys } => Ok(reply_integer(
+                keys.iter().filter(|key| self.delete_key(key)).count(),
+            )),
             WriteCommand::Expire {
                 key,
                 time,
@@ -138,12 +132,6 @@ impl<'a> BatchPlan<'a> {
             WriteCommand::Persist { key } => Ok(self.clear_expiry(key)),
             WriteCommand::FlushAll => Ok(self.flush_all()),
             WriteCommand::CreateIndex(definition) => self.create_index(definition),
-            WriteCommand::AddFields { index_name, fields } => self.add_fields(index_name, fields),
-            WriteCommand::SetTargetRecall {
-                index_name,
-                attribute,
-                target_recall,
-            } => self.set_target_recall(index_name, attribute, *target_recall),
             WriteCommand::DropIndex {
                 index_name,
                 deletes_documents,
@@ -165,12 +153,10 @@ fn adds_data(command: &DataCommand) -> bool {
         command,
         DataCommand::Write(
             HashSet { .. }
-                | HashUpdate { .. }
                 | HashSetIfAbsent { .. }
                 | HashIncrement { .. }
                 | HashIncrementFloat { .. }
                 | CreateIndex(_)
-                | AddFields { .. }
         )
     )
 }
@@ -180,7 +166,6 @@ pub(crate) fn list_written_keys(transaction: &Transaction) -> impl Iterator<Item
     transaction.iter().flat_map(|command| match command {
         DataCommand::Write(
             HashSet { key, .. }
-            | HashUpdate { key, .. }
             | HashSetIfAbsent { key, .. }
             | HashDelete { key, .. }
             | HashIncrement { key, .. }

@@ -5,11 +5,9 @@
 
 mod command;
 mod query;
-mod relay;
 mod reply;
 mod request;
 
 pub use command::*;
-pub use relay::{find_reply_end, write_request};
 pub use reply::*;
 pub use request::*;

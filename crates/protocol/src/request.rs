@@ -24,11 +24,6 @@ impl RequestLimits {
         max_request_bytes: 64 << 20,
         max_argument_count: 1 << 20,
     };
-    /// For requests that another process of the cluster has checked.
-    pub const UNLIMITED: Self = Self {
-        max_request_bytes: usize::MAX,
-        max_argument_count: usize::MAX,
-    };
     pub const UNAUTHENTICATED: Self = Self {
         max_request_bytes: 16 << 10,
         max_argument_count: 16,

@@ -1,7 +1,6 @@
 //! Exact distances: scans of full-precision vectors, outside the publish lock.
 
 use crate::plan::VectorClause;
-use crate::profile::record_method;
 use crate::source::measure_vectors;
 use crate::{Interruption, SearchContext};
 use vecgraft_graph::Neighbor;
@@ -85,13 +84,17 @@ impl SearchContext {
         mut visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
         let (query, buffer) = (&self.exact_query, &mut self.vector_buffer);
-        // The search can be interrupted between two batches.
-        for node_ids in self.node_ids.chunks(SCAN_BATCH_SLOT_COUNT as usize) {
-            measure_vectors(store, clause, query, node_ids, buffer, |index, distance| {
-                let node = node_ids[index];
+        measure_vectors(
+            store,
+            clause,
+            query,
+            &self.node_ids,
+            buffer,
+            |index, distance| {
+                let node = self.node_ids[index];
                 visit(Neighbor { node, distance });
-            })?;
-        }
+            },
+        )?;
         Ok(())
     }
 
@@ -102,7 +105,6 @@ impl SearchContext {
         clause: &VectorClause,
         mut visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
-        record_method("exact scan");
         self.set_exact_query(clause);
         for slots in clause.table.split_slots(SCAN_BATCH_SLOT_COUNT) {
             clause.table.list_labeled_nodes(slots, &mut self.node_ids);

@@ -1,29 +1,20 @@
 //! Finds the nearest nodes among those that match a filter, by traversal or by a scan of the matches.
 
 use crate::exact::NearestCollector;
-use crate::nearest::{NearestQuery, create_long_search_error};
+use crate::nearest::NearestQuery;
 use crate::plan::SearchPlan;
-use crate::profile::record_method;
 use crate::range::RangeMatches;
 use crate::source::ClauseSource;
 use crate::view::{MatchScan, PartitionReader};
 use crate::{Interruption, Search};
 use std::ops::ControlFlow;
-use vecgraft_filter::{IndexReader, find_field_index};
 use vecgraft_graph::{Neighbor, NodeFilter};
-use vecgraft_model::{Filter, NodeId};
+use vecgraft_model::NodeId;
 use vecgraft_state::Store;
-use vecgraft_state::search_cost::{
-    MAX_EXACT_NODE_COUNT, MAX_INLINE_DISTANCE_COUNT, MAX_INLINE_MATCH_COUNT,
-    compute_traversal_budget,
-};
+use vecgraft_state::search_cost::{MAX_EXACT_NODE_COUNT, compute_traversal_budget};
 
 /// A scan ranks its nodes in batches of about this many, which bounds its memory.
 const SCAN_BATCH_NODE_COUNT: usize = 1 << 17;
-/// Segments whose lookups a scan starts together.
-const PREFETCHED_SEGMENT_COUNT: usize = 16;
-/// A tag whose fingerprint no node of a group has costs this fraction of a check.
-const MIN_CHECKED_TAG_FRACTION: f64 = 1.0 / 64.0;
 
 struct MatchFilter<'a> {
     store: &'a Store,
@@ -55,19 +46,12 @@ impl Search<'_> {
     ) -> Result<(), Interruption> {
         if let Some((graph, traversal)) = query.approximation {
             let (store, plan, ranges) = (self.store, self.plan, &self.ranges[..]);
-            let mut reader = PartitionReader::open_reader(store, plan, ranges)?;
-            let match_count = plan.filter.estimate_match_count(&mut reader);
-            let term_count = self.count_checked_terms(&self.request.filter, &reader);
-            drop(reader);
-            let is_inline = self.context.rejects_long_search;
-            let mut is_long = match_count > MAX_INLINE_MATCH_COUNT;
-            if let Some(mut max_distance_count) =
+            let match_count = (plan.filter)
+                .estimate_match_count(&mut PartitionReader::open_reader(store, plan, ranges)?);
+            let term_count = self.request.filter.count_terms();
+            if let Some(max_distance_count) =
                 compute_traversal_budget(&traversal, match_count, term_count)
             {
-                // A traversal that finishes within a lower budget has the same result.
-                if is_inline && max_distance_count > MAX_INLINE_DISTANCE_COUNT {
-                    (max_distance_count, is_long) = (MAX_INLINE_DISTANCE_COUNT, true);
-                }
                 let mut filter = MatchFilter {
                     store,
                     plan,
@@ -76,7 +60,6 @@ impl Search<'_> {
                 };
                 let scratch = &mut self.context.graph_scratch;
                 let source = ClauseSource::new(store, query.clause);
-                record_method("filtered traversal");
                 let found = graph.search_filtered(
                     traversal,
                     &mut filter,
@@ -91,29 +74,8 @@ impl Search<'_> {
                     return Ok(());
                 }
             }
-            if is_inline && is_long {
-                return Err(create_long_search_error().into());
-            }
         }
         self.scan_matches(query, neighbors)
-    }
-
-    /// Returns how many terms of `filter` a traversal checks on a node.
-    fn count_checked_terms(&self, filter: &Filter, reader: &PartitionReader) -> f64 {
-        match filter {
-            Filter::And(operands) | Filter::Or(operands) => (operands.iter())
-                .map(|operand| self.count_checked_terms(operand, reader))
-                .sum(),
-            Filter::Not(operand) => 1.0 + self.count_checked_terms(operand, reader),
-            Filter::Tag { attribute, tags }
-                if let Ok(field_index) = find_field_index(&self.index.definition, attribute)
-                    && let Some(index) = reader.get_index() =>
-            {
-                let fraction = index.estimate_multivalued_fraction(field_index);
-                2.0 + tags.len() as f64 * fraction.max(MIN_CHECKED_TAG_FRACTION)
-            }
-            _ => filter.count_terms() as f64,
-        }
     }
 
     /// Ranks every match: by code and then exactly, or only exactly if `query` says so.
@@ -139,10 +101,6 @@ impl Search<'_> {
                 self.plan,
                 &self.ranges,
                 |partition, segment_index| {
-                    if segment_index.is_multiple_of(PREFETCHED_SEGMENT_COUNT) {
-                        let indexes = segment_index..segment_index + PREFETCHED_SEGMENT_COUNT;
-                        self.plan.filter.prefetch_segments(partition, indexes);
-                    }
                     (self.plan.filter).append_matches(partition, segment_index, NodeId, node_ids);
                     if node_ids.len() < SCAN_BATCH_NODE_COUNT {
                         ControlFlow::Continue(())
@@ -158,11 +116,6 @@ impl Search<'_> {
                     graph.scan(traversal, node_ids, &source, &mut context.graph_scratch)
                 });
             source.check_reads()?;
-            record_method(if found.is_some() {
-                "code scan"
-            } else {
-                "exact scan"
-            });
             // The graph omits a result that is deleted during its scan, without a replacement.
             match found.filter(|found| found.len() >= result_count) {
                 Some(found) => {

@@ -8,24 +8,20 @@
 //! 3. `resolve` decides on those others from the undo log, and writes the response. If too few
 //!    proposed hits are left, the search proposes more.
 
-mod aggregation;
 mod exact;
 mod filtered;
 mod nearest;
 mod order;
 mod pinned_read;
 mod plan;
-mod profile;
 mod projection;
 mod range;
 mod resolve;
-mod row_sets;
 mod selection;
 mod source;
 mod unsorted;
 mod view;
 
-pub use aggregation::{delete_cursor, read_cursor, remove_idle_cursors};
 pub use pinned_read::{ExecuteReads, PinnedSource};
 
 use plan::SearchPlan;
@@ -39,7 +35,7 @@ use vecgraft_state::catalog::{Catalog, IndexEntry};
 use vecgraft_state::keyspace::DocumentId;
 use vecgraft_state::pin::{Pin, ReadError, UndoReader};
 use vecgraft_vectors::AlignedBuffer;
-use view::{RowLayout, RowSets};
+use view::RowLayout;
 
 /// Scratch vectors above this length are freed after a search.
 const MAX_RETAINED_LENGTH: usize = 1 << 19;
@@ -116,18 +112,17 @@ struct Search<'a> {
     ranges: Vec<RangeMatches>,
 }
 
-/// Returns all matches of a search without KNN.
 fn search_at_pin(
     store: &Store,
     pin: &mut Pin,
     request: &SearchRequest,
     context: &mut SearchContext,
     response: &mut SearchResponse,
-) -> Result<Option<RowSets>, ReadError> {
+) -> Result<(), ReadError> {
     let (catalog, undo) = (&*pin.catalog, &mut pin.undo);
     let index = &catalog.indexes[catalog.find_index_number(&request.index_name)?];
     let plan = SearchPlan::create_plan(store, undo, catalog, index, request)?;
-    (response.position, response.index_id) = (pin.position, index.id.0);
+    response.position = pin.position;
     let mut attempt = Attempt { spare_factor: 0 };
     loop {
         let mut search = Search {
@@ -144,7 +139,7 @@ fn search_at_pin(
         let result = search.run_attempt(response);
         context.release_large_buffers();
         match result {
-            Ok(matches) => return Ok(matches),
+            Ok(()) => return Ok(()),
             Err(Interruption::Read(error)) => return Err(error),
             Err(Interruption::Restart) => {}
         }
@@ -158,10 +153,7 @@ fn search_at_pin(
 }
 
 impl Search<'_> {
-    fn run_attempt(
-        &mut self,
-        response: &mut SearchResponse,
-    ) -> Result<Option<RowSets>, Interruption> {
+    fn run_attempt(&mut self, response: &mut SearchResponse) -> Result<(), Interruption> {
         self.context.changed_ids.clear();
         if !self.plan.clauses.is_empty() {
             (self.context.changed_ids).extend(self.undo.list_unlinked_ids());
@@ -171,10 +163,7 @@ impl Search<'_> {
         self.compute_ranges(layout)?;
         let proposal = match &self.request.knn {
             Some(knn) => self.propose_nearest(knn)?,
-            None => {
-                profile::record_method("filter");
-                self.propose_selection(layout)?
-            }
+            None => self.propose_selection(layout)?,
         };
         self.resolve_proposal(layout, proposal, response)
     }

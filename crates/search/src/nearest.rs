@@ -2,7 +2,6 @@
 
 use crate::exact::NearestCollector;
 use crate::plan::VectorClause;
-use crate::profile::record_method;
 use crate::resolve::Proposal;
 use crate::source::ClauseSource;
 use crate::{Hit, Interruption, Search};
@@ -21,11 +20,6 @@ pub(crate) struct NearestQuery<'a> {
     pub live_count: u32,
     /// `None` for an exact search.
     pub approximation: Option<(&'a Graph, SearchQuery<'a>)>,
-}
-
-/// See `SearchContext::rejects_long_search`.
-pub(crate) fn create_long_search_error() -> CommandError {
-    CommandError::Loading("the search is too long for an event loop".into())
 }
 
 impl Search<'_> {
@@ -105,12 +99,12 @@ impl Search<'_> {
             ..
         } = query;
         if let Some((graph, traversal)) = query.approximation {
-            record_method("traversal");
             let (source, context) = (ClauseSource::new(self.store, clause), &mut *self.context);
             let scratch = &mut context.graph_scratch;
             neighbors.extend_from_slice(match context.rejects_long_search {
-                true => (graph.try_short_search(traversal, &source, scratch))
-                    .ok_or_else(create_long_search_error)?,
+                true => (graph.try_short_search(traversal, &source, scratch)).ok_or_else(|| {
+                    CommandError::Loading("the search is too long for an event loop".into())
+                })?,
                 false => graph.search(traversal, &source, scratch),
             });
             source.check_reads()?;

@@ -45,7 +45,7 @@ impl SortValue<'_> {
         Self::Integer(if is_descending { !integer } else { integer })
     }
 
-    pub fn from_optional_integer(integer: Option<u64>, is_descending: bool) -> Self {
+    fn from_optional_integer(integer: Option<u64>, is_descending: bool) -> Self {
         integer.map_or(Self::Missing, |integer| {
             Self::from_integer(integer, is_descending)
         })
@@ -56,15 +56,6 @@ impl SortValue<'_> {
 pub(crate) struct SortText<'a> {
     bytes: Cow<'a, [u8]>,
     is_descending: bool,
-}
-
-impl<'a> SortText<'a> {
-    pub fn new(bytes: &'a [u8], is_descending: bool) -> Self {
-        Self {
-            bytes: bytes.into(),
-            is_descending,
-        }
-    }
 }
 
 impl Ord for SortText<'_> {
@@ -151,7 +142,10 @@ impl SortPlan {
             }
             SortColumn::Text { field_index } => {
                 return find_value(field_index).map_or(SortValue::Missing, |value| {
-                    SortValue::Text(SortText::new(value, is_descending))
+                    SortValue::Text(SortText {
+                        bytes: value.into(),
+                        is_descending,
+                    })
                 });
             }
         };

@@ -1,7 +1,5 @@
 //! Executes a read-only transaction at one pinned position, while records are applied.
 
-use crate::aggregation::{aggregate_at_pin, list_tags_at_pin};
-use crate::profile::profile_read;
 use crate::{SearchContext, search_at_pin};
 use bytes::Bytes;
 use hashbrown::HashMap;
@@ -51,7 +49,7 @@ impl ExecuteReads for Store {
     ) -> Result<(), CommandError> {
         self.retry_lost_pins(|| {
             let mut pin = self.state.read().pin_position();
-            search_at_pin(self, &mut pin, request, context, response).map(drop)
+            search_at_pin(self, &mut pin, request, context, response)
         })
     }
 
@@ -67,14 +65,7 @@ impl ExecuteReads for Store {
 
     fn is_expensive(&self, command: &ReadCommand) -> bool {
         match command {
-            ReadCommand::Keys { .. }
-            | ReadCommand::Aggregate(_)
-            | ReadCommand::Profile(_)
-            | ReadCommand::TagValues { .. }
-            | ReadCommand::Digest => true,
-            ReadCommand::DatabaseSize | ReadCommand::IndexInfo { .. } => {
-                self.publication_gate.is_locked_exclusive()
-            }
+            ReadCommand::Keys { .. } | ReadCommand::Digest => true,
             ReadCommand::Scan { count, .. } => *count > MAX_CHEAP_KEY_COUNT,
             ReadCommand::Exists { keys } => keys.len() > MAX_CHEAP_KEY_COUNT,
             ReadCommand::Search(request) => self.is_expensive_search(request),
@@ -118,8 +109,6 @@ impl<'a> PinnedSource<'a> {
         index_names.dedup();
         // Links match the position only between two records.
         let _gate = needs_digest.then(|| store.apply_gate.read());
-        let needs_counts = needs_key_count || !index_names.is_empty();
-        let _publication_gate = needs_counts.then(|| store.publication_gate.read());
         let state = store.state.read();
         let mut overlay = &Overlay::new(&state, 0);
         let mut index_infos = HashMap::new();
@@ -156,7 +145,13 @@ impl<'a> PinnedSource<'a> {
     ) -> Result<TransactionResult, ReadError> {
         let (mut reader, mut context) = (Reader::new(None), None);
         let execute_command = |command: &ReadCommand| {
-            let result = self.execute_command(command, &mut context, &mut reader);
+            let result = match command {
+                ReadCommand::Search(request) => {
+                    self.search(request, context.get_or_insert_default(), &mut reader)
+                }
+                ReadCommand::Digest => Ok(Reply::Bulk(self.digest.clone())),
+                _ => reader.try_read(&mut self, command),
+            };
             match result {
                 Err(ReadError::Failure(error)) => Ok(Reply::Error(error)),
                 result => result,
@@ -166,31 +161,6 @@ impl<'a> PinnedSource<'a> {
             replies: (commands.iter().map(execute_command)).collect::<Result<_, _>>()?,
             position: self.pin.position,
         })
-    }
-
-    fn execute_command(
-        &mut self,
-        command: &ReadCommand,
-        context: &mut Option<SearchContext>,
-        reader: &mut Reader,
-    ) -> Result<Reply, ReadError> {
-        match command {
-            ReadCommand::Search(request) => {
-                self.search(request, context.get_or_insert_default(), reader)
-            }
-            ReadCommand::Aggregate(request) => {
-                self.aggregate(request, context.get_or_insert_default(), reader)
-            }
-            ReadCommand::TagValues {
-                index_name,
-                attribute,
-            } => self.list_tags(index_name, attribute, reader),
-            ReadCommand::Profile(command) => {
-                profile_read(|| self.execute_command(command, context, reader))
-            }
-            ReadCommand::Digest => Ok(Reply::Bulk(self.digest.clone())),
-            _ => reader.try_read(self, command),
-        }
     }
 
     fn search(
@@ -204,31 +174,6 @@ impl<'a> PinnedSource<'a> {
         search_at_pin(self.store, &mut self.pin, request, context, &mut response)?;
         reader.count_reply_bytes(response.get_byte_count())?;
         Ok(Reply::Search(response))
-    }
-
-    fn aggregate(
-        &mut self,
-        request: &AggregateRequest,
-        context: &mut SearchContext,
-        reader: &mut Reader,
-    ) -> Result<Reply, ReadError> {
-        reader.count_reply_bytes(0)?;
-        let page = aggregate_at_pin(self.store, &mut self.pin, request, context)?;
-        reader.count_reply_bytes(page.response.rows.get_byte_count())?;
-        Ok(Reply::Aggregation(page.into()))
-    }
-
-    fn list_tags(
-        &mut self,
-        index_name: &Bytes,
-        attribute: &Bytes,
-        reader: &mut Reader,
-    ) -> Result<Reply, ReadError> {
-        reader.count_reply_bytes(0)?;
-        let context = &mut SearchContext::default();
-        let tags = list_tags_at_pin(self.store, &mut self.pin, index_name, attribute, context)?;
-        reader.count_reply_bytes(tags.iter().map(|tag| size_of::<Reply>() + tag.len()).sum())?;
-        Ok(Reply::Array(tags.into_iter().map(Reply::Bulk).collect()))
     }
 
     fn find_document<'s>(&'s mut self, state: &'s State, key: &[u8]) -> Option<Document<'s>> {

@@ -2,12 +2,10 @@
 
 use crate::Interruption;
 use crate::order::{SortColumn, SortPlan};
-use crate::view::RowSets;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use vecgraft_filter::{CompiledFilter, find_field_index};
-use vecgraft_graph::FineDistances;
 use vecgraft_model::*;
 use vecgraft_state::catalog::{Catalog, IndexEntry, IndexId};
 use vecgraft_state::effort::EffortModel;
@@ -26,8 +24,6 @@ pub(crate) struct VectorClause {
     /// The `AS` name of the distance.
     pub score_alias: Option<Bytes>,
     pub effort_model: EffortModel,
-    /// Set if the distances come from fine codes.
-    pub fine_distances: Option<FineDistances>,
 }
 
 pub(crate) struct SearchPlan {
@@ -36,8 +32,6 @@ pub(crate) struct SearchPlan {
     /// The `VECTOR_RANGE` terms by `range_index`, then the KNN clause if there is one.
     pub clauses: SmallVec<[VectorClause; 1]>,
     pub sort_plan: Option<SortPlan>,
-    /// One for each of `filter.list_row_sets()`.
-    pub row_sets: Vec<RowSets>,
 }
 
 impl SearchPlan {
@@ -61,13 +55,12 @@ impl SearchPlan {
         locate_index(&state, index.id)?;
         // An expired document that was deleted since the position is excluded by the resolve step.
         if catalog.has_expired_documents() && state.has_expired_members(index.id) {
-            filter.exclude_expired(catalog.expired_through_unix_ms);
+            filter.exclude_expired(definition, catalog.expired_through_unix_ms);
         }
         let mut clauses = SmallVec::new();
         for range in filter.get_ranges() {
             clauses.push(bind_clause(
                 &state,
-                catalog,
                 index,
                 range.field_index,
                 &range.vector,
@@ -78,7 +71,6 @@ impl SearchPlan {
             let field_index = find_field_index(definition, &knn.attribute)?;
             clauses.push(bind_clause(
                 &state,
-                catalog,
                 index,
                 field_index,
                 &knn.vector,
@@ -99,11 +91,9 @@ impl SearchPlan {
             filter,
             clauses,
             sort_plan: None,
-            row_sets: Vec::new(),
         };
         plan.check_score_aliases(definition)?;
         plan.sort_plan = plan.bind_sort_order(request, definition)?;
-        plan.row_sets = plan.select_row_sets(store, undo, index)?;
         Ok(plan)
     }
 
@@ -217,7 +207,6 @@ pub(crate) fn locate_index(state: &State, index_id: IndexId) -> Result<usize, Re
 
 fn bind_clause(
     state: &State,
-    catalog: &Catalog,
     index: &IndexEntry,
     field_index: usize,
     vector: &Bytes,
@@ -236,16 +225,11 @@ fn bind_clause(
             "the query vector for field '{attribute}' {defect}"
         )));
     }
-    let effort_model = state.get_pinned_effort_model(catalog, table);
-    let create_fine_distances = || FineDistances::new(table.graph.load().as_ref()?, vector);
     Ok(VectorClause {
         field_index,
         table: table.clone(),
         vector: vector.clone(),
         score_alias: score_alias.clone(),
-        effort_model,
-        fine_distances: (effort_model.uses_fine_codes(table))
-            .then(create_fine_distances)
-            .flatten(),
+        effort_model: state.get_effort_model(table),
     })
 }

@@ -1,7 +1,6 @@
 //! Computes the matches of each `VECTOR_RANGE` term, which the filter then treats as a bitmap.
 
 use crate::plan::VectorClause;
-use crate::profile::record_method;
 use crate::source::ClauseSource;
 use crate::view::{NODE_PARTITION_INDEX, RowLayout, RowSets};
 use crate::{Interruption, Search};
@@ -117,11 +116,10 @@ impl Search<'_> {
                 slack: query.slack * SLACK_FACTOR,
                 ..query
             };
-            if compute_traversal_budget(&query, f64::from(live_count), 0.0).is_none() {
+            if compute_traversal_budget(&query, f64::from(live_count), 0).is_none() {
                 break;
             }
             let source = ClauseSource::new(self.store, clause);
-            record_method("traversal");
             let found = graph.search(query, &source, &mut context.graph_scratch);
             source.check_reads()?;
             if is_complete(found, query.result_count) {
@@ -131,11 +129,6 @@ impl Search<'_> {
         }
         context.set_exact_query(clause);
         let uses_codes = plan_query(GRAPH_RESULT_COUNTS[0]).is_some();
-        record_method(if uses_codes {
-            "code scan"
-        } else {
-            "exact scan"
-        });
         for slots in table.split_slots(CODE_SCAN_SLOT_COUNT) {
             let (node_ids, scratch) = (&mut context.node_ids, &mut context.graph_scratch);
             table.list_labeled_nodes(slots, node_ids);

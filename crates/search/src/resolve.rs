@@ -6,7 +6,6 @@
 
 use crate::order::compute_sort_key;
 use crate::selection::{Shortlist, count_matches};
-use crate::source::measure_pinned_nodes;
 use crate::view::{RowLayout, RowSets};
 use crate::{Hit, Interruption, Search};
 use std::ops::Range;
@@ -34,7 +33,7 @@ impl Search<'_> {
         layout: RowLayout,
         mut proposal: Proposal,
         response: &mut SearchResponse,
-    ) -> Result<Option<RowSets>, Interruption> {
+    ) -> Result<(), Interruption> {
         drop(self.undo.lock_state(self.store)?);
         if let Proposal::Selection { matches, .. } = &mut proposal {
             self.remove_changed_rows(layout, matches)?;
@@ -53,11 +52,7 @@ impl Search<'_> {
             return Err(damage.into());
         }
         let page = self.order_hits(layout, &proposal, response)?;
-        self.write_hits(page, response)?;
-        Ok(match proposal {
-            Proposal::Nearest { .. } => None,
-            Proposal::Selection { matches, .. } => Some(matches),
-        })
+        Ok(self.write_hits(page, response)?)
     }
 
     /// Removes the row of each version that a changed document has had since the pinned position,
@@ -114,15 +109,6 @@ impl Search<'_> {
                 },
             )?;
             let distances = &mut context.changed_distances[clause_index * change_count..];
-            if let Some(fine_distances) = &clause.fine_distances {
-                let (store, node_ids) = (self.store, &context.node_ids);
-                let found =
-                    measure_pinned_nodes(store, self.undo, table, fine_distances, node_ids)?;
-                for (&change_index, distance) in change_indexes.iter().zip(found) {
-                    distances[change_index] = Some(distance);
-                }
-                continue;
-            }
             let buffer = &mut context.vector_buffer;
             let absent = (self.undo).visit_local_vectors(
                 table,

@@ -129,7 +129,7 @@ impl Search<'_> {
         for (partition_index, rows) in matches.iter().enumerate() {
             reader.partition_index = partition_index;
             let mut rows = rows.iter().peekable();
-            while rows.peek().is_some() && !reader.is_interrupted {
+            while rows.peek().is_some() {
                 reader.yield_lock();
                 let last_key = first_matches
                     .peek()

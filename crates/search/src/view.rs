@@ -15,7 +15,6 @@ use vecgraft_filter::{FilterIndex, IndexReader};
 use vecgraft_model::{NodeId, TableId};
 use vecgraft_state::catalog::{IndexEntry, IndexId};
 use vecgraft_state::document::Document;
-use vecgraft_state::interruption::{check_interruption, is_check_due};
 use vecgraft_state::keyspace::{DocumentId, ShardLayout, SlotAddress};
 use vecgraft_state::store::State;
 
@@ -41,49 +40,14 @@ pub(crate) struct RowLayout {
 
 impl RowLayout {
     pub fn new(plan: &SearchPlan, index: &IndexEntry, shards: ShardLayout) -> Self {
-        match plan.clauses.get(plan.filter.get_ranges().len()) {
-            Some(knn_clause) => Self {
-                shards,
-                table_id: Some(knn_clause.table.id),
-                partition_count: 1,
-            },
-            None => Self::without_knn(index, shards),
-        }
-    }
-
-    pub fn without_knn(index: &IndexEntry, shards: ShardLayout) -> Self {
+        let (table_id, partition_count) = match plan.clauses.get(plan.filter.get_ranges().len()) {
+            Some(knn_clause) => (Some(knn_clause.table.id), 1),
+            None => (index.find_first_table(), 1 + shards.get_stripe_count()),
+        };
         Self {
             shards,
-            table_id: index.find_first_table(),
-            partition_count: 1 + shards.get_stripe_count(),
-        }
-    }
-
-    /// Returns `None` if the partition has no members, or the index no longer exists.
-    #[inline]
-    pub fn find_filter(
-        self,
-        state: &State,
-        index_id: IndexId,
-        partition_index: usize,
-    ) -> Option<&FilterIndex> {
-        match partition_index.checked_sub(1) {
-            Some(stripe_index) => state.keyspace.stripes[stripe_index].find_slot_filter(index_id),
-            None => state.keyspace.node_filters.find_filter(self.table_id?),
-        }
-    }
-
-    /// Returns the document that now has `row`. A slot may hold one that is not a member any more.
-    #[inline]
-    pub fn find_document_id(
-        self,
-        state: &State,
-        partition_index: usize,
-        row: u32,
-    ) -> Option<DocumentId> {
-        match partition_index {
-            NODE_PARTITION_INDEX => state.find_table(self.table_id?)?.get_label(NodeId(row)),
-            _ => Some(self.get_slot_id(partition_index, row)),
+            table_id,
+            partition_count,
         }
     }
 
@@ -124,9 +88,6 @@ pub(crate) struct PartitionReader<'a> {
     layout: RowLayout,
     index_id: IndexId,
     ranges: &'a [RangeMatches],
-    row_sets: &'a [RowSets],
-    /// The index then reads as empty, which ends an evaluation soon.
-    pub is_interrupted: bool,
 }
 
 impl<'a> PartitionReader<'a> {
@@ -134,10 +95,9 @@ impl<'a> PartitionReader<'a> {
     #[inline]
     pub fn open_reader(
         store: &'a Store,
-        plan: &'a SearchPlan,
+        plan: &SearchPlan,
         ranges: &'a [RangeMatches],
     ) -> Result<Self, Interruption> {
-        check_interruption()?;
         let state = store.state.read();
         let index = plan.find_index(&state)?;
         Ok(Self {
@@ -146,24 +106,29 @@ impl<'a> PartitionReader<'a> {
             index_id: index.id,
             state,
             ranges,
-            row_sets: &plan.row_sets,
-            is_interrupted: false,
         })
     }
 
+    /// Returns the document that now has `row`. A slot may hold one that is not a member any more.
     #[inline]
     pub fn find_document_id(&self, row: u32) -> Option<DocumentId> {
-        (self.layout).find_document_id(&self.state, self.partition_index, row)
+        match self.partition_index {
+            NODE_PARTITION_INDEX => {
+                (self.state.find_table(self.layout.table_id?)?).get_label(NodeId(row))
+            }
+            partition_index => Some(self.layout.get_slot_id(partition_index, row)),
+        }
     }
 }
 
 impl IndexReader for PartitionReader<'_> {
     #[inline]
     fn get_index(&self) -> Option<&FilterIndex> {
-        (self
-            .layout
-            .find_filter(&self.state, self.index_id, self.partition_index))
-        .filter(|_| !self.is_interrupted)
+        let keyspace = &self.state.keyspace;
+        match self.partition_index.checked_sub(1) {
+            Some(stripe_index) => keyspace.stripes[stripe_index].find_slot_filter(self.index_id),
+            None => keyspace.node_filters.find_filter(self.layout.table_id?),
+        }
     }
 
     fn get_value(&self, row: u32, identifier: &[u8]) -> Option<&[u8]> {
@@ -178,23 +143,13 @@ impl IndexReader for PartitionReader<'_> {
         self.ranges.get(range_index)?.rows.get(self.partition_index)
     }
 
-    fn get_row_set(&self, set_index: usize) -> Option<&RoaringBitmap> {
-        self.row_sets.get(set_index)?.get(self.partition_index)
-    }
-
     #[inline]
     fn yield_lock(&mut self) {
-        match is_check_due() {
-            true => self.run_unlocked(|| {}),
-            false => RwLockReadGuard::bump(&mut self.state),
-        }
+        RwLockReadGuard::bump(&mut self.state);
     }
 
     fn run_unlocked(&mut self, task: impl FnOnce()) {
-        self.is_interrupted = RwLockReadGuard::unlocked(&mut self.state, || {
-            task();
-            check_interruption().is_err()
-        });
+        RwLockReadGuard::unlocked(&mut self.state, task);
     }
 }
 

@@ -3,22 +3,17 @@
 //! Invariant: once the charges exceed the budget, the connections with the largest ones are evicted
 //! until the others fit. An evicted connection frees its buffers when its event loop next runs it.
 
-use crate::users::DEFAULT_USER_NAME;
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
-
-/// That of every batch from another process. It is above those of all clients.
-const PEER_CLIENT_ID: u64 = u64::MAX;
 
 #[derive(Default)]
 pub struct ClientLabels {
     pub name: String,
-    pub user_name: Option<String>,
     pub library_name: String,
     pub library_version: String,
 }
@@ -43,22 +38,6 @@ pub struct Client {
 }
 
 impl Client {
-    fn new(id: u64, address: SocketAddr, loop_index: usize) -> Arc<Self> {
-        Arc::new(Self {
-            id,
-            address,
-            connect_time: Instant::now(),
-            labels: Mutex::default(),
-            busy_ns: AtomicU64::new(0),
-            waker: AtomicWaker::new(),
-            loop_index: AtomicUsize::new(loop_index),
-            expects_primary: AtomicBool::new(false),
-            is_closing: AtomicBool::new(false),
-            is_evicted: AtomicBool::new(false),
-            buffer_bytes: AtomicUsize::new(0),
-        })
-    }
-
     /// Returns the event loop on which the connection should run.
     pub fn get_loop_index(&self) -> usize {
         self.loop_index.load(Relaxed)
@@ -83,13 +62,12 @@ impl Client {
     pub fn format_line(&self) -> String {
         let labels = self.labels.lock();
         format!(
-            "id={} addr={} name={} age={} db=0 io-thread={} user={} lib-name={} lib-ver={}\n",
+            "id={} addr={} name={} age={} db=0 io-thread={} lib-name={} lib-ver={}\n",
             self.id,
             self.address,
             labels.name,
             self.connect_time.elapsed().as_secs(),
             self.get_loop_index(),
-            labels.user_name.as_deref().unwrap_or(DEFAULT_USER_NAME),
             labels.library_name,
             labels.library_version,
         )
@@ -103,18 +81,7 @@ struct Members {
     is_closed: bool,
 }
 
-/// How far a shutdown has got. In no stage does a connection close with a request unanswered.
-#[derive(Clone, Copy, Eq, PartialEq)]
-pub enum DrainStage {
-    /// A connection closes with its next reply, so its client cannot send a request in between.
-    AfterReply = 1,
-    /// So does one that is idle.
-    WhenIdle,
-}
-
 pub struct ClientRegistry {
-    /// A `DrainStage`, or 0.
-    drain_stage: AtomicU8,
     members: Mutex<Members>,
     buffer_bytes: AtomicUsize,
     max_buffer_bytes: usize,
@@ -132,7 +99,6 @@ impl ClientRegistry {
             }),
             buffer_bytes: AtomicUsize::new(0),
             max_buffer_bytes,
-            drain_stage: AtomicU8::new(0),
             rejected_count: AtomicU64::new(0),
         })
     }
@@ -147,25 +113,22 @@ impl ClientRegistry {
         let loop_index = (0..counts.len()).min_by_key(|&index| counts[index])?;
         counts[loop_index] += 1;
         members.accepted_count += 1;
-        let client = Client::new(members.accepted_count, address, loop_index);
+        let client = Arc::new(Client {
+            id: members.accepted_count,
+            address,
+            connect_time: Instant::now(),
+            labels: Mutex::default(),
+            busy_ns: AtomicU64::new(0),
+            waker: AtomicWaker::new(),
+            loop_index: AtomicUsize::new(loop_index),
+            expects_primary: AtomicBool::new(false),
+            is_closing: AtomicBool::new(false),
+            is_evicted: AtomicBool::new(false),
+            buffer_bytes: AtomicUsize::new(0),
+        });
         members.clients.insert(client.id, client.clone());
         Some(Registration {
             client,
-            registry: self.clone(),
-        })
-    }
-
-    /// Registers another process's batch, which is charged to the budget but neither listed nor
-    /// evicted. Returns `None` if its `byte_count` would make the budget evict a client.
-    pub fn register_peer(
-        self: &Arc<Self>,
-        loop_index: usize,
-        byte_count: usize,
-    ) -> Option<Registration> {
-        let is_admitted =
-            !self.is_budget_low() || self.get_buffer_bytes() + byte_count <= self.max_buffer_bytes;
-        is_admitted.then(|| Registration {
-            client: Client::new(PEER_CLIENT_ID, SocketAddr::from(([0; 4], 0)), loop_index),
             registry: self.clone(),
         })
     }
@@ -177,15 +140,6 @@ impl ClientRegistry {
             members.client_counts_by_loop[client.loop_index.swap(loop_index, Relaxed)] -= 1;
             members.client_counts_by_loop[loop_index] += 1;
         }
-    }
-
-    pub fn begin_drain_stage(&self, stage: DrainStage) {
-        self.drain_stage.store(stage as u8, Relaxed);
-        (self.list_clients().iter()).for_each(|client| client.waker.wake());
-    }
-
-    pub fn has_reached_stage(&self, stage: DrainStage) -> bool {
-        self.drain_stage.load(Relaxed) >= stage as u8
     }
 
     /// Refuses new clients and asks the others to close.
@@ -267,9 +221,6 @@ impl Registration {
 impl Drop for Registration {
     fn drop(&mut self) {
         self.set_buffer_bytes(0);
-        if self.client.id == PEER_CLIENT_ID {
-            return;
-        }
         let mut members = self.registry.members.lock();
         members.clients.remove(&self.client.id);
         members.client_counts_by_loop[self.client.get_loop_index()] -= 1;

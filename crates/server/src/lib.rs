@@ -2,12 +2,9 @@
 //!
 //! One control thread accepts connections, answers HTTP and watches signals and the topology. It
 //! hands each client to one of the event loops, which parse requests, execute searches inline and
-//! submit writes to the `Node`. A router is the same server without a node.
-//! This crate knows nothing of how data is stored or replicated.
+//! submit writes to the `Node`. This crate knows nothing of how data is stored or replicated.
 
-mod admission;
 mod advertised_address;
-mod backend;
 mod balancer;
 mod clients;
 mod connection;
@@ -21,13 +18,9 @@ mod metrics;
 mod node_commands;
 mod options;
 mod password;
-mod peers;
-mod router;
 mod sentinel;
 mod server;
 mod settings;
-mod slow_log;
-mod users;
 
-pub use lifecycle::{run_router, run_server};
-pub use options::{RouterOptions, ServerOptions};
+pub use lifecycle::run_server;
+pub use options::ServerOptions;

@@ -95,7 +95,7 @@ async fn route_connection(
         first_byte == TLS_HANDSHAKE_MARKER,
         server.settings.tls.is_some(),
     ) {
-        _ if first_byte == PEER_MARKER => server.accept_peer(socket.into_std()?),
+        _ if first_byte == PEER_MARKER => server.node.accept_peer(socket.into_std()?),
         (false, true) => refuse_connection(socket, "this node requires TLS").await?,
         (true, false) => refuse_connection(socket, "this node does not use TLS").await?,
         _ => start_connection(server, socket.into_std()?, address, permit),
@@ -105,7 +105,7 @@ async fn route_connection(
 
 async fn route_overflow_connection(server: &Server, socket: TcpStream) -> io::Result<()> {
     if let Ok(Ok(PEER_MARKER)) = timeout(OVERFLOW_TIMEOUT, peek_first_byte(&socket)).await {
-        server.accept_peer(socket.into_std()?);
+        server.node.accept_peer(socket.into_std()?);
         return Ok(());
     }
     server.clients.rejected_count.fetch_add(1, Relaxed);

@@ -1,11 +1,11 @@
 //! Divides the memory of the machine or cgroup among data, clients and the rest of the process.
 
 use crate::machine;
-use crate::options::{CommonOptions, ServerOptions, VectorStorage};
+use crate::options::{ServerOptions, VectorStorage};
+use crate::server::Server;
 use anyhow::Context;
 use std::sync::Arc;
 use std::time::Duration;
-use vecgraft_cluster::Node;
 
 /// The process without data and clients: the log's cache, a batch and its record, a checkpoint's or
 /// a redo's buffers, thread stacks, and memory that the allocator has not returned yet.
@@ -46,19 +46,9 @@ impl MemoryLimits {
         Ok(Self::divide_memory(
             total_bytes,
             options.max_memory,
-            options.common.max_client_memory,
+            options.max_client_memory,
             options.vector_storage,
         ))
-    }
-
-    /// A router holds no data, so its clients get half of the memory.
-    pub fn resolve_for_router(options: &CommonOptions) -> Self {
-        let total_bytes = machine::read_memory_limit_bytes().unwrap_or(u64::MAX);
-        Self {
-            data_bytes: 0,
-            client_bytes: (options.max_client_memory)
-                .unwrap_or((total_bytes / 2).min(MAX_CLIENT_BYTES)),
-        }
     }
 
     fn divide_memory(
@@ -91,7 +81,7 @@ impl MemoryLimits {
 
 /// Makes the node refuse new data while the process is close to being killed. That covers memory
 /// that no limit counts, and a `--max-memory` that the machine cannot honor.
-pub async fn watch_resident_memory(node: Arc<Node>) {
+pub async fn watch_resident_memory(server: Arc<Server>) {
     let Some(total_bytes) = machine::read_memory_limit_bytes() else {
         return;
     };
@@ -101,7 +91,7 @@ pub async fn watch_resident_memory(node: Arc<Node>) {
     loop {
         let resident_bytes = machine::read_resident_bytes();
         let is_short = resident_bytes > total_bytes - spare_bytes;
-        node.set_memory_shortage(is_short.then(|| {
+        server.node.set_memory_shortage(is_short.then(|| {
             format!(
                 "the process uses {resident_bytes} of the {total_bytes} bytes of its machine or cgroup"
             )

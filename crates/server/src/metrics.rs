@@ -51,15 +51,13 @@ pub struct HistogramSnapshot {
 impl HistogramSnapshot {
     pub fn sum<'a>(histograms: impl Iterator<Item = &'a Histogram>) -> Self {
         let mut total = Self::default();
-        histograms.for_each(|histogram| total.add_histogram(histogram));
-        total
-    }
-
-    pub fn add_histogram(&mut self, histogram: &Histogram) {
-        for (sum, count) in self.bucket_counts.iter_mut().zip(&histogram.bucket_counts) {
-            *sum += count.load(Relaxed);
+        for histogram in histograms {
+            for (sum, count) in total.bucket_counts.iter_mut().zip(&histogram.bucket_counts) {
+                *sum += count.load(Relaxed);
+            }
+            total.sum_seconds += histogram.sum_ns.load(Relaxed) as f64 / 1e9;
         }
-        self.sum_seconds += histogram.sum_ns.load(Relaxed) as f64 / 1e9;
+        total
     }
 
     pub fn get_count(&self) -> u64 {

@@ -1,4 +1,4 @@
-//! The flags of `vecgraft server` and `vecgraft router`. Each can also be set as `VECGRAFT_<FLAG>`.
+//! The flags of `vecgraft server`. Each can also be set as `VECGRAFT_<FLAG>`.
 
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -31,14 +31,11 @@ pub enum Failpoint {
     Renumber,
     /// The second stage of a sync waits for the file `fetch-vectors` in the data directory.
     SecondStage,
-    /// The node forwards no search because of its load, so that a benchmark measures it alone.
-    Forwarding,
 }
 
-/// The flags of both a node and a router.
 #[derive(Clone, Debug, clap::Args)]
-pub struct CommonOptions {
-    /// Port for clients, and on a node also for replication and consensus
+pub struct ServerOptions {
+    /// Port for clients, replication and consensus
     #[arg(long, env = "VECGRAFT_PORT", default_value_t = 6379)]
     pub port: u16,
 
@@ -50,105 +47,6 @@ pub struct CommonOptions {
         default_value = "127.0.0.1"
     )]
     pub bind: IpAddr,
-
-    /// Port for /health, /ready, /metrics and the status page
-    #[arg(long, env = "VECGRAFT_HTTP_PORT")]
-    pub http_port: Option<u16>,
-
-    /// File with the password of other nodes, and of clients without a user name
-    #[arg(long, env = "VECGRAFT_PASSWORD_FILE", value_name = "FILE")]
-    pub password_file: Option<PathBuf>,
-
-    /// File with a line NAME ROLE PASSWORD for each user; ROLE is read-only, read-write or operator
-    #[arg(
-        long,
-        env = "VECGRAFT_USERS_FILE",
-        value_name = "FILE",
-        requires = "password_file"
-    )]
-    pub users_file: Option<PathBuf>,
-
-    /// SLOWLOG keeps the reads that take at least this long
-    #[arg(long, env = "VECGRAFT_SLOWLOG_MS", default_value_t = 10)]
-    pub slowlog_ms: u32,
-
-    /// Allow a non-loopback --bind without --password-file
-    #[arg(long, env = "VECGRAFT_INSECURE_NO_AUTH", value_parser = clap::builder::BoolishValueParser::new())]
-    pub insecure_no_auth: bool,
-
-    /// PEM certificate chain; makes TLS mandatory for clients, other nodes and HTTP
-    #[arg(
-        long,
-        env = "VECGRAFT_TLS_CERT_FILE",
-        value_name = "FILE",
-        requires = "tls_key_file"
-    )]
-    pub tls_cert_file: Option<PathBuf>,
-
-    /// PEM private key of --tls-cert-file
-    #[arg(
-        long,
-        env = "VECGRAFT_TLS_KEY_FILE",
-        value_name = "FILE",
-        requires = "tls_cert_file"
-    )]
-    pub tls_key_file: Option<PathBuf>,
-
-    /// PEM authority that signed the other nodes' certificates [default: --tls-cert-file]
-    #[arg(
-        long,
-        env = "VECGRAFT_TLS_CA_FILE",
-        value_name = "FILE",
-        requires = "tls_cert_file"
-    )]
-    pub tls_ca_file: Option<PathBuf>,
-
-    /// Number of event loops, which on a node also execute searches [default: the core count]
-    #[arg(long, env = "VECGRAFT_THREADS", value_parser = clap::value_parser!(u32).range(1..=1024))]
-    pub threads: Option<u32>,
-
-    /// Limit on client connections; other nodes do not count
-    #[arg(long, env = "VECGRAFT_MAX_CLIENTS", default_value_t = 10_000,
-        value_parser = clap::value_parser!(u32).range(1..))]
-    pub max_clients: u32,
-
-    /// Limit on the buffers of all clients together [default: 1/8 of the memory, at most 4gb]
-    #[arg(long, env = "VECGRAFT_MAX_CLIENT_MEMORY", value_name = "SIZE", value_parser = parse_byte_count)]
-    pub max_client_memory: Option<u64>,
-
-    /// Time after which a client that reads none of its pending replies is disconnected
-    #[arg(
-        long,
-        env = "VECGRAFT_CLIENT_OUTPUT_TIMEOUT_MS",
-        value_name = "MS",
-        default_value_t = 60_000
-    )]
-    pub client_output_timeout_ms: u64,
-
-    /// Format of the log lines on standard error
-    #[arg(long, env = "VECGRAFT_LOG_FORMAT", value_enum, default_value_t = LogFormat::Text)]
-    pub log_format: LogFormat,
-
-    /// Log filter: a level, or directives such as info,vecgraft_cluster=debug
-    #[arg(long, env = "VECGRAFT_LOG_LEVEL", default_value = "info,openraft=off")]
-    pub log_level: String,
-}
-
-#[derive(Clone, Debug, clap::Args)]
-pub struct RouterOptions {
-    /// Any nodes of the cluster; the router finds the rest and follows failovers
-    #[arg(long, env = "VECGRAFT_CLUSTER", value_name = "HOST:PORT", value_delimiter = ',',
-        value_parser = parse_address, required = true)]
-    pub cluster: Vec<String>,
-
-    #[command(flatten)]
-    pub common: CommonOptions,
-}
-
-#[derive(Clone, Debug, clap::Args)]
-pub struct ServerOptions {
-    #[command(flatten)]
-    pub common: CommonOptions,
 
     /// Address at which clients and other nodes reach this node [default: the bound address]
     #[arg(long, env = "VECGRAFT_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_address)]
@@ -192,6 +90,10 @@ pub struct ServerOptions {
     #[arg(long, env = "VECGRAFT_LOG_RETENTION", value_name = "SIZE", value_parser = parse_byte_count)]
     pub log_retention: Option<u64>,
 
+    /// Port for /health, /ready, /metrics and the status page
+    #[arg(long, env = "VECGRAFT_HTTP_PORT")]
+    pub http_port: Option<u16>,
+
     /// Lag above which /ready fails and Sentinel discovery omits a replica
     #[arg(
         long,
@@ -201,14 +103,70 @@ pub struct ServerOptions {
     )]
     pub ready_max_lag_ms: u64,
 
-    /// Time that a read without TIMEOUT may wait in a queue; 0 sets no limit
+    /// File with the password that clients and other nodes must give
+    #[arg(long, env = "VECGRAFT_PASSWORD_FILE", value_name = "FILE")]
+    pub password_file: Option<PathBuf>,
+
+    /// Allow a non-loopback --bind without --password-file
+    #[arg(long, env = "VECGRAFT_INSECURE_NO_AUTH", value_parser = clap::builder::BoolishValueParser::new())]
+    pub insecure_no_auth: bool,
+
+    /// PEM certificate chain; makes TLS mandatory for clients, other nodes and HTTP
     #[arg(
         long,
-        env = "VECGRAFT_QUEUE_TIMEOUT_MS",
-        value_name = "MS",
-        default_value_t = 1000
+        env = "VECGRAFT_TLS_CERT_FILE",
+        value_name = "FILE",
+        requires = "tls_key_file"
     )]
-    pub queue_timeout_ms: u64,
+    pub tls_cert_file: Option<PathBuf>,
+
+    /// PEM private key of --tls-cert-file
+    #[arg(
+        long,
+        env = "VECGRAFT_TLS_KEY_FILE",
+        value_name = "FILE",
+        requires = "tls_cert_file"
+    )]
+    pub tls_key_file: Option<PathBuf>,
+
+    /// PEM authority that signed the other nodes' certificates [default: --tls-cert-file]
+    #[arg(
+        long,
+        env = "VECGRAFT_TLS_CA_FILE",
+        value_name = "FILE",
+        requires = "tls_cert_file"
+    )]
+    pub tls_ca_file: Option<PathBuf>,
+
+    /// Number of event loops, which also execute searches [default: the core count]
+    #[arg(long, env = "VECGRAFT_THREADS", value_parser = clap::value_parser!(u32).range(1..=1024))]
+    pub threads: Option<u32>,
+
+    /// Limit on client connections; other nodes do not count
+    #[arg(long, env = "VECGRAFT_MAX_CLIENTS", default_value_t = 10_000,
+        value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_clients: u32,
+
+    /// Limit on the buffers of all clients together [default: 1/8 of the memory, at most 4gb]
+    #[arg(long, env = "VECGRAFT_MAX_CLIENT_MEMORY", value_name = "SIZE", value_parser = parse_byte_count)]
+    pub max_client_memory: Option<u64>,
+
+    /// Time after which a client that reads none of its pending replies is disconnected
+    #[arg(
+        long,
+        env = "VECGRAFT_CLIENT_OUTPUT_TIMEOUT_MS",
+        value_name = "MS",
+        default_value_t = 60_000
+    )]
+    pub client_output_timeout_ms: u64,
+
+    /// Format of the log lines on standard error
+    #[arg(long, env = "VECGRAFT_LOG_FORMAT", value_enum, default_value_t = LogFormat::Text)]
+    pub log_format: LogFormat,
+
+    /// Log filter: a level, or directives such as info,vecgraft_cluster=debug
+    #[arg(long, env = "VECGRAFT_LOG_LEVEL", default_value = "info,openraft=off")]
+    pub log_level: String,
 
     /// Faults to inject, for tests
     #[arg(long, env = "VECGRAFT_FAILPOINTS", value_enum, value_delimiter = ',')]

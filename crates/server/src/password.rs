@@ -1,4 +1,4 @@
-//! A password, and its comparison in constant time.
+//! The password of `--password-file`, and its comparison in constant time.
 
 use anyhow::{Context, ensure};
 use ring::hmac;
@@ -25,10 +25,6 @@ impl Password {
             path.display(),
             bytes.len()
         );
-        Self::new(bytes)
-    }
-
-    pub fn new(bytes: Vec<u8>) -> anyhow::Result<Self> {
         let key = hmac::Key::generate(hmac::HMAC_SHA256, &ring::rand::SystemRandom::new())
             .ok()
             .context("cannot obtain random bytes")?;

@@ -1,29 +1,22 @@
 //! The state that all connections of the process share.
 
-use crate::admission::Admission;
-use crate::backend::Backend;
 use crate::clients::ClientRegistry;
-use crate::connection::ForwardingState;
 use crate::event_loop::EventLoop;
 use crate::machine;
 use crate::metrics::{CommandKind, HistogramSnapshot};
-use crate::peers::LocalHost;
 use crate::sentinel::{Demotion, SentinelEvents};
-use crate::settings::Settings;
-use crate::slow_log::SlowLog;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use crate::settings::{BLOCKING_READS_PER_CORE, Settings};
+use std::sync::Arc;
 use std::time::Instant;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
-use vecgraft_forwarding::{Forwarder, PeerServer};
+use vecgraft_cluster::Node;
+use vecgraft_model::CommandError;
+use vecgraft_store::Store;
 
 pub struct Server {
-    pub node: Backend,
-    pub forwarder: Arc<Forwarder>,
-    pub forwarding: ForwardingState,
-    /// Set on a node before it accepts connections.
-    pub peer_server: OnceLock<Arc<PeerServer<LocalHost>>>,
+    pub node: Arc<Node>,
     pub settings: Settings,
     pub port: u16,
     pub start_time: Instant,
@@ -31,15 +24,35 @@ pub struct Server {
     pub event_loops: Vec<EventLoop>,
     pub sentinel_events: SentinelEvents,
     pub demotion: Demotion,
-    pub slow_log: SlowLog,
     /// Its blocking threads are the pool for expensive reads.
     pub control_runtime: Handle,
-    pub admission: Arc<Admission>,
+    /// One for each pool thread. A read that never blocks takes a whole core's share.
+    pub pool_permits: Arc<Semaphore>,
     /// Cancelled when shutdown begins.
     pub shutdown: CancellationToken,
 }
 
 impl Server {
+    /// Runs `read` on the pool. Each connection waits for its job, which bounds the queue.
+    pub async fn read_on_pool<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> Result<T, CommandError> {
+        let node = self.node.clone();
+        let permit_count = match node.get_serving_store()?.may_block_on_vectors() {
+            true => 1,
+            false => BLOCKING_READS_PER_CORE as u32,
+        };
+        let permits = self.pool_permits.clone();
+        let permits = permits.acquire_many_owned(permit_count).await;
+        let job = self.control_runtime.spawn_blocking(move || {
+            let _permits = permits;
+            Ok(read(&*node.get_serving_store()?))
+        });
+        job.await
+            .unwrap_or_else(|_| Err(CommandError::Loading("the node is shutting down".into())))
+    }
+
     pub fn check_own_readiness(&self) -> Result<(), String> {
         match self.shutdown.is_cancelled() {
             true => Err("shutting down".into()),
@@ -57,15 +70,6 @@ impl Server {
             |_| machine::read_resident_bytes(),
             |store| store.get_used_bytes(),
         )
-    }
-
-    /// Returns how many requests other nodes have answered for this process's clients.
-    pub fn count_forwarded_requests(&self) -> u64 {
-        (self
-            .event_loops
-            .iter()
-            .map(|event_loop| event_loop.forwarded_count.load(Relaxed)))
-        .sum()
     }
 
     pub fn sum_latencies(&self, kind: CommandKind) -> HistogramSnapshot {

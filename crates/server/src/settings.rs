@@ -3,9 +3,8 @@
 use crate::advertised_address::resolve_advertised_address;
 use crate::machine;
 use crate::memory_limits::MemoryLimits;
-use crate::options::{CommonOptions, Durability, Failpoint, ServerOptions, VectorStorage};
+use crate::options::{Durability, Failpoint, ServerOptions, VectorStorage};
 use crate::password::Password;
-use crate::users::Users;
 use anyhow::ensure;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,42 +18,24 @@ const RESERVED_FILE_COUNT: u64 = 2048;
 /// Clients get at least the open file limit divided by this, so that a low limit admits some.
 const MIN_CLIENT_FILE_DIVISOR: u64 = 4;
 
+/// Pool threads for each core. A read blocks its thread while it waits for the disk or a holder.
+pub const BLOCKING_READS_PER_CORE: usize = 4;
+
 pub struct Settings {
-    /// That of the nodes.
     pub password: Option<Password>,
-    pub users: Users,
     pub tls: Option<TlsConfig>,
     pub thread_count: usize,
-    /// For a read without `TIMEOUT`. Zero sets no limit.
-    pub queue_timeout: Duration,
+    /// Threads for expensive reads.
+    pub pool_thread_count: usize,
     pub max_memory_bytes: u64,
     pub max_client_count: usize,
     pub max_client_memory_bytes: usize,
     pub client_output_timeout: Duration,
     pub ready_max_lag_ms: u64,
-    /// The failpoint `forwarding`.
-    pub keeps_searches: bool,
 }
 
 impl Settings {
     pub fn resolve(options: &ServerOptions) -> anyhow::Result<Self> {
-        Ok(Self {
-            queue_timeout: Duration::from_millis(options.queue_timeout_ms),
-            ready_max_lag_ms: options.ready_max_lag_ms,
-            keeps_searches: options.failpoints.contains(&Failpoint::Forwarding),
-            ..Self::resolve_common(&options.common, MemoryLimits::resolve(options)?)?
-        })
-    }
-
-    pub fn resolve_for_router(options: &CommonOptions) -> anyhow::Result<Self> {
-        Self::resolve_common(options, MemoryLimits::resolve_for_router(options))
-    }
-
-    /// Leaves the limits on queueing and on lag to the nodes.
-    fn resolve_common(
-        options: &CommonOptions,
-        memory_limits: MemoryLimits,
-    ) -> anyhow::Result<Self> {
         ensure!(
             options.bind.is_loopback()
                 || options.password_file.is_some()
@@ -62,35 +43,25 @@ impl Settings {
             "--bind {} is not a loopback address: give --password-file, or --insecure-no-auth",
             options.bind
         );
+        let memory_limits = MemoryLimits::resolve(options)?;
         let thread_count = options
             .threads
             .map_or_else(get_core_count, |count| count as usize);
-        let password = (options.password_file.as_deref().map(Password::read_file)).transpose()?;
-        let load_users = |password| Users::load_users(password, options.users_file.as_deref());
         Ok(Self {
-            users: password
-                .as_ref()
-                .map(load_users)
-                .transpose()?
-                .unwrap_or_default(),
-            password,
+            password: options
+                .password_file
+                .as_deref()
+                .map(Password::read_file)
+                .transpose()?,
             tls: load_tls(options)?,
             thread_count,
-            queue_timeout: Duration::ZERO,
+            pool_thread_count: thread_count.max(2) * BLOCKING_READS_PER_CORE,
             max_memory_bytes: memory_limits.data_bytes,
             max_client_count: fit_client_count(options.max_clients.into()),
             max_client_memory_bytes: memory_limits.client_bytes as usize,
             client_output_timeout: Duration::from_millis(options.client_output_timeout_ms),
-            ready_max_lag_ms: u64::MAX,
-            keeps_searches: false,
+            ready_max_lag_ms: options.ready_max_lag_ms,
         })
-    }
-
-    pub fn create_transport(&self) -> Transport {
-        Transport::new(
-            self.password.as_ref().map(Password::get_bytes),
-            self.tls.clone(),
-        )
     }
 
     pub fn create_node_config(
@@ -112,9 +83,9 @@ impl Settings {
         if is_remote && options.data_dir.is_some() {
             tracing::warn!("--vector-storage remote writes no checkpoint, and ignores --data-dir");
         }
-        let transport = self
-            .create_transport()
-            .with_advertised_address(address.clone());
+        let password = self.password.as_ref().map(Password::get_bytes);
+        let transport =
+            Transport::new(password, self.tls.clone()).with_advertised_address(address.clone());
         Ok(NodeConfig {
             address,
             data_directory: options.data_dir.clone().filter(|_| !is_remote),
@@ -139,7 +110,7 @@ impl Settings {
     }
 }
 
-fn load_tls(options: &CommonOptions) -> anyhow::Result<Option<TlsConfig>> {
+fn load_tls(options: &ServerOptions) -> anyhow::Result<Option<TlsConfig>> {
     let (Some(certificate), Some(key)) = (&options.tls_cert_file, &options.tls_key_file) else {
         return Ok(None);
     };

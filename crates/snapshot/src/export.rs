@@ -5,7 +5,7 @@
 
 use crate::chunk::Extent;
 use crate::manifest::{DocumentLayout, GraphLayout, ManifestData, Scope, TableLayout};
-use crate::sections::{CHECKSUM_BYTES, LABEL_BYTES, export_table_chunk};
+use crate::sections::{LABEL_BYTES, export_table_chunk};
 use crate::{ChunkId, Manifest, SnapshotError};
 use parking_lot::RwLockReadGuard;
 use std::ops::{Deref, Range};
@@ -91,12 +91,10 @@ impl ExportSnapshot for Store {
         let tables: Vec<_> = (state.tables.iter())
             .map(|table| describe_table(table, has_shared_graph, chunk_bytes as usize))
             .collect();
-        let resident_vector_bytes: u64 = (state.tables.iter())
-            .filter(|table| table.vectors.is_resident())
-            .map(|table| {
-                // A store in its second stage has not touched the memory of all its slots.
-                let checksum_bytes = u64::from(table.get_slot_count()) * CHECKSUM_BYTES as u64;
-                (table.vectors.get_memory_bytes()).saturating_sub(checksum_bytes)
+        let resident_vector_bytes: u64 = (state.tables.iter().zip(&tables))
+            .filter(|(table, _)| table.vectors.is_resident())
+            .map(|(table, layout)| {
+                layout.vectors.get_byte_count() - table.vectors.get_released_bytes()
             })
             .sum();
         Manifest(Arc::new(ManifestData {

@@ -162,11 +162,8 @@ impl Manifest {
         self
     }
 
-    /// Leaves out the graphs' headers, whose quantizers are most of a manifest's bytes.
     pub fn into_vectors_only(mut self) -> Self {
-        let data = Arc::make_mut(&mut self.0);
-        (data.scope, data.has_shared_graph) = (Scope::VectorsOnly, false);
-        data.tables.iter_mut().for_each(|table| table.graph = None);
+        Arc::make_mut(&mut self.0).scope = Scope::VectorsOnly;
         self
     }
 
@@ -177,12 +174,6 @@ impl Manifest {
     /// Returns whether the loaded store lacks the vectors of a table.
     pub fn defers_vectors(&self, table_id: TableId) -> bool {
         self.0.scope == Scope::FirstStage && self.find_code_section(table_id, false).is_some()
-    }
-
-    /// Returns the number of a table's slots whose vectors take no memory.
-    pub fn count_released_slots(&self, table_id: TableId) -> u32 {
-        let index = self.find_table_index(table_id);
-        *(index.and_then(|index| self.0.released_slot_counts.get(index))).unwrap_or(&0)
     }
 
     pub(crate) fn find_code_section(

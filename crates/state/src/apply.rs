@@ -1,19 +1,20 @@
-//! Applies committed records to a store that may be serving.
+//! Applies one committed record to a store that may be serving.
 //!
 //! The order of the steps keeps every concurrent read exact:
 //! 1. Check the record and its document digest. A malformed one changes nothing.
 //! 2. Write vectors and codes to slots that no visible document refers to, and check their digest.
-//! 3. Change the catalog, documents, labels, filter indexes and shared graphs, and then the cursor
-//!    (`publication`).
+//! 3. Under the publish lock, change the catalog, documents, labels and cursor.
+//! 4. Change the graphs. Until then searches find the new documents in the undo log.
 //!
 //! Steps 2 and 3 first copy to the undo log what a running read may still need.
 
-use crate::local_graph::{GraphMode, PendingLinks};
-use crate::publication::Publication;
+use crate::keyspace::KeyLocation;
+use crate::local_graph::GraphMode;
+use crate::local_graph::PendingLinks;
+use crate::record::Record;
 use crate::record_check::{check_documents, check_structure, compare_digest};
-use crate::record_merge::{count_mergeable_entries, merge_entries};
 use crate::replay::*;
-use crate::store::Store;
+use crate::store::{State, Store};
 use crate::table::Table;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -56,78 +57,59 @@ pub enum ApplyError {
 impl Store {
     /// Applies the committed log entry `log_index`. An empty `record` only advances the cursor.
     pub fn apply(&self, log_index: LogIndex, record: &[u8]) -> Result<ApplyOutcome, ApplyError> {
-        let applied_count = self.apply_entries(&[(log_index, record)], |_| {}, || {})?;
-        Ok(match applied_count {
-            0 => ApplyOutcome::Skipped,
-            _ => ApplyOutcome::Applied,
-        })
-    }
-
-    /// Applies consecutive log entries, and returns the number of records that took effect. Reads may
-    /// see no position between several of them. `report_skipped` first receives each entry that has a
-    /// record and is skipped, and `report_progress` is called whenever the cursor has advanced.
-    pub fn apply_entries<Bytes: AsRef<[u8]> + Sync>(
-        &self,
-        entries: &[(LogIndex, Bytes)],
-        mut report_skipped: impl FnMut(LogIndex),
-        mut report_progress: impl FnMut(),
-    ) -> Result<usize, ApplyError> {
-        let cursor = self.get_cursor();
-        let entries = &entries[entries.partition_point(|(index, _)| *index <= cursor.log_index)..];
-        let run = decode_entries(entries, cursor.record_hash)?;
-        let mut applied_indexes = run.iter().map(|entry| entry.cursor.log_index).peekable();
-        for (log_index, bytes) in entries {
-            if applied_indexes.next_if_eq(log_index).is_none() && !bytes.as_ref().is_empty() {
-                report_skipped(*log_index);
-            }
-        }
-        let mut remaining_entries = &run[..];
-        while !remaining_entries.is_empty() {
-            self.apply_group(&mut remaining_entries)?;
-            report_progress();
-        }
-        if let Some(&(log_index, _)) = entries.last()
-            && (run.last()).is_none_or(|entry| entry.cursor.log_index < log_index)
-        {
-            let gate = self.apply_gate.write();
-            self.started_index.store(log_index, Ordering::SeqCst);
-            self.state.write().cursor.log_index = log_index;
-            drop(gate);
-            report_progress();
-        }
-        Ok(run.len())
-    }
-
-    /// Removes and applies the first of `entries`, or several: a store with the shared graph merges
-    /// them, and one that plans its own links links their nodes together.
-    fn apply_group(&self, entries: &mut &[Entry]) -> Result<(), ApplyError> {
         let _gate = self.apply_gate.write();
         let mut pending_links = PendingLinks::default();
-        loop {
-            let run;
-            (run, *entries) =
-                entries.split_at(count_mergeable_entries(entries, &self.state.read()));
-            match run {
-                [entry] => self.apply_entry(entry, run, &mut pending_links)?,
-                _ => self.apply_entry(&merge_entries(run), run, &mut pending_links)?,
-            }
-            // The graph mode of a new epoch depends on the digest of the complete graphs.
-            let is_last =
-                (entries.first()).is_none_or(|next| next.record.epoch_links_digest.is_some());
-            if is_last || pending_links.is_empty() || pending_links.is_full() {
-                return self.link_pending_nodes(&mut pending_links);
-            }
-        }
+        let outcome = self.apply_entry(log_index, record, &mut pending_links)?;
+        self.link_pending_nodes(&mut pending_links)?;
+        Ok(outcome)
     }
 
-    /// `entry` has the effects of `run`, from which it takes the graph deltas.
-    fn apply_entry(
+    /// Applies the next of `entries`. A store that plans its own links applies several, and links
+    /// their nodes together. `report_skipped` receives each entry that has a record and is skipped.
+    pub fn apply_group<'a>(
         &self,
-        entry: &Entry,
-        run: &[Entry],
-        pending_links: &mut PendingLinks,
+        entries: &mut impl Iterator<Item = (LogIndex, &'a [u8])>,
+        mut report_skipped: impl FnMut(LogIndex),
     ) -> Result<(), ApplyError> {
-        let (log_index, record, state) = (entry.cursor.log_index, &entry.record, self.state.read());
+        let _gate = self.apply_gate.write();
+        let mut pending_links = PendingLinks::default();
+        for (log_index, record) in entries {
+            let outcome = self.apply_entry(log_index, record, &mut pending_links)?;
+            if outcome == ApplyOutcome::Skipped && !record.is_empty() {
+                report_skipped(log_index);
+            }
+            if pending_links.is_empty() || pending_links.is_full() {
+                break;
+            }
+        }
+        self.link_pending_nodes(&mut pending_links)
+    }
+
+    /// The caller holds the apply gate exclusively until it has called `link_pending_nodes`.
+    pub(crate) fn apply_entry(
+        &self,
+        log_index: LogIndex,
+        bytes: &[u8],
+        pending_links: &mut PendingLinks,
+    ) -> Result<ApplyOutcome, ApplyError> {
+        let state = self.state.read();
+        if log_index <= state.cursor.log_index {
+            return Ok(ApplyOutcome::Skipped);
+        }
+        let entries = [(log_index, bytes)];
+        let run = decode_entries(&entries, state.cursor.record_hash)?;
+        let [entry @ Entry { record, .. }] = &run[..] else {
+            drop(state);
+            self.started_index.store(log_index, Ordering::SeqCst);
+            self.state.write().cursor.log_index = log_index;
+            return Ok(ApplyOutcome::Skipped);
+        };
+        if record.epoch_links_digest.is_some() && !pending_links.is_empty() {
+            // The record's graph mode depends on the digest of the complete graphs.
+            drop(state);
+            self.link_pending_nodes(pending_links)?;
+            return self.apply_entry(log_index, bytes, pending_links);
+        }
         let tables = check_structure(log_index, record, &state, &self.options.vector_storage)?;
         let locations = check_documents(log_index, record, &state)?;
         let graph_mode = state.get_graph_mode_for(record);
@@ -152,8 +134,9 @@ impl Store {
             let table = get_checked_table(&tables, change);
             // These labels are clear already. Writing them takes their page faults outside the lock.
             (change.inserts.iter()).for_each(|(node_id, _)| table.set_label(*node_id, None));
+            (change.releases.iter()).for_each(|node_id| table.prefetch_label(*node_id));
             let graph = table.graph.load_full();
-            write_inserts(run, table.id, |inserts| {
+            write_inserts(&run, table.id, |inserts| {
                 table.write_vectors(graph.as_deref(), inserts)
             })?;
         }
@@ -164,41 +147,52 @@ impl Store {
             record.digests.vectors,
             vector_digests.fold(0, u64::wrapping_add),
         )?;
-        let mut graph_result = epoch_error.map_or(Ok(()), Err);
-        let mut publication = Publication::begin(self, record, &tables, graph_mode);
-        publication.write_changes(&record.changes, &locations, || {
-            if graph_mode == GraphMode::Shared {
-                graph_result = apply_graph_deltas(run, &tables);
-            }
-        });
-        publication.finish(entry);
-        match graph_mode {
-            GraphMode::Local => pending_links.add_record(record),
-            _ => self.finish_graphs(graph_result)?,
+        {
+            let mut state = self.state.write();
+            state.begin_record(entry, &tables);
+            state.publish_changes(record, &locations);
+            state.graph_mode = graph_mode;
         }
-        Ok(())
+        match graph_mode {
+            GraphMode::Shared => self.finish_graphs(apply_graph_deltas(record, &tables))?,
+            GraphMode::Local => pending_links.add_record(record),
+            GraphMode::Stale => self.finish_graphs(epoch_error.map_or(Ok(()), Err))?,
+        }
+        Ok(ApplyOutcome::Applied)
     }
 }
 
-/// Unlike `edit_graph`, this compares each graph with the digest in each delta. The codes of all
-/// inserts of `run` are set already, but a change of quantizer outdates those of later records.
-fn apply_graph_deltas(run: &[Entry], tables: &[Arc<Table>]) -> Result<(), GraphError> {
-    let mut recoded_table_ids = Vec::new();
-    for change in run.iter().flat_map(|entry| &entry.record.table_changes) {
-        let table = get_checked_table(tables, change);
-        let Some(graph) = &*table.graph.load() else {
-            continue;
-        };
-        if recoded_table_ids.contains(&table.id) {
-            (change.inserts.iter()).for_each(|&(node_id, vector)| graph.set_code(node_id, vector));
-        }
-        if !change.graph_delta.is_empty() {
-            let is_recoding = || graph.list_code_sections()[1].is_some();
-            let was_recoding = is_recoding();
-            graph.apply(change.graph_delta, table)?;
-            if was_recoding || is_recoding() {
-                recoded_table_ids.push(table.id);
+impl State {
+    fn publish_changes(&mut self, record: &Record, locations: &[KeyLocation]) {
+        release_labels(record, &self.tables);
+        let mut undo_step = self.undo_log.begin_step(record.changes.len());
+        for (change, location) in record.changes.iter().zip(locations) {
+            let (key, document) = (change.get_key(), change.get_document());
+            undo_step.begin_change(|| {
+                let documents =
+                    self.keyspace.stripes[location.stripe_index as usize].get_documents();
+                Some(documents.find_document(location.stripe_hash, key)?.1)
+            });
+            let Some(document_id) =
+                (self.keyspace).write_document(&self.catalog, *location, key, document)
+            else {
+                continue;
+            };
+            if let Some(document) = document {
+                set_labels(&self.tables, document, document_id);
             }
+            undo_step.finish_change(document_id);
+        }
+        self.undo_log.finish_step(undo_step, &record.table_changes);
+    }
+}
+
+/// Unlike `edit_graph`, this compares each graph with the digest in its delta.
+fn apply_graph_deltas(record: &Record, tables: &[Arc<Table>]) -> Result<(), GraphError> {
+    for change in (record.table_changes.iter()).filter(|change| !change.graph_delta.is_empty()) {
+        let table = get_checked_table(tables, change);
+        if let Some(graph) = &*table.graph.load() {
+            graph.apply(change.graph_delta, table)?;
         }
     }
     Ok(())

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use std::sync::Arc;
 use vecgraft_model::*;
 
-/// Increases whenever an index is created or dropped, or gains fields.
+/// Increases whenever an index is created or dropped.
 pub type CatalogVersion = u32;
 
 /// The catalog version that created the index. Never reused.
@@ -24,8 +24,6 @@ pub struct Catalog {
     pub version: CatalogVersion,
     /// Every document conforms to this version: backfills and drops up to it are complete.
     pub swept_version: CatalogVersion,
-    /// The versions above `swept_version` whose backfill or drop is complete too. Sorted.
-    pub later_swept_versions: Vec<CatalogVersion>,
     /// Sorted by id.
     pub indexes: Vec<IndexEntry>,
     pub aliases: Vec<(Bytes, IndexId)>,
@@ -138,36 +136,11 @@ impl Catalog {
     /// index's drop deleted. A search must then be refused with `LOADING`.
     #[inline]
     pub fn is_index_ready(&self, index: &IndexEntry) -> bool {
-        (self.is_swept(index.id.0) || index.definition.skips_initial_scan)
+        (index.id.0 <= self.swept_version || index.definition.skips_initial_scan)
             && !self.deletions.iter().any(|deletion| {
                 index.id.0 < deletion.dropped_version
                     && have_common_keys(&deletion.prefixes, &index.definition.prefixes)
             })
-    }
-
-    /// Returns whether the backfill or the drop of `version` is complete.
-    #[inline]
-    pub fn is_swept(&self, version: CatalogVersion) -> bool {
-        version <= self.swept_version || self.later_swept_versions.binary_search(&version).is_ok()
-    }
-
-    /// Completes the backfill or the drop of `version`.
-    pub fn mark_swept(&mut self, version: CatalogVersion) {
-        let versions = &mut self.later_swept_versions;
-        versions.insert(versions.partition_point(|&other| other < version), version);
-        versions.retain(|&version| {
-            self.swept_version += u32::from(version == self.swept_version + 1);
-            version > self.swept_version
-        });
-        (self.deletions).retain(|deletion| deletion.dropped_version != version);
-        let is_finished = |field: &FieldDefinition| field.options.pending_version == Some(version);
-        for index in &mut self.indexes {
-            if index.definition.fields.iter().any(is_finished) {
-                let fields = Arc::make_mut(&mut index.definition).fields.iter_mut();
-                (fields.filter(|field| is_finished(field)))
-                    .for_each(|field| field.options.pending_version = None);
-            }
-        }
     }
 
     /// Returns true if a stored document no longer exists for clients. A ready index contains such a

@@ -4,7 +4,6 @@
 //! outdated, or was measured on easy queries only, does not lower the recall of other queries.
 
 use crate::Store;
-use crate::catalog::Catalog;
 use crate::local_graph::GraphMode;
 use crate::search_cost::{get_nominal_width, is_traversal_useful};
 use crate::store::State;
@@ -19,7 +18,7 @@ pub const MEASURED_NEIGHBOR_COUNT: usize = 10;
 
 /// For each effort level: the highest `TARGET_RECALL` that may use it, the beam width and the slack.
 /// At that recall the slack is the least with which the hardest measured groups of queries reach
-/// [`compute_group_target`]: see `journal/calibration.md`. A level costs about a third more
+/// `selection::compute_group_target`: see `journal/calibration.md`. A level costs about a third more
 /// than the one before it. Calibrations store indexes into this table.
 const EFFORT_LEVELS: [(f32, u32, f32); 14] = [
     (0.8, 32, 0.12),
@@ -37,8 +36,6 @@ const EFFORT_LEVELS: [(f32, u32, f32); 14] = [
     (0.999, 512, 0.45),
     (0.9999, 1024, 0.5),
 ];
-/// A group may miss this many times more neighbors than the mean: recall 0.95 for a target of 0.97.
-const GROUP_MISS_RATIO: f64 = 5.0 / 3.0;
 /// The level of an exact search.
 pub const EXACT_LEVEL: usize = EFFORT_LEVELS.len();
 
@@ -52,8 +49,6 @@ pub struct Calibration {
     /// The sampled queries on which `level` rests. Lowering it takes at least as many, so a node that
     /// has lost the samples in a failover or restart can only raise it.
     pub query_count: u16,
-    /// Whether a compressed table's fine codes meet its target. Until then its distances are exact.
-    pub uses_fine_codes: bool,
 }
 
 impl Calibration {
@@ -65,14 +60,8 @@ impl Calibration {
             level: slack.map_or(EXACT_LEVEL, count_lower_levels) as u8,
             measured_recall,
             query_count: 0,
-            uses_fine_codes: false,
         }
     }
-}
-
-/// Returns the recall that every group of queries must have.
-pub fn compute_group_target(target_recall: f32) -> f64 {
-    1.0 - (1.0 - f64::from(target_recall)) * GROUP_MISS_RATIO
 }
 
 /// Returns the least level that a table with `target_recall` uses.
@@ -99,31 +88,15 @@ pub fn create_level_query<'a>(
 /// The calibration that applies to a table on this node.
 #[derive(Clone, Copy)]
 pub struct EffortModel {
-    /// From the catalog, because `FT.ALTER` does not change `Table::options`.
-    pub target_recall: f32,
     pub calibration: Option<Calibration>,
     /// True if `calibration` was measured on another graph.
     pub is_from_other_graph: bool,
 }
 
 impl EffortModel {
-    /// Returns whether the distances of `table` come from its fine codes. They stop doing so at once
-    /// if the target is raised beyond their measured recall.
-    #[inline]
-    pub fn uses_fine_codes(&self, table: &Table) -> bool {
-        let is_sufficient = |calibration: Calibration| {
-            calibration.uses_fine_codes
-                && f64::from(calibration.measured_recall)
-                    >= compute_group_target(self.target_recall)
-        };
-        self.calibration.is_some_and(is_sufficient)
-            && (table.graph.load().as_ref()).is_some_and(|graph| graph.has_fine_codes())
-    }
-
     /// Returns `None` before the first calibration.
-    pub fn get_level(&self) -> Option<usize> {
-        let min_level = get_min_level(self.target_recall);
-        Some(usize::from(self.calibration?.level).clamp(min_level, EXACT_LEVEL))
+    pub fn get_level(&self, target_recall: f32) -> Option<usize> {
+        Some(usize::from(self.calibration?.level).clamp(get_min_level(target_recall), EXACT_LEVEL))
     }
 
     /// Returns a traversal for at least `result_count` results, or `None` for an exact search.
@@ -145,7 +118,7 @@ impl EffortModel {
                 ..SearchQuery::default()
             },
             None => {
-                let level = self.get_level()?;
+                let level = self.get_level(table.options.target_recall)?;
                 let query = create_level_query(table, level, vector)?;
                 // Fewer results get the measured search too: the slack would give them less effort.
                 if result_count > MEASURED_NEIGHBOR_COUNT {
@@ -162,27 +135,19 @@ impl EffortModel {
 impl State {
     #[inline]
     pub fn get_effort_model(&self, table: &Table) -> EffortModel {
-        self.get_pinned_effort_model(&self.catalog, table)
-    }
-
-    /// `catalog` is that of a read's position.
-    #[inline]
-    pub fn get_pinned_effort_model(&self, catalog: &Catalog, table: &Table) -> EffortModel {
-        let entry = catalog.find_table(table.id);
-        let target_recall = entry
-            .map_or(&table.options, |entry| &entry.options)
-            .target_recall;
         let is_local = self.graph_mode == GraphMode::Local;
         if is_local && let Some(calibration) = &*table.local_calibration.load() {
             return EffortModel {
-                target_recall,
                 calibration: Some(**calibration),
                 is_from_other_graph: false,
             };
         }
+        let calibration = self
+            .catalog
+            .find_table(table.id)
+            .and_then(|entry| entry.calibration);
         EffortModel {
-            target_recall,
-            calibration: entry.and_then(|entry| entry.calibration),
+            calibration,
             is_from_other_graph: is_local,
         }
     }
@@ -206,11 +171,7 @@ impl State {
                     .calibration
                     .map(|calibration| calibration.measured_recall),
             ),
-            None => {
-                let calibration = model.calibration.filter(|_| model.uses_fine_codes(table));
-                let recall = calibration.map_or(1.0, |calibration| calibration.measured_recall);
-                (None, Some(recall))
-            }
+            None => (None, Some(1.0)),
         }
     }
 }

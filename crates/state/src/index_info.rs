@@ -1,8 +1,6 @@
-//! Collects the content of `FT.INFO`, and other statistics, from the catalog, the keyspace and the graphs.
+//! Collects the content of `FT.INFO` from the catalog, the keyspace and the graphs.
 
-use crate::Store;
 use crate::overlay::Overlay;
-use bytes::Bytes;
 use vecgraft_model::{CommandError, FieldDefinition, IndexInfo, TableId, VectorFieldInfo};
 
 pub fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo, CommandError> {
@@ -34,15 +32,12 @@ pub fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo,
             has_background_work: has_graph_work || expired_count > 0,
             search_effort,
             measured_recall,
-            uses_fine_codes: (state.find_table(table_id))
-                .is_some_and(|table| state.get_effort_model(table).uses_fine_codes(table)),
         })
     };
-    let has_pending_field = index.definition.list_pending_fields().next().is_some();
     Ok(IndexInfo {
         definition: (*index.definition).clone(),
         document_count: overlay.count_documents(|membership| membership.contains_index(index.id)),
-        backfill_progress: (has_pending_field || !catalog.is_index_ready(index))
+        backfill_progress: (!catalog.is_index_ready(index))
             .then_some(f64::from(state.sweep_percent) / 100.0),
         indexing_failure_count: overlay
             .count_documents(|membership| membership.is_invalid_for(index.id)),
@@ -54,25 +49,4 @@ pub fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo,
             .filter_map(describe_field)
             .collect(),
     })
-}
-
-impl Store {
-    /// Lists each index's name with the id that a `SearchResponse` has for it.
-    pub fn list_index_names(&self) -> Vec<(u32, Bytes)> {
-        let catalog = self.state.read().catalog.clone();
-        (catalog
-            .indexes
-            .iter()
-            .map(|index| (index.id.0, index.definition.name.clone())))
-        .collect()
-    }
-
-    /// Returns about how many keys have an expiry time.
-    pub fn count_expiring_keys(&self) -> u64 {
-        let stripes = &self.state.read().keyspace.stripes;
-        (stripes
-            .iter()
-            .map(|stripe| stripe.get_expiries().count_pending_entries()))
-        .sum()
-    }
 }

@@ -28,10 +28,8 @@ pub struct Entry<'a> {
     pub key: &'a [u8],
     hash: KeyHash,
     pub stored: Option<Document<'a>>,
-    /// The vector references of `stored`.
-    pub stored_node_count: usize,
     /// `None` if the key does not exist.
-    pub current: Option<Box<DecodedDocument<'a>>>,
+    pub current: Option<DecodedDocument<'a>>,
     /// True if the record must store `current`.
     pub is_written: bool,
     /// Estimate of the bytes that the entry adds to the record.
@@ -65,56 +63,27 @@ impl<'a> Overlay<'a> {
 
     /// Returns the index of the entry for `key`, whose `current` is what a client sees.
     pub fn load_entry(&mut self, key: &'a [u8]) -> usize {
-        let (index, is_new) = self.open_entry(key);
-        let entry = &mut self.entries[index];
-        if is_new {
-            entry.current = entry
-                .stored
-                .map(|stored| DecodedDocument::decode_document(stored).into());
-        }
+        let hash = KeyHash::compute_hash(key);
+        let index = self.find_entry_index(hash, key).unwrap_or_else(|| {
+            let stored = self.find_stored_document(hash, key);
+            self.entries.push(Entry {
+                key,
+                hash,
+                stored,
+                current: stored.map(DecodedDocument::decode_document),
+                is_written: false,
+                record_bytes: 0,
+            });
+            let (entries, index) = (&self.entries, self.entries.len() - 1);
+            let get_hash = |index: &u32| spread_hash(entries[*index as usize].hash);
+            self.entry_indexes
+                .insert_unique(spread_hash(hash), index as u32, get_hash);
+            index
+        });
         if self.get_visible_document(&self.entries[index]).is_none() {
             self.entries[index].current = None;
         }
         index
-    }
-
-    /// Makes `key` absent. Returns the index of its entry, and whether a client saw the key.
-    pub fn clear_entry(&mut self, key: &'a [u8]) -> (usize, bool) {
-        let (index, is_new) = self.open_entry(key);
-        let entry = &self.entries[index];
-        let existed = match is_new {
-            true => (entry.stored).is_some_and(|stored| !self.catalog.is_deleted(stored)),
-            false => self.get_visible_document(entry).is_some(),
-        };
-        self.entries[index].current = None;
-        (index, existed)
-    }
-
-    pub fn reserve_entries(&mut self, added_count: usize) {
-        self.entries.reserve(added_count);
-        let get_hash = |index: &u32| spread_hash(self.entries[*index as usize].hash);
-        self.entry_indexes.reserve(added_count, get_hash);
-    }
-
-    /// Returns the index of the entry for `key`, and whether it is new and so lacks its `current`.
-    fn open_entry(&mut self, key: &'a [u8]) -> (usize, bool) {
-        let hash = KeyHash::compute_hash(key);
-        if let Some(index) = self.find_entry_index(hash, key) {
-            return (index, false);
-        }
-        let (stored, index) = (self.find_stored_document(hash, key), self.entries.len());
-        self.entries.push(Entry {
-            key,
-            hash,
-            stored,
-            stored_node_count: stored.map_or(0, |stored| stored.get_vector_references().count()),
-            current: None,
-            is_written: false,
-            record_bytes: 0,
-        });
-        let get_hash = |index: &u32| spread_hash(self.entries[*index as usize].hash);
-        (self.entry_indexes).insert_unique(spread_hash(hash), index as u32, get_hash);
-        (index, true)
     }
 
     pub fn flush_documents(&mut self) {
@@ -230,7 +199,7 @@ impl<'a> Overlay<'a> {
     /// Returns `entry.current` unless it has expired or `FT.DROPINDEX … DD` has deleted it.
     fn get_visible_document<'e>(&self, entry: &'e Entry<'a>) -> Option<&'e DecodedDocument<'a>> {
         let catalog = &self.catalog;
-        entry.current.as_deref().filter(|document| {
+        entry.current.as_ref().filter(|document| {
             !catalog.is_expired(document.expiry_unix_ms)
                 && (catalog.deletions.is_empty()
                     || !document.compute_membership(catalog).is_deleted(catalog))

@@ -6,7 +6,6 @@
 use crate::catalog::Catalog;
 use crate::document::{Document, VectorReference};
 use crate::holders::{AbsentVectors, VectorVersion};
-use crate::interruption::check_interruption;
 use crate::keyspace::{DocumentId, PREFETCH_GROUP_SIZE, SlotAddress};
 use crate::store::{State, Store};
 use crate::table::Table;
@@ -46,7 +45,6 @@ impl From<VectorError> for ReadError {
         match error {
             // The read found the slot present, so a record has overwritten it since.
             VectorError::Absent { .. } => Self::PinLost,
-            VectorError::Cancelled => CommandError::Loading(error.to_string()).into(),
             _ => CommandError::Loading(format!("vector storage is damaged: {error}")).into(),
         }
     }
@@ -59,17 +57,12 @@ pub struct Pin {
 }
 
 impl State {
-    /// Pins `cursor`, which precedes a record that is being published.
     pub fn pin_position(&self) -> Pin {
-        let (catalog, version) = match &self.published {
-            Some((catalog, version)) => (catalog, version),
-            None => (&self.catalog, self.undo_log.get_newest_version()),
-        };
         Pin {
             position: self.cursor.position,
-            catalog: catalog.clone(),
+            catalog: self.catalog.clone(),
             undo: UndoReader {
-                pinned_version: version.clone(),
+                pinned_version: self.undo_log.get_newest_version().clone(),
                 later_versions: Vec::new(),
                 has_newest_vectors: false,
                 changes: HashMap::new(),
@@ -92,8 +85,7 @@ impl Store {
             match read() {
                 Ok(output) => return Ok(output),
                 Err(ReadError::Failure(error)) => return Err(error),
-                // Until its last step, the record that ended this pin would end the next one too.
-                Err(ReadError::PinLost) => drop(self.publication_gate.read()),
+                Err(ReadError::PinLost) => {}
             }
         }
         Err(CommandError::Timeout(format!(
@@ -128,7 +120,6 @@ impl UndoReader {
         &mut self,
         store: &'a Store,
     ) -> Result<RwLockReadGuard<'a, State>, ReadError> {
-        check_interruption()?;
         self.read_new_steps()?;
         let state = store.state.read();
         self.read_new_steps()?;
@@ -176,7 +167,10 @@ impl UndoReader {
     /// Lists the documents of the position whose nodes the graphs do not have yet. A search that
     /// starts afterwards finds every other document of the position in the graphs.
     pub fn list_unlinked_ids(&self) -> impl Iterator<Item = &DocumentId> {
-        self.pinned_version.list_unlinked_ids().iter()
+        self.pinned_version
+            .list_unlinked_ids()
+            .into_iter()
+            .flatten()
     }
 
     #[inline]
@@ -196,26 +190,11 @@ impl UndoReader {
 
     /// Lists every document that a record has replaced since the position, later versions too.
     pub fn list_replaced_documents(&self) -> impl Iterator<Item = (DocumentId, Document<'_>)> {
-        self.list_documents_replaced_after(0)
-    }
-
-    /// Returns the number of steps of the undo log that this reader knows.
-    pub fn count_steps(&self) -> usize {
-        self.later_versions.len()
-    }
-
-    /// Like [`Self::list_replaced_documents`], in order and without the first `step_count` steps.
-    pub fn list_documents_replaced_after(
-        &self,
-        step_count: usize,
-    ) -> impl Iterator<Item = (DocumentId, Document<'_>)> {
-        (self.later_versions.iter().enumerate().skip(step_count)).flat_map(
-            move |(step_index, version)| {
-                (version.changed_ids.iter().enumerate()).filter_map(move |(change_index, &id)| {
-                    Some((id, self.get_old_document((step_index, change_index))?))
-                })
-            },
-        )
+        (self.later_versions.iter().enumerate()).flat_map(move |(step_index, version)| {
+            (version.changed_ids.iter().enumerate()).filter_map(move |(change_index, &id)| {
+                Some((id, self.get_old_document((step_index, change_index))?))
+            })
+        })
     }
 
     /// Returns the document that an id had at the position. `state` is from [`Self::lock_state`].
@@ -344,24 +323,6 @@ impl UndoReader {
             }
         }
         Ok(absent)
-    }
-
-    /// Calls `visit(index)` if this reader has a copy of the vector of `node_ids[index]`. Any other of
-    /// them was not overwritten before this call.
-    pub fn visit_saved_slots(
-        &mut self,
-        table: &Table,
-        node_ids: &[NodeId],
-        visit: impl FnMut(usize),
-    ) -> Result<(), ReadError> {
-        fence(Ordering::Acquire);
-        self.read_new_steps()?;
-        let is_saved = |&index: &usize| {
-            let (table_id, node_id) = (table.id, node_ids[index]);
-            (self.vectors).contains_key(&VectorReference { table_id, node_id })
-        };
-        (0..node_ids.len()).filter(is_saved).for_each(visit);
-        Ok(())
     }
 
     /// Like [`Self::visit_local_vectors`], but it fetches the vectors that this node lacks.

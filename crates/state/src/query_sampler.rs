@@ -66,8 +66,7 @@ impl QuerySampler {
     #[inline]
     pub fn offer_query(&self, table: &Table, vector: &[u8]) {
         if self.has_tokens.load(Ordering::Relaxed)
-            && (table.options.algorithm == VectorAlgorithm::Graph
-                || table.options.compression.is_some())
+            && table.options.algorithm == VectorAlgorithm::Graph
         {
             self.store_sample(table.id, vector);
         }

@@ -258,13 +258,9 @@ impl Reader {
                         .collect(),
                 )
             }
-            ReadCommand::Search(_)
-            | ReadCommand::Aggregate(_)
-            | ReadCommand::Profile(_)
-            | ReadCommand::TagValues { .. }
-            | ReadCommand::Digest => {
+            ReadCommand::Search(_) | ReadCommand::Digest => {
                 return Err(ReadError::Failure(CommandError::Invalid(
-                    "FT.SEARCH, FT.AGGREGATE, FT.TAGVALS and DEBUG DIGEST are not supported in a transaction that also writes".to_owned(),
+                    "FT.SEARCH and DEBUG DIGEST are not supported in a transaction that also writes".to_owned(),
                 )));
             }
         })

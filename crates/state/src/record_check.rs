@@ -9,11 +9,10 @@ use crate::catalog::Catalog;
 use crate::document::{Document, VectorReference};
 use crate::keyspace::{KeyLocation, Keyspace, PREFETCH_GROUP_SIZE};
 use crate::local_graph::GraphMode;
-use crate::record::{DocumentChange, Record};
+use crate::record::Record;
 use crate::replay::get_checked_table;
 use crate::store::State;
 use crate::table::{Table, find_table};
-use rayon::prelude::*;
 use std::num::Wrapping;
 use std::sync::Arc;
 use vecgraft_graph::GraphError;
@@ -24,9 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 const MAX_POSITION: u64 = (1 << 53) - 1;
 
 /// A smaller record is checked on one thread, where that costs less than a handoff.
-const PARALLEL_MIN_RECORD_BYTES: usize = 32 << 10;
-/// Documents that one task looks up, or vectors that it hashes: up to 200 µs of work.
-const TASK_ITEM_COUNT: usize = 512;
+const PARALLEL_MIN_RECORD_BYTES: usize = 256 << 10;
 
 /// Checks the structure of `record`, and returns the tables of the catalog after it.
 pub(crate) fn check_structure(
@@ -121,13 +118,11 @@ pub fn compare_digest(
 fn preview_vector_digest(record: &Record, tables: &[Arc<Table>]) -> u64 {
     let changes = record.table_changes.iter().flat_map(|change| {
         let vectors = &get_checked_table(tables, change).vectors;
-        let insert_delta = (change.inserts.par_iter().with_min_len(TASK_ITEM_COUNT))
+        let clearing_deltas =
+            (change.iterate_cleared_slots()).map(|slot| vectors.compute_clearing_delta(slot));
+        (change.inserts.iter())
             .map(|&(node_id, vector)| vectors.compute_digest_delta(node_id, vector))
-            .reduce(|| 0, u64::wrapping_add);
-        (change
-            .iterate_cleared_slots()
-            .map(|slot| vectors.compute_clearing_delta(slot)))
-        .chain([insert_delta])
+            .chain(clearing_deltas)
     });
     let old_digests = tables.iter().map(|table| table.get_vector_digest());
     old_digests.chain(changes).fold(0, u64::wrapping_add)
@@ -167,26 +162,14 @@ pub(crate) fn check_header(record: &Record, cursor: &Cursor, old: &Catalog) -> R
     let Some(new) = &record.catalog else {
         return Ok(());
     };
-    let keeps_indexes = new.indexes.iter().all(|index| {
-        match old
-            .indexes
-            .binary_search_by_key(&index.id, |index| index.id)
-        {
-            Ok(index_number) => {
-                let old_index = &old.indexes[index_number];
-                index.table_ids.starts_with(&old_index.table_ids)
-                    && index.definition.is_successor_of(&old_index.definition)
-            }
-            Err(_) => index.id.0 > old.version,
-        }
-    });
+    let keeps_indexes =
+        (new.indexes.iter()).all(|index| index.id.0 > old.version || old.indexes.contains(index));
     let keeps_tables = new
         .tables
         .iter()
         .all(|table| match old.find_table(table.id) {
             Some(old_table) => {
-                table.options.is_successor_of(&old_table.options)
-                    && old_table.is_indexed >= table.is_indexed
+                old_table.options == table.options && old_table.is_indexed >= table.is_indexed
             }
             None => table.id.0 >= old.next_table_id,
         });
@@ -291,7 +274,8 @@ struct Preview {
     has_matching_nodes: bool,
 }
 
-/// Looks up the documents that `record` replaces. `locations` has the location of each changed key.
+/// Looks up the documents that `record` replaces. That also brings them into the CPU cache, which
+/// shortens the time under the publish lock. `locations` has the location of each changed key.
 fn preview_changes(record: &Record, locations: &[KeyLocation], keyspace: &Keyspace) -> Preview {
     let hash_reference = |VectorReference { table_id, node_id }| {
         Wrapping(xxh3_64(
@@ -301,34 +285,35 @@ fn preview_changes(record: &Record, locations: &[KeyLocation], keyspace: &Keyspa
     let hash_references = |document: Document| -> Wrapping<u64> {
         document.get_vector_references().map(hash_reference).sum()
     };
-    let sum_task = |(changes, locations): (&[DocumentChange], &[KeyLocation])| {
-        let (mut digest_change, mut node_balance) = (Wrapping(0), Wrapping(0));
-        for (index, (change, location)) in changes.iter().zip(locations).enumerate() {
-            if index % PREFETCH_GROUP_SIZE == 0 {
-                let group = locations[index..].iter().take(PREFETCH_GROUP_SIZE);
-                keyspace.prefetch_lookups(group.copied());
-            }
-            let documents = keyspace.stripes[location.stripe_index as usize].get_documents();
-            let old_entry = documents.find_document(location.stripe_hash, change.get_key());
+    let mut document_digest = Wrapping(if record.clears_keyspace {
+        0
+    } else {
+        keyspace.sum_digests()
+    });
+    let mut node_balance = Wrapping(0);
+    for (changes, locations) in record
+        .changes
+        .chunks(PREFETCH_GROUP_SIZE)
+        .zip(locations.chunks(PREFETCH_GROUP_SIZE))
+    {
+        keyspace.prefetch_lookups(locations.iter().copied());
+        for (change, location) in changes.iter().zip(locations) {
+            let stripe = &keyspace.stripes[location.stripe_index as usize];
+            let old_entry =
+                (stripe.get_documents()).find_document(location.stripe_hash, change.get_key());
+            stripe.prefetch_write(
+                old_entry.map(|(slot_index, _)| slot_index),
+                change.get_document(),
+            );
             if let Some((_, old_document)) = old_entry.filter(|_| !record.clears_keyspace) {
-                digest_change -= old_document.compute_digest();
+                document_digest -= old_document.compute_digest();
                 node_balance -= hash_references(old_document);
             }
             if let Some(document) = change.get_document() {
-                digest_change += document.compute_digest();
+                document_digest += document.compute_digest();
                 node_balance += hash_references(document);
             }
         }
-        (digest_change, node_balance)
-    };
-    let (mut document_digest, mut node_balance) = (record.changes.par_chunks(TASK_ITEM_COUNT))
-        .zip(locations.par_chunks(TASK_ITEM_COUNT))
-        .map(sum_task)
-        .reduce(Default::default, |left, right| {
-            (left.0 + right.0, left.1 + right.1)
-        });
-    if !record.clears_keyspace {
-        document_digest += keyspace.sum_digests();
     }
     for change in &record.table_changes {
         let hash_node = |node_id| {

@@ -4,12 +4,12 @@
 //! Within a run only the order of effects on the same key, slot or link matters, so documents are
 //! partitioned by stripe and vectors by slot.
 //! Labels need no order: all released ones are cleared, then the final documents set theirs.
-//! The filter indexes get the net effect of the run, partitioned by segment and field.
+//! The node filters get the net effect of the run, partitioned by segment.
 
 use crate::apply::ApplyError;
-use crate::document::Document;
-use crate::keyspace::*;
+use crate::keyspace::{KeyLocation, PREFETCH_GROUP_SIZE, SlotAddress, Stripe, StripeChanges};
 use crate::local_graph::GraphMode;
+use crate::local_graph::PendingLinks;
 use crate::record::DocumentChange;
 use crate::record_check::{check_effects, check_header, check_slot_counts};
 use crate::replay::*;
@@ -17,8 +17,6 @@ use crate::store::{State, Store};
 use crate::table::Table;
 use bytes::Bytes;
 use rayon::prelude::*;
-use roaring::RoaringBitmap;
-use std::ops::Range;
 use std::sync::atomic::Ordering;
 use vecgraft_model::LogIndex;
 use vecgraft_vectors::VectorError;
@@ -26,7 +24,7 @@ use vecgraft_vectors::VectorError;
 impl Store {
     /// Has the effect of [`Store::apply`] on each entry in order, but compares no digests.
     pub fn redo(&self, entries: &[(LogIndex, Bytes)]) -> Result<(), ApplyError> {
-        let gate = self.apply_gate.write();
+        let _gate = self.apply_gate.write();
         let mut state = self.state.write();
         let entries =
             &entries[entries.partition_point(|(index, _)| *index <= state.cursor.log_index)..];
@@ -35,7 +33,7 @@ impl Store {
         };
         state.undo_log.end_list();
         self.started_index.store(last_index, Ordering::SeqCst);
-        let (mut run, mut plans_own_links) = (Vec::new(), false);
+        let (mut run, mut resume_index) = (Vec::new(), None);
         for entry in decode_entries(entries, state.cursor.record_hash)? {
             let (log_index, record) = (entry.cursor.log_index, &entry.record);
             let malformed = |reason| ApplyError::Malformed { log_index, reason };
@@ -49,7 +47,7 @@ impl Store {
             }
             match state.get_graph_mode_for(record) {
                 GraphMode::Local if !state.may_be_torn => {
-                    plans_own_links = true;
+                    resume_index = Some(log_index);
                     break;
                 }
                 GraphMode::Local => state.graph_mode = GraphMode::Stale,
@@ -60,19 +58,24 @@ impl Store {
                 None => state.tables.clone(),
             };
             check_slot_counts(record, &tables).map_err(malformed)?;
-            let expired_counts = state.count_expired(record);
-            state.begin_record(record, &tables, expired_counts);
-            state.advance_cursor(&entry);
+            state.begin_record(&entry, &tables);
             prepare_slots(record, &tables)?;
             run.push(entry);
         }
         state.redo_run(&run)?;
-        if !plans_own_links {
+        let Some(resume_index) = resume_index else {
             state.cursor.log_index = last_index;
             return Ok(());
+        };
+        drop(state);
+        let mut pending_links = PendingLinks::default();
+        for (log_index, bytes) in entries.iter().filter(|(index, _)| *index >= resume_index) {
+            self.apply_entry(*log_index, bytes, &mut pending_links)?;
+            if pending_links.is_full() {
+                self.link_pending_nodes(&mut pending_links)?;
+            }
         }
-        drop((state, gate));
-        self.apply_entries(entries, |_| {}, || {}).map(drop)
+        self.link_pending_nodes(&mut pending_links)
     }
 }
 
@@ -137,61 +140,19 @@ impl State {
                     );
                 }
             }
+            net_changes.finish_writes(stripe, |slot_index, document| {
+                let document_id = layout.get_document_id(SlotAddress {
+                    stripe_index: stripe_index as u32,
+                    slot_index,
+                });
+                set_labels(&self.tables, document, document_id);
+            });
             net_changes
         };
-        let stripes = self.keyspace.stripes.par_iter_mut().enumerate();
+        let keyspace = &mut self.keyspace;
+        let stripes = keyspace.stripes.par_iter_mut().enumerate();
         let net_changes: Vec<_> = stripes.with_max_len(1).map(redo_stripe).collect();
-        let stripes = (self.keyspace.stripes.par_iter().zip(&net_changes)).enumerate();
-        let replacements: Vec<_> = stripes
-            .flat_map_iter(|(stripe_index, (stripe, changes))| {
-                changes.list_replacements(stripe_index as u32, stripe)
-            })
-            .inspect(|replacement| {
-                if let Some(document) = replacement.new_document {
-                    let document_id = layout.get_document_id(replacement.address);
-                    set_labels(&self.tables, document, document_id);
-                }
-            })
-            .collect();
-        let mut edits = (self.keyspace).prepare_filter_edits(&self.catalog, &replacements);
-        (self.keyspace).apply_filter_edits(&self.catalog, &mut edits, EditLimits::NONE);
-    }
-}
-
-/// The net effect of any number of writes to one stripe.
-#[derive(Default)]
-struct StripeChanges {
-    written_slots: RoaringBitmap,
-    /// Each of `written_slots`, with the range in `old_bytes` of what it held before its first write.
-    old_ranges: Vec<(u32, Range<usize>)>,
-    old_bytes: Vec<u8>,
-}
-
-impl StripeChanges {
-    /// Call it before each write.
-    #[inline]
-    fn record_write(&mut self, slot_index: u32, old_document: Option<Document>) {
-        if self.written_slots.insert(slot_index) {
-            let start = self.old_bytes.len();
-            (self.old_bytes).extend_from_slice(old_document.map_or(&[], Document::get_bytes));
-            (self.old_ranges).push((slot_index, start..self.old_bytes.len()));
-        }
-    }
-
-    fn list_replacements<'a>(
-        &'a self,
-        stripe_index: u32,
-        stripe: &'a Stripe,
-    ) -> impl Iterator<Item = Replacement<'a>> {
-        (self.old_ranges.iter()).map(move |&(slot_index, ref range)| Replacement {
-            address: SlotAddress {
-                stripe_index,
-                slot_index,
-            },
-            old_document: (!range.is_empty())
-                .then(|| Document::from_valid_bytes(&self.old_bytes[range.clone()])),
-            new_document: stripe.get_documents().get_document(slot_index),
-        })
+        (keyspace.node_filters).apply_changes(&keyspace.stripes, &net_changes);
     }
 }
 

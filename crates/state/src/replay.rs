@@ -5,7 +5,7 @@
 use crate::apply::ApplyError;
 use crate::catalog::Catalog;
 use crate::document::Document;
-use crate::keyspace::{DocumentId, ExpiredCounts, Keyspace};
+use crate::keyspace::{DocumentId, Keyspace};
 use crate::record::{Record, TableChange, compute_record_hash};
 use crate::store::State;
 use crate::table::{Table, find_table};
@@ -17,9 +17,9 @@ use vecgraft_threads::drop_in_background;
 use vecgraft_vectors::{StorageConfig, VectorError};
 
 /// Vectors of fewer bytes are written on the calling thread, where they cost less than a handoff.
-const PARALLEL_MIN_VECTOR_BYTES: usize = 64 << 10;
+const PARALLEL_MIN_VECTOR_BYTES: usize = 256 << 10;
 /// This many adjacent slots are written by one thread, so that threads do not share cache lines.
-const TASK_SLOT_COUNT: u32 = 16;
+const TASK_SLOT_COUNT: u32 = 64;
 
 /// A log entry whose record takes effect.
 pub struct Entry<'a> {
@@ -139,22 +139,11 @@ impl State {
             .collect()
     }
 
-    /// Does the part of [`Self::begin_record`] that needs no exclusive lock.
-    pub(crate) fn count_expired(&self, record: &Record) -> ExpiredCounts {
-        let catalog = record.catalog.as_ref().filter(|_| !record.clears_keyspace);
-        catalog.map_or_else(Default::default, |catalog| {
-            self.keyspace.count_expired(&self.catalog, catalog)
-        })
-    }
-
-    /// Applies the effects that precede a record's document changes: the flush and the catalog.
-    /// `tables` is the result of `list_tables` for the record's catalog.
-    pub(crate) fn begin_record(
-        &mut self,
-        record: &Record,
-        tables: &[Arc<Table>],
-        expired_counts: ExpiredCounts,
-    ) {
+    /// Applies the effects that precede a record's document changes: the cursor, the flush and the
+    /// catalog. `tables` is the result of `list_tables` for the record's catalog.
+    pub(crate) fn begin_record(&mut self, entry: &Entry, tables: &[Arc<Table>]) {
+        let record = &entry.record;
+        (self.cursor, self.sweep_percent) = (entry.cursor, record.sweep_percent);
         if record.clears_keyspace {
             let keyspace = Keyspace::new(self.keyspace.layout, &Catalog::default());
             drop_in_background(std::mem::replace(&mut self.keyspace, keyspace));
@@ -163,9 +152,7 @@ impl State {
             return;
         }
         let catalog = record.catalog.as_ref().unwrap_or(&self.catalog).clone();
-        let dropped_filters = self
-            .keyspace
-            .set_catalog(&self.catalog, &catalog, expired_counts);
+        let dropped_filters = self.keyspace.set_catalog(&self.catalog, &catalog);
         let dropped_graphs: Vec<_> = (catalog.tables.iter().zip(tables))
             .filter(|(entry, table)| !entry.is_indexed && table.graph.load().is_some())
             .map(|(_, table)| table.graph.swap(None))
@@ -176,9 +163,5 @@ impl State {
             drop_in_background((dropped_filters, dropped_graphs, dropped_tables));
         }
         self.catalog = catalog;
-    }
-
-    pub(crate) fn advance_cursor(&mut self, entry: &Entry) {
-        (self.cursor, self.sweep_percent) = (entry.cursor, entry.record.sweep_percent);
     }
 }

@@ -17,10 +17,6 @@ pub fn set_reply_budget(byte_count: usize) {
     LIMIT_BYTES.store(byte_count, Relaxed);
 }
 
-pub fn get_reply_budget() -> usize {
-    LIMIT_BYTES.load(Relaxed)
-}
-
 /// The share of one reply, until it is dropped.
 #[derive(Default)]
 pub struct ReplyCharge {

@@ -13,8 +13,8 @@ use vecgraft_model::{Filter, KnnClause, SearchRequest, VectorAlgorithm};
 
 /// A scan of at most this many nodes skips the codes: re-ranking would read a tenth of the vectors.
 pub const MAX_EXACT_NODE_COUNT: usize = 256;
-/// A distance costs about 28 ns in a filtered traversal, and 7 ns in a scan.
-const TRAVERSAL_COST_RATIO: f64 = 4.0;
+/// A distance costs about 30 ns in a traversal, and 10 ns in a scan, whose reads are in order.
+const TRAVERSAL_COST_RATIO: f64 = 3.0;
 /// Each term of a filter adds this fraction to the cost of a traversal, which checks one measured
 /// node in seven against every term. A scan reads the terms' posting lists instead.
 const TERM_COST_FRACTION: f64 = 0.05;
@@ -38,16 +38,9 @@ const BEAM_ENTRY_COST_PER_DIMENSION: f64 = 37.5;
 
 /// A search that reads more than about this many bytes should not run on an event loop.
 const EXPENSIVE_BYTE_COUNT: u64 = 8 << 20;
-/// A filtered KNN search leaves the event loop once it expects more than this many further distances
-/// of a traversal, or a scan of this many matches. Either takes under 1 ms. The pool starts over, so
-/// a higher limit makes long searches slower.
-pub const MAX_INLINE_DISTANCE_COUNT: usize = 12_000;
-pub const MAX_INLINE_MATCH_COUNT: f64 = 100_000.0;
-/// One with more terms never starts there.
-const MAX_INLINE_TERM_COUNT: usize = 32;
 /// Approximate bytes read and written per returned hit.
 const HIT_BYTES: u64 = 8 << 10;
-/// Approximate bytes read by any other search than such a KNN, per document of the index.
+/// Approximate bytes read by any search but an unfiltered KNN, per document of the index.
 const DOCUMENT_BYTES: u64 = 512;
 /// The same per term of the filter: the bitmap of one segment.
 const TERM_BYTES: u64 = 32 << 10;
@@ -71,14 +64,13 @@ pub fn is_traversal_useful(table: &Table, live_count: u32, beam_width: f64) -> b
 }
 
 /// Returns the distances of a traversal that cost as much as a scan of the codes of `match_count`
-/// nodes, or `None` if a traversal for `query` is not worth trying. Its filter checks `term_count` terms
-/// on a node.
+/// nodes, or `None` if a traversal for `query` is not worth trying. Its filter has `term_count` terms.
 pub fn compute_traversal_budget(
     query: &SearchQuery,
     match_count: f64,
-    term_count: f64,
+    term_count: usize,
 ) -> Option<usize> {
-    let cost_ratio = TRAVERSAL_COST_RATIO * (1.0 + TERM_COST_FRACTION * term_count);
+    let cost_ratio = TRAVERSAL_COST_RATIO * (1.0 + TERM_COST_FRACTION * term_count as f64);
     let max_distance_count = match_count / cost_ratio;
     let unfiltered_count = get_nominal_width(query) * DISTANCES_PER_WIDTH;
     (max_distance_count > MIN_SCAN_COST_RATIO * unfiltered_count)
@@ -86,7 +78,7 @@ pub fn compute_traversal_budget(
 }
 
 impl Store {
-    /// Returns whether `request` may take long enough to delay an event loop.
+    /// Returns whether `request` may wait for the disk or take long enough to delay an event loop.
     pub fn is_expensive_search(&self, request: &SearchRequest) -> bool {
         // A phrase is checked against the text of each candidate, which can have any length.
         if request.filter.may_have_phrase() {
@@ -97,9 +89,12 @@ impl Store {
             return false;
         };
         let index = &state.catalog.indexes[index_number];
-        let byte_count = if let Some(knn) = &request.knn
-            && is_column_filter(&request.filter)
-            && request.filter.count_terms() <= MAX_INLINE_TERM_COUNT
+        let mut tables = (index.table_ids.iter().flatten()).filter_map(|&id| state.find_table(id));
+        if tables.any(|table| !table.vectors.is_resident()) {
+            return true;
+        }
+        let byte_count = if let (Some(knn), Filter::All) = (&request.knn, &request.filter)
+            && !state.has_expired_members(index.id)
             && let Ok(field_index) = find_field_index(&index.definition, &knn.attribute)
             && let Some(table) = index.table_ids[field_index].and_then(|id| state.find_table(id))
         {
@@ -118,17 +113,6 @@ impl Store {
             document_count * DOCUMENT_BYTES + term_count * TERM_BYTES
         };
         byte_count > EXPENSIVE_BYTE_COUNT
-    }
-}
-
-/// Returns whether `filter` needs no work before a search, which then knows its cost in time to leave
-/// an event loop.
-fn is_column_filter(filter: &Filter) -> bool {
-    match filter {
-        Filter::And(operands) | Filter::Or(operands) => operands.iter().all(is_column_filter),
-        Filter::Not(operand) => is_column_filter(operand),
-        Filter::All | Filter::Tag { .. } | Filter::Numeric { .. } | Filter::Missing { .. } => true,
-        _ => false,
     }
 }
 

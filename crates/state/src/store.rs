@@ -1,9 +1,7 @@
-//! The store and its locks.
+//! The store and its two locks.
 //!
-//! - The *publish lock* guards [`State`]. `apply` holds it exclusively in short steps
-//!   (`publication`). Hold it briefly: a waiting `apply` blocks new readers.
-//! - The *publication gate* is held exclusively from the first step of a record to its last. Holding
-//!   it shared makes counts and filter indexes match the cursor. Take it before the publish lock.
+//! - The *publish lock* guards [`State`]. `apply` holds it exclusively only while it changes
+//!   documents, labels and the cursor. Hold it briefly: a waiting `apply` blocks new readers.
 //! - The *apply gate* is held exclusively for the whole of an `apply`. Holding it shared freezes the
 //!   entire store, graphs included, and delays writes but no search. Take it first, and never
 //!   inside a rayon task. A client's read pins a position instead (`pin`).
@@ -16,7 +14,7 @@ use crate::overlay::Overlay;
 use crate::publish_lock::PublishLock;
 use crate::query_sampler::QuerySampler;
 use crate::table::{Table, find_table};
-use crate::undo_log::{UndoLog, Version};
+use crate::undo_log::UndoLog;
 use parking_lot::RwLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -46,8 +44,6 @@ pub struct State {
     /// One for each of `catalog.tables`, in that order.
     pub tables: Vec<Arc<Table>>,
     pub undo_log: UndoLog,
-    /// While a record is being published: the catalog and the version at `cursor`.
-    pub(crate) published: Option<(Arc<Catalog>, Arc<Version>)>,
     pub(crate) graph_mode: GraphMode,
     /// True from the start of a snapshot load until verification or a rebuild succeeds.
     pub(crate) may_be_torn: bool,
@@ -57,7 +53,6 @@ pub struct State {
 pub struct Store {
     pub options: StoreOptions,
     pub apply_gate: RwLock<()>,
-    pub publication_gate: RwLock<()>,
     pub state: PublishLock<State>,
     /// Set before an entry changes anything.
     pub started_index: AtomicU64,
@@ -152,7 +147,6 @@ impl Store {
             keyspace,
             tables,
             undo_log: UndoLog::new(options.memory_limit_bytes),
-            published: None,
             graph_mode: if has_shared_graph {
                 GraphMode::Shared
             } else {
@@ -164,7 +158,6 @@ impl Store {
         Self {
             options,
             apply_gate: RwLock::default(),
-            publication_gate: RwLock::default(),
             started_index: AtomicU64::new(state.cursor.log_index),
             state: PublishLock::new(state),
             query_sampler: QuerySampler::default(),

@@ -1,6 +1,6 @@
 //! The values that records overwrite, kept for reads that began before those records.
 //!
-//! The log is a linked list with a [`Version`] for each step of a record. A read holds the version at which
+//! The log is a linked list with one [`Version`] for each record. A read holds the version at which
 //! it began, and thereby all later ones; a version that no read holds is freed. `apply` never waits
 //! for a read. If the reads hold more than the byte limit, it ends the list and starts another, and
 //! those reads begin again.
@@ -27,27 +27,27 @@ const MAX_BYTE_LIMIT: u64 = 1 << 30;
 /// Bytes that a change costs beyond its old document: in the log, and in a read's map of changes.
 const CHANGE_OVERHEAD_BYTES: usize = 64;
 
-/// The state after one step of a record.
+/// The state after one record.
 #[derive(Default)]
 pub struct Version {
-    /// The documents that the step wrote or deleted. An id can occur twice, if it was reused.
+    /// The documents that the record wrote or deleted. An id can occur twice, if it was reused.
     pub changed_ids: Vec<DocumentId>,
-    /// On a store that plans its own links, the documents of the records since it last did.
-    unlinked_ids: Vec<DocumentId>,
-    /// True until the graphs have the nodes of `unlinked_ids`.
-    awaits_links: AtomicBool,
+    /// The `changed_ids` of the earlier records whose nodes are linked together with this one's.
+    pub earlier_unlinked_ids: Vec<DocumentId>,
+    /// True from the publication of the record until the graphs have its nodes.
+    pub awaits_links: AtomicBool,
     /// The vectors that the next record overwrites. Set before it writes them.
     pub overwritten_vectors: OnceLock<Vec<(VectorReference, OldVector)>>,
-    /// Set when the next step is written. `None` if the list ends here.
+    /// Set when the next record is published. `None` if the list ends here.
     pub next_step: OnceLock<Option<Step>>,
 }
 
 impl Version {
-    /// Returns the documents whose nodes the graphs may not have yet.
-    pub fn list_unlinked_ids(&self) -> &[DocumentId] {
+    /// Returns the documents whose nodes the graphs may not have yet, in two parts.
+    pub fn list_unlinked_ids(&self) -> [&[DocumentId]; 2] {
         match self.awaits_links.load(Ordering::Acquire) {
-            true => &self.unlinked_ids,
-            false => &[],
+            true => [&self.earlier_unlinked_ids, &self.changed_ids],
+            false => Default::default(),
         }
     }
 }
@@ -61,9 +61,9 @@ pub enum OldVector {
     },
 }
 
-/// What one step replaced.
+/// What one record replaced.
 pub struct Step {
-    pub old_documents: Arc<OldDocuments>,
+    pub old_documents: OldDocuments,
     pub next_version: Arc<Version>,
 }
 
@@ -82,13 +82,7 @@ impl OldDocuments {
         (!bytes.is_empty()).then(|| Document::from_valid_bytes(bytes))
     }
 
-    #[inline]
-    pub(crate) fn push_document(&mut self, document: Option<Document>) {
-        (self.bytes).extend_from_slice(document.map_or(&[], Document::get_bytes));
-        self.end_offsets.push(self.bytes.len());
-    }
-
-    pub(crate) fn count_bytes(&self) -> usize {
+    fn count_bytes(&self) -> usize {
         self.bytes.len() + self.end_offsets.len() * CHANGE_OVERHEAD_BYTES
     }
 }
@@ -137,6 +131,38 @@ impl Retention {
                 (self.released_slots.entry(slot))
                     .and_replace_entry_with(|_, count| (count > 1).then(|| count - 1));
             }
+        }
+    }
+}
+
+/// Collects the changes of the record that is being published.
+pub struct StepBuilder {
+    changed_ids: Vec<DocumentId>,
+    /// `None` if no read needs them, or if they exceed `remaining_bytes`.
+    old_documents: Option<OldDocuments>,
+    remaining_bytes: usize,
+}
+
+impl StepBuilder {
+    /// Call it before each change, and [`Self::finish_change`] after it. `find_document` returns
+    /// what the key holds.
+    #[inline]
+    pub fn begin_change<'a>(&mut self, find_document: impl FnOnce() -> Option<Document<'a>>) {
+        if let Some(old_documents) = &mut self.old_documents {
+            let bytes = find_document().map_or(&[][..], Document::get_bytes);
+            match old_documents.count_bytes() + bytes.len() <= self.remaining_bytes {
+                true => old_documents.bytes.extend_from_slice(bytes),
+                false => self.old_documents = None,
+            }
+        }
+    }
+
+    /// The call is omitted for the deletion of an absent key.
+    #[inline]
+    pub fn finish_change(&mut self, document_id: DocumentId) {
+        self.changed_ids.push(document_id);
+        if let Some(old_documents) = &mut self.old_documents {
+            old_documents.end_offsets.push(old_documents.bytes.len());
         }
     }
 }
@@ -193,48 +219,44 @@ impl UndoLog {
         }
     }
 
-    /// Appends the version after a step that replaced `old_documents`.
-    pub fn push_step(&mut self, changed_ids: Vec<DocumentId>, old_documents: Arc<OldDocuments>) {
-        let mut next_version = Version::default();
-        next_version.changed_ids = changed_ids;
-        self.push_version(next_version, old_documents, Vec::new());
-    }
-
-    /// Appends the version at which reads begin after a record with `table_changes`.
-    pub(crate) fn finish_record(
-        &mut self,
-        table_changes: &[TableChange],
-        unlinked_ids: Vec<DocumentId>,
-    ) {
-        let mut next_version = Version::default();
-        (next_version.unlinked_ids, next_version.awaits_links) = (unlinked_ids, true.into());
-        let released_slots = table_changes.iter().flat_map(|change| {
-            (change.releases.iter()).map(|&node_id| VectorReference {
-                table_id: change.table_id,
-                node_id,
-            })
-        });
-        self.push_version(next_version, Arc::default(), released_slots.collect());
-    }
-
-    fn push_version(
-        &mut self,
-        next_version: Version,
-        old_documents: Arc<OldDocuments>,
-        released_slots: Vec<VectorReference>,
-    ) {
-        let next_version = Arc::new(next_version);
+    pub fn begin_step(&mut self, change_count: usize) -> StepBuilder {
         let retention = self.retention.get_mut();
-        let byte_count = size_of::<Version>()
-            + old_documents.count_bytes()
-            + std::mem::take(&mut retention.newest_vector_bytes);
         let is_needed = Arc::strong_count(&self.newest_version) > 1;
-        if !is_needed || retention.byte_count + byte_count > self.byte_limit {
-            return self.start_list(next_version);
+        let used_bytes = retention.byte_count + retention.newest_vector_bytes;
+        StepBuilder {
+            changed_ids: Vec::with_capacity(change_count),
+            old_documents: (is_needed && used_bytes <= self.byte_limit).then(OldDocuments::default),
+            remaining_bytes: self.byte_limit.saturating_sub(used_bytes),
         }
+    }
+
+    /// Appends the version after a record with `table_changes`.
+    pub fn finish_step(&mut self, builder: StepBuilder, table_changes: &[TableChange]) {
+        let next_version = Arc::new(Version {
+            changed_ids: builder.changed_ids,
+            earlier_unlinked_ids: self.newest_version.list_unlinked_ids().concat(),
+            awaits_links: AtomicBool::new(true),
+            overwritten_vectors: OnceLock::new(),
+            next_step: OnceLock::new(),
+        });
+        let Some(old_documents) = builder.old_documents else {
+            return self.start_list(next_version);
+        };
+        let released_slots: Vec<_> = (table_changes.iter())
+            .flat_map(|change| {
+                (change.releases.iter()).map(|&node_id| VectorReference {
+                    table_id: change.table_id,
+                    node_id,
+                })
+            })
+            .collect();
+        let retention = self.retention.get_mut();
         for &slot in &released_slots {
             *retention.released_slots.entry(slot).or_default() += 1;
         }
+        let byte_count = size_of::<Version>()
+            + old_documents.count_bytes()
+            + std::mem::take(&mut retention.newest_vector_bytes);
         retention.byte_count += byte_count;
         let version = std::mem::replace(&mut self.newest_version, next_version.clone());
         retention.versions.push_back(RetainedVersion {

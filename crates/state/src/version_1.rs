@@ -85,7 +85,6 @@ impl From<Catalog> for catalog::Catalog {
         Self {
             version: old.version,
             swept_version: old.swept_version,
-            later_swept_versions: Vec::new(),
             indexes: old.indexes.into_iter().map(Into::into).collect(),
             aliases: old.aliases,
             tables: old.tables.into_iter().map(Into::into).collect(),
@@ -149,7 +148,6 @@ impl From<VectorOptions> for model::VectorOptions {
             m: old.m,
             ef_construction: old.ef_construction,
             ef_runtime: old.ef_runtime,
-            compression: None,
         }
     }
 }

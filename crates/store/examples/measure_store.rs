@@ -266,7 +266,6 @@ impl Benchmark {
             target_recall: DEFAULT_TARGET_RECALL,
             m: None,
             ef_construction: None,
-            compression: None,
             ef_runtime: None,
         });
         let tag_kind = FieldKind::Tag {

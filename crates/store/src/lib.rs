@@ -6,12 +6,9 @@ mod tests;
 
 pub use vecgraft_calibration::*;
 pub use vecgraft_planner::*;
-pub use vecgraft_search::{
-    ExecuteReads, SearchContext, delete_cursor, read_cursor, remove_idle_cursors,
-};
+pub use vecgraft_search::{ExecuteReads, SearchContext};
 pub use vecgraft_snapshot::*;
 pub use vecgraft_state::effort::Calibration;
-pub use vecgraft_state::interruption::run_monitored;
 pub use vecgraft_state::keyspace::MAX_SHARD_COUNT;
 pub use vecgraft_state::query_sampler::QuerySample;
 pub use vecgraft_state::read::get_unix_ms;

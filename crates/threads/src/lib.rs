@@ -8,8 +8,6 @@ mod priority;
 #[rustfmt::skip]
 pub mod roles;
 
-pub use priority::LongTimeSlice;
-
 use priority::Priority;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::cell::Cell;
@@ -18,9 +16,6 @@ use std::io;
 use std::sync::LazyLock;
 use std::thread::{self, JoinHandle, Scope, ScopedJoinHandle};
 use tokio::runtime::{self, Handle, Runtime};
-
-/// Above the connections of one event loop. It only stops a task that keeps waking itself.
-const MAX_TASKS_PER_SOCKET_POLL: u32 = 1 << 15;
 
 /// Started before the first thread becomes `Background`.
 static SPAWNER: LazyLock<io::Result<ThreadPool>> = LazyLock::new(|| roles::SPAWNER.create_pool());
@@ -67,22 +62,7 @@ impl ThreadRole {
 
     /// Runs `task` to completion on a new thread, and returns that thread's runtime.
     pub fn spawn_task(self, task: impl Future<Output = ()> + Send + 'static) -> io::Result<Handle> {
-        self.spawn_runtime(&mut runtime::Builder::new_current_thread(), task)
-    }
-
-    /// Starts a thread whose runtime polls its sockets only once every ready task has run or yielded.
-    pub fn spawn_event_loop(self) -> io::Result<Handle> {
-        let mut builder = runtime::Builder::new_current_thread();
-        let builder = builder.event_interval(MAX_TASKS_PER_SOCKET_POLL);
-        self.spawn_runtime(builder, std::future::pending())
-    }
-
-    fn spawn_runtime(
-        self,
-        builder: &mut runtime::Builder,
-        task: impl Future<Output = ()> + Send + 'static,
-    ) -> io::Result<Handle> {
-        let runtime = self.build_runtime(builder)?;
+        let runtime = self.build_runtime(&mut runtime::Builder::new_current_thread())?;
         let handle = runtime.handle().clone();
         self.spawn(move || runtime.block_on(task)).map(|_| handle)
     }
@@ -108,18 +88,11 @@ impl ThreadRole {
         self.create_threads(build).map_err(io::Error::other)
     }
 
-    /// Creates a pool of this role whose first thread is the calling one. That thread then starts its
-    /// parallel work without a handoff, and never waits behind another thread's jobs.
-    pub fn create_own_pool(self) -> io::Result<ThreadPool> {
-        let builder = self.configure_pool().num_threads(self.get_thread_count());
-        (builder.use_current_thread().build()).map_err(io::Error::other)
-    }
-
     /// Gives the calling thread this role's name and priority. It cannot leave `Background`.
     pub fn assign_to_current_thread(self) {
         let _ = CString::new(self.0).map(|name| rustix::thread::set_name(&name));
         let result = match self.1 {
-            Priority::Commit => priority::set_time_slice(priority::COMMIT_TIME_SLICE_NANOSECONDS),
+            Priority::Commit => priority::shorten_time_slice(),
             Priority::Background if SPAWNER.is_ok() && !IS_BACKGROUND.replace(true) => {
                 priority::increase_niceness()
             }

@@ -15,7 +15,7 @@ pub const APPLIER: Role = Role("applier", Commit, Fixed(1));
 
 /// The stream and the topology. Two threads, so that one can block in the log.
 pub const REPLICATION: Role = Role("replication", Normal, Fixed(2));
-/// Rayon pools: those that `PIPELINE` and `APPLIER` lead, one for delete repair, and the global one.
+/// The global rayon pool, for the parallel steps of a plan, an apply and a rebuild.
 pub const WORKER: Role = Role("worker", Normal, PerWorkers(1));
 /// Neighbor searches for the next batch.
 pub const LOOKAHEAD: Role = Role("lookahead", Normal, PerWorkers(1));
@@ -23,6 +23,8 @@ pub const LOOKAHEAD: Role = Role("lookahead", Normal, PerWorkers(1));
 pub const CLIENT: Role = Role("client", Normal, Dynamic);
 /// Reads that are slow, or wait for the disk or a holder.
 pub const READ_POOL: Role = Role("read-pool", Normal, Dynamic);
+/// Exchanges exact distances and vectors with other nodes, on half of the cores and at most 8.
+pub const HOLDER: Role = Role("holder", Normal, PerCore(|n| n.div_ceil(2).min(8)));
 /// Takes the publish lock to copy documents, and paces itself.
 pub const CHECKPOINTER: Role = Role("checkpointer", Normal, Fixed(1));
 /// Takes the publish lock to measure recall, and paces itself.
@@ -41,18 +43,16 @@ pub const ALLOCATOR: Role = Role("allocator", Normal, Fixed(1));
 pub(crate) const SPAWNER: Role = Role("spawner", Normal, Fixed(1));
 /// Copies documents for a sync under the publish lock, on half of the cores and at most 8.
 pub const TRANSFER_EXPORT: Role = Role("transfer-export", Normal, PerCore(|n| n.div_ceil(2).min(8)));
-/// Ends the swarms of an origin, and takes the lock of the log's leases.
-pub const TRANSFER_EXPIRY: Role = Role("transfer-expiry", Normal, Dynamic);
+/// Measures round trips, to which a wait for a core would add.
+pub const TRANSFER_PACER: Role = Role("transfer-pacer", Normal, Fixed(1));
 /// One incoming connection, which issues a manifest, relays chunks or becomes `TRANSFER_DONOR`.
 /// A chunk stays in one core's cache, and blocking delays no other connection.
 pub const TRANSFER_SERVE: Role = Role("transfer-serve", Normal, Dynamic);
 
-/// One connection that copies chunks from a serving store, beyond the first for each 8 cores.
+/// One connection that copies chunks from a serving store.
 pub const TRANSFER_DONOR: Role = Role("transfer-donor", Background, Dynamic);
 /// One connection that loads chunks. The machine may also run a serving node.
 pub const TRANSFER_FETCH: Role = Role("transfer-fetch", Background, Dynamic);
-/// Takes the page faults of the vectors during the first stage of a sync.
-pub const TRANSFER_PREFAULT: Role = Role("vector-prefault", Background, Dynamic);
 
 /// Loads a checkpoint. With 8 threads more than cores, the disk stays busy while all cores decode.
 pub const RESTORE: Role = Role("restore", Inherited, PerCore(|n| n + 8));

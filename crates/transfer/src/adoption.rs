@@ -34,11 +34,11 @@ impl Transfer {
     ) -> Result<(), TransferError> {
         let swarm = self.join_swarm(JoinRequest::Links, None).await?;
         // The manifest's cursor is before or after the store's, depending on which node lags.
-        let manifest_index = swarm.manifest.get_cursor().log_index;
+        let manifest_index = swarm.grant.manifest.get_cursor().log_index;
         let _lease = self
             .log
             .acquire_lease(manifest_index.min(store.get_cursor().log_index).max(1));
-        let loader = LinkLoader::new(swarm.manifest.clone())?;
+        let loader = LinkLoader::new(swarm.grant.manifest.clone())?;
         let fetch = Fetch::new(self.clone(), swarm, ChunkSink::Links(Box::new(loader)));
         let ChunkSink::Links(loader) = fetch.fill_sink().await? else {
             unreachable!("the fetch was created with a link loader");

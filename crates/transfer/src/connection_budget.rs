@@ -1,9 +1,9 @@
 //! Decides how many chunk connections a fetch uses.
 //!
-//! Each connection that is receiving adds its least window to the queue of the slowest link, where
-//! it delays commits and search replies. Connections that are loading a chunk, or waiting for the
-//! source to copy one, add nothing. So the budget is a few more than are busy in those ways: few on
-//! a slow link, and one per core on a fast one. See `journal/sync-yields-to-clients.md`.
+//! Each connection that is receiving adds its congestion window to the queue of the slowest link,
+//! where it delays commits and search replies. Connections that are loading a chunk, or waiting for
+//! the source to copy one, add nothing. So the budget is a few more than are busy in those ways:
+//! few on a slow link, and one per core on a fast one. See `journal/sync-yields-to-clients.md`.
 
 use std::time::Duration;
 

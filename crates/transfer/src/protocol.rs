@@ -1,15 +1,14 @@
 //! Messages of the transfer service. The transport's wire version covers them.
 //!
 //! ```text
-//! join connection:        Hello::Join -> JoinReply, then Completion, unless the origin closes it
-//! manifest connection:    Hello::Manifest -> ManifestReply
-//! chunk connection:       Hello::Read -> ReadReply [-> Manifest -> ReadReply], then repeatedly
+//! join connection:        Hello::Join -> JoinReply, then silence until the member is finished
+//! chunk connection:       Hello::Read -> ReadReply, then repeatedly
 //!                         ChunkRequest -> ChunkReply, followed by the chunk's bytes if it has any
 //! scrub connection:       Hello::Scrub -> ScrubReply
+//! probe connection:       Hello::Probe, then repeatedly the receiver's rate: u64 -> ()
 //! ```
 
 use crate::TransferError;
-use crate::receive_window::ReceiveWindow;
 use serde::{Deserialize, Serialize};
 use std::future::Future;
 use std::io;
@@ -25,9 +24,6 @@ pub const RECEIVE_TIMEOUT: Duration = Duration::from_secs(3);
 pub const SEND_TIMEOUT: Duration = Duration::from_secs(15);
 /// The receive buffer grows by at most this much ahead of the bytes that have arrived.
 const MAX_BUFFER_GROWTH_BYTES: usize = 4 << 20;
-/// At a serving node, for each connection. The node copies the next chunk, and the link carries it,
-/// while the receiver loads the last one.
-pub const MAX_PENDING_REQUEST_COUNT: usize = 2;
 
 pub type SwarmId = u64;
 
@@ -40,12 +36,12 @@ pub enum Hello {
     Read {
         address: NodeAddress,
         swarm_id: SwarmId,
-        is_vectors_only: bool,
+        manifest: Manifest,
     },
     /// The sender loaded a snapshot that was damaged although every chunk passed its checksum.
     Scrub,
-    /// The sender has joined the swarm, and its grant had no manifest.
-    Manifest { swarm_id: SwarmId },
+    /// The sender is a donor that measures the queue on its link.
+    Probe,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -63,28 +59,13 @@ pub enum JoinRequest {
 #[derive(Serialize, Deserialize)]
 pub struct JoinGrant {
     pub swarm_id: SwarmId,
-    /// Only for the first few members. A manifest holds the quantizers, which have up to a few MB.
-    pub manifest: Option<Manifest>,
-    /// A sample of the members that joined earlier.
+    pub manifest: Manifest,
+    /// The members that joined earlier. Later ones introduce themselves with [`Hello::Read`].
     pub members: Vec<NodeAddress>,
-}
-
-/// The member has every chunk.
-#[derive(Serialize, Deserialize)]
-pub struct Completion;
-
-#[derive(Serialize, Deserialize)]
-pub struct ReadReply {
-    /// `None` asks for the manifest: the node is a donor that does not know the swarm.
-    pub role: Result<Option<SourceRole>, Refusal>,
-    /// A sample of the swarm's other members.
-    pub members: Vec<NodeAddress>,
-    /// The least that the sender has lately measured to any receiver.
-    pub base_round_trip_time: Duration,
 }
 
 pub type JoinReply = Result<JoinGrant, Refusal>;
-pub type ManifestReply = Result<Manifest, Refusal>;
+pub type ReadReply = Result<SourceRole, Refusal>;
 pub type ScrubReply = Result<(), Refusal>;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
@@ -98,8 +79,8 @@ pub enum SourceRole {
 pub enum Refusal {
     #[error("it is not serving")]
     NotServing,
-    #[error("it has reached its limit of receivers; retry in {retry_delay:?}")]
-    Busy { retry_delay: Duration },
+    #[error("it has reached its limit of {max_connection_count} chunk connections")]
+    Busy { max_connection_count: usize },
     /// The node's state cannot supply this manifest or chunk, or not yet.
     #[error("{0}")]
     Unavailable(String),
@@ -113,15 +94,14 @@ impl From<SnapshotError> for Refusal {
 
 #[derive(Serialize, Deserialize)]
 pub struct ChunkRequest {
-    /// `None` only asks for new chunk indexes. Without any, the reply comes after a short wait.
+    /// `None` only asks what a relay has acquired, and keeps the connection open.
     pub chunk_id: Option<ChunkId>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct ChunkReply {
-    /// Indexes into the transfer order. A relay lists the chunks that it has loaded since its last
-    /// reply, and an origin *offers* chunks that it has offered to no other member.
-    pub chunk_indexes: Vec<u32>,
+    /// Chunks that a relay has loaded since its last reply, as indexes into the transfer order.
+    pub acquired_indexes: Vec<u32>,
     pub chunk: Result<Option<ChunkHeader>, Refusal>,
 }
 
@@ -155,9 +135,11 @@ pub fn describe_content(manifest: &Manifest) -> &'static str {
 pub async fn send_chunk_bytes(
     connection: &mut PeerConnection,
     mut bytes: &[u8],
+    max_burst_bytes: usize,
 ) -> Result<(), TransferError> {
     while !bytes.is_empty() {
-        match limit_duration(SEND_TIMEOUT, connection.write(bytes)).await? {
+        let burst = &bytes[..bytes.len().min(max_burst_bytes)];
+        match limit_duration(SEND_TIMEOUT, connection.write_burst(burst)).await? {
             0 => return Err(TransportError::Closed.into()),
             written_bytes => bytes = &bytes[written_bytes..],
         }
@@ -168,7 +150,6 @@ pub async fn send_chunk_bytes(
 /// Reads and checks the bytes that follow `header`. `buffer` never shrinks, so it is zeroed once.
 pub async fn receive_chunk_bytes<'buffer>(
     connection: &mut PeerConnection,
-    window: &mut ReceiveWindow,
     header: ChunkHeader,
     buffer: &'buffer mut Vec<u8>,
 ) -> Result<&'buffer [u8], TransferError> {
@@ -181,10 +162,7 @@ pub async fn receive_chunk_bytes<'buffer>(
         }
         match limit_duration(RECEIVE_TIMEOUT, connection.read(&mut buffer[offset..end])).await? {
             0 => return Err(TransportError::Closed.into()),
-            read_bytes => {
-                offset += read_bytes;
-                window.record_bytes(read_bytes);
-            }
+            read_bytes => offset += read_bytes,
         }
     }
     let bytes = &buffer[..byte_count];

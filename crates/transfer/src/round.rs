@@ -6,11 +6,9 @@
 
 use crate::TransferError;
 use crate::buffer_pool::BufferPool;
-use crate::join::JoinedSwarm;
-use crate::protocol::{Refusal, SourceRole, SwarmId};
-use crate::schedule::Schedule;
+use crate::protocol::{JoinGrant, Refusal, SourceRole, SwarmId};
+use crate::schedule::{Schedule, SourceIndex};
 use crate::second_stage::VectorInstaller;
-use crate::sources::Sources;
 use crate::unfair_mutex::UnfairMutex;
 use parking_lot::RwLock;
 use std::sync::Arc;
@@ -27,11 +25,10 @@ const ORIGIN_SPECIFIC_FRACTION: f64 = 0.1;
 /// A table is filled in this many ranges in turn. Adjacent chunks share huge pages, and each of
 /// the threads that fault on one page together zeroes a page of its own.
 const TABLE_RANGE_COUNT: usize = 64;
-/// An origin as fast as the other two seeds has sent half of their bytes. A slow one has sent this
-/// fraction of them at most.
-const SLOW_ORIGIN_RATE_DIVISOR: u64 = 6;
-/// It is replaced only if that discards less than this fraction of the documents and labels.
-const SLOW_ORIGIN_PROGRESS_DIVISOR: u64 = 3;
+/// The delay equals a source's time since its first failure. This minimum avoids a busy loop.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// The longest for which a recovered source stays unused.
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 pub enum ChunkSink {
     Snapshot(Box<Loader>),
@@ -50,6 +47,34 @@ impl ChunkSink {
     }
 }
 
+/// A node that may supply chunks.
+pub struct Source {
+    pub address: NodeAddress,
+    /// `None` while no connection is established.
+    pub role: Option<SourceRole>,
+    /// True while the node is believed to be fetching its share of this swarm's chunks.
+    pub is_member: bool,
+    /// Includes the connections that are still being opened.
+    pub connection_count: usize,
+    pub established_count: usize,
+    pub connection_limit: usize,
+    /// When the current series of failures began.
+    pub failure_time: Option<Instant>,
+    pub retry_time: Instant,
+    /// By the manifest's sizes, and including chunks that another source sent first.
+    pub received_bytes: u64,
+}
+
+impl Source {
+    pub fn is_failing(&self) -> bool {
+        self.role.is_none() && self.failure_time.is_some()
+    }
+
+    pub fn has_excess_connection(&self) -> bool {
+        self.established_count > self.connection_limit
+    }
+}
+
 pub struct Round {
     pub own_address: NodeAddress,
     pub swarm_id: SwarmId,
@@ -57,12 +82,9 @@ pub struct Round {
     /// All members derive the same order from the manifest.
     pub chunk_ids: Vec<ChunkId>,
     pub schedule: UnfairMutex<Schedule>,
-    /// Locked before `schedule`.
-    pub sources: UnfairMutex<Sources>,
+    /// Never shrinks. The first entry is the origin.
+    pub sources: UnfairMutex<Vec<Source>>,
     pub loaded_bytes: AtomicU64,
-    /// Of documents and labels.
-    loaded_origin_bytes: AtomicU64,
-    total_origin_bytes: u64,
     /// Time that connections spent on chunks other than receiving them, since the last tick.
     pub busy_duration: UnfairMutex<Duration>,
     pub last_error: UnfairMutex<String>,
@@ -70,19 +92,20 @@ pub struct Round {
     pub load_error: UnfairMutex<Option<TransferError>>,
     /// Notified when the fetch should look at the round before its next tick.
     pub changed: Notify,
-    /// Wakes the connections on which peers wait for new chunks.
-    pub chunk_loaded: Notify,
     pub cancellation: CancellationToken,
-    /// Ends the connections to sources. A child of `cancellation`, which also ends relaying.
-    pub completion: CancellationToken,
     pub relay_buffers: BufferPool<u8>,
     pub unpacking_buffers: BufferPool<u32>,
     sink: Arc<RwLock<ChunkSink>>,
 }
 
 impl Round {
-    pub fn new(own_address: &str, swarm: &JoinedSwarm, sink: Arc<RwLock<ChunkSink>>) -> Self {
-        let manifest = swarm.manifest.clone();
+    pub fn new(
+        own_address: &str,
+        origin_address: &str,
+        grant: JoinGrant,
+        sink: Arc<RwLock<ChunkSink>>,
+    ) -> Self {
+        let manifest = grant.manifest;
         let chunk_ids = order_chunks(&manifest);
         let flags = chunk_ids
             .iter()
@@ -95,53 +118,118 @@ impl Round {
                 loaded_bytes += manifest.estimate_chunk_bytes(chunk_id);
             }
         }
-        let mut sources = Sources::new(
-            own_address,
-            &swarm.origin_address,
-            rand::random(),
-            Instant::now(),
-        );
-        sources.add_members(&swarm.members);
-        let origin_ids = chunk_ids.iter().filter(|id| id.is_origin_specific());
-        let total_origin_bytes = origin_ids
-            .map(|&id| manifest.estimate_chunk_bytes(id))
-            .sum();
-        let cancellation = CancellationToken::new();
-        Self {
+        let round = Self {
             own_address: own_address.to_owned(),
-            swarm_id: swarm.id,
+            swarm_id: grant.swarm_id,
             manifest,
             chunk_ids,
             schedule: UnfairMutex::new(schedule),
-            sources: UnfairMutex::new(sources),
-            loaded_origin_bytes: AtomicU64::new(0),
-            total_origin_bytes,
+            sources: UnfairMutex::default(),
             loaded_bytes: AtomicU64::new(loaded_bytes),
             busy_duration: UnfairMutex::default(),
             last_error: UnfairMutex::new("none".to_owned()),
             load_error: UnfairMutex::default(),
             changed: Notify::new(),
-            chunk_loaded: Notify::new(),
-            completion: cancellation.child_token(),
-            cancellation,
+            cancellation: CancellationToken::new(),
             relay_buffers: BufferPool::default(),
             unpacking_buffers: BufferPool::default(),
             sink,
+        };
+        round.add_source(origin_address, false);
+        for address in &grant.members {
+            round.add_member(address);
         }
+        round
     }
 
     pub fn has_ended(&self) -> bool {
         self.cancellation.is_cancelled()
     }
 
-    /// Returns true if all other chunks are coming from much faster nodes, so that fetching all
-    /// documents and labels from another origin takes less time than the rest of them would.
-    pub fn has_slow_origin(&self) -> bool {
-        let origin_bytes = self.loaded_origin_bytes.load(Relaxed);
-        let shared_bytes = self.loaded_bytes.load(Relaxed).saturating_sub(origin_bytes);
-        SLOW_ORIGIN_PROGRESS_DIVISOR * origin_bytes < self.total_origin_bytes
-            && SLOW_ORIGIN_RATE_DIVISOR * origin_bytes < shared_bytes
-            && !self.schedule.lock().has_unrequested_shared_chunk()
+    pub fn sum_received_bytes(&self) -> u64 {
+        self.sources
+            .lock()
+            .iter()
+            .map(|source| source.received_bytes)
+            .sum()
+    }
+
+    pub fn add_member(&self, address: &str) {
+        self.add_source(address, true);
+        self.changed.notify_one();
+    }
+
+    pub fn add_source(&self, address: &str, is_member: bool) {
+        let mut sources = self.sources.lock();
+        match sources.iter_mut().find(|source| source.address == address) {
+            Some(source) if is_member && !source.is_member => {
+                (source.is_member, source.retry_time) = (true, Instant::now());
+            }
+            None if address != self.own_address => sources.push(Source {
+                address: address.to_owned(),
+                role: None,
+                is_member,
+                connection_count: 0,
+                established_count: 0,
+                connection_limit: 1,
+                failure_time: None,
+                retry_time: Instant::now(),
+                received_bytes: 0,
+            }),
+            _ => return,
+        }
+        self.update_share(&sources);
+    }
+
+    pub fn record_connection(&self, source_index: SourceIndex, role: SourceRole) {
+        let mut sources = self.sources.lock();
+        sources[source_index].established_count += 1;
+        sources[source_index].role = Some(role);
+        sources[source_index].is_member = role == SourceRole::Relay;
+        self.update_share(&sources);
+        self.changed.notify_one();
+    }
+
+    /// Ends an established connection and returns true if its source has more than its limit.
+    pub fn remove_excess_connection(&self, source_index: SourceIndex) -> bool {
+        let source = &mut self.sources.lock()[source_index];
+        let is_excess = source.has_excess_connection();
+        source.established_count -= usize::from(is_excess);
+        source.connection_count -= usize::from(is_excess);
+        is_excess
+    }
+
+    /// Ends a connection, and backs off from its source for as long as that has been failing.
+    pub fn record_failure(
+        &self,
+        source_index: SourceIndex,
+        was_established: bool,
+        error: &TransferError,
+    ) {
+        let mut sources = self.sources.lock();
+        let source = &mut sources[source_index];
+        tracing::debug!(source = source.address, %error, "a chunk connection failed");
+        *self.last_error.lock() = format!("{}: {error}", source.address);
+        let now = Instant::now();
+        let failure_duration = now - *source.failure_time.get_or_insert(now);
+        source.retry_time = now + failure_duration.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        source.connection_count -= 1;
+        source.established_count -= usize::from(was_established);
+        if source.established_count == 0 {
+            (source.role, source.is_member) = (None, false);
+            self.schedule.lock().remove_relay(source_index);
+            self.update_share(&sources);
+        }
+        self.changed.notify_one();
+    }
+
+    fn update_share(&self, sources: &[Source]) {
+        let members = sources.iter().filter(|source| source.is_member);
+        let rank = members
+            .clone()
+            .filter(|source| source.address < self.own_address)
+            .count();
+        self.schedule.lock().set_share(rank, members.count() + 1);
     }
 
     pub fn load_chunk(
@@ -149,7 +237,6 @@ impl Round {
         chunk_id: ChunkId,
         upper_bound: LogIndex,
         bytes: &[u8],
-        role: SourceRole,
     ) -> Result<(), TransferError> {
         let is_new = match &*self.sink.read() {
             ChunkSink::Snapshot(loader) if !self.has_ended() => {
@@ -159,15 +246,12 @@ impl Round {
                 loader.load_chunk(chunk_id, upper_bound, bytes)?
             }
             ChunkSink::Vectors(installer) if !self.has_ended() => {
-                installer.load_chunk(chunk_id, upper_bound, bytes, role)?
+                installer.load_chunk(chunk_id, upper_bound, bytes)?
             }
             _ => false,
         };
         if is_new {
             let byte_count = self.manifest.estimate_chunk_bytes(chunk_id);
-            if chunk_id.is_origin_specific() {
-                self.loaded_origin_bytes.fetch_add(byte_count, Relaxed);
-            }
             self.loaded_bytes.fetch_add(byte_count, Relaxed);
         }
         Ok(())

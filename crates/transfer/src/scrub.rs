@@ -3,7 +3,6 @@
 //! The receiver's digests cannot tell which chunk was wrong, so it asks every donor to check its
 //! own memory. A damaged one then refuses to send chunks. See `journal/damaged-donors.md`.
 
-use crate::donors::{Content, Donor};
 use crate::protocol::{Hello, RECEIVE_TIMEOUT, Refusal, ScrubReply, limit_duration};
 use crate::{Transfer, TransferError};
 use std::sync::Arc;
@@ -19,7 +18,7 @@ impl Transfer {
     /// Asks every serving node to check its memory, and waits for the results.
     pub async fn scrub_donors(self: &Arc<Self>) {
         let mut requests = JoinSet::new();
-        for Donor { address, .. } in self.list_donors(Content::Anything) {
+        for address in self.list_donors(false) {
             let transfer = self.clone();
             requests.spawn(async move {
                 if let Err(error) = transfer.request_scrub(&address).await {

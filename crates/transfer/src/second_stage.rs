@@ -4,7 +4,7 @@
 //! it matches the slot's checksum, so a source may be at any position and no log is pinned. A slot
 //! for which the source was ahead is filled by the stream, and any other by a later pass.
 
-use crate::protocol::{JoinRequest, SourceRole};
+use crate::protocol::JoinRequest;
 use crate::round::ChunkSink;
 use crate::{Fetch, Transfer, TransferError};
 use parking_lot::Mutex;
@@ -27,18 +27,16 @@ const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The longest for which a recovered donor stays unused.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// A table on disk writes one chunk at a time. Further threads would only wait, each with two buffers.
-const MAX_DISK_THREAD_COUNT: usize = 6;
 
 thread_local! {
-    static DISK_BUFFER: RefCell<AlignedBuffer> = RefCell::default();
+    static INSTALL_BUFFER: RefCell<AlignedBuffer> = RefCell::default();
 }
 
 /// The sink of one pass.
 pub struct VectorInstaller {
     store: Arc<Store>,
     manifest: Manifest,
-    /// Whether each received chunk had vectors from a serving node.
+    /// Whether each received chunk had vectors.
     received_chunks: Mutex<HashMap<ChunkId, bool>>,
     upper_bound: AtomicU64,
 }
@@ -48,15 +46,6 @@ impl VectorInstaller {
     fn locate_chunk(&self, chunk_id: ChunkId) -> Option<(VectorTableHandle, Range<u32>)> {
         let table = self.store.get_vector_table(chunk_id.get_table_id()?)?;
         Some((table, self.manifest.get_slots(chunk_id).ok()?))
-    }
-
-    /// Returns how many chunks are worth receiving and loading at once.
-    pub fn count_useful_threads(&self) -> usize {
-        let core_count = vecgraft_threads::get_core_count();
-        match self.store.options.vector_storage.is_disk() {
-            true => core_count.min(MAX_DISK_THREAD_COUNT),
-            false => core_count,
-        }
     }
 
     pub fn needs_chunk(&self, chunk_id: ChunkId) -> bool {
@@ -70,55 +59,40 @@ impl VectorInstaller {
         chunk_id: ChunkId,
         upper_bound: LogIndex,
         bytes: &[u8],
-        role: SourceRole,
     ) -> Result<bool, SnapshotError> {
         self.upper_bound.fetch_max(upper_bound, Relaxed);
         if let Some((table, slots)) = self.locate_chunk(chunk_id) {
             // The source may have more slots than this store.
             let slot_count = (slots.start..slots.end.min(table.get_slot_count())).len();
             let vectors = &bytes[..bytes.len().min(slot_count * table.get_vector_bytes())];
-            DISK_BUFFER.with_borrow_mut(|buffer| {
+            INSTALL_BUFFER.with_borrow_mut(|buffer| {
                 table.install_vectors(NodeId(slots.start), vectors, buffer)
             })?;
         }
-        let is_from_donor = !bytes.is_empty() && role != SourceRole::Relay;
-        let old_entry = (self.received_chunks.lock()).insert(chunk_id, is_from_donor);
+        let old_entry = (self.received_chunks.lock()).insert(chunk_id, !bytes.is_empty());
         Ok(old_entry.is_none())
     }
 
-    /// Returns whether a slot is still absent although a serving node sent a vector for it.
+    /// Returns whether a slot is still absent although a vector arrived for it.
     fn has_rejected_vectors(&self) -> bool {
         (self.received_chunks.lock().iter())
-            .any(|(&chunk_id, &is_from_donor)| is_from_donor && self.needs_chunk(chunk_id))
+            .any(|(&chunk_id, &has_vectors)| has_vectors && self.needs_chunk(chunk_id))
     }
 
-    /// Relays a chunk, with zeros for each absent slot. Such a slot was written after this store's
-    /// position and before the returned upper bound, so the receiver's stream fills it too.
+    /// Relays a chunk. It is empty unless the store has all of its vectors.
     pub fn read_chunk(
         &self,
         chunk_id: ChunkId,
         output: &mut Vec<u8>,
     ) -> Result<LogIndex, SnapshotError> {
-        self.store.check_memory_damage()?;
-        output.clear();
-        if let Some((table, slots)) = self.locate_chunk(chunk_id) {
-            let (mut start, end) = (slots.start, slots.end.min(table.get_slot_count()));
-            while start < end {
-                let run_end = table
-                    .find_absent_slot(start..end)
-                    .map_or(end, |slot| slot.0);
-                if run_end > start {
-                    DISK_BUFFER.with_borrow_mut(|buffer| {
-                        table.append_chunk(start..run_end, buffer, output)
-                    })?;
-                }
-                if run_end < end {
-                    output.resize(output.len() + table.get_vector_bytes(), 0);
-                }
-                start = run_end + 1;
-            }
+        let is_complete = self.locate_chunk(chunk_id).is_some_and(|(table, slots)| {
+            slots.end <= table.get_slot_count() && table.find_absent_slot(slots).is_none()
+        });
+        if is_complete {
+            return self.store.read_chunk(&self.manifest, chunk_id, output);
         }
-        Ok((self.store.get_started_index()).max(self.upper_bound.load(Relaxed)))
+        output.clear();
+        Ok(0)
     }
 }
 
@@ -161,7 +135,7 @@ impl Transfer {
         report_start();
         let sink = ChunkSink::Vectors(Box::new(VectorInstaller {
             store: store.clone(),
-            manifest: swarm.manifest.clone(),
+            manifest: swarm.grant.manifest.clone(),
             received_chunks: Mutex::default(),
             upper_bound: AtomicU64::new(0),
         }));

@@ -3,28 +3,44 @@
 //! Invariant: no lock and no reference to a store is held while bytes are sent, so a stalled
 //! receiver costs one thread and one chunk buffer, and only until the send timeout.
 
-use crate::admission::{Admission, Receiver};
-use crate::chunk_source::{ChunkSource, Offers};
+use crate::delay_probe::answer_probes;
+use crate::packing::{is_packable, pack_chunk};
 use crate::protocol::{
-    ChunkReply, ChunkRequest, Completion, Hello, JoinReply, JoinRequest, RECEIVE_TIMEOUT,
-    ReadReply, Refusal, SEND_TIMEOUT, SwarmId, describe_content, limit_duration, send_chunk_bytes,
+    ChunkHeader, ChunkReply, ChunkRequest, Hello, JoinReply, JoinRequest, ReadReply, Refusal,
+    SEND_TIMEOUT, SourceRole, SwarmId, describe_content, limit_duration, send_chunk_bytes,
 };
 use crate::round::Round;
-use crate::swarm::check_supply;
+use crate::swarm::Swarm;
 use crate::{Transfer, TransferError};
-use std::sync::Arc;
-use std::time::{Duration, Instant};
-use vecgraft_model::NodeAddress;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::sync::OwnedSemaphorePermit;
+use vecgraft_log::Lease;
+use vecgraft_model::LogIndex;
+use vecgraft_store::{ChunkId, ExportSnapshot, Manifest, Store};
 use vecgraft_threads::roles;
 use vecgraft_transport::{IncomingPeer, PeerConnection};
 
+/// With 2 MiB chunks, this bounds a donor's buffers at 128 MiB.
+pub const MAX_DONOR_CONNECTION_COUNT: usize = 64;
 /// `TC_PRIO_BULK`, which `pfifo_fast`, `prio` and `fq` map to their lowest band.
 const BULK_SOCKET_PRIORITY: u32 = 2;
+/// The log stays pinned this long after a member has left, while it starts following the stream.
+const LEASE_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
-struct Sender<'a> {
-    source: ChunkSource,
-    admission: &'a Admission,
-    receiver: Arc<Receiver>,
+enum ChunkSource {
+    Store {
+        store: Weak<Store>,
+        manifest: Box<Manifest>,
+        /// Present on the origin.
+        swarm: Option<Arc<Swarm>>,
+        _lease: Option<Lease>,
+        _permit: OwnedSemaphorePermit,
+    },
+    Relay {
+        round: Arc<Round>,
+        announced_count: usize,
+    },
 }
 
 pub async fn serve_peer(transfer: &Transfer, peer: IncomingPeer) -> Result<(), TransferError> {
@@ -33,39 +49,24 @@ pub async fn serve_peer(transfer: &Transfer, peer: IncomingPeer) -> Result<(), T
         Hello::Join { address, request } => {
             serve_member(transfer, connection, &address, &request).await
         }
-        Hello::Manifest { swarm_id } => {
-            mark_bulk_traffic(&connection);
-            let reply = transfer.find_manifest(swarm_id).await;
-            limit_duration(SEND_TIMEOUT, connection.send(&reply)).await
-        }
         Hello::Scrub => Ok(connection.send(&transfer.scrub_store()).await?),
+        Hello::Probe => answer_probes(connection, &transfer.pacer.donor_share_sum).await,
         Hello::Read {
             address,
             swarm_id,
-            is_vectors_only,
+            manifest,
         } => {
-            let mut members = Vec::new();
-            let read = Read {
-                address: &address,
-                swarm_id,
-                is_vectors_only,
-            };
-            let sender = open_sender(transfer, &mut connection, read, &mut members).await?;
-            let role = (sender.as_ref().map(|sender| Some(sender.source.get_role())))
+            let source = open_source(transfer, &address, swarm_id, manifest);
+            let reply: ReadReply = source
+                .as_ref()
+                .map(ChunkSource::get_role)
                 .map_err(Clone::clone);
-            let base_round_trip = transfer.base_round_trip.add_connection(&connection)?;
-            let base_round_trip_time = *base_round_trip.lock();
-            connection
-                .send(&ReadReply {
-                    role,
-                    members,
-                    base_round_trip_time,
-                })
-                .await?;
+            connection.send(&reply).await?;
             serve_chunks(
                 transfer,
                 connection,
-                sender.map_err(TransferError::Refused)?,
+                &address,
+                source.map_err(TransferError::Refused)?,
             )
             .await
         }
@@ -78,162 +79,118 @@ async fn serve_member(
     address: &str,
     request: &JoinRequest,
 ) -> Result<(), TransferError> {
-    let selected = (transfer.host.get_donor_store().ok_or(Refusal::NotServing))
-        .and_then(|store| (transfer.swarms).select_swarm(request, &store, &transfer.log));
-    let swarm = match selected {
-        Ok(swarm) => swarm,
+    let joined = (transfer.host.get_donor_store().ok_or(Refusal::NotServing)).and_then(|store| {
+        transfer
+            .swarms
+            .join_swarm(address, request, &store, &transfer.log)
+    });
+    let (swarm, grant) = match joined {
+        Ok(joined) => joined,
         Err(refusal) => return Ok(connection.send(&JoinReply::Err(refusal)).await?),
     };
     tracing::info!(
         member = address,
-        position = %swarm.manifest.get_cursor().position,
-        total_bytes = swarm.manifest.get_total_bytes(),
-        "sending {}", describe_content(&swarm.manifest)
+        position = %grant.manifest.get_cursor().position,
+        total_bytes = grant.manifest.get_total_bytes(),
+        member_count = grant.members.len() + 1,
+        "sending {}", describe_content(&grant.manifest)
     );
-    let (grant, permit) = swarm.grant_membership(address);
-    limit_duration(SEND_TIMEOUT, connection.send(&JoinReply::Ok(grant))).await?;
-    if permit.is_some() && connection.receive::<Completion>().await.is_ok() {
-        swarm.record_completion();
+    let pins_log = !grant.manifest.is_vectors_only();
+    let result = limit_duration(SEND_TIMEOUT, connection.send(&JoinReply::Ok(grant))).await;
+    if result.is_ok() {
+        // The member sends nothing more, so this returns when the connection ends.
+        let _ = connection.receive::<()>().await;
     }
-    Ok(())
+    swarm.remove_member(address);
+    if pins_log {
+        tokio::time::sleep(LEASE_GRACE_PERIOD).await;
+    }
+    result
 }
 
-/// The fields of [`Hello::Read`].
-struct Read<'a> {
-    address: &'a str,
+fn open_source(
+    transfer: &Transfer,
+    address: &str,
     swarm_id: SwarmId,
-    is_vectors_only: bool,
-}
-
-/// Sets `members` to a sample of the swarm, also if it refuses.
-async fn open_sender<'a>(
-    transfer: &'a Transfer,
-    connection: &mut PeerConnection,
-    read: Read<'_>,
-    members: &mut Vec<NodeAddress>,
-) -> Result<Result<Sender<'a>, Refusal>, TransferError> {
-    if let Some(round) = (transfer.get_round()).filter(|round| round.swarm_id == read.swarm_id) {
-        return Ok(open_relay(transfer, round, read.address, members));
+    manifest: Manifest,
+) -> Result<ChunkSource, Refusal> {
+    if let Some(round) = transfer
+        .get_round()
+        .filter(|round| round.swarm_id == swarm_id)
+    {
+        round.add_member(address);
+        return Ok(ChunkSource::Relay {
+            round,
+            announced_count: 0,
+        });
     }
-    let Some(store) = transfer.host.get_donor_store() else {
-        return Ok(Err(Refusal::NotServing));
+    let store = transfer.host.get_donor_store().ok_or(Refusal::NotServing)?;
+    store.check_manifest(&manifest)?;
+    let permit = transfer.connection_permits.clone().try_acquire_owned();
+    let busy = Refusal::Busy {
+        max_connection_count: MAX_DONOR_CONNECTION_COUNT,
     };
-    let swarm = (transfer.swarms.find_swarm(read.swarm_id)).filter(|s| s.is_for_store(&store));
-    let weak_store = Arc::downgrade(&store);
-    drop(store);
-    *members = (swarm.as_ref()).map_or(Vec::new(), |swarm| swarm.add_member(read.address));
-    let admission = match read.is_vectors_only {
-        true => &transfer.second_stage_admission,
-        false => &transfer.first_stage_admission,
-    };
-    let receiver = match admission.admit_connection(read.address, Instant::now()) {
-        Ok(receiver) => receiver,
-        Err(refusal) => return Ok(Err(refusal)),
-    };
-    let manifest = match &swarm {
-        Some(swarm) => swarm.manifest.clone(),
-        None => {
-            let manifest_request = ReadReply {
-                role: Ok(None),
-                members: Vec::new(),
-                base_round_trip_time: Duration::ZERO,
-            };
-            connection.send(&manifest_request).await?;
-            connection.receive_unless_idle(RECEIVE_TIMEOUT).await?
-        }
-    };
-    let store = weak_store.upgrade().ok_or(Refusal::NotServing);
-    if let Err(refusal) = store.and_then(|store| check_supply(&store, &manifest)) {
-        return Ok(Err(refusal));
-    }
-    let priority_permit = transfer.priority_permits.clone().try_acquire_owned().ok();
-    if priority_permit.is_none() {
-        roles::TRANSFER_DONOR.assign_to_current_thread();
-    }
-    let source = ChunkSource::Store {
+    roles::TRANSFER_DONOR.assign_to_current_thread();
+    Ok(ChunkSource::Store {
+        _permit: permit.map_err(|_| busy)?,
         _lease: match manifest.is_vectors_only() {
             true => None,
             false => (transfer.log).acquire_lease(manifest.get_cursor().log_index.max(1)),
         },
-        offers: swarm.map(Offers::new),
-        _priority_permit: priority_permit,
-        store: weak_store,
+        swarm: transfer.swarms.find_swarm(swarm_id, &store),
+        store: Arc::downgrade(&store),
         manifest: Box::new(manifest),
-    };
-    Ok(Ok(Sender {
-        source,
-        admission,
-        receiver,
-    }))
-}
-
-fn open_relay<'a>(
-    transfer: &'a Transfer,
-    round: Arc<Round>,
-    address: &str,
-    members: &mut Vec<NodeAddress>,
-) -> Result<Sender<'a>, Refusal> {
-    *members = round.sources.lock().sample_members();
-    let admission = &transfer.relay_admission;
-    let receiver = admission.admit_connection(address, Instant::now())?;
-    round.sources.lock().add_peer(address, Instant::now());
-    round.changed.notify_one();
-    let source = ChunkSource::Relay {
-        round,
-        announced_count: 0,
-    };
-    Ok(Sender {
-        source,
-        admission,
-        receiver,
     })
 }
 
 async fn serve_chunks(
     transfer: &Transfer,
     mut connection: PeerConnection,
-    Sender {
-        mut source,
-        admission,
-        receiver,
-    }: Sender<'_>,
+    address: &str,
+    mut source: ChunkSource,
 ) -> Result<(), TransferError> {
     mark_bulk_traffic(&connection);
-    let (mut buffer, mut chunk) = (Vec::new(), Ok(None));
+    let control = Arc::new(connection.open_control()?);
+    let is_paced_donor = source.get_role() != SourceRole::Relay && !connection.is_loopback();
+    if is_paced_donor {
+        transfer.pacer.add_donor_socket(&control, address);
+    }
+    let mut buffer = Vec::new();
     loop {
+        let request: ChunkRequest = connection.receive_unless_idle(SEND_TIMEOUT).await?;
+        if let (ChunkSource::Relay { round, .. }, Some(_)) = (&source, request.chunk_id) {
+            transfer.pacer.pace_relay(&control);
+            buffer = round.relay_buffers.take_buffer();
+        }
+        let chunk = source.check_availability().and_then(|()| {
+            let Some(chunk_id) = request.chunk_id else {
+                return Ok(None);
+            };
+            let upper_bound = source.read_chunk(transfer, chunk_id, &mut buffer)?;
+            if is_packable(chunk_id) {
+                pack_chunk(&mut buffer);
+            } else if matches!(chunk_id, ChunkId::Documents { .. }) {
+                let mut packed = Vec::with_capacity(buffer.capacity());
+                vecgraft_store::pack_documents(&buffer, &mut packed);
+                buffer = packed;
+            }
+            Ok(Some(ChunkHeader::describe_chunk(upper_bound, &buffer)))
+        });
         let reply = ChunkReply {
-            chunk_indexes: source.take_chunk_indexes(&chunk),
+            acquired_indexes: source.take_acquired_indexes(),
             chunk,
         };
         limit_duration(SEND_TIMEOUT, connection.send(&reply)).await?;
-        match reply.chunk {
-            Ok(None) => {}
-            Ok(Some(_)) => {
-                send_chunk_bytes(&mut connection, &buffer).await?;
-                receiver.record_chunk(buffer.len());
-                if let ChunkSource::Relay { round, .. } = &source {
-                    (round.relay_buffers).return_buffer(std::mem::take(&mut buffer));
-                }
-            }
-            Err(refusal) => {
-                drop((source, receiver, buffer));
-                // Closing with an unread request would reset the connection, and discard the last chunk.
-                while (connection
-                    .receive_unless_idle::<ChunkRequest>(RECEIVE_TIMEOUT)
-                    .await)
-                    .is_ok()
-                {}
-                return Err(TransferError::Refused(refusal));
+        if reply.chunk.map_err(TransferError::Refused)?.is_some() {
+            let max_burst_bytes = match is_paced_donor {
+                true => transfer.pacer.get_max_burst_bytes(),
+                false => usize::MAX,
+            };
+            send_chunk_bytes(&mut connection, &buffer, max_burst_bytes).await?;
+            if let ChunkSource::Relay { round, .. } = &source {
+                (round.relay_buffers).return_buffer(std::mem::take(&mut buffer));
             }
         }
-        let request: ChunkRequest = connection.receive_unless_idle(SEND_TIMEOUT).await?;
-        chunk = match request.chunk_id {
-            _ if receiver.is_replaced() => Err(admission.create_refusal(Instant::now())),
-            Some(chunk_id) => source
-                .encode_chunk(transfer, chunk_id, &mut buffer)
-                .map(Some),
-            None => source.wait_for_chunks().await.map(|()| None),
-        };
     }
 }
 
@@ -241,5 +198,71 @@ async fn serve_chunks(
 fn mark_bulk_traffic(connection: &PeerConnection) {
     if let Err(error) = connection.get_socket().set_priority(BULK_SOCKET_PRIORITY) {
         tracing::debug!(%error, "cannot lower the priority of a transfer socket");
+    }
+}
+
+impl ChunkSource {
+    fn get_role(&self) -> SourceRole {
+        match self {
+            Self::Store { swarm: Some(_), .. } => SourceRole::Origin,
+            Self::Store { .. } => SourceRole::Donor,
+            Self::Relay { .. } => SourceRole::Relay,
+        }
+    }
+
+    fn check_availability(&self) -> Result<(), Refusal> {
+        match self {
+            Self::Relay { round, .. } if round.has_ended() => Err(Refusal::NotServing),
+            _ => Ok(()),
+        }
+    }
+
+    fn read_chunk(
+        &self,
+        transfer: &Transfer,
+        chunk_id: ChunkId,
+        buffer: &mut Vec<u8>,
+    ) -> Result<LogIndex, Refusal> {
+        let (store, manifest, swarm) = match self {
+            Self::Relay { round, .. } => return round.read_chunk(chunk_id, buffer),
+            Self::Store {
+                store,
+                manifest,
+                swarm,
+                ..
+            } => (store, manifest, swarm),
+        };
+        // The host withdraws a store that has turned out to be damaged.
+        let store = (transfer.host.get_donor_store())
+            .filter(|current_store| std::ptr::eq(Arc::as_ptr(current_store), store.as_ptr()))
+            .ok_or(Refusal::NotServing)?;
+        match swarm {
+            Some(swarm) => swarm.record_activity(),
+            None if chunk_id.is_origin_specific() => {
+                let reason = format!("only the origin can send {chunk_id:?}");
+                return Err(Refusal::Unavailable(reason));
+            }
+            None => {}
+        }
+        let mut read_chunk = || store.read_chunk(manifest, chunk_id, buffer);
+        // Documents are copied under a lock that the applier needs. A low-priority thread that is
+        // preempted while it holds that lock would stall every write.
+        Ok(match chunk_id {
+            ChunkId::Documents { .. } => transfer.document_export_pool.install(read_chunk),
+            _ => read_chunk(),
+        }?)
+    }
+
+    fn take_acquired_indexes(&mut self) -> Vec<u32> {
+        let Self::Relay {
+            round,
+            announced_count,
+        } = self
+        else {
+            return Vec::new();
+        };
+        let indexes = round.schedule.lock().get_loaded_indexes()[*announced_count..].to_vec();
+        *announced_count += indexes.len();
+        indexes
     }
 }

@@ -1,35 +1,28 @@
 //! A node's entry point for sending and fetching snapshots.
 
-use crate::admission::Admission;
-use crate::join::SharedManifest;
-use crate::protocol::JoinRequest;
-use crate::receive_window::BaseRoundTrip;
+use crate::pacer::Pacer;
+use crate::protocol::{Hello, JoinGrant, JoinReply, JoinRequest, RECEIVE_TIMEOUT, limit_duration};
 use crate::round::{ChunkSink, Round};
-use crate::serve::serve_peer;
-use crate::sources::MAX_PEER_COUNT;
+use crate::serve::{MAX_DONOR_CONNECTION_COUNT, serve_peer};
 use crate::swarm::SwarmRegistry;
 use crate::{Fetch, TransferError};
 use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 use vecgraft_log::Log;
-use vecgraft_model::{NodeAddress, NodeStatus, SyncProgress};
+use vecgraft_model::{NodeAddress, NodeRole, NodeStatus, ServingState, SyncProgress};
 use vecgraft_store::{Loader, LoaderOptions, Store, StoreOptions};
 use vecgraft_threads::roles;
-use vecgraft_transport::{IncomingPeer, Transport};
+use vecgraft_transport::{IncomingPeer, PeerConnection, Service, Transport};
 
-/// Nodes that a donor sends to at once in each stage. A few fill its link even if one is slow, and
-/// each of them passes the chunks on.
-const MAX_DONOR_RECEIVER_COUNT: usize = 4;
-/// For this many cores, one of a donor's connections keeps the priority of searches. Otherwise a sync
-/// nearly stops on saturated donors, which is when replicas are added.
-const CORES_PER_PRIORITY_CONNECTION: usize = 8;
+/// A node that lags more is the last choice: the log after its manifest may be purged elsewhere.
+const MAX_PREFERRED_LAG_MS: u64 = 2000;
 
 /// What a transfer needs from its node. Both methods are called often and must not block.
 pub trait TransferHost: Send + Sync {
-    /// Returns the store if it is verified, and has all vectors or serves.
+    /// Returns the store if it is verified and has all vectors.
     fn get_donor_store(&self) -> Option<Arc<Store>>;
     fn list_nodes(&self) -> Vec<NodeStatus>;
 }
@@ -40,17 +33,18 @@ pub struct Transfer {
     pub(crate) log: Arc<Log>,
     pub(crate) host: Arc<dyn TransferHost>,
     pub(crate) swarms: SwarmRegistry,
-    /// The stages have their own limits, so that vectors never keep a node from serving.
-    pub(crate) first_stage_admission: Admission,
-    pub(crate) second_stage_admission: Admission,
-    pub(crate) relay_admission: Admission,
-    pub(crate) priority_permits: Arc<Semaphore>,
-    pub(crate) base_round_trip: BaseRoundTrip,
-    pub(crate) shared_manifest: watch::Sender<SharedManifest>,
+    pub(crate) connection_permits: Arc<Semaphore>,
     pub(crate) document_export_pool: rayon::ThreadPool,
+    pub(crate) pacer: Pacer,
     pub(crate) scrub_lock: Mutex<()>,
     /// The latest round, and when its fetch began.
     round: Mutex<(Weak<Round>, Instant)>,
+}
+
+pub(crate) struct JoinedSwarm {
+    pub origin_address: NodeAddress,
+    pub grant: JoinGrant,
+    pub connection: PeerConnection,
 }
 
 impl Transfer {
@@ -63,19 +57,13 @@ impl Transfer {
     ) -> Arc<Self> {
         let export_pool = roles::TRANSFER_EXPORT.create_pool();
         Arc::new(Self {
+            pacer: Pacer::start(transport.clone()).expect("cannot start the pacer thread"),
             address,
             transport,
             log,
             host,
             swarms: SwarmRegistry::default(),
-            first_stage_admission: Admission::new(MAX_DONOR_RECEIVER_COUNT),
-            second_stage_admission: Admission::new(MAX_DONOR_RECEIVER_COUNT),
-            relay_admission: Admission::new(MAX_PEER_COUNT),
-            priority_permits: Arc::new(Semaphore::new(
-                vecgraft_threads::get_core_count().div_ceil(CORES_PER_PRIORITY_CONNECTION),
-            )),
-            base_round_trip: BaseRoundTrip::default(),
-            shared_manifest: watch::Sender::default(),
+            connection_permits: Arc::new(Semaphore::new(MAX_DONOR_CONNECTION_COUNT)),
             document_export_pool: export_pool.expect("cannot start the document export threads"),
             scrub_lock: Mutex::default(),
             round: Mutex::new((Weak::new(), Instant::now())),
@@ -103,7 +91,7 @@ impl Transfer {
         loader_options: LoaderOptions,
     ) -> Result<Fetch, TransferError> {
         let swarm = self.join_swarm(JoinRequest::Snapshot, None).await?;
-        let manifest = swarm.manifest.clone();
+        let manifest = swarm.grant.manifest.clone();
         manifest.check_memory_limit(&store_options)?;
         let loader = Loader::new(store_options, loader_options, manifest)?;
         Ok(Fetch::new(
@@ -133,5 +121,72 @@ impl Transfer {
 
     pub(crate) fn publish_round(&self, round: &Arc<Round>, start_time: Instant) {
         *self.round.lock() = (Arc::downgrade(round), start_time);
+    }
+
+    /// Lists serving nodes with all vectors, in order of preference as the origin. Nodes that start together see the
+    /// same order, so they meet in one swarm. Voters come first because they are never behind
+    /// for long and the set rarely changes; among them the primary, the busiest, comes last.
+    pub(crate) fn list_donors(&self, needs_graph: bool) -> Vec<NodeAddress> {
+        let mut nodes = self.host.list_nodes();
+        nodes.retain(|node| {
+            node.state == ServingState::Serving
+                && node.has_all_vectors()
+                && (node.holds_shared_graph || !needs_graph)
+                && node.address != self.address
+        });
+        let get_rank = |node: &NodeStatus| match node.role {
+            _ if node.lag_ms > MAX_PREFERRED_LAG_MS => 3,
+            NodeRole::Voter => 0,
+            NodeRole::Primary => 1,
+            NodeRole::ReadReplica => 2,
+        };
+        nodes.sort_by(|left, right| {
+            (get_rank(left), &left.address).cmp(&(get_rank(right), &right.address))
+        });
+        nodes.into_iter().map(|node| node.address).collect()
+    }
+
+    /// Joins at the first serving node that accepts. `suspect_address` is tried last.
+    pub(crate) async fn join_swarm(
+        &self,
+        request: JoinRequest,
+        suspect_address: Option<&str>,
+    ) -> Result<JoinedSwarm, TransferError> {
+        let needs_graph = !matches!(request, JoinRequest::Vectors { .. });
+        let hello = Hello::Join {
+            address: self.address.clone(),
+            request,
+        };
+        let mut addresses = self.list_donors(needs_graph);
+        addresses.sort_by_key(|address| Some(address.as_str()) == suspect_address);
+        let mut last_error = match needs_graph {
+            true => TransferError::NoDonor,
+            false => TransferError::NoVectorDonor,
+        };
+        for address in addresses {
+            match self.join_swarm_at(&address, &hello).await {
+                Ok(swarm) => return Ok(swarm),
+                Err(error) => {
+                    tracing::debug!(address, %error, "cannot obtain a manifest");
+                    last_error = error;
+                }
+            }
+        }
+        Err(last_error)
+    }
+
+    async fn join_swarm_at(
+        &self,
+        address: &str,
+        hello: &Hello,
+    ) -> Result<JoinedSwarm, TransferError> {
+        let mut connection = self.transport.connect(address, Service::Transfer).await?;
+        limit_duration(RECEIVE_TIMEOUT, connection.send(hello)).await?;
+        let reply: JoinReply = connection.receive_unless_idle(RECEIVE_TIMEOUT).await?;
+        Ok(JoinedSwarm {
+            origin_address: address.to_owned(),
+            grant: reply.map_err(TransferError::Refused)?,
+            connection,
+        })
     }
 }

@@ -6,35 +6,37 @@
 use crate::TransferError;
 use crate::packing::{is_packable, unpack_chunk};
 use crate::protocol::{
-    ChunkReply, ChunkRequest, Hello, MAX_PENDING_REQUEST_COUNT, RECEIVE_TIMEOUT, ReadReply,
-    SourceRole, limit_duration, receive_chunk_bytes,
+    ChunkReply, ChunkRequest, Hello, RECEIVE_TIMEOUT, ReadReply, SourceRole, limit_duration,
+    receive_chunk_bytes,
 };
-use crate::receive_window::ReceiveWindow;
 use crate::round::Round;
-use crate::sources::SourceIndex;
+use crate::schedule::SourceIndex;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 use vecgraft_transport::{PeerConnection, Service, Transport};
 
+/// An idle connection waits this long per source before it asks again, which keeps a node's total
+/// polling rate independent of the member count.
+const POLL_INTERVAL_PER_SOURCE: Duration = Duration::from_millis(1);
 /// A request is overdue after this delay plus twice this connection's own last request time.
 const MIN_OVERDUE_DELAY: Duration = Duration::from_millis(50);
+
+/// The source copies the next chunk, and the link carries it, while this node loads the last one.
+const MAX_PENDING_REQUEST_COUNT: usize = 2;
 
 struct Worker<'round> {
     round: &'round Round,
     source_index: SourceIndex,
     role: SourceRole,
     connection: PeerConnection,
-    window: ReceiveWindow,
     buffer: Vec<u8>,
-    /// The chunks that an origin has offered on this connection.
-    offers: VecDeque<u32>,
     /// The chunk index and start time of each request without a reply, oldest first.
     pending_requests: VecDeque<(u32, Instant)>,
     last_request_duration: Duration,
 }
 
-/// Fetches chunks from one source until the round is complete, the source fails, or it has too many
-/// connections. The caller has counted this connection.
+/// Fetches chunks from one source until the round ends, the source fails, or it has too many
+/// connections. The caller has counted this connection in the source's `connection_count`.
 pub async fn run_worker(round: &Round, transport: &Transport, source_index: SourceIndex) {
     let mut is_established = false;
     let fetch = async {
@@ -42,21 +44,14 @@ pub async fn run_worker(round: &Round, transport: &Transport, source_index: Sour
         is_established = true;
         worker.fetch_chunks().await
     };
-    let Some(Err(error)) = round.completion.run_until_cancelled(fetch).await else {
+    let Some(Err(error)) = round.cancellation.run_until_cancelled(fetch).await else {
         return;
     };
-    let mut sources = round.sources.lock();
-    let address = sources.get_address(source_index);
-    tracing::debug!(source = address, %error, "a chunk connection failed");
-    *round.last_error.lock() = format!("{address}: {error}");
-    if sources.record_failure(source_index, is_established, &error, Instant::now()) {
-        round.schedule.lock().remove_relay(source_index);
-    }
+    round.record_failure(source_index, is_established, &error);
     // A chunk that passed its checksum would fail to load again.
     if matches!(&error, TransferError::Snapshot(_)) {
         *round.load_error.lock() = Some(error);
     }
-    round.changed.notify_one();
 }
 
 impl<'round> Worker<'round> {
@@ -65,37 +60,23 @@ impl<'round> Worker<'round> {
         transport: &Transport,
         source_index: SourceIndex,
     ) -> Result<Self, TransferError> {
-        let address = round.sources.lock().get_address(source_index).to_owned();
+        let address = round.sources.lock()[source_index].address.clone();
         let mut connection = transport.connect(&address, Service::Transfer).await?;
         let hello = Hello::Read {
             address: round.own_address.clone(),
             swarm_id: round.swarm_id,
-            is_vectors_only: round.manifest.is_vectors_only(),
+            manifest: round.manifest.clone(),
         };
         limit_duration(RECEIVE_TIMEOUT, connection.send(&hello)).await?;
-        let (role, window) = loop {
-            let reply: ReadReply = connection.receive_unless_idle(RECEIVE_TIMEOUT).await?;
-            round.sources.lock().add_members(&reply.members);
-            match reply.role.map_err(TransferError::Refused)? {
-                Some(role) => {
-                    break (
-                        role,
-                        ReceiveWindow::attach_to(&connection, reply.base_round_trip_time)?,
-                    );
-                }
-                None => limit_duration(RECEIVE_TIMEOUT, connection.send(&round.manifest)).await?,
-            }
-        };
-        round.sources.lock().record_connection(source_index, role);
-        round.changed.notify_one();
+        let reply: ReadReply = connection.receive_unless_idle(RECEIVE_TIMEOUT).await?;
+        let role = reply.map_err(TransferError::Refused)?;
+        round.record_connection(source_index, role);
         Ok(Self {
             round,
             source_index,
             role,
             connection,
-            window,
             buffer: Vec::new(),
-            offers: VecDeque::new(),
             pending_requests: VecDeque::new(),
             last_request_duration: Duration::ZERO,
         })
@@ -103,8 +84,7 @@ impl<'round> Worker<'round> {
 
     async fn fetch_chunks(mut self) -> Result<(), TransferError> {
         let round = self.round;
-        // The source begins with the chunks that it holds or offers.
-        self.receive_reply(None).await?;
+        let mut has_polled = false;
         loop {
             self.send_requests().await?;
             if let Some(&(chunk_index, start_time)) = self.pending_requests.front() {
@@ -116,34 +96,30 @@ impl<'round> Worker<'round> {
                 if schedule.is_complete() {
                     round.changed.notify_one();
                 }
-                drop(schedule);
-                round.chunk_loaded.notify_waiters();
-            } else if self.close_if_excess() {
+            } else if round.remove_excess_connection(self.source_index) {
                 return Ok(());
             } else {
-                (self.connection.send(&ChunkRequest { chunk_id: None })).await?;
+                if std::mem::replace(&mut has_polled, true) {
+                    let source_count = round.sources.lock().len();
+                    tokio::time::sleep(POLL_INTERVAL_PER_SOURCE * source_count as u32).await;
+                }
+                self.connection
+                    .send(&ChunkRequest { chunk_id: None })
+                    .await?;
                 self.receive_reply(None).await?;
             }
         }
     }
 
-    fn close_if_excess(&self) -> bool {
-        let mut sources = self.round.sources.lock();
-        let is_excess = sources.has_excess_connection(self.source_index);
-        if is_excess && sources.remove_connection(self.source_index, true) {
-            self.round.schedule.lock().remove_relay(self.source_index);
-        }
-        is_excess
-    }
-
     fn can_send_request(&self) -> bool {
+        let sources = self.round.sources.lock();
         // A relay sends faster than it acquires chunks, and a waiting request could go to another.
         let max_count = match self.role {
             SourceRole::Relay => 1,
             _ => MAX_PENDING_REQUEST_COUNT,
         };
         self.pending_requests.len() < max_count
-            && !(self.round.sources.lock()).has_excess_connection(self.source_index)
+            && !sources[self.source_index].has_excess_connection()
     }
 
     async fn send_requests(&mut self) -> Result<(), TransferError> {
@@ -156,7 +132,6 @@ impl<'round> Worker<'round> {
             let chunk_index = (round.schedule.lock()).begin_request(
                 self.source_index,
                 self.role,
-                &mut self.offers,
                 now,
                 overdue_time,
             );
@@ -175,11 +150,11 @@ impl<'round> Worker<'round> {
         let chunk_id = chunk_index.map(|index| round.chunk_ids[index as usize]);
         let wait_time = Instant::now();
         let reply: ChunkReply = self.connection.receive_unless_idle(RECEIVE_TIMEOUT).await?;
-        match self.role {
-            SourceRole::Relay => {
-                (round.schedule.lock()).add_relay_chunks(self.source_index, &reply.chunk_indexes);
-            }
-            _ => self.offers.extend(reply.chunk_indexes),
+        if !reply.acquired_indexes.is_empty() {
+            round
+                .schedule
+                .lock()
+                .add_relay_chunks(self.source_index, &reply.acquired_indexes);
         }
         let (chunk_id, header) = match (chunk_id, reply.chunk.map_err(TransferError::Refused)?) {
             (Some(chunk_id), Some(header)) => (chunk_id, header),
@@ -193,13 +168,7 @@ impl<'round> Worker<'round> {
         if self.role == SourceRole::Relay {
             self.buffer = round.relay_buffers.take_buffer();
         }
-        let bytes = receive_chunk_bytes(
-            &mut self.connection,
-            &mut self.window,
-            header,
-            &mut self.buffer,
-        )
-        .await?;
+        let bytes = receive_chunk_bytes(&mut self.connection, header, &mut self.buffer).await?;
         let load_time = Instant::now();
         let byte_count = round.manifest.estimate_chunk_bytes(chunk_id) as usize;
         if is_packable(chunk_id) && (1..byte_count).contains(&bytes.len()) {
@@ -209,23 +178,25 @@ impl<'round> Worker<'round> {
                     "{chunk_id:?} does not unpack to {byte_count} bytes"
                 ))
             })?;
-            round.load_chunk(chunk_id, header.upper_bound, bytes, self.role)?;
+            round.load_chunk(chunk_id, header.upper_bound, bytes)?;
             round.unpacking_buffers.return_buffer(words);
         } else if matches!(chunk_id, vecgraft_store::ChunkId::Documents { .. }) {
             let mut documents = round.relay_buffers.take_buffer();
             documents.clear();
             vecgraft_store::unpack_documents(bytes, &mut documents)
                 .ok_or_else(|| TransferError::Protocol(format!("{chunk_id:?} does not unpack")))?;
-            round.load_chunk(chunk_id, header.upper_bound, &documents, self.role)?;
+            round.load_chunk(chunk_id, header.upper_bound, &documents)?;
             round.relay_buffers.return_buffer(documents);
         } else {
-            round.load_chunk(chunk_id, header.upper_bound, bytes, self.role)?;
+            round.load_chunk(chunk_id, header.upper_bound, bytes)?;
         }
         if self.role == SourceRole::Relay {
             (round.relay_buffers).return_buffer(std::mem::take(&mut self.buffer));
         }
         *round.busy_duration.lock() += header_delay + load_time.elapsed();
-        (round.sources.lock()).record_chunk(self.source_index, byte_count as u64);
+        let source = &mut round.sources.lock()[self.source_index];
+        source.received_bytes += byte_count as u64;
+        source.failure_time = None;
         Ok(())
     }
 }

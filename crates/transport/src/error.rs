@@ -21,15 +21,6 @@ pub enum TransportError {
     VersionMismatch { expected: u8, actual: u8 },
     #[error("only one of the two nodes uses TLS: give all nodes the same TLS flags")]
     TlsMismatch,
-    #[error(
-        "the peer's certificate is refused: {reason}. It must chain to --tls-ca-file, be no \
-         authority itself and name the host: `openssl req -x509` needs `-addext \
-         basicConstraints=critical,CA:FALSE -addext subjectAltName={alternative_name}`"
-    )]
-    InvalidCertificate {
-        reason: String,
-        alternative_name: String,
-    },
     #[error("the peer has another password: give all nodes the same --password-file")]
     PasswordMismatch,
     #[error(

@@ -22,6 +22,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::either::Either;
 
 /// First byte of a connection from another node. No RESP or TLS client starts with it.
@@ -47,7 +48,7 @@ pub enum Service {
     Transfer = 2,
     Stream = 3,
     Topology = 4,
-    Forwarding = 5,
+    Reads = 5,
 }
 
 const SERVICES: [Service; 5] = [
@@ -55,7 +56,7 @@ const SERVICES: [Service; 5] = [
     Service::Transfer,
     Service::Stream,
     Service::Topology,
-    Service::Forwarding,
+    Service::Reads,
 ];
 
 #[derive(Clone, Copy, Debug)]
@@ -160,8 +161,9 @@ impl Transport {
             let socket = match &self.tls {
                 None => Either::Left(socket),
                 Some(tls) => {
-                    let (host, _) = split_address(address);
-                    Either::Right(Box::new(tls.connect_host(host, socket).await?))
+                    let host = split_address(address).0.to_owned();
+                    let name = ServerName::try_from(host).map_err(io::Error::other)?;
+                    Either::Right(Box::new(tls.connector.connect(name, socket).await?.into()))
                 }
             };
             let mut connection = self.exchange_proofs(socket, true).await?;

@@ -15,5 +15,5 @@ pub use connection::{Framed, PeerConnection, PeerReader, PeerWriter};
 pub use error::TransportError;
 pub use handshake::{IncomingPeer, PEER_MARKER, Service, Transport, split_address};
 pub use progress::ReadProgress;
-pub use socket_control::{PathStatistics, SocketControl};
+pub use socket_control::{SocketControl, TcpStatistics};
 pub use tls::TlsConfig;

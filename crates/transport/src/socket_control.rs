@@ -1,4 +1,4 @@
-//! Reads what the kernel has measured on a TCP connection, and limits its receive window.
+//! Reads what the kernel has measured on a TCP connection, and limits its sending rate.
 #![allow(unsafe_code)]
 
 use std::io;
@@ -10,17 +10,21 @@ use std::time::Duration;
 #[derive(Default)]
 #[repr(C)]
 struct TcpInfo {
-    _before_advmss: [u32; 21],
-    advmss: u32,
-    _before_min_rtt: [u32; 15],
-    min_rtt_us: u32,
+    _before_rtt: [u32; 17],
+    rtt_us: u32,
+    _before_bytes_acked: [u32; 12],
+    bytes_acked: u64,
+    _before_notsent_bytes: [u32; 4],
+    notsent_bytes: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct PathStatistics {
-    /// The largest segment that this side accepts.
-    pub segment_bytes: u32,
-    pub min_round_trip_time: Duration,
+pub struct TcpStatistics {
+    /// A moving average.
+    pub round_trip_time: Duration,
+    pub acknowledged_bytes: u64,
+    /// Written to the socket and not yet sent.
+    pub unsent_bytes: u32,
 }
 
 /// A second descriptor of a connection, for use on any thread. It keeps the connection open.
@@ -28,7 +32,7 @@ pub struct SocketControl(pub(crate) OwnedFd);
 
 impl SocketControl {
     /// Fields that the kernel lacks are zero.
-    pub fn read_path_statistics(&self) -> io::Result<PathStatistics> {
+    pub fn read_statistics(&self) -> io::Result<TcpStatistics> {
         let mut info = TcpInfo::default();
         let mut byte_count = size_of::<TcpInfo>() as libc::socklen_t;
         // SAFETY: The descriptor is open. The kernel writes at most `byte_count` bytes to `info`,
@@ -42,26 +46,23 @@ impl SocketControl {
                 &raw mut byte_count,
             )
         })?;
-        // The kernel reports all ones before its first sample.
-        let min_rtt_us = Some(info.min_rtt_us).filter(|&time_us| time_us != u32::MAX);
-        Ok(PathStatistics {
-            segment_bytes: info.advmss,
-            min_round_trip_time: Duration::from_micros(min_rtt_us.unwrap_or(0).into()),
+        Ok(TcpStatistics {
+            round_trip_time: Duration::from_micros(info.rtt_us.into()),
+            unsent_bytes: info.notsent_bytes,
+            acknowledged_bytes: info.bytes_acked,
         })
     }
 
-    /// Bounds the bytes that the other side may have in flight, but not those that wait in the
-    /// receive buffer. The kernel replaces the limit whenever it enlarges that buffer.
-    pub fn limit_receive_window(&self, byte_count: u32) -> io::Result<()> {
-        let value = libc::c_int::try_from(byte_count).unwrap_or(libc::c_int::MAX);
-        // SAFETY: The descriptor is open, and the kernel reads only the bytes of `value`.
+    /// Makes the kernel space out the connection's packets. `u64::MAX` removes the limit.
+    pub fn set_max_rate(&self, bytes_per_second: u64) -> io::Result<()> {
+        // SAFETY: The descriptor is open, and the kernel reads the 8 bytes of `bytes_per_second`.
         check_status(unsafe {
             libc::setsockopt(
                 self.0.as_raw_fd(),
-                libc::IPPROTO_TCP,
-                libc::TCP_WINDOW_CLAMP,
-                (&raw const value).cast(),
-                size_of_val(&value) as libc::socklen_t,
+                libc::SOL_SOCKET,
+                libc::SO_MAX_PACING_RATE,
+                (&raw const bytes_per_second).cast(),
+                size_of::<u64>() as libc::socklen_t,
             )
         })
     }
@@ -77,17 +78,24 @@ fn check_status(status: libc::c_int) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
 
     #[test]
-    fn report_the_segment_size_and_round_trip_time_of_loopback() {
+    fn report_the_bytes_that_the_peer_has_acknowledged() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let dialer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let control = SocketControl(dialer.into());
-        control.limit_receive_window(u32::MAX).unwrap();
-        let path = control.read_path_statistics().unwrap();
-        assert!((1000..1 << 16).contains(&path.segment_bytes), "{path:?}");
-        let expected = Duration::from_micros(1)..Duration::from_secs(1);
-        assert!(expected.contains(&path.min_round_trip_time), "{path:?}");
+        let mut dialer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut acceptor = listener.accept().unwrap().0;
+        acceptor.write_all(&[0; 1000]).unwrap();
+        dialer.read_exact(&mut [0; 1000]).unwrap();
+        // The reply carries the acknowledgement.
+        dialer.write_all(&[0]).unwrap();
+        acceptor.read_exact(&mut [0]).unwrap();
+        let control = SocketControl(acceptor.into());
+        control.set_max_rate(1 << 40).unwrap();
+        let statistics = control.read_statistics().unwrap();
+        assert_eq!(statistics.acknowledged_bytes, 1000);
+        assert_eq!(statistics.unsent_bytes, 0);
+        assert!(statistics.round_trip_time > Duration::ZERO);
     }
 }

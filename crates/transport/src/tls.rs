@@ -2,20 +2,18 @@
 
 use crate::TransportError;
 use std::fmt::Display;
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use tokio::net::TcpStream;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig};
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 #[derive(Clone)]
 pub struct TlsConfig {
     pub acceptor: TlsAcceptor,
-    connector: TlsConnector,
+    pub connector: TlsConnector,
 }
 
 impl TlsConfig {
@@ -49,30 +47,6 @@ impl TlsConfig {
         Ok(Self {
             acceptor: Arc::new(server_config).into(),
             connector: Arc::new(client_config).into(),
-        })
-    }
-
-    pub(crate) async fn connect_host(
-        &self,
-        host: &str,
-        socket: TcpStream,
-    ) -> Result<TlsStream<TcpStream>, TransportError> {
-        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        let name_type = match name {
-            ServerName::IpAddress(_) => "IP",
-            _ => "DNS",
-        };
-        let result = self.connector.connect(name, socket).await;
-        result.map(TlsStream::from).map_err(|error| {
-            match error.get_ref().and_then(|error| error.downcast_ref()) {
-                Some(rustls::Error::InvalidCertificate(reason)) => {
-                    TransportError::InvalidCertificate {
-                        reason: reason.to_string(),
-                        alternative_name: format!("{name_type}:{host}"),
-                    }
-                }
-                _ => error.into(),
-            }
         })
     }
 }

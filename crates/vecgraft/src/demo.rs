@@ -1,20 +1,13 @@
-//! `vecgraft demo`: one small trial of `bench time-to-serve` and one of `bench spike`, explained in words.
+//! `vecgraft demo`: one small trial of `bench time-to-serve`, explained in words.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Parser;
-use vecgraft_bench::Report;
-use vecgraft_bench::commands::spike::{Period, SpikeOptions, measure_spike};
 use vecgraft_bench::commands::time_to_serve::{TimeToServeOptions, TrialResult, run_trials};
 
 /// Sized so that the demo takes about the same time on any machine.
 const ROW_COUNT_PER_CORE: usize = 30_000;
 const WRITE_RATE_PER_CORE: usize = 500;
 const MAX_SCALED_CORE_COUNT: usize = 30;
-/// Enough for searches to use the graph, and few enough for one core to sync them in a second.
-const MAX_SPIKE_ROW_COUNT: u32 = 40_000;
-/// The primary, the first replica and the clients have one core each, and the added replicas these.
-const SPIKE_ADDED_SIZES: &str = "2,3";
-const SPIKE_CORE_COUNT: usize = 8;
 
 #[derive(Debug, clap::Args)]
 pub struct DemoOptions {
@@ -48,64 +41,18 @@ pub fn run_demo(options: DemoOptions) -> Result<()> {
         print_result(result);
     })?;
     ensure!(has_served, "the replica gave no answer at under 1 s of lag");
-    show_spike(trial.spec.row_count.min(MAX_SPIKE_ROW_COUNT))
-}
-
-fn show_spike(row_count: u32) -> Result<()> {
-    let flags = format!(
-        "demo --distribution text --fields --dimension 384 --rows {row_count} --replica-sizes 1 \
-         --added-sizes {SPIKE_ADDED_SIZES} --connections 32 --write-rate 200 --base-load 0.3 --load 1.5 \
-         --phase-seconds 2 --seconds 3"
-    );
-    println!();
-    println!("Now a spike on a new cluster, whose primary and replica have one core each.");
-    println!(
-        "The load rises to 1.5 times their capacity, and two replicas are added. No client reconnects."
-    );
-    let result = measure_spike(&SpikeOptions::try_parse_from(flags.split(' '))?)?;
-    let event = result.event.as_ref().context("the spike has no timeline")?;
-    let format_period = |period: Option<&Period>| {
-        let Some(period) = period else {
-            return "none".to_owned();
-        };
-        let latency =
-            (period.p99_ms).map_or("over 1% refused".into(), |ms| format!("p99 {ms:.1} ms"));
-        format!(
-            "{:.0} of {:.0} searches/s answered, {latency}",
-            period.answered_per_second, period.offered_per_second
-        )
-    };
-    println!();
-    println!(
-        "before the spike   {}",
-        format_period(Some(&event.baseline))
-    );
-    println!("during the spike   {}", format_period(event.peak.as_ref()));
-    println!(
-        "time-to-serve      {} s",
-        format_number(event.time_to_serve_seconds)
-    );
-    println!(
-        "time-to-relief     {} s (from starting the replicas until p99 is under 10 ms)",
-        format_number(event.time_to_relief_seconds)
-    );
-    let last_period = event.after_relief.as_ref().unwrap_or(&event.after_event);
-    println!("with the replicas  {}", format_period(Some(last_period)));
-    print_check(&result.check);
-    if !result.has_own_cores {
-        println!(
-            "The added replicas bring capacity only on a machine with {SPIKE_CORE_COUNT} cores or more."
-        );
-    }
-    result.check.ensure_no_violation()
-}
-
-fn format_number(number: Option<f64>) -> String {
-    number.map_or("none".to_owned(), |number| format!("{number:.3}"))
+    Ok(())
 }
 
 fn print_result(result: &TrialResult) {
-    let replica = &result.replicas[0];
+    let (replica, check) = (&result.replicas[0], &result.check);
+    let format_number =
+        |number: Option<f64>| number.map_or("none".to_owned(), |number| format!("{number:.3}"));
+    let violation_count: u64 = check
+        .violations
+        .values()
+        .map(|violations| violations.count)
+        .sum();
     println!();
     println!(
         "time-to-serve      {} s (a raw copy of the {} MB takes {:.3} s)",
@@ -135,15 +82,6 @@ fn print_result(result: &TrialResult) {
             |is_equal| if is_equal { "equal" } else { "different" },
         );
     println!("digests            {digest_text}");
-    print_check(&result.check);
-}
-
-fn print_check(check: &Report) {
-    let violation_count: u64 = check
-        .violations
-        .values()
-        .map(|violations| violations.count)
-        .sum();
     println!(
         "checked            {} answers against {} writes, {violation_count} wrong",
         check.search_count, check.acknowledged_write_count

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod demo;
+mod import;
 mod status;
 
 use clap::Parser;
@@ -17,14 +18,12 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run one node: a lone primary, a voter or a read replica
     Server(Box<vecgraft_server::ServerOptions>),
-    /// Run one address for a cluster: reads go to the least loaded node, writes to the primary
-    Router(Box<vecgraft_server::RouterOptions>),
     /// Run a cluster on this machine until Ctrl-C
     Cluster(cluster::ClusterOptions),
     /// Load vectors, then add a replica with another shard count under load
     Demo(demo::DemoOptions),
-    /// Copy documents from Parquet, JSON Lines, .fbin or .npy files, or from Redis
-    Import(Box<vecgraft_import::ImportOptions>),
+    /// Write the vectors of a .fbin or .npy file to a cluster
+    Import(import::ImportOptions),
     /// Show the replication tree and the state of each node
     Status(status::StatusOptions),
     /// Generate load, measure it and check every answer
@@ -60,13 +59,9 @@ fn main() -> ExitCode {
             start_allocator_purges();
             vecgraft_server::run_server(*options)
         }
-        Command::Router(options) => {
-            start_allocator_purges();
-            vecgraft_server::run_router(*options)
-        }
         Command::Cluster(options) => cluster::run_cluster(options),
         Command::Demo(options) => demo::run_demo(options),
-        Command::Import(options) => vecgraft_import::run_import(*options),
+        Command::Import(options) => import::run_import(options),
         Command::Status(options) => status::run_status(options),
         Command::Bench(command) => vecgraft_bench::run_bench(*command),
     };

@@ -65,11 +65,6 @@ impl Checksums {
         self.cells.get_cell(slot.to_index()).load(Acquire)
     }
 
-    #[inline]
-    pub fn matches_vector(&self, slot: NodeId, vector: &[u8]) -> bool {
-        self.compute_checksum(vector) == self.get_checksum(slot)
-    }
-
     pub fn compute_digest_delta(&self, slot: NodeId, checksum: u32) -> u64 {
         compute_slot_digest(self.table_id, slot, checksum).wrapping_sub(compute_slot_digest(
             self.table_id,

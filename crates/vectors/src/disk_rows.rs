@@ -12,10 +12,14 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use vecgraft_disk::{AlignedBuffer, BlockFile, MAX_RANGE_COUNT, ScatteredBytes};
+use vecgraft_disk::{AlignedBuffer, BlockFile};
 use vecgraft_model::NodeId;
-use vecgraft_suspension::get_job_loop_index;
 use vecgraft_threads::roles::VECTOR_FLUSHER;
+
+/// Reads that one caller keeps in flight.
+const READ_QUEUE_DEPTH: usize = 64;
+/// Reading this many unneeded bytes costs less than a second request.
+const MAX_GAP_BYTES: u64 = 16 << 10;
 
 pub(crate) struct DiskRows {
     layout: FileLayout,
@@ -95,61 +99,46 @@ impl DiskRows {
         vector: &mut [u8],
         visit: &mut dyn FnMut(usize, &[u8]),
     ) -> Result<(), VectorError> {
-        for (group_index, group) in slots.chunks(MAX_RANGE_COUNT).enumerate() {
-            let mut buffered_vectors = [const { None }; MAX_RANGE_COUNT];
+        for (group_index, group) in slots.chunks(READ_QUEUE_DEPTH).enumerate() {
+            let mut buffered_vectors = [const { None }; READ_QUEUE_DEPTH];
             for (slot, buffered_vector) in group.iter().zip(&mut buffered_vectors) {
                 *buffered_vector = self.buffer.vectors.lock_slot(*slot).get_vector().cloned();
             }
-            let offsets = (group.iter().zip(&buffered_vectors))
-                .filter(|(_, buffered_vector)| buffered_vector.is_none())
-                .map(|(slot, _)| self.layout.get_slot_offset(slot.0));
+            let slots_on_disk = (group.iter().zip(&buffered_vectors))
+                .filter(|(_, buffered_vector)| buffered_vector.is_none());
             let file = self.buffer.file.get_file();
-            let bytes = self.start_reads(file, offsets)?;
-            let mut read_vectors = bytes.iter().flat_map(ScatteredBytes::iterate_ranges);
+            if let Some(file) = file {
+                // The first slot is read at once, so advice for it would only add a system call.
+                self.prefetch_slots(file, slots_on_disk.map(|(slot, _)| *slot).skip(1));
+            }
             for (index, &slot) in group.iter().enumerate() {
-                let visited_index = group_index * MAX_RANGE_COUNT + index;
                 if let Some(buffered_vector) = &buffered_vectors[index] {
                     vector.copy_from_slice(buffered_vector);
                 } else if let Some(file) = file {
-                    match read_vectors.next() {
-                        Some(read_vector) if checksums.matches_vector(slot, read_vector) => {
-                            visit(visited_index, read_vector);
-                            continue;
-                        }
-                        Some(read_vector) => vector.copy_from_slice(read_vector),
-                        None => (file.read_cached(vector, self.layout.get_slot_offset(slot.0)))
-                            .map_err(|error| self.report_damage(error.into()))?,
-                    }
+                    file.read_cached(vector, self.layout.get_slot_offset(slot.0))
+                        .map_err(|error| self.report_damage(error.into()))?;
                     self.verify_vector(file, checksums, slot, vector)?;
                 } else {
                     vector.fill(0);
                 }
-                visit(visited_index, vector);
+                visit(group_index * READ_QUEUE_DEPTH + index, vector);
             }
         }
         Ok(())
     }
 
-    /// Suspends a job until it can return the vectors at `offsets`. Any other caller may block, so
-    /// for it the vectors are only requested into the page cache.
-    fn start_reads(
-        &self,
-        file: Option<&BlockFile>,
-        offsets: impl Iterator<Item = u64>,
-    ) -> Result<Option<ScatteredBytes>, VectorError> {
-        let vector_bytes = self.layout.vector_bytes;
-        let Some((file, reader)) = file.zip(self.buffer.file.get_reader()) else {
-            return Ok(None);
-        };
-        if get_job_loop_index().is_none() {
-            // The first vector is read at once, so advice for it would only add a system call.
-            file.prefetch_ranges(offsets.skip(1), vector_bytes);
-            return Ok(None);
-        }
-        match reader.read_ranges(&Vec::from_iter(offsets), vector_bytes) {
-            Some(Ok(bytes)) => Ok(Some(bytes)),
-            Some(Err(error)) => Err(self.report_damage(error.into())),
-            None => Err(VectorError::Cancelled),
+    /// Starts one read for each ascending run of nearby `slots`, so that a scan reads sequentially.
+    fn prefetch_slots(&self, file: &BlockFile, slots: impl Iterator<Item = NodeId>) {
+        let mut offsets = (slots.map(|slot| self.layout.get_slot_offset(slot.0))).peekable();
+        let vector_bytes = self.layout.vector_bytes as u64;
+        while let Some(start) = offsets.next() {
+            let mut end = start + vector_bytes;
+            while let Some(offset) =
+                offsets.next_if(|next| (end..=end + MAX_GAP_BYTES).contains(next))
+            {
+                end = offset + vector_bytes;
+            }
+            file.prefetch_range(start, (end - start) as usize);
         }
     }
 
@@ -189,7 +178,7 @@ impl DiskRows {
         slot: NodeId,
         vector: &mut [u8],
     ) -> Result<(), VectorError> {
-        if checksums.matches_vector(slot, vector) {
+        if checksums.compute_checksum(vector) == checksums.get_checksum(slot) {
             return Ok(());
         }
         let locked_slot = self.buffer.vectors.lock_slot(slot);

@@ -10,8 +10,6 @@ pub enum VectorError {
     /// Not damage: another node has the vector.
     #[error("the vector of slot {slot} has not arrived on this node")]
     Absent { slot: u32 },
-    #[error("the read was cancelled")]
-    Cancelled,
     #[error("vector file I/O failed: {0}")]
     Io(Arc<io::Error>),
     #[error(

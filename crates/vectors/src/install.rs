@@ -9,7 +9,6 @@ use crate::released_groups::is_zero;
 use crate::table::Rows;
 use crate::{VectorError, VectorTable};
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_disk::AlignedBuffer;
 use vecgraft_model::NodeId;
 
@@ -53,18 +52,6 @@ impl VectorTable {
             |mut group: Range<u32>| group.all(|slot| checksums[(slot - slots.start) as usize] == 0);
         for run in self.list_group_runs(slots.clone(), has_zero_checksums) {
             self.mark_imported_zeros(run);
-        }
-    }
-
-    /// Takes the page fault of a later write to `slot`, and changes no byte. Returns false unless the
-    /// table keeps that vector in memory.
-    pub fn prefault_slot(&self, slot: NodeId) -> bool {
-        match &self.rows {
-            Rows::Memory(rows) if !self.is_remote && slot.0 < self.get_slot_count() => {
-                let _ = rows.get_row(slot.to_index())[0].compare_exchange(0, 0, Relaxed, Relaxed);
-                true
-            }
-            _ => false,
         }
     }
 

@@ -8,13 +8,13 @@ use crate::vector_file::FileLayout;
 use parking_lot::Mutex;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
-use vecgraft_disk::{BlockFile, ScatteredReader};
+use std::sync::OnceLock;
+use vecgraft_disk::BlockFile;
 
 pub(crate) struct LazyFile {
     layout: FileLayout,
     pub path: PathBuf,
-    file: OnceLock<(Arc<BlockFile>, ScatteredReader)>,
+    file: OnceLock<BlockFile>,
     /// The lock serializes the creation, extension and removal of the file.
     is_removed: Mutex<bool>,
 }
@@ -32,15 +32,11 @@ impl LazyFile {
 
     /// Returns `None` as long as no vector has left the buffer.
     pub fn get_file(&self) -> Option<&BlockFile> {
-        self.file.get().map(|(file, _)| &**file)
-    }
-
-    pub fn get_reader(&self) -> Option<&ScatteredReader> {
-        self.file.get().map(|(_, reader)| reader)
+        self.file.get()
     }
 
     pub fn get_or_create_file(&self) -> Result<&BlockFile, VectorError> {
-        match self.get_file() {
+        match self.file.get() {
             Some(file) => Ok(file),
             None => self.initialize_file(|| self.layout.create_file(&self.path)),
         }
@@ -77,7 +73,7 @@ impl LazyFile {
         open_file: impl FnOnce() -> Result<BlockFile, VectorError>,
     ) -> Result<&BlockFile, VectorError> {
         let is_removed = self.is_removed.lock();
-        if let Some(file) = self.get_file() {
+        if let Some(file) = self.file.get() {
             return Ok(file);
         }
         if *is_removed {
@@ -85,8 +81,7 @@ impl LazyFile {
         }
         // An earlier attempt may have failed after it created the file.
         let _ = fs_err::remove_file(&self.path);
-        let file = Arc::new(open_file()?);
-        let reader = ScatteredReader::new(file.clone());
-        Ok(&self.file.get_or_init(|| (file, reader)).0)
+        let file = open_file()?;
+        Ok(self.file.get_or_init(|| file))
     }
 }

@@ -167,7 +167,7 @@ impl VectorTable {
 
     /// Calls `visit(index, vector)` for each `slots[index]` in order, with memory prefetches or
     /// disk reads overlapped. `vector` is aligned for its element type. If a slot is absent, it fails
-    /// before the first call. Disk reads suspend a [`SuspendableJob`](vecgraft_suspension::SuspendableJob).
+    /// before the first call.
     #[inline]
     pub fn visit_vectors(
         &self,

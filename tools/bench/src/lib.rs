@@ -15,8 +15,8 @@ mod task;
 mod warm_memory;
 mod workload;
 
-pub use check::Report;
 pub use commands::{BenchCommand, run_bench};
+pub use workload::loader::{LoadOptions, write_rows};
 
 use anyhow::Result;
 use std::time::{Duration, Instant};

@@ -18,7 +18,6 @@ use vecgraft_lifecycle::{Action, Progress, State};
 use vecgraft_log::{LogBounds, LogEntry};
 use vecgraft_model::{LogIndex, SyncMode};
 use vecgraft_store::{ApplyError, LoadedStore, Store};
-use vecgraft_threads::roles::WORKER;
 
 const APPLY_BATCH_BYTES: usize = 4 << 20;
 /// How often an idle applier looks for damage and disk failures that other threads have found.
@@ -42,7 +41,6 @@ pub(crate) fn run_applier(
     bounds: LogBounds,
     snapshots: Receiver<LoadedStore>,
 ) {
-    let _pool = (WORKER.create_own_pool()).expect("cannot start the applier's workers");
     let mut applier = Applier {
         context: context.clone(),
         state: State::Restoring,
@@ -109,14 +107,12 @@ impl Applier {
             self.wait_for_entries(store, pending::<()>());
         }
         let entries = self.read_entries(store, APPLY_BATCH_BYTES)?;
-        let report_skipped = |log_index| self.context.writes.note_skipped_record(log_index);
-        let report_progress = || self.report_progress(store);
-        (store.apply_entries(
-            &redo::list_records(&entries),
-            report_skipped,
-            report_progress,
-        ))
-        .map_err(classify_error)?;
+        let mut records = entries.iter().map(|entry| (entry.index, &entry.record[..]));
+        while records.len() > 0 {
+            let report_skipped = |log_index| self.context.writes.note_skipped_record(log_index);
+            (store.apply_group(&mut records, report_skipped)).map_err(classify_error)?;
+            self.report_progress(store);
+        }
         self.check_memory(store, &entries)?;
         Ok(Event::Tick)
     }

@@ -30,8 +30,7 @@ impl Applier {
         let Some(loaded) = restored.flatten() else {
             return match (first_index, last_index) {
                 (2.., _) => Err(Event::DataDamaged(format!(
-                    "there is no checkpoint, and the log starts at index {first_index}, as is normal \
-                     if the node stopped before a sync had stored all vectors"
+                    "there is no checkpoint, and the log starts at index {first_index}"
                 ))),
                 (_, 0) => self.create_store(0, SyncMode::None),
                 _ => self.create_store(0, SyncMode::Resume),

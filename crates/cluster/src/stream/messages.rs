@@ -16,8 +16,6 @@ pub(super) struct StreamRequest {
     pub first_index: LogIndex,
     /// The latest leadership in the history that the receiver accepted.
     pub leadership_nonce: Option<u64>,
-    /// The sender is not the receiver's assigned parent.
-    pub is_substitute: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,8 +28,6 @@ pub(super) enum StreamReply {
     NotReady,
     /// The sender is still reading the next entries from its disk.
     Reading,
-    /// The sender has as many substitute streams as it allows.
-    Busy,
 }
 
 impl HasAttachments for StreamReply {

@@ -22,8 +22,6 @@ pub(super) enum StreamEnd {
     Purged,
     #[error("it is not ready")]
     NotReady,
-    #[error("it feeds too many nodes")]
-    Busy,
     #[error("its log differs from this node's")]
     Conflict,
     #[error(transparent)]
@@ -42,9 +40,8 @@ impl Stream {
         context: &Context,
         upstream: &str,
         primary: &PrimaryView,
-        is_substitute: bool,
     ) -> Result<Self, StreamEnd> {
-        tracing::debug!(upstream, is_substitute, "opening a stream");
+        tracing::debug!(upstream, "opening a stream");
         let transport = &context.config.transport;
         let connection = transport.connect(upstream, Service::Stream).await;
         let mut stream = Self {
@@ -56,7 +53,6 @@ impl Stream {
         let request = StreamRequest {
             first_index: bounds.commit_index.max(bounds.first_index),
             leadership_nonce: stream.leadership_nonce,
-            is_substitute,
         };
         let connection = &mut stream.connection;
         connection.send(&request).await.map_err(NodeError::from)?;
@@ -86,7 +82,6 @@ impl Stream {
             match reply.map_err(NodeError::from)? {
                 StreamReply::Purged => return Err(StreamEnd::Purged),
                 StreamReply::NotReady => return Err(StreamEnd::NotReady),
-                StreamReply::Busy => return Err(StreamEnd::Busy),
                 StreamReply::Reading => {}
                 StreamReply::Entries(entries) => break entries,
             }

@@ -1,318 +1,272 @@
-//! Keeps a node that does not lead linked to its parent, and publishes what arrives there.
+//! Finds the primary and polls it, on every node that does not lead.
 //!
-//! A link is replaced only by one that works, so a false alarm interrupts nothing.
+//! Invariant: a node neither registers with, nor publishes the view of, a primary whose history has
+//! lost writes that the node holds.
 
-use super::link::{AcceptedBeacon, Link, LinkError, NewLink, unwrap_update};
-use super::messages::{Assignment, DirectoryChanges, LINK_TIMEOUT, ParentFailure, Reply, Request};
-use super::primary::maintain_registry;
-use super::reporter::send_feedback;
-use super::search::{Candidates, find_primary};
+use super::copy_history;
+use super::messages::{Poll, PollReply, Redirect, Report};
 use crate::context::Context;
 use crate::local_state::Event;
-use futures_util::FutureExt;
-use std::future::pending;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::{MissedTickBehavior, sleep};
 use vecgraft_consensus::Role;
-use vecgraft_lifecycle::POLL_INTERVAL;
-use vecgraft_model::NodeAddress;
-use vecgraft_transport::TransportError;
+use vecgraft_lifecycle::{POLL_INTERVAL, PrimaryView};
+use vecgraft_model::{HistoryRelation, NodeAddress, NodeRole, NodeStatus, Position};
+use vecgraft_transport::{PeerConnection, Service, TransportError};
 
-/// A node asks the primary for another parent after this much silence: three heartbeats.
-const PARENT_TIMEOUT: Duration = Duration::from_millis(300);
-/// A node whose parent runs but has had no beacon for this long looks for the primary itself. An
-/// election is usually over by then.
-const BEACON_TIMEOUT: Duration = Duration::from_millis(1500);
+const POLL_TIMEOUT: Duration = Duration::from_millis(1200);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// For read replicas, which become the primary only by `FAILOVER FORCE`.
+const SLOW_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const NODE_LIST_INTERVAL: Duration = Duration::from_millis(200);
+/// A node whose log lags by more does not pass the stream on.
+const MAX_RELAY_LAG: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+enum PollError {
+    #[error("{0}")]
+    Transport(#[from] TransportError),
+    #[error("it is not the primary")]
+    Redirected(Box<Redirect>),
+    #[error("it is still loading its data")]
+    Loading,
+    #[error(
+        "its history lacks this node's writes after position {0}, so it may have an old disk; \
+         this node keeps its data: send it FAILOVER FORCE once that primary is stopped, or empty \
+         its data directory to follow that primary"
+    )]
+    Diverged(Position),
+    #[error(
+        "it belongs to another cluster; this node keeps its data: empty its data directory to \
+         follow that primary"
+    )]
+    OtherCluster,
+}
+
+/// A connection to a primary whose history this node accepted.
+struct PrimaryLink {
+    connection: PeerConnection,
+    view: Option<PrimaryView>,
+    nodes: Option<Vec<NodeStatus>>,
+    voters: Vec<NodeAddress>,
+}
 
 pub(crate) async fn run_client(context: Arc<Context>) {
-    let topology = &context.topology;
     let mut status = context.get_consensus().watch_status();
-    let candidates = Candidates::new(context.config.seed_addresses.iter().cloned().collect());
-    let is_leader = |role| matches!(role, Role::Leader { .. });
+    let mut candidates = BTreeSet::from_iter(context.config.seed_addresses.iter().cloned());
     loop {
         let current = status.borrow_and_update().clone();
-        candidates.lock().extend(current.voters.iter().cloned());
-        let run_role = async {
-            if is_leader(current.role) {
-                *topology.problem.lock() = None;
-                maintain_registry(&context).await;
-            } else {
-                *topology.registry.lock() = None;
-                Client::new(&context, &candidates).run().await;
+        candidates.extend(current.voters.iter().cloned());
+        let stay_connected = async {
+            if matches!(current.role, Role::Leader { .. }) {
+                *context.topology.problem.lock() = None;
+                std::future::pending::<()>().await;
             }
+            let link = find_primary(&context, &mut candidates).await;
+            let error = poll_primary(&context, link, &mut candidates).await;
+            tracing::info!(%error, "lost the primary");
         };
         let leader_changed = status.wait_for(|status| {
             status.leader_address != current.leader_address
-                || (status.voters.iter()).any(|voter| !current.voters.contains(voter))
-                || is_leader(status.role) != is_leader(current.role)
+                || status
+                    .voters
+                    .iter()
+                    .any(|voter| !current.voters.contains(voter))
+                || matches!(status.role, Role::Leader { .. })
+                    != matches!(current.role, Role::Leader { .. })
         });
         tokio::select! {
-            () = run_role => {}
+            () = stay_connected => {}
             is_stopped = async { leader_changed.await.is_err() } => if is_stopped {
                 return;
             }
         }
-        topology.clear_primary();
+        context.topology.primary.send_replace(None);
     }
 }
 
-/// The link that a node is trying to open.
-#[derive(Clone, PartialEq)]
-enum Goal {
-    None,
-    Primary { has_parent: bool },
-    Parent(Assignment),
-}
-
-struct ActiveLink {
-    link: Link,
-    /// The reader's read count, and when it last changed.
-    activity: (u64, Instant),
-    _feedback_task: AbortOnDropHandle<()>,
-}
-
-struct Client<'a> {
-    context: &'a Arc<Context>,
-    candidates: &'a Candidates,
-    active: Option<ActiveLink>,
-    /// The last beacon, and when it arrived.
-    beacon: Option<(AcceptedBeacon, Instant)>,
-    assignment: Option<Assignment>,
-}
-
-impl<'a> Client<'a> {
-    fn new(context: &'a Arc<Context>, candidates: &'a Candidates) -> Self {
-        context.topology.report_state.lock().parent_failure = None;
-        Self {
-            context,
-            candidates,
-            active: None,
-            beacon: None,
-            assignment: None,
+/// Probes all known addresses at once, so that a paused node delays nothing.
+async fn find_primary(context: &Context, candidates: &mut BTreeSet<NodeAddress>) -> PrimaryLink {
+    let probe_after = async |address: NodeAddress, delay: Duration| {
+        if !delay.is_zero() {
+            sleep(delay).await;
         }
-    }
-
-    async fn run(mut self) {
-        let (mut goal, mut attempt) = (Goal::None, pending().boxed());
-        loop {
-            self.check_timeouts();
-            let next_goal = self.choose_goal();
-            if next_goal != goal {
-                goal = next_goal;
-                attempt = self.open_link(goal.clone()).boxed();
-            }
-            let receive_reply = async {
-                match &mut self.active {
-                    Some(active) => active.link.reader.receive().await,
-                    None => pending().await,
-                }
-            };
-            tokio::select! {
-                biased;
-                result = &mut attempt => {
-                    self.finish_attempt(&goal, result);
-                    (goal, attempt) = (Goal::None, pending().boxed());
-                }
-                reply = receive_reply => if let Err(error) = self.handle_reply(reply) {
-                    self.close_link(error);
-                },
-                () = sleep(POLL_INTERVAL) => {}
+        (probe_node(context, &address).await, address)
+    };
+    let mut probes = FuturesUnordered::new();
+    let mut probed_addresses = BTreeSet::from([context.config.address.clone()]);
+    let mut new_addresses: Vec<_> = candidates.iter().cloned().collect();
+    new_addresses.extend(context.get_consensus_status().leader_address);
+    let directory = &context.topology.directory;
+    new_addresses.extend(directory.lock().list_addresses());
+    loop {
+        for address in new_addresses.drain(..) {
+            if probed_addresses.insert(address.clone()) {
+                probes.push(probe_after(address, Duration::ZERO));
             }
         }
-    }
-
-    fn check_timeouts(&mut self) {
-        if let Some(active) = &mut self.active {
-            let read_count = active.link.reader.watch_progress().get_read_count();
-            if read_count != active.activity.0 {
-                active.activity = (read_count, Instant::now());
-            } else if active.activity.1.elapsed() > LINK_TIMEOUT {
-                let timeout_ms = LINK_TIMEOUT.as_millis();
-                self.close_link(TransportError::Idle { timeout_ms }.into());
-            }
-        }
-        if self.get_beacon_age() > LINK_TIMEOUT {
-            self.context.topology.clear_primary();
-        }
-    }
-
-    fn get_beacon_age(&self) -> Duration {
-        (self.beacon.as_ref()).map_or(Duration::MAX, |(_, receive_time)| receive_time.elapsed())
-    }
-
-    fn choose_goal(&self) -> Goal {
-        let active = self.active.as_ref();
-        let Some(active) = active.filter(|active| active.activity.1.elapsed() <= PARENT_TIMEOUT)
-        else {
-            return Goal::Primary { has_parent: false };
+        let Some((result, address)) = probes.next().await else {
+            return std::future::pending().await;
         };
-        let (beacon, _) = self.beacon.as_ref().expect("a link begins with a beacon");
-        let is_on_primary = active.link.address == beacon.timed.beacon.address;
-        let state = self.context.topology.report_state.lock();
-        let has_failed =
-            |a: &Assignment| (state.parent_failure.as_ref()).is_some_and(|f| f.assignment == *a);
-        match &self.assignment {
-            _ if self.get_beacon_age() > BEACON_TIMEOUT => Goal::Primary { has_parent: true },
-            _ if self.is_voter() && !is_on_primary => Goal::Primary { has_parent: false },
-            Some(assignment)
-                if assignment.parent != active.link.address
-                    && beacon.is_inheritable()
-                    && !has_failed(assignment) =>
-            {
-                Goal::Parent(assignment.clone())
-            }
-            _ => Goal::None,
-        }
-    }
-
-    fn is_voter(&self) -> bool {
-        self.context.get_role() != Role::Observer
-    }
-
-    fn open_link(&self, goal: Goal) -> impl Future<Output = Result<NewLink, LinkError>> + use<'a> {
-        let (context, candidates) = (self.context, self.candidates);
-        let previous = self.beacon.as_ref().map(|(beacon, _)| beacon.clone());
-        async move {
-            match goal {
-                Goal::None => pending().await,
-                Goal::Primary { has_parent } => {
-                    Ok(find_primary(context, candidates, has_parent).await)
-                }
-                Goal::Parent(Assignment { parent, .. }) => {
-                    Link::open(context, &parent, Request::LinkToAnyNode, previous.as_ref()).await
-                }
-            }
-        }
-    }
-
-    fn finish_attempt(&mut self, goal: &Goal, result: Result<NewLink, LinkError>) {
-        let new = match result {
-            Ok(new) => new,
-            Err(error) => {
-                tracing::info!(%error, "cannot reach the assigned parent");
-                return self.report_parent_failure(matches!(error, LinkError::NoPrimary));
-            }
+        let error = match result {
+            Ok(link) => return link,
+            Err(error) => error,
         };
-        if *goal == (Goal::Primary { has_parent: false }) && self.is_linked_to_parent() {
-            self.report_parent_failure(true);
+        match error {
+            PollError::Redirected(redirect) => {
+                new_addresses = record_redirect(context, *redirect);
+                candidates.extend(new_addresses.iter().cloned());
+            }
+            _ => {
+                report_problem(context, &address, &error);
+                directory.lock().record_failure(&address);
+            }
         }
-        *self.context.topology.problem.lock() = None;
-        let (address, request_time) = (new.link.address.clone(), new.link.request_time);
-        tracing::debug!(address, "opened a link");
-        self.publish_update(&address, Some(new.beacon), new.changes, true);
-        let feedback = send_feedback(self.context.clone(), new.writer, address, request_time);
-        self.active = Some(ActiveLink {
-            link: new.link,
-            activity: (0, Instant::now()),
-            _feedback_task: AbortOnDropHandle::new(tokio::spawn(feedback)),
-        });
-    }
-
-    fn is_linked_to_parent(&self) -> bool {
-        let pair = self.active.as_ref().zip(self.assignment.as_ref());
-        pair.is_some_and(|(active, assignment)| active.link.address == assignment.parent)
-    }
-
-    fn report_parent_failure(&self, was_linked: bool) {
-        let topology = &self.context.topology;
-        let failure = self.assignment.clone().map(|assignment| ParentFailure {
-            assignment,
-            was_linked,
-        });
-        if let Some(ParentFailure { assignment, .. }) = &failure {
-            tracing::info!(
-                was_linked,
-                "asking to replace the parent {}",
-                assignment.parent
-            );
-        }
-        topology.report_state.lock().parent_failure = failure;
-        topology.feedback_signal.notify_one();
-    }
-
-    fn close_link(&mut self, error: LinkError) {
-        let is_transport_error = matches!(error, LinkError::Transport(_));
-        if is_transport_error && self.is_linked_to_parent() {
-            self.report_parent_failure(true);
-        }
-        let address = self.active.take().expect("a link is open").link.address;
-        tracing::info!(address, %error, "lost the link");
-        match is_transport_error {
-            true => self.context.topology.forget_primary(&address),
-            false => self.context.topology.clear_primary(),
-        }
-    }
-
-    fn handle_reply(&mut self, reply: Result<Reply, TransportError>) -> Result<(), LinkError> {
-        let mut update = unwrap_update(reply?)?;
-        let link = &mut self.active.as_mut().expect("a link is open").link;
-        let previous = self.beacon.as_ref().map(|(beacon, _)| beacon);
-        if update.beacon.is_none() {
-            self.context.topology.clear_primary();
-        }
-        let beacon = link.accept_beacon(self.context, &mut update, previous)?;
-        let previous_id = previous.map(|previous| previous.timed.beacon.id);
-        let beacon = beacon.filter(|beacon| Some(beacon.timed.beacon.id) != previous_id);
-        let address = link.address.clone();
-        self.publish_update(&address, beacon, update.changes, false);
-        Ok(())
-    }
-
-    fn publish_update(
-        &mut self,
-        linked_address: &str,
-        beacon: Option<AcceptedBeacon>,
-        changes: DirectoryChanges,
-        is_first: bool,
-    ) {
-        let (context, topology, now) = (self.context, &self.context.topology, Instant::now());
-        let mut directory = topology.directory.lock();
-        directory.apply_changes(changes, is_first, now);
-        let Some(beacon) = beacon else { return };
-        let (timed, primary_address) = (&beacon.timed, &beacon.timed.beacon.address);
-        directory.beacon_time = now;
-        directory.voters.clone_from(&timed.beacon.voters);
-        let own_member = directory.get_member(&context.config.address);
-        let assignment = own_member.and_then(|member| member.assignment.clone());
-        drop(directory);
-        self.candidates.lock().extend(timed.beacon.voters.clone());
-        self.update_assignment(assignment, primary_address, linked_address);
-        if beacon.confirmed_index.is_some() {
-            let applied_index = context.local.get_cursor().log_index;
-            let mut lag = topology.lag.lock();
-            lag.add_sample(timed.time, timed.beacon.commit_index, applied_index);
-        }
-        let upstream = match &self.assignment {
-            _ if self.is_voter() => Some(primary_address.clone()),
-            assignment => assignment.as_ref().map(|a| a.parent.clone()),
+        let delay = match candidates.contains(&address) {
+            true => PROBE_INTERVAL,
+            false => SLOW_PROBE_INTERVAL,
         };
-        // A new read replica waits for its assignment, so that it does not stream from the primary.
-        if let Some(upstream) = upstream {
-            let view = Arc::new(beacon.create_view(upstream));
-            topology.primary.send_replace(Some(view));
+        probes.push(probe_after(address, delay));
+    }
+}
+
+/// Returns the addresses that `redirect` names.
+fn record_redirect(context: &Context, Redirect { status, voters }: Redirect) -> Vec<NodeAddress> {
+    let addresses = status.primary_address.iter().chain(&voters);
+    let addresses = addresses.cloned().collect();
+    if context.topology.list_reported_voters().is_empty() {
+        context.topology.directory.lock().voters = voters;
+    }
+    let known_voters = context.list_voters();
+    let mut directory = context.topology.directory.lock();
+    directory.renew_status(status, &known_voters, Instant::now());
+    addresses
+}
+
+/// A refusal replaces any recorded problem, and an unreachable node replaces none.
+fn report_problem(context: &Context, address: &str, error: &PollError) {
+    use TransportError::{Closed, HandshakeTimeout, Idle, Io};
+    let is_unreachable = matches!(
+        error,
+        PollError::Transport(Io(_) | Closed | HandshakeTimeout { .. } | Idle { .. })
+    );
+    let text = match is_unreachable {
+        true => format!("no primary is reachable; {address}: {error}"),
+        false => format!("cannot follow {address}: {error}"),
+    };
+    let mut problem = context.topology.problem.lock();
+    if problem
+        .as_ref()
+        .is_none_or(|old| !is_unreachable && *old != text)
+    {
+        tracing::warn!("{text}");
+        *problem = Some(text);
+    }
+}
+
+async fn probe_node(context: &Context, address: &str) -> Result<PrimaryLink, PollError> {
+    let transport = &context.config.transport;
+    let mut link = PrimaryLink {
+        connection: transport
+            .connect_to_any_node(address, Service::Topology)
+            .await?,
+        view: None,
+        nodes: None,
+        voters: Vec::new(),
+    };
+    let poll = Poll {
+        needs_nodes: true,
+        ..Poll::default()
+    };
+    link.send_poll(context, &poll).await?;
+    Ok(link)
+}
+
+async fn poll_primary(
+    context: &Context,
+    mut link: PrimaryLink,
+    candidates: &mut BTreeSet<NodeAddress>,
+) -> PollError {
+    let topology = &context.topology;
+    *topology.problem.lock() = None;
+    let mut ticks = tokio::time::interval(POLL_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut node_list_time = Instant::now();
+    let mut accepts_writes = false;
+    loop {
+        if let Some(nodes) = link.nodes.take() {
+            node_list_time = Instant::now();
+            accepts_writes = nodes.iter().any(|node| node.role == NodeRole::Primary);
+            candidates.extend(link.voters.iter().cloned());
+            let mut directory = topology.directory.lock();
+            directory.replace_statuses(nodes, node_list_time);
+            directory.voters.clone_from(&link.voters);
         }
-        let relayed_beacon = beacon.confirmed_index.map(|_| timed.clone());
-        topology.relayed_beacon.send_replace(relayed_beacon);
+        topology
+            .primary
+            .send_replace(link.view.clone().map(Arc::new));
         context.handle_event(Event::Tick);
-        self.beacon = Some((beacon, now));
-    }
-
-    /// A relay's copy of the directory can be older than the one that named the relay.
-    fn update_assignment(&mut self, next: Option<Assignment>, primary: &NodeAddress, linked: &str) {
-        let is_same_primary =
-            (self.beacon.as_ref()).is_some_and(|(b, _)| b.timed.beacon.address == *primary);
-        let is_older = |next: &Assignment| {
-            let current = self.assignment.as_ref();
-            linked != primary && is_same_primary && current.is_some_and(|c| c.number > next.number)
+        ticks.tick().await;
+        let log_lag = topology.get_lag(context.log.get_bounds().commit_index);
+        let store = context.local.get_serving_store().map(|store| store.clone());
+        let poll = Poll {
+            report: Some(Report {
+                status: context.get_status(),
+                can_relay: log_lag <= MAX_RELAY_LAG && context.log.get_bounds().last_index > 0,
+            }),
+            // Sentinel clients wait for the list in which a new primary accepts writes.
+            needs_nodes: !accepts_writes || node_list_time.elapsed() >= NODE_LIST_INTERVAL,
+            query_samples: store.map_or_else(Vec::new, |store| store.take_query_samples()),
         };
-        if self.is_voter() {
-            self.assignment = None;
-        } else if let Some(next) = next.filter(|next| !is_older(next)) {
-            let mut state = self.context.topology.report_state.lock();
-            state.parent_failure.take_if(|f| f.assignment != next);
-            self.assignment = Some(next);
+        if let Err(error) = link.send_poll(context, &poll).await {
+            return error;
         }
+    }
+}
+
+impl PrimaryLink {
+    async fn send_poll(&mut self, context: &Context, poll: &Poll) -> Result<(), PollError> {
+        // The local history is read first, so it is never ahead of the reply of its own primary.
+        let history = copy_history(context);
+        let send_time = Instant::now();
+        self.connection.send(poll).await?;
+        let reply = match self.connection.receive_unless_idle(POLL_TIMEOUT).await? {
+            PollReply::Redirect(redirect) => return Err(PollError::Redirected(redirect)),
+            PollReply::Primary(reply) => *reply,
+        };
+        let previous_lineage = self.view.take().map(|view| view.lineage);
+        let lineage = reply.lineage.map(Arc::new).or(previous_lineage);
+        let view = PrimaryView {
+            address: reply.address,
+            lineage: lineage.unwrap_or_default(),
+            position: reply.position,
+            confirmed_index: reply.confirmed_index,
+            upstream: reply.upstream,
+        };
+        match history.map(|(lineage, position)| view.relate_history(&lineage, position)) {
+            Some(HistoryRelation::Diverged { .. } | HistoryRelation::OtherCluster)
+                if !reply.is_serving =>
+            {
+                return Err(PollError::Loading);
+            }
+            Some(HistoryRelation::Diverged { fork_position }) => {
+                return Err(PollError::Diverged(fork_position));
+            }
+            Some(HistoryRelation::OtherCluster) => return Err(PollError::OtherCluster),
+            _ => {}
+        }
+        if view.confirmed_index.is_some() {
+            let applied_index = context.local.get_cursor().log_index;
+            let mut lag = context.topology.lag.lock();
+            lag.add_sample(send_time, reply.commit_index, applied_index);
+        }
+        self.view = Some(view);
+        self.nodes = reply.nodes;
+        self.voters = reply.voters;
+        Ok(())
     }
 }

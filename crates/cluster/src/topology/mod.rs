@@ -1,72 +1,39 @@
 //! Which nodes exist, which one is the primary, and how far behind this node is.
 //!
-//! Each node has one **link** to its parent in the stream tree. Beacons with the primary's commit
-//! index and changes of the directory travel down the links, and the nodes' reports travel up. A
-//! node contacts the primary itself only to be assigned a parent: at its start, and when its parent
-//! fails. A voter's connections and bytes therefore do not grow with the cluster.
+//! Every other node polls the primary with its status. The primary keeps the registry of nodes and
+//! answers with its commit index, the list of nodes, and the upstream node to stream from.
 
 mod client;
 mod directory;
-mod link;
 mod messages;
-mod primary;
 mod registry;
-mod reporter;
-mod search;
 mod server;
-mod tree;
-mod watcher;
 
 pub(crate) use client::run_client;
-pub(crate) use server::serve_link;
-pub use watcher::watch_nodes;
+pub(crate) use registry::compute_tree_level;
+pub(crate) use server::answer_polls;
 
 use crate::context::Context;
 use directory::Directory;
-use messages::Beacon;
 use parking_lot::Mutex;
-use primary::Confirmation;
 use registry::Registry;
-use reporter::{Outbox, ReportState};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use vecgraft_lifecycle::{LagTracker, PrimaryView};
 use vecgraft_model::{Lineage, LogIndex, NodeAddress, NodeRole, NodeStatus, Position};
 
-fn copy_history(context: &Context) -> Option<(Arc<Lineage>, Position)> {
+fn copy_history(context: &Context) -> Option<(Lineage, Position)> {
     let lifecycle = context.local.get_lifecycle();
-    let (_, position) = lifecycle.get_history()?;
-    Some((lifecycle.progress.lineage, position))
-}
-
-#[derive(Clone)]
-struct TimedBeacon {
-    beacon: Beacon,
-    lineage: Arc<Lineage>,
-    /// A local time before the primary issued the beacon.
-    time: Instant,
-}
-
-impl TimedBeacon {
-    fn get_nonce(&self) -> Option<u64> {
-        self.lineage.get_latest_nonce()
-    }
+    let (lineage, position) = lifecycle.get_history()?;
+    Some((lineage.clone(), position))
 }
 
 pub(crate) struct Topology {
     /// `None` on the primary, and while it is unreachable.
     primary: watch::Sender<Option<Arc<PrimaryView>>>,
-    /// Each change makes the links to this node's children send an update.
-    relayed_beacon: watch::Sender<Option<TimedBeacon>>,
-    /// `Some` on the leader, where nothing else removes members. Locked before `directory`.
-    registry: Mutex<Option<Registry>>,
     directory: Mutex<Directory>,
-    confirmation: tokio::sync::Mutex<Option<Confirmation>>,
-    outbox: Mutex<Outbox>,
-    /// Notified when feedback should not wait for the next heartbeat.
-    feedback_signal: Notify,
-    report_state: Mutex<ReportState>,
+    registry: Mutex<Registry>,
     lag: Mutex<LagTracker>,
     problem: Mutex<Option<String>>,
 }
@@ -75,27 +42,10 @@ impl Topology {
     pub fn new() -> Self {
         Self {
             primary: watch::Sender::default(),
-            relayed_beacon: watch::Sender::default(),
-            registry: Mutex::default(),
             directory: Mutex::new(Directory::new(Instant::now())),
-            confirmation: Default::default(),
-            outbox: Mutex::default(),
-            feedback_signal: Notify::new(),
-            report_state: Mutex::default(),
+            registry: Mutex::default(),
             lag: Mutex::new(LagTracker::new(Instant::now())),
             problem: Mutex::default(),
-        }
-    }
-
-    fn clear_primary(&self) {
-        (self.primary).send_if_modified(|view| view.take().is_some());
-        (self.relayed_beacon).send_if_modified(|beacon| beacon.take().is_some());
-    }
-
-    /// Records that the node at `address` is not a reachable primary.
-    fn forget_primary(&self, address: &str) {
-        if (self.get_primary()).is_some_and(|view| view.address == address) {
-            self.clear_primary();
         }
     }
 
@@ -117,14 +67,6 @@ impl Topology {
         let mut receiver = self.primary.subscribe();
         let result = receiver.wait_for(|view| view.as_deref().is_some_and(is_next));
         result.await.expect("self holds the sender");
-    }
-
-    /// Resolves once the assigned parent differs from `current`, and returns it.
-    pub async fn wait_for_other_upstream(&self, current: &str) -> NodeAddress {
-        let mut receiver = self.primary.subscribe();
-        let view = receiver.wait_for(|view| view.as_ref().is_some_and(|v| v.upstream != current));
-        let view = view.await.ok().and_then(|view| view.clone());
-        view.expect("self holds the sender").upstream.clone()
     }
 
     /// Records that the cluster's commit index is `commit_index` now, as only a primary knows.
@@ -156,7 +98,10 @@ impl Topology {
     pub fn list_nodes(&self, own_status: NodeStatus, voters: &[NodeAddress]) -> Vec<NodeStatus> {
         let now = Instant::now();
         let primary_address = own_status.primary_address.as_ref();
-        let mut nodes = self.directory.lock().list_recent_statuses(now);
+        let mut nodes = match primary_address == Some(&own_status.address) {
+            true => self.registry.lock().list_statuses(now),
+            false => self.directory.lock().list_recent_statuses(now),
+        };
         nodes.retain(|node| {
             let is_former_primary =
                 node.role == NodeRole::Primary && primary_address != Some(&node.address);

@@ -5,7 +5,6 @@ mod backlog;
 mod lookahead;
 mod pipeline;
 mod queue;
-mod repair_job;
 
 pub(crate) use lookahead::run_lookahead;
 pub(crate) use pipeline::run_pipeline;

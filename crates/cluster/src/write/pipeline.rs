@@ -6,7 +6,6 @@
 
 use super::admission::{Admission, Resources};
 use super::backlog::Batch;
-use super::repair_job::RepairJob;
 use crate::context::Context;
 use crate::local_state::{Event, Lifecycle};
 use crate::status::describe_missing_quorum;
@@ -15,13 +14,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use vecgraft_consensus::{Origin, ProposeError, Role};
 use vecgraft_model::{CommandError, TransactionResult};
-use vecgraft_store::{Maintenance, PlannedBatch, Planner, Store, get_unix_ms};
-use vecgraft_threads::roles::WORKER;
+use vecgraft_store::{Maintenance, PlannedBatch, Planner, Store, TableRepairs, get_unix_ms};
 
 /// How often an idle pipeline looks for a role change or background work such as expiry.
 const IDLE_INTERVAL: Duration = Duration::from_millis(10);
-/// The same on a read replica, which leads only after an operator's command.
-const REPLICA_IDLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A batch without writes does more background work, and would delay a client's next write. It
 /// starts only this long after the last reply.
 const BACKGROUND_DELAY: Duration = Duration::from_millis(2);
@@ -29,7 +25,6 @@ const BACKGROUND_DELAY: Duration = Duration::from_millis(2);
 const SLOW_BATCH_THRESHOLD: Duration = Duration::from_millis(250);
 
 pub(crate) fn run_pipeline(context: Arc<Context>) {
-    let _pool = (WORKER.create_own_pool()).expect("cannot start the pipeline's workers");
     while !context.shutdown.is_cancelled() {
         if let Some(mut pipeline) = Pipeline::begin(&context) {
             tracing::info!(position = %pipeline.store.get_cursor().position, "accepting writes");
@@ -38,28 +33,11 @@ pub(crate) fn run_pipeline(context: Arc<Context>) {
             while pipeline.is_current() && pipeline.process_batch() {}
             context.writes.set_accepting(false);
             tracing::info!("no longer accepting writes");
-            if !pipeline.is_leading() {
-                refuse_queued_writes(&context);
-            }
         } else {
-            let batch = context.writes.take_batch(match context.get_role() {
-                Role::Observer => REPLICA_IDLE_INTERVAL,
-                _ => IDLE_INTERVAL,
-            });
+            let batch = context.writes.take_batch(IDLE_INTERVAL);
             batch.fail_writes(context.describe_write_refusal());
         }
         context.handle_event(Event::LeadershipConfirmed(None));
-    }
-}
-
-/// This node may lead again already, and these writes must not follow another primary's.
-fn refuse_queued_writes(context: &Context) {
-    loop {
-        let batch = context.writes.take_batch(Duration::ZERO);
-        if batch.transactions.is_empty() {
-            return;
-        }
-        batch.fail_writes(context.describe_write_refusal());
     }
 }
 
@@ -71,7 +49,6 @@ struct Pipeline<'a> {
     /// The generation of `store` in the node's lifecycle.
     generation: u64,
     planner: Planner,
-    repair_job: RepairJob,
     last_reply_time: Instant,
 }
 
@@ -109,11 +86,9 @@ impl<'a> Pipeline<'a> {
             store: lifecycle.store?,
             generation: lifecycle.generation,
             planner: Planner::with_background_training(),
-            repair_job: RepairJob::new(),
             last_reply_time: Instant::now(),
         };
         let nonce = rand::random();
-        context.writes.set_leadership_nonce(nonce);
         let batch = Batch {
             maintenance: vec![Maintenance::BeginLeadership { nonce, is_forced }],
             ..Batch::default()
@@ -121,13 +96,11 @@ impl<'a> Pipeline<'a> {
         pipeline.commit_batch(batch).then_some(pipeline)
     }
 
-    fn is_leading(&self) -> bool {
-        matches!(self.context.get_role(), Role::Leader { leadership_id, .. } if leadership_id == self.leadership_id)
-    }
-
     fn is_current(&self) -> bool {
         let lifecycle = self.context.local.get_lifecycle();
-        self.is_leading() && lifecycle.is_complete() && lifecycle.generation == self.generation
+        matches!(self.context.get_role(), Role::Leader { leadership_id, .. } if leadership_id == self.leadership_id)
+            && lifecycle.is_complete()
+            && lifecycle.generation == self.generation
     }
 
     /// Returns false if the pipeline must begin again before it plans.
@@ -188,9 +161,6 @@ impl<'a> Pipeline<'a> {
     fn commit_batch(&mut self, mut batch: Batch) -> bool {
         let _batch_guard = self.context.writes.batch_lock.blocking_lock();
         let start_time = Instant::now();
-        // A full batch needs all cores, and one without writes must see the end of the audit.
-        let may_overtake = !batch.is_full && !batch.transactions.is_empty();
-        (self.repair_job).deliver_repairs(&mut self.planner, may_overtake);
         self.planner.hints = std::mem::take(&mut batch.hints);
         let PlannedBatch {
             record,
@@ -211,8 +181,14 @@ impl<'a> Pipeline<'a> {
             deferred_batch.hints = std::mem::take(&mut self.planner.hints);
             self.context.writes.defer_batch(deferred_batch);
         }
-        self.repair_job.start_steps(repair_steps);
-        let is_committed = self.commit_and_reply(batch, record, results);
+        let mut repairs = TableRepairs::default();
+        let is_committed = rayon::in_place_scope(|scope| {
+            if !repair_steps.is_empty() {
+                scope.spawn(|_| repairs = repair_steps.prepare_repairs());
+            }
+            self.commit_and_reply(batch, record, results)
+        });
+        self.planner.repairs = repairs;
         if start_time.elapsed() > SLOW_BATCH_THRESHOLD {
             tracing::warn!(
                 write_count,

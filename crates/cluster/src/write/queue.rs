@@ -82,8 +82,6 @@ pub(crate) struct WriteQueue {
     capacity_freed: Notify,
     is_full: AtomicBool,
     is_accepting: AtomicBool,
-    /// Of this node's last leadership.
-    leadership_nonce: AtomicU64,
     last_skipped_index: AtomicU64,
     /// Held by the pipeline from planning a batch until replying. Holding it pauses all writes.
     pub batch_lock: tokio::sync::Mutex<()>,
@@ -97,15 +95,6 @@ impl WriteQueue {
 
     pub(super) fn set_accepting(&self, is_accepting: bool) {
         self.is_accepting.store(is_accepting, Ordering::Release);
-    }
-
-    pub fn get_leadership_nonce(&self) -> Option<u64> {
-        (self.is_accepting()).then(|| self.leadership_nonce.load(Ordering::Acquire))
-    }
-
-    /// Must be called before the leadership accepts writes.
-    pub(super) fn set_leadership_nonce(&self, nonce: u64) {
-        self.leadership_nonce.store(nonce, Ordering::Release);
     }
 
     /// Must be called before the cursor moves past `log_index`.

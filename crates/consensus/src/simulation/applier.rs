@@ -157,9 +157,7 @@ impl Process {
         loop {
             sleep(draw_duration(100..2000)).await;
             let lifecycle = self.get_lifecycle();
-            let has_primary = self.memory.lock().primary.is_some();
-            let serves_first = self.get_role() == Role::Observer && has_primary;
-            if !lifecycle.needs_checkpoint(serves_first, || true) {
+            if !lifecycle.needs_checkpoint(self.get_role() == Role::Observer, || true) {
                 continue;
             }
             let store = lifecycle.store.as_ref().unwrap().lock().clone();

@@ -12,13 +12,11 @@
 mod applier;
 mod checker;
 mod disk;
-mod disk_scenarios;
 mod follower;
 mod host;
 mod lifecycle_scenarios;
 mod network;
 mod random_faults;
-mod restart_scenarios;
 mod scenarios;
 pub mod scheduler;
 mod store;

@@ -18,8 +18,6 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Linux's.
-const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 pub struct Endpoint {
@@ -70,12 +68,6 @@ impl<T> Pipe<T> {
                 }),
         )
         .await;
-        let loss_probability = self.world.faults.lock().loss_probability;
-        let mut retransmission_timeout = MIN_RETRANSMISSION_TIMEOUT;
-        while loss_probability > 0.0 && draw_bool(loss_probability) {
-            sleep(retransmission_timeout).await;
-            retransmission_timeout *= 2;
-        }
         while self.world.faults.lock().cut_links.contains(&self.link) {
             sleep(draw_duration(20..200)).await;
         }
@@ -142,7 +134,6 @@ impl SimulatedChannel {
                 fitness: Fitness {
                     readiness: Readiness::Unavailable,
                     holds_shared_graph: true,
-                    ..Fitness::default()
                 },
             }),
             _ => None,
@@ -193,7 +184,6 @@ async fn exchange_calls(
         while let Some(response) = responses.next().await {
             drop(response_sender.send((Instant::now(), response)));
         }
-        context.closed_connections.notify_one();
     });
     let (sent_calls, mut unanswered_calls) = mpsc::unbounded_channel();
     let sending = async move {

@@ -4,7 +4,7 @@
 //! before, and have not recovered, leave a holder of every committed entry. A voter that missed the
 //! first election is no holder until it has a checkpoint or the whole log.
 
-use super::disk::{DiskCondition, DiskImage};
+use super::disk::DiskImage;
 use super::scheduler::{
     ROOT_PROCESS, draw_bool, draw_duration, draw_number, get_elapsed, run_simulation, spawn_in,
 };
@@ -21,7 +21,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use vecgraft_model::LogIndex;
 
-const FAULT_COUNT: usize = 48;
+const FAULT_COUNT: usize = 40;
 const DEFAULT_SEEDS: Range<u64> = 0..64;
 
 /// Which faults a run may use beside crashes, pauses and network faults.
@@ -38,7 +38,7 @@ enum Profile {
 struct FaultInjector {
     world: Arc<World>,
     profile: Profile,
-    old_images: Arc<Mutex<Vec<Vec<DiskImage>>>>,
+    old_images: Vec<Vec<DiskImage>>,
     /// Nodes that lost data, and the commit index at that time.
     unrecovered_nodes: BTreeMap<usize, LogIndex>,
     /// Held during an operator command. It holds the oldest history whose writes must survive.
@@ -53,8 +53,8 @@ impl FaultInjector {
         let node = leader
             .filter(|_| draw_bool(0.4))
             .unwrap_or_else(|| draw_number(world.list_nodes()));
-        self.old_images.lock()[other].push(world.copy_disk(other));
-        match draw_number(0..31) {
+        self.old_images[other].push(world.copy_disk(other));
+        match draw_number(0..26) {
             0 | 1 => world.crash_node(node),
             2 | 3 => self.restart_node(node),
             4 => world.list_nodes().for_each(|node| self.restart_node(node)),
@@ -80,19 +80,12 @@ impl FaultInjector {
                 .into_iter()
                 .for_each(|process| process.memory.lock().has_rebuilt_graph = true),
             12..=14 => self.lose_data(node),
-            15 | 21 | 22 => self.stop_gracefully(node),
+            15 => self.stop_gracefully(node),
             16..=18 => self.run_operator_command(leader, other),
             19 => world.heal_network(),
             20 => {
                 world.set_paused(other, false);
                 world.start_node(other);
-            }
-            23 | 24 => {
-                let slow = DiskCondition::Slow {
-                    duration_ms: draw_number(20..500),
-                };
-                let conditions = [slow, DiskCondition::Frozen, DiskCondition::Full];
-                world.disks[node].set_condition(conditions[draw_number(0..conditions.len())]);
             }
             _ => world.end_faults(),
         }
@@ -113,15 +106,15 @@ impl FaultInjector {
         self.world.start_node(node);
     }
 
-    /// The stopped disk becomes an old image: it is the one that could be resumed twice.
     fn stop_gracefully(&self, node: usize) {
-        let (world, old_images) = (self.world.clone(), self.old_images.clone());
+        let world = self.world.clone();
         spawn_in(ROOT_PROCESS, async move {
-            if world.stop_node(node, draw_bool(0.65)).await {
-                old_images.lock()[node].push(world.copy_disk(node));
-                if draw_bool(0.3) {
-                    sleep(draw_duration(0..3000)).await;
-                }
+            let process_id = world.get_process(node).map(|process| process.id);
+            world
+                .call_node(node, |consensus| consensus.shutdown().boxed())
+                .await;
+            if world.get_process(node).map(|process| process.id) == process_id {
+                world.crash_node(node);
                 world.start_node(node);
             }
         });
@@ -142,7 +135,7 @@ impl FaultInjector {
         }
         self.unrecovered_nodes
             .insert(node, world.get_commit_index());
-        let images = self.old_images.lock()[node].clone();
+        let images = &self.old_images[node];
         let is_only_holder = is_only_initial_holder(world, node);
         let replace_disk = |image| {
             if is_only_holder {
@@ -292,7 +285,7 @@ async fn run_random_faults(defect: Option<Defect>) -> String {
     tracing::info!(?profile, ?settings);
     let world = World::start(settings);
     let mut injector = FaultInjector {
-        old_images: Arc::new(Mutex::new(vec![Vec::new(); world.addresses.len()])),
+        old_images: vec![Vec::new(); world.addresses.len()],
         world: world.clone(),
         profile,
         unrecovered_nodes: BTreeMap::new(),

@@ -48,7 +48,7 @@ pub fn create_settings(voter_count: usize, replica_count: usize) -> Settings {
     }
 }
 
-pub fn get_longest_write_gap(world: &World) -> Duration {
+fn get_longest_write_gap(world: &World) -> Duration {
     let outcomes = world.outcomes.lock();
     let times: Vec<_> = outcomes
         .iter()
@@ -62,7 +62,7 @@ pub fn get_longest_write_gap(world: &World) -> Duration {
         .unwrap()
 }
 
-pub async fn expect_no_writes(world: &World, duration: Duration) {
+async fn expect_no_writes(world: &World, duration: Duration) {
     sleep(Duration::from_millis(100)).await;
     let acknowledged_count = world.count_acknowledged();
     sleep(duration).await;
@@ -200,39 +200,31 @@ fn refuse_writes_while_no_follower_applies() {
     });
 }
 
-async fn check_rolling_restart(world: Arc<World>, closes_log: bool) {
-    for node in [0, 1, 2, 0, 1, 2] {
-        world.stop_node(node, closes_log).await;
-        world.start_node(node);
-        let index = world.get_commit_index();
-        world
-            .wait_until("the voter has rejoined", || {
-                world.has_recovered(node, index)
-            })
-            .await;
-        world.wait_for_writes(10).await;
-    }
-    assert!(
-        world
-            .outcomes
-            .lock()
-            .iter()
-            .all(|outcome| outcome.1 != Err(ProposeError::Unknown))
-    );
-    assert!(get_longest_write_gap(&world) < Duration::from_millis(500));
-}
-
 #[test]
 fn leave_no_write_unknown_in_a_rolling_restart() {
-    run_scenario(Settings::default(), |world, _| {
-        check_rolling_restart(world, true)
-    });
-}
-
-#[test]
-fn leave_no_write_unknown_in_a_rolling_restart_without_a_final_log_sync() {
-    run_scenario(Settings::default(), |world, _| {
-        check_rolling_restart(world, false)
+    run_scenario(Settings::default(), |world, _| async move {
+        for node in [0, 1, 2, 0, 1, 2] {
+            world
+                .call_node(node, |consensus| consensus.shutdown().boxed())
+                .await;
+            world.crash_node(node);
+            world.start_node(node);
+            let index = world.get_commit_index();
+            world
+                .wait_until("the voter has rejoined", || {
+                    world.has_recovered(node, index)
+                })
+                .await;
+            world.wait_for_writes(10).await;
+        }
+        assert!(
+            world
+                .outcomes
+                .lock()
+                .iter()
+                .all(|outcome| outcome.1 != Err(ProposeError::Unknown))
+        );
+        assert!(get_longest_write_gap(&world) < Duration::from_millis(500));
     });
 }
 

@@ -1,29 +1,26 @@
 //! The simulated machines, and the operations with which a test starts, breaks and inspects them.
 
 use super::checker::{Checker, decode_header};
-use super::disk::{Disk, DiskCondition, DiskImage};
+use super::disk::{Disk, DiskImage};
 use super::host::Process;
 use super::network::Endpoint;
 use super::scheduler::{self, create_id, draw_bool, get_elapsed, run_in, spawn_in};
 use super::store::Damage;
 use crate::context::Environment;
-use crate::entry::{get_generation, get_initial_vote};
+use crate::entry::get_generation;
 use crate::runtime::spawn_detached;
 use crate::session::Session;
 use crate::storage::EntryLog;
 use crate::{Consensus, ConsensusConfig, ProposeError, Role};
-use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use vecgraft_model::LogIndex;
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
-/// A slower disk loses its last entries in a clean stop too.
-const LOG_CLOSE_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// A mistake that the checker must catch. Each is planted at a seam.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -71,8 +68,6 @@ pub struct Faults {
     /// Pairs of sender and receiver.
     pub cut_links: BTreeSet<(usize, usize)>,
     pub has_unreliable_network: bool,
-    /// Of a packet. TCP sends it again after a timeout that doubles.
-    pub loss_probability: f64,
     pub is_writing: bool,
     pub graph_epoch_count: usize,
 }
@@ -101,7 +96,6 @@ impl World {
             Arc::new(Disk {
                 node,
                 image: Mutex::default(),
-                condition: Mutex::default(),
                 changes: Default::default(),
                 checker: checker.clone(),
                 settings,
@@ -207,30 +201,6 @@ impl World {
         *self.disks[node].image.lock() = image;
     }
 
-    /// Shuts `node` down as SIGTERM does, and cuts its power before or after the log is closed.
-    /// Returns false if another fault ended its process first.
-    pub async fn stop_node(&self, node: usize, closes_log: bool) -> bool {
-        let get_process_id = || self.get_process(node).map(|process| process.id);
-        let process_id = get_process_id();
-        self.call_node(node, |consensus| consensus.shutdown().boxed())
-            .await;
-        if closes_log {
-            let disk = &self.disks[node];
-            drop(
-                timeout(
-                    LOG_CLOSE_TIMEOUT,
-                    disk.wait_for_sync(disk.get_bounds().last_index),
-                )
-                .await,
-            );
-        }
-        let is_same_process = get_process_id() == process_id;
-        if is_same_process {
-            self.crash_node(node);
-        }
-        is_same_process
-    }
-
     pub fn copy_disk(&self, node: usize) -> DiskImage {
         self.disks[node].image.lock().copy_after_crash()
     }
@@ -269,7 +239,6 @@ impl World {
         let mut faults = self.faults.lock();
         faults.cut_links.clear();
         faults.has_unreliable_network = false;
-        faults.loss_probability = 0.0;
     }
 
     pub fn end_faults(self: &Arc<Self>) {
@@ -280,7 +249,6 @@ impl World {
                 self.crash_node(node);
             }
             self.disks[node].set_log_failed(false);
-            self.disks[node].set_condition(DiskCondition::Healthy);
             self.set_paused(node, false);
             self.start_node(node);
         }
@@ -425,15 +393,13 @@ async fn resume_old_session(process: &Process) {
     let Some(header) = process.world.checker.lock().get_latest_header() else {
         return;
     };
-    let generation = get_generation(header.log_id.leader_id.term);
     let mut nodes = header.membership.nodes();
     if let Some((id, _)) = nodes.find(|(_, address)| **address == context.config.address)
         && let Ok(session) = Session::start(
             &context.log,
             &context.network,
             *id,
-            generation,
-            get_initial_vote(generation),
+            get_generation(header.log_id.leader_id.term),
         )
         .await
     {

@@ -5,7 +5,6 @@ use super::host::{Event, Process};
 use super::scheduler::{create_id, draw_bool, draw_duration, get_elapsed};
 use super::store::create_leadership_record;
 use crate::Origin;
-use crate::storage::EntryLog;
 use crate::{ProposeError, Role};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -95,7 +94,7 @@ impl Process {
         loop {
             sleep(draw_duration(1..self.world.settings.max_write_interval_ms)).await;
             (self.get_role() == role && self.lifecycle.borrow().is_complete()).then_some(())?;
-            if !self.world.faults.lock().is_writing || !self.disk.has_space() {
+            if !self.world.faults.lock().is_writing {
                 continue;
             }
             if draw_bool(0.1) {

@@ -103,7 +103,8 @@ impl CodeQuery {
         // The query's terms are in units of the distance for each unit of the vector's norm.
         let query_norm = self.dot_scale * self.factors.squared_norm.sqrt();
         let projection_range = query_norm * factors.squared_norm.sqrt();
-        let cosine = self.compute_cosine(factors, estimate);
+        let dot = self.estimate_orthogonal_distance(factors) - estimate;
+        let cosine = (dot / projection_range.max(f32::MIN_POSITIVE)).clamp(-1.0, 1.0);
 
         let share = (compute_residual_share(self.factors) * compute_residual_share(factors)).sqrt();
         let outside_weight = ((share - TYPICAL_RESIDUAL_SHARE)
@@ -131,19 +132,6 @@ impl CodeQuery {
         let noise_variance = square(quantization_deviation) + square(rounding_deviation);
         let variance = noise_variance + square(residual_deviation);
         (mean, variance.sqrt() as f32, noise_variance.sqrt() as f32)
-    }
-
-    /// Returns the cosine of the projections of the query and of `code`, whose estimate is `estimate`.
-    pub fn compute_projection_cosine(&self, code: &[CodeLine], estimate: f32) -> f32 {
-        self.compute_cosine(Factors::from_code(code), estimate)
-    }
-
-    #[inline(always)]
-    fn compute_cosine(&self, factors: Factors, estimate: f32) -> f32 {
-        let query_norm = self.dot_scale * self.factors.squared_norm.sqrt();
-        let projection_range = query_norm * factors.squared_norm.sqrt();
-        let dot = self.estimate_orthogonal_distance(factors) - estimate;
-        (dot / projection_range.max(f32::MIN_POSITIVE)).clamp(-1.0, 1.0)
     }
 
     /// Returns the estimated distance from the vector of `code` below which estimates are mostly

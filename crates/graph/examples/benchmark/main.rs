@@ -75,7 +75,6 @@ fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let mut setup = Setup {
         options: VectorOptions {
             algorithm: VectorAlgorithm::Graph,
-            compression: None,
             format: VectorFormat {
                 element_type: ElementType::Float32,
                 dimension: base.column_count as u32,

@@ -17,9 +17,6 @@ pub struct SearchOptions {
     /// Reach each recall by raising the slack at this effort, and not by raising the effort.
     #[arg(long)]
     slack_effort: Option<u32>,
-    /// Measure these slacks at `--slack-effort`, and not the lowest that reach `--recalls`.
-    #[arg(long, value_delimiter = ',', requires = "slack_effort")]
-    slacks: Vec<f32>,
     /// Timed runs for each recall.
     #[arg(long, default_value_t = 3)]
     repeats: usize,
@@ -55,7 +52,7 @@ impl Workload<'_> {
                 .map_or(0.0, |_| setting as f32 / 1000.0),
             ..SearchQuery::default()
         };
-        let find_query = |&recall: &f64| {
+        for &recall in &options.recalls {
             let is_reached = |setting| {
                 self.run_searches(create_query(setting), Duration::ZERO)
                     .recall
@@ -66,21 +63,11 @@ impl Workload<'_> {
                 high *= 2;
             }
             let settings: Vec<u32> = (if high == 32 { 1 } else { high / 2 }..=high).collect();
-            create_query(
+            let query = create_query(
                 settings[settings
                     .partition_point(|&setting| !is_reached(setting))
                     .min(settings.len() - 1)],
-            )
-        };
-        let set_slack = |&slack: &f32| SearchQuery {
-            slack,
-            ..create_query(0)
-        };
-        let queries: Vec<_> = match options.slacks.is_empty() {
-            true => options.recalls.iter().map(find_query).collect(),
-            false => options.slacks.iter().map(set_slack).collect(),
-        };
-        for query in queries {
+            );
             let Measurement {
                 recall,
                 distance_count,

@@ -107,9 +107,8 @@ impl Graph {
         }
     }
 
-    /// Returns the findings for a plan. It runs the due audits, unless `has_repairs` says that
-    /// `prepare_repairs` does.
-    pub(super) fn collect_findings(&self, batch: &Batch<'_>, has_repairs: bool) -> Vec<Finding> {
+    /// Returns the findings for a plan, after the audits that were not run ahead of it.
+    pub(super) fn collect_findings(&self, batch: &Batch<'_>) -> Vec<Finding> {
         let header = &batch.view.header;
         let mut queue = self.lock_audit_queue();
         if queue.state == AuditState::Following || !self.is_audited(header) {
@@ -129,7 +128,7 @@ impl Graph {
         if batch.is_idle() && header.sweep == Sweep::Idle && batch.view.next_codes.is_none() {
             let node_count = IDLE_NODES_PER_THREAD * rayon::current_num_threads();
             self.run_audits(node_count, batch.vectors);
-        } else if !has_repairs {
+        } else {
             self.run_due_audits(batch.vectors);
         }
         std::mem::take(&mut self.lock_audit_queue().findings)

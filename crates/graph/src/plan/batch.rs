@@ -7,6 +7,7 @@ use super::{NeighborHint, PlanRequest};
 use crate::codes::CodeTable;
 use crate::graph::View;
 use crate::rows::mix_bits;
+use crate::source::collect_vectors;
 use crate::{Graph, GraphError, SlotState, VectorSource};
 use hashbrown::HashSet;
 use rayon::prelude::*;
@@ -14,9 +15,6 @@ use std::ops::Range;
 use std::sync::OnceLock;
 use vecgraft_distance::{CodeBlocks, CodeLine};
 use vecgraft_model::NodeId;
-
-/// Vectors that one task encodes: up to 200 µs of work.
-const ENCODE_TASK_INSERT_COUNT: usize = 64;
 
 /// A possible end of a link: a stored node, or one that the batch inserts.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -48,11 +46,10 @@ pub struct Batch<'a> {
     pub deleted_nodes: HashSet<u32>,
     /// Whether no stored node stays live. All used slots are then freed at once.
     pub is_reset: bool,
-    is_urgent: bool,
     /// Those of the request that stay live.
     recent_nodes: Vec<NodeId>,
-    /// The vectors of `recent_nodes`, each read on first use.
-    recent_vectors: Vec<OnceLock<Box<[u8]>>>,
+    /// The vectors of `recent_nodes`, concatenated. They are read on first use.
+    recent_vectors: OnceLock<Vec<u8>>,
     /// The codes of the new points.
     pub point_codes: CodeBlocks,
     /// The codes of `inserts`, concatenated.
@@ -117,9 +114,8 @@ impl<'a> Batch<'a> {
             inserted_nodes,
             is_reset: deleted_nodes.len() == view.header.counts.live_count as usize,
             deleted_nodes,
-            is_urgent: request.is_urgent,
             recent_nodes: Vec::new(),
-            recent_vectors: Vec::new(),
+            recent_vectors: OnceLock::new(),
             point_codes: CodeBlocks::default(),
             insert_codes,
             line_count,
@@ -127,7 +123,6 @@ impl<'a> Batch<'a> {
         if batch.hints.iter().any(Option::is_some) {
             let nodes = request.recent_nodes.iter().copied();
             batch.recent_nodes = nodes.filter(|node| batch.is_linkable(node.0)).collect();
-            (batch.recent_vectors).resize_with(batch.recent_nodes.len(), OnceLock::new);
         }
         if let Some(codes) = &view.codes {
             batch.load_point_codes(codes);
@@ -137,34 +132,18 @@ impl<'a> Batch<'a> {
 
     /// Fills `insert_codes` and `point_codes`.
     fn load_point_codes(&mut self, codes: &CodeTable) {
-        let hinted_codes =
-            (self.hints.iter()).map(|hint| hint.and_then(|hint| hint.find_code(codes)));
-        let mut unknown_codes = Vec::new();
-        for ((hinted_code, (_, vector)), code) in
-            (hinted_codes.zip(&self.inserts)).zip(self.insert_codes.chunks_mut(self.line_count))
-        {
-            match hinted_code {
-                Some(hinted_code) => code.clone_from_slice(hinted_code),
-                None => unknown_codes.push((*vector, &*code)),
-            }
-        }
-        (unknown_codes
-            .par_iter()
-            .with_min_len(ENCODE_TASK_INSERT_COUNT))
-        .for_each(|(vector, code)| codes.encode_vector(vector, code));
+        (self.inserts.par_iter())
+            .zip(self.insert_codes.par_chunks(self.line_count))
+            .with_min_len(64)
+            .for_each(|((_, vector), code)| codes.encode_vector(vector, code));
         let recent_codes = self.recent_nodes.iter().map(|node| codes.get_code(node.0));
         let insert_codes = self.insert_codes.chunks(self.line_count);
         (self.point_codes).load_codes(self.line_count, recent_codes.chain(insert_codes));
     }
 
     /// Returns whether the batch only does background work.
-    pub fn is_empty(&self) -> bool {
-        self.inserts.is_empty() && self.deleted_nodes.is_empty()
-    }
-
-    /// Returns whether the batch may take a long step of background work.
     pub fn is_idle(&self) -> bool {
-        self.is_empty() && !self.is_urgent
+        self.inserts.is_empty() && self.deleted_nodes.is_empty()
     }
 
     pub fn get_insert(&self, insert_index: u32) -> Endpoint {
@@ -194,13 +173,14 @@ impl<'a> Batch<'a> {
     }
 
     #[inline]
-    pub fn get_point_vector<'s>(&'s self, point_index: u32, buffer: &'s mut Vec<u8>) -> &'s [u8] {
+    pub fn get_point_vector(&self, point_index: u32) -> &[u8] {
         if let Some(insert_index) = (point_index as usize).checked_sub(self.recent_nodes.len()) {
             return self.inserts[insert_index].1;
         }
-        let node = self.recent_nodes[point_index as usize];
-        let cell = &self.recent_vectors[point_index as usize];
-        cell.get_or_init(|| self.vectors.read_vector(node, buffer).into())
+        let vectors =
+            (self.recent_vectors).get_or_init(|| collect_vectors(self.vectors, &self.recent_nodes));
+        let byte_count = self.graph.config.format.get_byte_count();
+        &vectors[point_index as usize * byte_count..][..byte_count]
     }
 
     #[inline(always)]

@@ -80,7 +80,6 @@ impl CandidateFinder {
             is_exact: true,
             ..SearchExtent::default()
         };
-        let mut noise_floor = f32::NAN;
         self.expanded_nodes.clear();
         if let Some(codes) = &view.codes {
             let mut probe = CodeProbe {
@@ -92,7 +91,7 @@ impl CandidateFinder {
             traversal.traverse_links(&mut probe, rows, limits, None);
             traversal.resume_from_entry_points(&mut probe, rows, long_points, None);
             self.expanded_nodes.extend(&traversal.expanded_nodes);
-            noise_floor =
+            let noise_floor =
                 CodeQuery::compute_noise_floor(batch.get_code(codes, node), config.link_measure);
             let stored_count = (traversal.beam.get_candidates())
                 .partition_point(|candidate| candidate.get_distance() <= noise_floor);
@@ -110,15 +109,12 @@ impl CandidateFinder {
             self.expanded_nodes.extend(&traversal.expanded_nodes);
             let nearest = traversal.beam.get_candidates().first();
             extent.has_tie = nearest.is_some_and(|nearest| is_tie(nearest.get_distance()));
+            (self.scan).compute_distances(batch, &exact_probe.inner.scratch.query, node);
         }
         extent.radius = match traversal.beam.get_candidates().last() {
             Some(last) if !traversal.beam.is_complete() => last.get_distance(),
             _ => f32::NAN,
         };
-        if extent.is_exact {
-            let query = &exact_probe.inner.scratch.query;
-            (self.scan).compute_distances(batch, query, node, extent.radius + noise_floor);
-        }
 
         // The nodes on the way to the beam provide the long links.
         let start = output.len();
@@ -159,22 +155,18 @@ impl CandidateFinder {
         let (config, search) = (&batch.graph.config, &mut self.search);
         self.scan
             .select_points(batch.list_earlier_points(node, true));
-        let mut noise_floor = f32::NAN;
-        if let Some(codes) = &batch.view.codes {
+        if let Some(codes) = batch.view.codes.as_ref().filter(|_| !extent.is_exact) {
             let (code, query) = (batch.get_code(codes, node), &mut search.code_query);
             query.set_code(code, config.link_measure);
-            noise_floor = CodeQuery::compute_noise_floor(code, config.link_measure);
-            let is_resolved =
-                (self.scan).estimate_distances(batch, query, noise_floor, extent.unresolved_count);
-            if !is_resolved && !extent.is_exact {
+            let noise_floor = CodeQuery::compute_noise_floor(code, config.link_measure);
+            if !(self.scan).estimate_distances(batch, query, noise_floor, extent.unresolved_count) {
                 return false;
             }
-        }
-        if extent.is_exact || batch.view.codes.is_none() {
+        } else {
             let index = node.insert_index.expect("only an insert has a hint");
             let (vector, query) = (batch.inserts[index as usize].1, &mut search.exact.query);
             query.set_vector(config.link_measure, config.format, vector);
-            (self.scan).compute_distances(batch, query, node, extent.radius + noise_floor);
+            self.scan.compute_distances(batch, query, node);
         }
         self.scan.append_near_points(batch, extent.radius, output);
         true

@@ -8,9 +8,7 @@ use super::batch::{Batch, Endpoint};
 use super::candidates::SearchExtent;
 use super::links::{LinkChoice, WORKSPACE, Workspace};
 use super::row_draft::{RowDraft, ShrunkRow};
-use crate::codes::CodeTable;
 use crate::{Graph, VectorSource};
-use vecgraft_distance::CodeLine;
 use vecgraft_model::NodeId;
 
 /// Stands for the slot of a vector that has none yet.
@@ -27,15 +25,6 @@ pub struct NeighborHint {
     is_pruned: bool,
     shrunk_rows: Option<Vec<ShrunkRow>>,
     extent: SearchExtent,
-    /// The hash of a quantizer, and the vector's code under it.
-    code: Option<(u64, Box<[CodeLine]>)>,
-}
-
-impl NeighborHint {
-    pub(super) fn find_code(&self, codes: &CodeTable) -> Option<&[CodeLine]> {
-        let (quantizer_hash, code) = self.code.as_ref()?;
-        (*quantizer_hash == codes.quantizer_hash).then_some(code)
-    }
 }
 
 impl Graph {
@@ -67,11 +56,11 @@ impl Graph {
             }
             neighbors.retain(|&neighbor| batch.is_in_view(neighbor));
             // An unresolved node may be an equal vector, which is pruned by its slot.
-            let candidates = (extent.unresolved_count > 0).then(|| neighbors.clone());
-            workspace.prune_repeating_candidates(&batch, node);
-            let candidates = candidates.filter(|_| workspace.pruner.has_tie());
-            let is_pruned = candidates.is_none();
-            let neighbors = candidates.unwrap_or_else(|| workspace.neighbors.clone());
+            let is_pruned = extent.unresolved_count == 0;
+            if is_pruned {
+                workspace.prune_repeating_candidates(&batch, node);
+            }
+            let neighbors = workspace.neighbors.clone();
             let changed_row_count = pending_insert_count * self.config.row_width;
             let are_rows_stable =
                 changed_row_count * CHANGED_ROW_DIVISOR <= view.header.counts.live_count as usize;
@@ -81,8 +70,6 @@ impl Graph {
                 nodes: neighbors.iter().map(|neighbor| neighbor.node).collect(),
                 is_pruned,
                 extent,
-                code: (view.codes.as_ref())
-                    .map(|codes| (codes.quantizer_hash, batch.get_code(codes, node).into())),
             })
         })
     }

@@ -10,7 +10,7 @@ use std::cell::RefCell;
 
 /// Inserts per task if some need a search, and if all have a hint.
 const SEARCH_TASK_INSERT_COUNT: usize = 2;
-const HINTED_TASK_INSERT_COUNT: usize = 24;
+const HINTED_TASK_INSERT_COUNT: usize = 48;
 /// The neighbors whose links become candidates too, if the first candidates lie in few clusters.
 const FOLLOWED_NEIGHBOR_COUNT: usize = 4;
 

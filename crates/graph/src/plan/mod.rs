@@ -32,7 +32,6 @@ use crate::source::collect_vectors;
 use crate::{Graph, GraphError, VectorSource};
 use audit_queue::AuditState;
 use batch::Batch;
-use rayon::iter::Either;
 use rayon::prelude::*;
 use row_updates::RowChanges;
 use vecgraft_model::{NodeId, VectorOptions};
@@ -41,7 +40,7 @@ use vecgraft_model::{NodeId, VectorOptions};
 pub const BUILD_BATCH_SIZE: usize = 4096;
 /// Vectors that one task reads or encodes.
 const READ_TASK_NODE_COUNT: usize = 32;
-/// Less work than this is done before another thread is awake.
+/// Waking the pool costs up to 400 µs, so less work than this stays on the calling thread.
 const MIN_CONCURRENT_SWEPT_SLOT_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Default)]
@@ -55,13 +54,7 @@ pub struct PlanRequest<'a> {
     pub recent_nodes: &'a [NodeId],
     /// Distinct live slots.
     pub deletes: &'a [NodeId],
-    /// The deletes that set the length of the sweep's step, if not all of `deletes`.
-    pub paced_delete_count: Option<usize>,
-    /// Set while `prepare_repairs` runs. The plan then leaves the sweep where it is.
-    pub is_repair_running: bool,
-    /// Keeps the background work short even without `inserts` and `deletes`.
-    pub is_urgent: bool,
-    /// Used only if the sweep is still where their step begins.
+    /// Used only if the delta that returned their step was the last one applied.
     pub repairs: Option<&'a PreparedRepairs>,
     pub training: Training<'a>,
 }
@@ -160,15 +153,12 @@ impl Graph {
     ) -> Result<Option<PlannedDelta>, GraphError> {
         let view = self.view.load_full();
         let batch = Batch::new(self, &view, request, vectors)?;
-        let has_repairs = request.is_repair_running || request.repairs.is_some();
-        let findings = self.collect_findings(&batch, has_repairs);
-        if batch.is_empty()
+        let findings = self.collect_findings(&batch);
+        if batch.is_idle()
             && findings.is_empty()
             && !self.has_pending_delta(&view, request.training)
         {
-            if !request.is_repair_running {
-                self.finish_audit_step();
-            }
+            self.finish_audit_step();
             return Ok(None);
         }
         let mut header = view.header;
@@ -178,25 +168,13 @@ impl Graph {
             request.deletes.iter().map(|node| node.0).collect()
         } else {
             let repairs = (request.repairs)
-                .filter(|repairs| repairs.step.is_next(&view.header) && !batch.is_reset);
-            let step = match request.is_repair_running && !batch.is_reset {
-                true => sweep::SweepStep {
-                    next_sweep: header.sweep,
-                    ..Default::default()
-                },
-                false => sweep::plan_sweep_step(
-                    &batch,
-                    (request.paced_delete_count).unwrap_or(request.deletes.len()),
-                    repairs.map(|repairs| repairs.step.slots.end),
-                ),
-            };
+                .filter(|repairs| repairs.step.digest == self.get_digest() && !batch.is_reset)
+                .filter(|repairs| !repairs.step.slots.is_empty());
+            let step =
+                sweep::plan_sweep_step(&batch, repairs.map(|repairs| repairs.step.slots.end));
             let link_inserts = || {
                 let choices = links::choose_insert_links(&batch);
-                let swept_nodes = match repairs {
-                    Some(repairs) => Either::Left(repairs.ring_nodes.iter().copied()),
-                    None => Either::Right(step.swept_slots.clone()),
-                };
-                let edits = ring::plan_ring_edits(&batch, &choices, swept_nodes);
+                let edits = ring::plan_ring_edits(&batch, &choices, step.swept_slots.clone());
                 (choices, edits)
             };
             let repair_rows = || match repairs {
@@ -207,7 +185,8 @@ impl Graph {
             (
                 (changes.choices, changes.edits),
                 (changes.removals, relinked_choices),
-            ) = match step.swept_slots.len() < MIN_CONCURRENT_SWEPT_SLOT_COUNT {
+            ) = match repairs.is_some() || step.swept_slots.len() < MIN_CONCURRENT_SWEPT_SLOT_COUNT
+            {
                 true => (link_inserts(), repair_rows()),
                 false => rayon::join(link_inserts, repair_rows),
             };
@@ -239,7 +218,7 @@ impl Graph {
         let digest = (self.rows.get_digest())
             .wrapping_add(digest_change)
             .wrapping_add(next_view.compute_digest());
-        if self.queue_audits(&batch, &released_nodes, digest) && !request.is_repair_running {
+        if self.queue_audits(&batch, &released_nodes, digest) {
             next_swept_slots.get_or_insert_default();
         }
         let recoded_bytes = recoding::recode_slots(&batch, &released_nodes, &preamble);
@@ -252,10 +231,7 @@ impl Graph {
         Ok(Some(PlannedDelta {
             bytes: encode_delta(&preamble, &code_change, digest, &rows),
             digest,
-            next_repair_step: next_swept_slots.map(|slots| RepairStep {
-                is_odd_sweep: header.is_odd_sweep,
-                slots,
-            }),
+            next_repair_step: next_swept_slots.map(|slots| RepairStep { digest, slots }),
         }))
     }
 

@@ -22,7 +22,6 @@ pub struct NewPointScan {
     /// By point. Only those of `points` are valid.
     distances: Vec<[f32; BLOCK_CODE_COUNT]>,
     near_points: Vec<Candidate>,
-    buffer: Vec<u8>,
 }
 
 impl NewPointScan {
@@ -59,21 +58,10 @@ impl NewPointScan {
         noise_floor.is_finite() && stored_count + new_count < max_count
     }
 
-    /// Measures the vectors of the points, except those whose estimate exceeds `max_estimate`. Without
-    /// estimates, that must be NaN.
-    pub fn compute_distances(
-        &mut self,
-        batch: &Batch<'_>,
-        query: &ExactQuery,
-        node: Endpoint,
-        max_estimate: f32,
-    ) {
+    pub fn compute_distances(&mut self, batch: &Batch<'_>, query: &ExactQuery, node: Endpoint) {
         let distances = self.distances.as_flattened_mut();
         for index in self.points.clone() {
-            if distances[index as usize] > max_estimate {
-                continue;
-            }
-            let distance = query.compute_distance(batch.get_point_vector(index, &mut self.buffer));
+            let distance = query.compute_distance(batch.get_point_vector(index));
             distances[index as usize] =
                 separate_tie(distance, node.node, batch.get_point(index).node);
         }

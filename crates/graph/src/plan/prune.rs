@@ -28,9 +28,7 @@ pub struct Pruner {
     /// The ranks of the candidates that this pass and the next one examine.
     pending: Vec<u32>,
     deferred: Vec<u32>,
-    /// Indexes of candidates.
-    chosen: Vec<usize>,
-    links: Vec<Endpoint>,
+    chosen: Vec<Endpoint>,
 }
 
 impl Pruner {
@@ -45,36 +43,22 @@ impl Pruner {
         let (candidate_count, max_count) = (candidates.len(), batch.graph.config.get_max_degree());
         candidate_count > 1 && {
             self.choose_links(batch, node, candidates, max_count);
-            self.links.clear();
-            (self.links).extend(self.chosen.iter().map(|&index| candidates[index]));
-            std::mem::swap(candidates, &mut self.links);
             let clustered_count = self.points.count_occluded(CLUSTER_OCCLUSION_LIMIT);
             clustered_count * CLUSTERED_DIVISOR > candidate_count
         }
     }
 
-    /// Returns whether the last result depends on the slot of its node.
-    pub fn has_tie(&self) -> bool {
-        self.points.has_tie()
-    }
-
-    /// Returns the indexes of the `links` that a row keeps, if it received more than it can hold.
-    pub fn shrink_row(
-        &mut self,
-        batch: &Batch<'_>,
-        node: Endpoint,
-        links: &[Endpoint],
-    ) -> &[usize] {
+    /// Like `prune_candidates`, for a row that received more links than it can hold.
+    pub fn shrink_row(&mut self, batch: &Batch<'_>, node: Endpoint, links: &mut Vec<Endpoint>) {
         let max_count = batch.graph.config.get_max_degree() - SPARE_WORD_COUNT;
         self.choose_links(batch, node, links, max_count);
-        &self.chosen
     }
 
     fn choose_links(
         &mut self,
         batch: &Batch<'_>,
         node: Endpoint,
-        candidates: &[Endpoint],
+        candidates: &mut Vec<Endpoint>,
         max_count: usize,
     ) {
         self.points.rank_candidates(batch, node, candidates);
@@ -90,6 +74,7 @@ impl Pruner {
                 }
             },
         );
+        std::mem::swap(candidates, &mut self.chosen);
     }
 
     /// Moves each point of `pending` to `chosen` or `deferred`.
@@ -106,7 +91,6 @@ impl Pruner {
             pending,
             deferred,
             chosen,
-            ..
         } = self;
         deferred.clear();
         let mut pending_index = 0;
@@ -117,7 +101,7 @@ impl Pruner {
                 deferred.push(rank as u32);
                 continue;
             }
-            chosen.push(points.get_candidate_index(rank));
+            chosen.push(candidates[points.get_candidate_index(rank)]);
             if chosen.len() + LONG_LINK_COUNT == max_count {
                 let long_distance = LONG_LINK_RATIO * points.get_node_distance(rank);
                 let short_count = pending[pending_index..].partition_point(|&later_rank| {

@@ -1,16 +1,15 @@
 //! The candidates of one node, ranked by distance, each with its distance from the closest chosen
-//! neighbor of lower rank. It measures codes, except among the candidates that they cannot separate
-//! from the node. Those rank first, and are measured by their vectors.
+//! neighbor of lower rank. It measures codes if they separate the candidates, and otherwise vectors.
 
 use super::batch::{Batch, Endpoint};
-use super::ties::{is_tie, separate_tie};
+use super::ties::separate_tie;
 use crate::codes::CodeTable;
 use crate::search::beam::Candidate;
 use vecgraft_distance::{BLOCK_CODE_COUNT, CodeBlocks, CodeQuery, ExactQuery};
 use vecgraft_model::NodeId;
 
-/// This many candidates may be below the noise floor of the codes without any vector being read.
-const MAX_UNRESOLVED_COUNT: usize = 2;
+/// Codes are used only if the candidate of this rank is above their noise floor.
+const RESOLVED_RANK: usize = 2;
 
 #[derive(Default)]
 pub struct RankedPoints {
@@ -18,17 +17,12 @@ pub struct RankedPoints {
     order: Vec<Candidate>,
     /// By rank.
     neighbor_distances: Vec<[f32; BLOCK_CODE_COUNT]>,
-    /// The ranks below this are measured by their vectors.
-    exact_count: usize,
+    is_exact: bool,
     /// By rank.
     codes: CodeBlocks,
     code_query: CodeQuery,
-    /// The vectors of `exact_indexes`, followed by the node's.
+    /// By index, followed by the node's.
     vector_bytes: Vec<u8>,
-    /// The indexes of the candidates that are measured by their vectors, ascending.
-    exact_indexes: Vec<u32>,
-    /// By rank, the index into `exact_indexes`.
-    vector_indexes: Vec<usize>,
     exact_query: ExactQuery,
     indexes: Vec<u32>,
     distances: Vec<f32>,
@@ -38,30 +32,17 @@ pub struct RankedPoints {
 
 impl RankedPoints {
     pub fn rank_candidates(&mut self, batch: &Batch<'_>, node: Endpoint, candidates: &[Endpoint]) {
-        self.exact_indexes.clear();
-        match &batch.view.codes {
-            Some(codes) => self.estimate_distances(batch, codes, node, candidates),
-            None => {
-                self.distances.resize(candidates.len(), 0.0);
-                self.exact_indexes.extend(0..candidates.len() as u32);
-            }
-        }
-        self.exact_count = self.exact_indexes.len();
-        if self.exact_count > 0 {
+        let codes = (batch.view.codes.as_ref())
+            .filter(|codes| self.estimate_distances(batch, codes, node, candidates));
+        self.is_exact = codes.is_none();
+        if self.is_exact {
             self.compute_distances(batch, node, candidates);
         }
         let measured = (0..).zip(&self.distances);
         self.order.clear();
         (self.order).extend(measured.map(|(index, &distance)| Candidate::new(index, distance)));
         self.order.sort_unstable();
-        if self.exact_count > 0 {
-            let find_vector =
-                |point: &Candidate| self.exact_indexes.binary_search(&point.get_node());
-            self.order.sort_by_key(|point| find_vector(point).is_err());
-            self.vector_indexes.clear();
-            (self.vector_indexes).extend(self.order.iter().flat_map(find_vector));
-        }
-        if let Some(codes) = &batch.view.codes {
+        if let Some(codes) = codes {
             let endpoints = (self.order.iter()).map(|point| candidates[point.get_node() as usize]);
             self.codes.load_codes(
                 codes.quantizer.get_line_count(),
@@ -83,11 +64,6 @@ impl RankedPoints {
     #[inline(always)]
     pub fn get_node_distance(&self, rank: usize) -> f32 {
         self.order[rank].get_distance()
-    }
-
-    /// Returns whether a candidate equals the node, so that the ranks depend on the node's slot.
-    pub fn has_tie(&self) -> bool {
-        self.exact_count > 0 && is_tie(self.get_node_distance(0))
     }
 
     /// A copy of a chosen neighbor is always occluded, so equal vectors cannot fill a row.
@@ -117,8 +93,7 @@ impl RankedPoints {
         max_occlusion_limit: f32,
     ) {
         let (config, index) = (&batch.graph.config, self.get_candidate_index(rank));
-        if let Some(codes) = &batch.view.codes {
-            let first_rank = self.exact_count.max(rank + 1);
+        if let Some(codes) = batch.view.codes.as_ref().filter(|_| !self.is_exact) {
             let (query, minimums) = (&mut self.code_query, &mut self.neighbor_distances[..]);
             query.set_code(
                 batch.get_code(codes, candidates[index]),
@@ -126,10 +101,10 @@ impl RankedPoints {
             );
             query.estimate_blocks(
                 &self.codes,
-                first_rank / BLOCK_CODE_COUNT..minimums.len(),
+                (rank + 1) / BLOCK_CODE_COUNT..minimums.len(),
                 #[inline(always)]
                 |block_index, estimates| {
-                    let first_lane = first_rank.saturating_sub(block_index * BLOCK_CODE_COUNT);
+                    let first_lane = (rank + 1).saturating_sub(block_index * BLOCK_CODE_COUNT);
                     let mut lanes = minimums[block_index];
                     for lane in 0..BLOCK_CODE_COUNT {
                         let is_closer =
@@ -143,20 +118,16 @@ impl RankedPoints {
                     minimums[block_index] = lanes;
                 },
             );
-        }
-        if rank + 1 >= self.exact_count {
             return;
         }
         let byte_count = config.format.get_byte_count();
-        let get_vector = |rank: usize| {
-            &self.vector_bytes[self.vector_indexes[rank] * byte_count..][..byte_count]
-        };
-        (self.exact_query).set_vector(config.link_measure, config.format, get_vector(rank));
-        for later_rank in rank + 1..self.exact_count {
+        let get_vector = |index: usize| &self.vector_bytes[index * byte_count..][..byte_count];
+        (self.exact_query).set_vector(config.link_measure, config.format, get_vector(index));
+        for later_rank in rank + 1..self.order.len() {
             if self.is_visible(later_rank, max_occlusion_limit) {
                 let later_index = self.get_candidate_index(later_rank);
                 let distance = separate_tie(
-                    self.exact_query.compute_distance(get_vector(later_rank)),
+                    self.exact_query.compute_distance(get_vector(later_index)),
                     candidates[index].node,
                     candidates[later_index].node,
                 );
@@ -166,14 +137,14 @@ impl RankedPoints {
         }
     }
 
-    /// Fills `distances` from codes, and `exact_indexes` with the candidates that they cannot separate.
+    /// Fills `distances` from codes. Returns whether they separate the candidates.
     fn estimate_distances(
         &mut self,
         batch: &Batch<'_>,
         codes: &CodeTable,
         node: Endpoint,
         candidates: &[Endpoint],
-    ) {
+    ) -> bool {
         for endpoint in candidates.iter().chain([&node]) {
             if endpoint.insert_index.is_none() {
                 codes.prefetch_code(endpoint.node);
@@ -190,22 +161,19 @@ impl RankedPoints {
             &mut self.distances,
         );
         let noise_floor = CodeQuery::compute_noise_floor(code, measure);
-        let is_resolved = |index: &u32| self.distances[*index as usize] > noise_floor;
-        let unresolved_indexes = self.indexes.iter().filter(|index| !is_resolved(index));
-        if unresolved_indexes.clone().count() > MAX_UNRESOLVED_COUNT {
-            self.exact_indexes.extend(unresolved_indexes);
-        }
+        let resolved_distances =
+            (self.distances.iter()).filter(|&&distance| distance > noise_floor);
+        candidates.len() - resolved_distances.count() <= RESOLVED_RANK
     }
 
-    /// Fills `vector_bytes`, and replaces the `distances` of `exact_indexes`.
+    /// Fills `vector_bytes`, and `distances` from them.
     fn compute_distances(&mut self, batch: &Batch<'_>, node: Endpoint, candidates: &[Endpoint]) {
         let config = &batch.graph.config;
         let byte_count = config.format.get_byte_count();
-        (self.vector_bytes).resize((self.exact_count + 1) * byte_count, 0);
+        (self.vector_bytes).resize((candidates.len() + 1) * byte_count, 0);
         self.stored_nodes.clear();
         self.indexes.clear();
-        let endpoints = (self.exact_indexes.iter()).map(|&index| candidates[index as usize]);
-        for (index, endpoint) in endpoints.chain([node]).enumerate() {
+        for (index, endpoint) in candidates.iter().chain([&node]).enumerate() {
             if let Some(insert_index) = endpoint.insert_index {
                 self.vector_bytes[index * byte_count..][..byte_count]
                     .copy_from_slice(batch.inserts[insert_index as usize].1);
@@ -220,12 +188,12 @@ impl RankedPoints {
         };
         (batch.vectors).visit_vectors(&self.stored_nodes, &mut self.buffer, visit);
 
-        let (vectors, node_vector) = self.vector_bytes.split_at(self.exact_count * byte_count);
+        let (vectors, node_vector) = self.vector_bytes.split_at(candidates.len() * byte_count);
         (self.exact_query).set_vector(config.link_measure, config.format, node_vector);
-        for (vector, &index) in vectors.chunks(byte_count).zip(&self.exact_indexes) {
+        self.distances.clear();
+        for (vector, endpoint) in vectors.chunks(byte_count).zip(candidates) {
             let distance = self.exact_query.compute_distance(vector);
-            self.distances[index as usize] =
-                separate_tie(distance, node.node, candidates[index as usize].node);
+            (self.distances).push(separate_tie(distance, node.node, endpoint.node));
         }
     }
 }

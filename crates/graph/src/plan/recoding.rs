@@ -24,13 +24,15 @@ pub fn recode_slots(batch: &Batch<'_>, released_nodes: &[u32], preamble: &Preamb
     let inserts: HashMap<u32, &[u8]> = (batch.inserts.iter())
         .map(|&(node, vector)| (node.0, vector))
         .collect();
-    let code_bytes = codes.get_slot_bytes();
+    let code_bytes = codes.get_code_bytes();
     let encode_task = |slots: Range<u32>, output: &mut [u8]| {
         let code = codes.create_code_buffer();
         let mut encode_vector = |node: u32, vector: &[u8]| {
             codes.encode_vector(vector, &code);
             let offset = (node - slots.start) as usize * code_bytes;
-            codes.encode_slot_bytes(node, vector, &code, &mut output[offset..][..code_bytes]);
+            for (bytes, line) in output[offset..].as_chunks_mut().0.iter_mut().zip(&code) {
+                *bytes = line.load_bytes();
+            }
         };
         let mut stored_nodes = Vec::new();
         for node in slots.clone() {

@@ -3,14 +3,13 @@
 //! The gaps stay open for the links back from later inserts. A sparse row that loses a link is
 //! linked again like an insert, which also restores links to it.
 //!
-//! The next step's repairs can be prepared while deltas are applied. That misses no link to an
+//! The next step's repairs can be prepared while a delta is applied. That misses no link to an
 //! expiring node, because during a sweep such a link is neither created nor moved to another word.
 
 use super::PlanRequest;
 use super::batch::{Batch, Endpoint};
 use super::links::{LinkChoice, WORKSPACE, Workspace};
 use super::row_draft::RowCopy;
-use crate::header::{Header, Sweep};
 use crate::rows::{DEAD_STATES, FREE};
 use crate::{Graph, VectorSource};
 use rayon::iter::Either;
@@ -20,7 +19,7 @@ use vecgraft_model::NodeId;
 
 /// Fewer rows take less time than waking another thread for them.
 const MIN_TASK_ROW_COUNT: usize = 128;
-const MIN_PREPARED_TASK_ROW_COUNT: usize = 256;
+const MIN_PREPARED_TASK_ROW_COUNT: usize = 2048;
 /// A row with more empty words than this is sparse.
 const MAX_GAP_COUNT: usize = 4;
 
@@ -33,34 +32,26 @@ pub struct LinkRemoval {
 
 type Repair = Either<LinkRemoval, LinkChoice>;
 
-/// The rows that the sweep repairs next after a delta. They may be none, if only
+/// The rows that the sweep repairs in the plan that follows a delta. They may be none, if only
 /// audits are due.
 #[derive(Clone)]
 pub struct RepairStep {
-    pub(super) is_odd_sweep: bool,
+    /// Of the graph after that delta.
+    pub(super) digest: u64,
     pub(super) slots: Range<u32>,
-}
-
-impl RepairStep {
-    pub(super) fn is_next(&self, header: &Header) -> bool {
-        matches!(header.sweep, Sweep::Repairing { cursor, end }
-            if cursor == self.slots.start && (cursor + 1..=end).contains(&self.slots.end))
-            && header.is_odd_sweep == self.is_odd_sweep
-    }
 }
 
 /// The repairs of a [`RepairStep`], each with its node and the hash of the row that it was made for.
 pub struct PreparedRepairs {
     pub(super) step: RepairStep,
     repairs: Vec<(u32, u64, Repair)>,
-    /// Those of the step's slots whose ring link leads to a dead node.
-    pub(super) ring_nodes: Vec<u32>,
 }
 
 impl Graph {
     /// Does the work of `step`, which a plan of this graph returned, and the audits that are due. It
-    /// may run while that plan's delta is applied, and those of plans with `is_repair_running`.
+    /// may run while that plan's delta is applied, but not later ones.
     pub fn prepare_repairs(&self, step: RepairStep, vectors: &dyn VectorSource) -> PreparedRepairs {
+        self.run_due_audits(vectors);
         let view = self.view.load_full();
         let batch = Batch::new(self, &view, PlanRequest::default(), vectors)
             .expect("an empty request must be valid");
@@ -74,21 +65,11 @@ impl Graph {
             }
             Some((node, row.compute_hash(), repair))
         };
-        let has_dead_successor = |&node: &u32| {
-            (node as usize) < self.rows.get_capacity()
-                && (self.rows.get_ring_link(node))
-                    .is_some_and(|next| DEAD_STATES.contains(&self.rows.get_state(next)))
-        };
-        let repair_rows = || {
-            let nodes = (step.slots.clone().into_par_iter()).with_min_len(MIN_TASK_ROW_COUNT);
-            let repairs = nodes.clone().filter_map(prepare_repair).collect();
-            (repairs, nodes.filter(has_dead_successor).collect())
-        };
-        let ((repairs, ring_nodes), ()) = rayon::join(repair_rows, || self.run_due_audits(vectors));
+        let nodes = step.slots.clone().into_par_iter();
+        let repairs = (nodes.with_min_len(MIN_TASK_ROW_COUNT)).filter_map(prepare_repair);
         PreparedRepairs {
             step,
-            repairs,
-            ring_nodes,
+            repairs: repairs.collect(),
         }
     }
 }
@@ -106,7 +87,7 @@ pub fn repair_rows(
         .partition_map(|repair| repair)
 }
 
-/// Like `repair_rows`. It repeats only the repairs that later deltas or this batch have outdated.
+/// Like `repair_rows`. It repeats only the repairs that the last delta or this batch has outdated.
 pub fn complete_repairs(
     batch: &Batch<'_>,
     prepared: &PreparedRepairs,

@@ -11,16 +11,13 @@ use crate::training::OUTSIDE_INSERT_WEIGHT;
 use vecgraft_distance::is_outside_basis;
 
 /// Slots encoded per batch that has inserts or deletes, and per batch that has none. The delta
-/// carries their codes.
+/// carries their codes, of up to 384 bytes each.
 const BUSY_RECODE_SLOT_COUNT: u32 = 64;
 const IDLE_RECODE_SLOT_COUNT: u32 = 1024;
 /// Slots encoded in addition per insert.
 const RECODE_SLOTS_PER_INSERT: u32 = 16;
 /// Bounds the codes in one delta to 12 MiB: eight slots for each insert of the largest usual batch.
 const MAX_RECODE_SLOT_COUNT: u32 = 8 * super::BUILD_BATCH_SIZE as u32;
-/// The counts above are for slots of up to this many bytes. Longer ones, which have fine codes, take
-/// proportionally shorter steps: at least 1.3 slots for each insert.
-const NOMINAL_SLOT_BYTES: u32 = 384;
 
 /// What a plan does if training is due.
 #[derive(Clone, Copy, Default)]
@@ -44,7 +41,7 @@ pub fn plan_quantizer_change(
     let outside_weight = count_outside_inserts(batch).saturating_mul(OUTSIDE_INSERT_WEIGHT);
     let weight = insert_count.saturating_add(outside_weight);
     state.insert_countdown = state.insert_countdown.saturating_sub(weight);
-    if let Some(codes) = &batch.view.next_codes {
+    if batch.view.next_codes.is_some() {
         let step = match batch.is_idle() {
             true => IDLE_RECODE_SLOT_COUNT,
             false => insert_count
@@ -52,8 +49,6 @@ pub fn plan_quantizer_change(
                 .saturating_add(BUSY_RECODE_SLOT_COUNT)
                 .min(MAX_RECODE_SLOT_COUNT),
         };
-        let step =
-            step * NOMINAL_SLOT_BYTES / NOMINAL_SLOT_BYTES.max(codes.get_slot_bytes() as u32);
         state.recode_cursor = state.recode_cursor.saturating_add(step).min(slot_count);
         return (state.recode_cursor == slot_count).then_some(QuantizerChange::Switch);
     }

@@ -10,6 +10,7 @@ use super::batch::Batch;
 use super::links::LinkChoice;
 use crate::rows::{Edit, FREE, RING_COLUMN};
 use hashbrown::HashMap;
+use std::ops::Range;
 
 struct RingEditor<'a> {
     batch: &'a Batch<'a>,
@@ -42,18 +43,17 @@ impl RingEditor<'_> {
     }
 }
 
-/// `swept_nodes` include each slot of the sweep's step whose ring link leads to an expiring node.
 pub fn plan_ring_edits(
     batch: &Batch<'_>,
     insert_choices: &[LinkChoice],
-    swept_nodes: impl Iterator<Item = u32>,
+    swept_slots: Range<u32>,
 ) -> Vec<Edit> {
     let rows = &batch.graph.rows;
     let mut editor = RingEditor {
         batch,
         new_links: HashMap::with_capacity(2 * insert_choices.len()),
     };
-    for node in swept_nodes.filter(|&node| rows.get_state(node) != FREE) {
+    for node in swept_slots.filter(|&node| rows.get_state(node) != FREE) {
         if rows
             .get_ring_link(node)
             .is_some_and(|next| batch.is_expiring(next))

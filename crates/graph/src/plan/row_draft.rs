@@ -2,7 +2,7 @@
 
 use super::batch::{Batch, Endpoint};
 use super::prune::Pruner;
-use crate::config::{LINE_WORD_COUNT, MAX_ROW_WIDTH};
+use crate::config::MAX_ROW_WIDTH;
 use crate::rows::{Edit, RING_COLUMN, Rows};
 use std::sync::atomic::Ordering::Relaxed;
 use xxhash_rust::xxh3::xxh3_64;
@@ -53,18 +53,9 @@ impl RowCopy {
 
     #[inline]
     fn find_target(&self, target: u32) -> u64 {
-        let is_in_line = |line: &[u32; LINE_WORD_COUNT]| {
-            (line.iter()).fold(false, |has_word, &word| has_word | (word == target + 1))
-        };
-        match self.words[..self.width]
-            .as_chunks()
-            .0
-            .iter()
-            .any(is_in_line)
-        {
-            true => self.find_words(|word| word == target + 1),
-            false => 0,
-        }
+        let column = (self.words[..self.width].contains(&(target + 1)))
+            .then(|| self.find_words(|word| word == target + 1));
+        column.unwrap_or(0)
     }
 
     fn get_pinned_mask(&self) -> u64 {
@@ -195,20 +186,8 @@ impl<'a> RowDraft<'a> {
             let kept_targets = self.row.list_targets(self.get_unpinned_mask());
             links.extend(kept_targets.map(Endpoint::from_stored));
             links.append(self.added);
-            let mut columns = [0; MAX_ROW_WIDTH];
-            let stored_columns = columns
-                .iter_mut()
-                .zip(list_columns(self.get_unpinned_mask()));
-            let stored_count = stored_columns
-                .map(|(slot, column)| *slot = column as u8)
-                .count();
-            self.kept_mask &= self.row.get_pinned_mask();
-            for &index in pruner.shrink_row(batch, self.node, links) {
-                match index < stored_count {
-                    true => self.kept_mask |= 1 << columns[index],
-                    false => self.added.push(links[index]),
-                }
-            }
+            pruner.shrink_row(batch, self.node, links);
+            self.replace_links(links);
         }
     }
 

@@ -15,10 +15,10 @@ use rayon::prelude::*;
 /// Rows that one task updates, if it must prune the full ones and if that was done ahead. Fewer take
 /// less time than waking another thread for them.
 const PRUNING_TASK_ROW_COUNT: usize = 128;
-const PREPARED_TASK_ROW_COUNT: usize = 512;
+const PREPARED_TASK_ROW_COUNT: usize = 4096;
 /// Rows that are prefetched together.
 const PREFETCH_ROW_COUNT: usize = 32;
-const MIN_PARALLEL_SORT_LENGTH: usize = 8192;
+const MIN_PARALLEL_SORT_LENGTH: usize = 16384;
 
 /// In the order in which a row's updates take effect.
 #[derive(Clone, Copy, Eq, PartialEq)]

@@ -5,23 +5,15 @@
 
 use super::batch::Batch;
 use crate::header::{Header, Sweep};
-use crate::rows::{FREE, LIVE};
+use crate::rows::{FREE, Rows};
 use std::ops::Range;
 
 /// A sweep begins at one dead node per this many live ones.
 const LIVE_NODES_PER_DEAD_NODE: u32 = 40;
-/// A paced sweep keeps the dead nodes below half of this share.
-const LIVE_NODES_PER_OVERDUE_NODE: u32 = 8;
 /// The cost of repairing a used row, where reading a slot's state costs 1.
 const ROW_COST: usize = 16;
-/// Among many dead nodes a live row is relinked, by a search that grows with their number. It costs
-/// this many rows for each dead node per live one, up to the search's own bound.
-const LIVE_ROW_COST_PER_DEAD_RATIO: u64 = 4;
-const MAX_LIVE_ROW_COST: u64 = 32;
 /// Rows swept per delete: enough to end a sweep before the next one is due.
 const ROWS_PER_DELETE: usize = 50;
-/// One command can delete many more nodes than a batch has writes. Others would wait for its step.
-const MAX_PAYING_WRITE_COUNT: usize = super::BUILD_BATCH_SIZE;
 /// Rows swept per batch that has inserts or deletes, and per batch that has none.
 const BUSY_ROW_COUNT: usize = 16;
 const IDLE_ROW_COUNT: usize = 2048;
@@ -35,18 +27,10 @@ pub struct SweepStep {
     pub next_sweep: Sweep,
 }
 
-/// With `prepared_end`, the step ends there, and `delete_count` sets the length of the next.
-pub fn plan_sweep_step(
-    batch: &Batch<'_>,
-    delete_count: usize,
-    prepared_end: Option<u32>,
-) -> SweepStep {
+/// With `prepared_end`, the step ends there, and this batch's deletes set the length of the next.
+pub fn plan_sweep_step(batch: &Batch<'_>, prepared_end: Option<u32>) -> SweepStep {
     let rows = &batch.graph.rows;
-    let counts = batch.view.header.counts;
-    // After deletes that did not pay for their rows, the inserts that need their slots do.
-    let is_behind = counts.dead_count > counts.live_count / LIVE_NODES_PER_OVERDUE_NODE;
-    let paying_count = delete_count.max(usize::from(is_behind) * batch.inserts.len());
-    let row_count = ROWS_PER_DELETE * paying_count.min(MAX_PAYING_WRITE_COUNT)
+    let row_count = ROWS_PER_DELETE * batch.deleted_nodes.len()
         + if batch.is_idle() {
             IDLE_ROW_COUNT
         } else {
@@ -56,6 +40,7 @@ pub fn plan_sweep_step(
     let mut step = SweepStep::default();
     match batch.view.header.sweep {
         _ if batch.is_reset => {
+            let counts = batch.view.header.counts;
             let used_nodes = (0..counts.slot_count).filter(|&node| rows.get_state(node) != FREE);
             let used_nodes = used_nodes.take((counts.live_count + counts.dead_count) as usize);
             step.released_nodes
@@ -63,9 +48,9 @@ pub fn plan_sweep_step(
         }
         Sweep::Idle => {}
         Sweep::Repairing { cursor: start, end } => {
-            let cursor = prepared_end.unwrap_or_else(|| find_step_end(batch, start..end, budget));
+            let cursor = prepared_end.unwrap_or_else(|| find_step_end(rows, start..end, budget));
             step.next_slots =
-                (cursor < end).then(|| cursor..find_step_end(batch, cursor..end, budget));
+                (cursor < end).then(|| cursor..find_step_end(rows, cursor..end, budget));
             step.swept_slots = start..cursor;
             step.next_sweep = if cursor < end {
                 Sweep::Repairing { cursor, end }
@@ -86,18 +71,11 @@ pub fn plan_sweep_step(
 }
 
 /// Returns the end of the longest prefix of `slots` that `budget` pays for.
-fn find_step_end(batch: &Batch<'_>, slots: Range<u32>, mut budget: usize) -> u32 {
-    let counts = batch.view.header.counts;
-    let live_row_count = (LIVE_ROW_COST_PER_DEAD_RATIO * u64::from(counts.dead_count)
-        / u64::from(counts.live_count.max(1)))
-    .clamp(1, MAX_LIVE_ROW_COST);
+fn find_step_end(rows: &Rows, slots: Range<u32>, mut budget: usize) -> u32 {
     let mut cursor = slots.start;
     while cursor < slots.end && budget > 0 {
-        budget = budget.saturating_sub(match batch.graph.rows.get_state(cursor) {
-            FREE => 1,
-            LIVE => ROW_COST * live_row_count as usize,
-            _ => ROW_COST,
-        });
+        let is_free = rows.get_state(cursor) == FREE;
+        budget = budget.saturating_sub(if is_free { 1 } else { ROW_COST });
         cursor += 1;
     }
     cursor

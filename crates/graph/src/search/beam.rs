@@ -1,7 +1,7 @@
 //! The sorted list of the nearest nodes that a traversal has found.
 
 use super::{CONVERGENCE_FACTOR, REQUIRED_SLACK_FRACTION};
-use vecgraft_distance::{MAX_SELECTION_LENGTH, SortedKeys, find_values_below, run_vectorized};
+use vecgraft_distance::{MAX_SELECTION_LENGTH, SortedKeys, find_values_below};
 
 /// The last result counts as at least this fraction of the slack beyond the first. Results that are
 /// closer together are near-duplicates, which say as little about unseen nodes as one result does.
@@ -34,18 +34,9 @@ impl Candidate {
         f32::from_bits((ordered ^ (!(ordered as i32 >> 31) as u32 | 1 << 31)) & !1)
     }
 
-    /// Returns a value above every distance that gives a candidate at this one's distance.
     #[inline(always)]
-    pub fn compute_distance_bound(self) -> f32 {
-        self.get_distance().next_up().next_up()
-    }
-
-    /// Returns whether the sorted `candidates` hold this one, expanded or not.
-    #[inline(always)]
-    pub fn is_among(self, candidates: &[Self]) -> bool {
-        let get_key = |candidate: &Self| candidate.0 >> 1;
-        candidates.last().map(get_key) >= Some(get_key(&self))
-            && (candidates.binary_search_by_key(&get_key(&self), get_key)).is_ok()
+    fn is_expanded(self) -> bool {
+        self.0 & 1 == 1
     }
 }
 
@@ -105,11 +96,6 @@ impl Beam {
         ) = (false, 0, 0);
     }
 
-    /// Keeps the candidates. `limits` must be at least as wide as the current ones.
-    pub fn raise_limits(&mut self, limits: BeamLimits) {
-        (self.limits, self.bound, self.is_full) = (limits, f32::NAN, false);
-    }
-
     #[inline(always)]
     pub fn get_candidates(&self) -> &[Candidate] {
         bytemuck::cast_slice(self.keys.get_keys())
@@ -136,61 +122,14 @@ impl Beam {
         find_values_below(distances, self.bound)
     }
 
-    /// Replaces `admitted` by those of `nodes` that `find_admitted` and `is_eligible` accept.
-    #[inline(always)]
-    pub fn list_admitted(
-        &self,
-        nodes: &[u32],
-        distances: &[f32],
-        is_eligible: impl Fn(Candidate) -> bool,
-        admitted: &mut Vec<Candidate>,
-    ) {
-        admitted.clear();
-        let distance_chunks = distances.chunks(MAX_SELECTION_LENGTH);
-        for (distances, nodes) in distance_chunks.zip(nodes.chunks(MAX_SELECTION_LENGTH)) {
-            let mut bits = self.find_admitted(distances);
-            while bits != 0 {
-                let index = bits.trailing_zeros() as usize;
-                bits &= bits - 1;
-                let candidate = Candidate::new(nodes[index], distances[index]);
-                if is_eligible(candidate) {
-                    admitted.push(candidate);
-                }
-            }
-        }
-    }
-
-    /// Adds those of any number of `nodes` that `is_eligible` accepts, within the limits.
-    pub fn insert_nearest(
-        &mut self,
-        mut nodes: &[u32],
-        mut distances: &[f32],
-        is_eligible: impl Fn(Candidate) -> bool,
-        buffer: &mut Vec<Candidate>,
-    ) {
-        run_vectorized(
-            #[inline(always)]
-            || {
-                // Short first chunks set a bound that rejects most of the later ones.
-                let mut chunk_length = self.limits.width.div_ceil(2);
-                while !nodes.is_empty() {
-                    chunk_length = (2 * chunk_length).min(nodes.len());
-                    self.list_admitted(nodes, &distances[..chunk_length], &is_eligible, buffer);
-                    self.insert_candidates(buffer);
-                    (nodes, distances) = (&nodes[chunk_length..], &distances[chunk_length..]);
-                }
-            },
-        );
-    }
-
     /// Adds `candidates` and drops those beyond the limits.
     #[inline(always)]
-    pub fn insert_candidates(&mut self, candidates: &mut [Candidate]) {
+    pub fn insert_candidates(&mut self, candidates: &[Candidate]) {
         if let Some(&nearest) = candidates.iter().min() {
             self.cursor =
                 self.get_candidates()[..self.cursor].partition_point(|&other| other < nearest);
         }
-        self.keys.insert_keys(bytemuck::cast_slice_mut(candidates));
+        self.keys.insert_keys(bytemuck::cast_slice(candidates));
         let BeamLimits {
             width,
             slack_width,
@@ -245,14 +184,15 @@ impl Beam {
             return None;
         }
         loop {
-            let Some(index) = self.keys.find_even_key(self.cursor) else {
-                self.cursor = self.get_candidates().len();
-                return None;
-            };
-            self.cursor = index;
             let candidates = self.get_candidates();
-            let candidate = candidates[index];
-            if candidates
+            let candidate = *candidates.get(self.cursor)?;
+            if candidate.is_expanded() {
+                let block = candidates[self.cursor..].first_chunk::<8>();
+                let common_bits = block.map_or(0, |block| {
+                    block.iter().fold(1, |bits, other| bits & other.0)
+                });
+                self.cursor += 1 + 7 * common_bits as usize;
+            } else if candidates
                 .get(self.cursor + 1)
                 .is_some_and(|next| next.0 >> 1 == candidate.0 >> 1)
             {
@@ -287,7 +227,7 @@ mod tests {
 
     fn insert_nodes(beam: &mut Beam, nodes: impl IntoIterator<Item = u32>) {
         let create_candidate = |node| Candidate::new(node, 100.0 + node as f32);
-        beam.insert_candidates(&mut Vec::from_iter(nodes.into_iter().map(create_candidate)));
+        beam.insert_candidates(&Vec::from_iter(nodes.into_iter().map(create_candidate)));
     }
 
     #[test]

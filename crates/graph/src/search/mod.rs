@@ -16,7 +16,7 @@ mod scan;
 pub(crate) mod traversal;
 mod unfiltered;
 
-use ranking::Ranking;
+pub use ranking::Ranking;
 
 use crate::graph::View;
 use crate::{Graph, VectorSource};
@@ -42,11 +42,11 @@ const MARGIN_PER_SLACK: f32 = 2.0;
 const MARGIN_PER_LOG_WIDTH: f32 = 0.4;
 /// A scan uses this margin, at which re-ranking loses fewer than 1 in 10,000 results.
 const MAX_MARGIN: f32 = 4.0;
-/// The candidates that a scan keeps, and the factor by which it raises that count if their errors
+/// The candidates that a scan keeps, and the factors by which it raises that count if their errors
 /// require it.
 const SCAN_WIDTH_PER_RESULT: usize = 4;
 const MIN_SCAN_WIDTH: usize = 256;
-const MAX_SCAN_WIDENING: usize = 16;
+const SCAN_WIDENINGS: [usize; 2] = [1, 16];
 
 #[derive(Clone, Copy, Default)]
 pub struct SearchQuery<'a> {
@@ -131,23 +131,21 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> &'s [Neighbor] {
-        self.scan_nodes(query, nodes.iter().map(|node| node.0), 1, vectors, scratch);
+        self.scan_nodes(query, nodes.iter().map(|node| node.0), vectors, scratch);
         &scratch.ranking.neighbors
     }
 
-    /// Like `scan`. It leaves the results in the ranking. `first_widening` multiplies the candidates
-    /// that the first pass keeps, which can save the second pass and changes no result.
+    /// Like `scan`. It leaves the results in the ranking.
     fn scan_nodes(
         &self,
         query: SearchQuery<'_>,
         nodes: impl Iterator<Item = u32> + Clone,
-        first_widening: usize,
         vectors: &dyn VectorSource,
         scratch: &mut SearchScratch,
     ) {
         if query.result_count == 0 {
             scratch.ranking.neighbors.clear();
-        } else if !self.select_scanned(query, nodes.clone(), first_widening, scratch)
+        } else if !self.select_scanned(query, nodes.clone(), scratch)
             || !self.measure_selected(vectors, scratch)
         {
             scratch.is_exact = true;
@@ -168,7 +166,6 @@ impl Graph {
         &self,
         query: SearchQuery<'_>,
         nodes: impl Iterator<Item = u32> + Clone,
-        first_widening: usize,
         scratch: &mut SearchScratch,
     ) -> bool {
         let (view, rows) = (self.view.load(), &self.rows);
@@ -184,16 +181,11 @@ impl Graph {
         let (scan, ranking) = (&mut scratch.scan, &mut scratch.ranking);
         let width = (query.result_count.saturating_mul(SCAN_WIDTH_PER_RESULT))
             .saturating_add(MIN_SCAN_WIDTH);
-        let first_width = width.saturating_mul(first_widening);
-        scan.scan_nodes(probe, rows, nodes.clone(), first_width);
-        [1, MAX_SCAN_WIDENING].into_iter().any(|widening| {
+        SCAN_WIDENINGS.into_iter().any(|widening| {
             let width = width.saturating_mul(widening);
-            if width > first_width {
-                scan.scan_nodes(probe, rows, nodes.clone(), width);
-            }
-            let candidates = &scan.candidates[..width.min(scan.candidates.len())];
-            ranking.select_candidates(candidates, query.result_count, MAX_MARGIN, probe)
-                || candidates.len() < width
+            scan.scan_nodes(probe, rows, nodes.clone(), width);
+            ranking.select_candidates(&scan.candidates, query.result_count, MAX_MARGIN, probe)
+                || scan.candidates.len() < width
         })
     }
 

@@ -10,6 +10,11 @@ pub trait Probe {
     /// Returns the bound below which nodes can be measured. A torn row can hold any value.
     fn get_node_limit(&self) -> u32;
 
+    /// Returns whether measuring a cached node costs less than looking it up in a visited set.
+    fn is_cheap(&self) -> bool {
+        false
+    }
+
     fn prefetch_node(&self, node: u32);
 
     /// A prefetch that misses the TLB blocks later instructions until its page walk ends, so walks
@@ -50,8 +55,14 @@ impl Probe for CodeProbe<'_> {
     }
 
     #[inline(always)]
+    fn is_cheap(&self) -> bool {
+        self.codes.quantizer.get_line_count() == 1
+    }
+
+    #[inline(always)]
     fn measure_nodes(&mut self, nodes: &[u32], distances: &mut Vec<f32>) {
-        self.codes.estimate_distances(self.query, nodes, distances);
+        let get_code = self.codes.create_code_getter();
+        self.query.estimate_distances(nodes, get_code, distances);
     }
 }
 

@@ -42,7 +42,7 @@ const RESULTS_PER_DOUBTFUL_CANDIDATE: usize = 5;
 
 /// A search between its traversal and its exact distances. It is reusable without allocation.
 #[derive(Default)]
-pub(crate) struct Ranking {
+pub struct Ranking {
     /// Live nodes, nearest first.
     pub(crate) neighbors: Vec<Neighbor>,
     /// Whether the last candidates of the latest selection are beyond its results.
@@ -61,12 +61,26 @@ pub(crate) struct Ranking {
 }
 
 impl Ranking {
-    pub(crate) fn get_selected_count(&self) -> usize {
-        self.nodes.len()
+    /// Returns the nodes whose exact distances `rank_selected` needs.
+    pub fn get_selected_nodes(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.nodes.iter().copied().map(NodeId)
     }
 
-    /// Fills `neighbors`. Returns false if the distances refute the codes' predictions, so that a
-    /// result may be among the other nodes.
+    /// Returns the results, nearest first, or `None` if `distances` refute the codes' predictions, so
+    /// that a result may be among the other nodes. Panics unless there is one distance for each
+    /// selected node.
+    pub fn rank_selected(&mut self, distances: &[f32]) -> Option<&[Neighbor]> {
+        assert_eq!(
+            distances.len(),
+            self.nodes.len(),
+            "distances.len() must equal the selected count"
+        );
+        self.distances.clear();
+        self.distances.extend(distances);
+        self.rank_measured().then_some(&self.neighbors)
+    }
+
+    /// Like `rank_selected` with the distances of `probe`. It fills `neighbors` in either case.
     pub(crate) fn measure_selected(&mut self, probe: &mut ExactProbe<'_>) -> bool {
         probe.measure_nodes(&self.nodes, &mut self.distances);
         self.rank_measured() || probe.vectors.has_failed()

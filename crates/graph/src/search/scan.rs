@@ -19,7 +19,7 @@ pub struct Scan {
 }
 
 impl Scan {
-    /// Collects the nearest `width` live nodes of `nodes`, whatever their order.
+    /// Collects the nearest `width` live nodes of `nodes`.
     pub fn scan_nodes(
         &mut self,
         probe: &mut impl Probe,
@@ -29,9 +29,9 @@ impl Scan {
     ) {
         let node_limit = probe.get_node_limit();
         self.candidates.clear();
-        let mut last: Option<Candidate> = None;
+        let mut bound = f32::NAN;
         let (candidates, mut checked_count) = (&mut self.candidates, 0);
-        // Returns the last candidate, if there are `width`.
+        // Returns the new bound.
         let mut discard_candidates = |candidates: &mut Vec<Candidate>| {
             for candidate in &candidates[checked_count..] {
                 rows.prefetch_state(candidate.get_node());
@@ -45,7 +45,7 @@ impl Scan {
             let last = is_full.then(|| *candidates.select_nth_unstable(width - 1).1);
             candidates.truncate(width);
             checked_count = candidates.len();
-            last
+            last.map_or(f32::NAN, Candidate::get_distance)
         };
         loop {
             self.nodes.clear();
@@ -62,20 +62,17 @@ impl Scan {
                 &mut self.distances,
                 #[inline(always)]
                 |nodes, distances| {
-                    let mut bits = match last.map(Candidate::compute_distance_bound) {
-                        Some(bound) if bound < f32::INFINITY => find_values_below(distances, bound),
-                        _ => u128::MAX >> (BLOCK_SIZE - nodes.len()),
+                    let mut bits = match bound.is_nan() {
+                        true => u128::MAX >> (BLOCK_SIZE - nodes.len()),
+                        false => find_values_below(distances, bound),
                     };
                     while bits != 0 {
                         let index = bits.trailing_zeros() as usize;
-                        let candidate = Candidate::new(nodes[index], distances[index]);
-                        if last.is_none_or(|last| candidate < last) {
-                            candidates.push(candidate);
-                        }
+                        candidates.push(Candidate::new(nodes[index], distances[index]));
                         bits &= bits - 1;
                     }
                     if candidates.len() / 2 >= width {
-                        last = discard_candidates(candidates);
+                        bound = discard_candidates(candidates);
                     }
                 },
             );

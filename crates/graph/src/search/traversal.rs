@@ -8,21 +8,46 @@
 use super::beam::{Beam, BeamLimits, Candidate};
 use super::dead_frontier::DeadFrontier;
 use super::probe::Probe;
+use crate::config::LINE_WORD_COUNT;
 use crate::rows::Rows;
-use vecgraft_distance::{VisitedCache, run_vectorized};
+use std::sync::atomic::Ordering::Relaxed;
+use vecgraft_distance::{MAX_SELECTION_LENGTH, run_vectorized};
 
 /// The number of nearest entry points from which a traversal starts.
 const SEED_COUNT: usize = 4;
 /// In this many first expansions each one improves on the last, so choosing a node early is wasted.
-pub(super) const DESCENT_LENGTH: usize = 6;
-/// Link words that one step follows at least.
+const DESCENT_LENGTH: usize = 6;
+/// Link words that one step follows. In whole rows they must not exceed `MAX_SELECTION_LENGTH`.
 const STEP_LINK_COUNT: usize = 96;
-/// A later step expands this fraction of the nodes expanded so far, up to a limit. A wide beam then
-/// inserts more candidates in one pass.
-const STEP_DIVISOR: usize = 32;
-const MAX_STEP_NODE_COUNT: usize = 16;
-const VISITED_CELLS_PER_CANDIDATE: usize = 32;
+const VISITED_CELLS_PER_CANDIDATE: usize = 64;
+/// With a cheap probe only admitted nodes are recorded, which are about this many times fewer.
+const MEASURED_PER_ADMITTED: usize = 4;
 const MIN_VISITED_CELL_COUNT: usize = 1 << 13;
+const MAX_VISITED_CELL_COUNT: usize = 1 << 20;
+
+/// A direct-mapped cache of visited nodes. It may forget a node, which is then measured again and
+/// removed by the beam as a duplicate. The cell count is a power of two.
+struct VisitedCache<'a>(&'a mut Vec<u32>);
+
+impl VisitedCache<'_> {
+    /// Records the node of the link word `word`, and returns whether it was absent.
+    #[inline(always)]
+    fn insert_word(&mut self, word: u32) -> bool {
+        let index = (word.wrapping_mul(0x9e37_79b1) >> (u32::BITS - MAX_VISITED_CELL_COUNT.ilog2()))
+            as usize
+            & (self.0.len() - 1);
+        std::mem::replace(&mut self.0[index], word) != word
+    }
+
+    /// Doubles the cells if they are fewer than `cell_count`. Either half is a copy of the old cells,
+    /// so no node is forgotten.
+    #[inline(always)]
+    fn grow_cells(&mut self, cell_count: usize) {
+        if self.0.len() < cell_count.min(MAX_VISITED_CELL_COUNT) {
+            self.0.extend_from_within(..);
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Traversal {
@@ -32,23 +57,27 @@ pub struct Traversal {
     pub expanded_nodes: Vec<u32>,
     /// Nodes measured since the owner last reset it.
     pub distance_count: usize,
-    /// A node that it forgets is measured again, and removed by the beam as a duplicate.
-    visited: VisitedCache,
-    /// The nodes that the last run has requested, and the distances of those that it has measured.
-    nodes: Vec<u32>,
-    node_distances: Vec<f32>,
-    excluded: Option<u32>,
+    visited_cells: Vec<u32>,
+    seeds: Vec<u32>,
     distances: Vec<f32>,
     admitted: Vec<Candidate>,
-    earlier_candidates: Vec<Candidate>,
 }
 
 impl Traversal {
     /// Makes the nearest of `entry_points` the start of the next run.
     pub fn seed_from_entry_points(&mut self, probe: &mut impl Probe, entry_points: &[u32]) {
-        probe.measure_nodes(entry_points, &mut self.distances);
         self.beam.reset_limits(BeamLimits::from_width(SEED_COUNT));
-        (self.beam).insert_nearest(entry_points, &self.distances, |_| true, &mut self.admitted);
+        let (first_points, later_points) =
+            entry_points.split_at(entry_points.len().min(2 * SEED_COUNT));
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for nodes in [first_points].into_iter().chain(later_points.chunks(64)) {
+                    self.admit_nodes(probe, None, nodes, |_| true);
+                }
+            },
+        );
+        self.distance_count -= entry_points.len();
     }
 
     /// Starts from the nodes in the beam and leaves the nearest nodes there, dead ones included
@@ -60,19 +89,46 @@ impl Traversal {
         limits: BeamLimits,
         excluded: Option<u32>,
     ) {
-        self.nodes.clear();
-        self.node_distances.clear();
+        let (mut seeds, mut cells) = (
+            std::mem::take(&mut self.seeds),
+            std::mem::take(&mut self.visited_cells),
+        );
+        seeds.clear();
+        seeds.extend(
+            self.beam
+                .get_candidates()
+                .iter()
+                .map(|candidate| candidate.get_node()),
+        );
+        self.beam.reset_limits(limits);
         self.expanded_nodes.clear();
         self.dead_frontier.clear_nodes();
         let cell_count = limits.width.saturating_mul(VISITED_CELLS_PER_CANDIDATE);
-        (self.visited).reset_cells(cell_count.max(MIN_VISITED_CELL_COUNT));
-        for seed in self.beam.get_candidates() {
-            self.visited.insert_node(seed.get_node());
-            self.nodes.push(seed.get_node());
-        }
-        self.beam.reset_limits(limits);
-        self.excluded = excluded;
-        self.expand_nodes(probe, rows);
+        cells.clear();
+        cells.resize(
+            cell_count
+                .clamp(MIN_VISITED_CELL_COUNT, MAX_VISITED_CELL_COUNT)
+                .next_power_of_two()
+                / if probe.is_cheap() {
+                    MEASURED_PER_ADMITTED
+                } else {
+                    1
+                },
+            0,
+        );
+        let excluded = excluded.unwrap_or(u32::MAX);
+        run_vectorized(
+            #[inline(always)]
+            || {
+                let mut visited = VisitedCache(&mut cells);
+                for &seed in &seeds {
+                    visited.insert_word(seed + 1);
+                }
+                self.admit_nodes(probe, Some(rows), &seeds, |node| node != excluded);
+                self.expand_nodes(probe, rows, visited, excluded);
+            },
+        );
+        (self.seeds, self.visited_cells) = (seeds, cells);
     }
 
     /// Continues the last run from those of `entry_points` that its beam admits. As seeds, they
@@ -84,96 +140,111 @@ impl Traversal {
         entry_points: &[u32],
         excluded: Option<u32>,
     ) {
-        if !entry_points.is_empty() {
-            let is_new = |&&node: &&u32| self.visited.insert_node(node);
-            self.nodes.extend(entry_points.iter().filter(is_new));
-            self.excluded = excluded;
-            self.expand_nodes(probe, rows);
+        if entry_points.is_empty() {
+            return;
         }
-    }
-
-    /// Continues the last run, which must not have used `dead_frontier`, with wider `limits`. The
-    /// beam is filled from the nodes that the run has measured.
-    pub fn widen_beam(&mut self, probe: &mut impl Probe, rows: &Rows, limits: BeamLimits) {
-        self.earlier_candidates.clear();
-        (self.earlier_candidates).extend(self.beam.get_candidates());
-        self.beam.raise_limits(limits);
-        let (candidates, excluded) = (&self.earlier_candidates, self.excluded);
-        let is_new = |candidate: Candidate| {
-            Some(candidate.get_node()) != excluded && !candidate.is_among(candidates)
-        };
-        (self.beam).insert_nearest(
-            &self.nodes,
-            &self.node_distances,
-            is_new,
-            &mut self.admitted,
-        );
-        self.expand_nodes(probe, rows);
-    }
-
-    /// Measures the requested nodes, and follows links until all nodes in the beam are expanded.
-    fn expand_nodes(&mut self, probe: &mut impl Probe, rows: &Rows) {
+        let mut cells = std::mem::take(&mut self.visited_cells);
+        let excluded = excluded.unwrap_or(u32::MAX);
         run_vectorized(
             #[inline(always)]
             || {
-                self.admit_nodes(probe, rows, self.nodes.len());
-                let min_node_count = STEP_LINK_COUNT.div_ceil(rows.get_width());
-                let mut followed_count = self.expanded_nodes.len();
-                while self.run_step(probe, rows, &mut followed_count, min_node_count) {}
+                let mut visited = VisitedCache(&mut cells);
+                self.admit_nodes(probe, None, entry_points, |node| {
+                    visited.insert_word(node + 1) & (node != excluded)
+                });
+                self.expand_nodes(probe, rows, visited, excluded);
             },
         );
+        self.visited_cells = cells;
     }
 
-    /// The links of the first `followed_count` expanded nodes are followed already. Returns `false`
-    /// if no work is left.
     #[inline(always)]
-    fn run_step(
+    fn expand_nodes(
         &mut self,
         probe: &mut impl Probe,
         rows: &Rows,
-        followed_count: &mut usize,
-        min_node_count: usize,
-    ) -> bool {
+        mut visited: VisitedCache<'_>,
+        excluded: u32,
+    ) {
+        let (node_limit, is_cheap) = (probe.get_node_limit(), probe.is_cheap());
+        let max_node_count = STEP_LINK_COUNT.div_ceil(rows.get_width());
+        let (mut requested, mut arrived) = (
+            &mut [0; MAX_SELECTION_LENGTH],
+            &mut [0; MAX_SELECTION_LENGTH],
+        );
+        let (mut arrived_count, mut followed_count) = (0, self.expanded_nodes.len());
         // The slack can widen the beam far beyond the width for which the cache was sized.
-        (self.visited).grow_cells(self.beam.get_candidates().len() * VISITED_CELLS_PER_CANDIDATE);
-        let arrived = self.node_distances.len()..self.nodes.len();
-        let lines = (self.expanded_nodes[*followed_count..].iter())
-            .flat_map(|&node| rows.get_words(node).as_chunks().0);
-        (self.visited).append_new_targets(lines, probe.get_node_limit(), &mut self.nodes);
-        *followed_count = self.expanded_nodes.len();
-        let is_idle = arrived.start == self.nodes.len();
-        let node_count = match *followed_count < DESCENT_LENGTH {
-            true => usize::from(is_idle),
-            false => (*followed_count / STEP_DIVISOR).clamp(min_node_count, MAX_STEP_NODE_COUNT),
-        };
-        while self.expanded_nodes.len() < *followed_count + node_count
-            && let Some(node) = (self.beam.take_next_node())
-                .or_else(|| self.dead_frontier.take_next_node(&self.beam))
-        {
-            self.expanded_nodes.push(node);
+        let min_cells_per_candidate =
+            VISITED_CELLS_PER_CANDIDATE / 2 / if is_cheap { MEASURED_PER_ADMITTED } else { 1 };
+        loop {
+            visited.grow_cells(self.beam.get_candidates().len() * min_cells_per_candidate);
+            let mut requested_count = 0;
+            for &node in &self.expanded_nodes[followed_count..] {
+                for words in rows.get_words(node).as_chunks::<LINE_WORD_COUNT>().0 {
+                    for word in words {
+                        let word = word.load(Relaxed);
+                        let neighbor = word.wrapping_sub(1);
+                        requested[requested_count % MAX_SELECTION_LENGTH] = neighbor;
+                        let is_new = is_cheap || visited.insert_word(word);
+                        requested_count += usize::from(is_new & (neighbor < node_limit));
+                    }
+                }
+            }
+            followed_count = self.expanded_nodes.len();
+            let is_idle = requested_count + arrived_count == 0;
+            let node_count = if followed_count < DESCENT_LENGTH {
+                usize::from(is_idle)
+            } else {
+                max_node_count
+            };
+            while self.expanded_nodes.len() < followed_count + node_count
+                && let Some(node) = (self.beam.take_next_node())
+                    .or_else(|| self.dead_frontier.take_next_node(&self.beam))
+            {
+                self.expanded_nodes.push(node);
+            }
+            if is_idle && self.expanded_nodes.len() == followed_count {
+                return;
+            }
+            for &node in &self.expanded_nodes[followed_count..] {
+                rows.prefetch_links(node);
+            }
+            probe.prefetch_nodes(&requested[..requested_count]);
+            self.admit_nodes(probe, Some(rows), &arrived[..arrived_count], |node| {
+                (!is_cheap || visited.insert_word(node + 1)) & (node != excluded)
+            });
+            (requested, arrived, arrived_count) = (arrived, requested, requested_count);
         }
-        for &node in &self.expanded_nodes[*followed_count..] {
-            rows.prefetch_links(node);
-        }
-        probe.prefetch_nodes(&self.nodes[arrived.end..]);
-        self.admit_nodes(probe, rows, arrived.end);
-        !is_idle || self.expanded_nodes.len() > *followed_count
     }
 
-    /// Measures `nodes` up to `end`, and adds to the beam those that are near enough.
+    /// Measures `nodes`, and adds to the beam those that are near enough and that `is_eligible`.
+    /// `rows` is needed if some may be dead, which entry points never are.
     #[inline(always)]
-    fn admit_nodes(&mut self, probe: &mut impl Probe, rows: &Rows, end: usize) {
-        let nodes = &self.nodes[self.node_distances.len()..end];
-        probe.measure_nodes(nodes, &mut self.distances);
-        self.node_distances.extend_from_slice(&self.distances);
-        self.distance_count += nodes.len();
-        let (admitted, excluded) = (&mut self.admitted, self.excluded);
-        let is_eligible = |candidate: Candidate| Some(candidate.get_node()) != excluded;
-        (self.beam).list_admitted(nodes, &self.distances, is_eligible, admitted);
-        if self.dead_frontier.max_expansion_count > 0 {
-            let live_count = self.dead_frontier.divert_dead_nodes(rows, admitted);
-            admitted.truncate(live_count);
+    fn admit_nodes(
+        &mut self,
+        probe: &mut impl Probe,
+        rows: Option<&Rows>,
+        nodes: &[u32],
+        mut is_eligible: impl FnMut(u32) -> bool,
+    ) {
+        self.admitted
+            .resize(MAX_SELECTION_LENGTH, Candidate::new(0, 0.0));
+        for nodes in nodes.chunks(MAX_SELECTION_LENGTH) {
+            probe.measure_nodes(nodes, &mut self.distances);
+            self.distance_count += nodes.len();
+            let (mut bits, mut admitted_count) = (self.beam.find_admitted(&self.distances), 0);
+            while bits != 0 {
+                let index = bits.trailing_zeros() as usize;
+                bits &= bits - 1;
+                self.admitted[admitted_count] = Candidate::new(nodes[index], self.distances[index]);
+                admitted_count += usize::from(is_eligible(nodes[index]));
+            }
+            if let Some(rows) = rows.filter(|_| self.dead_frontier.max_expansion_count > 0) {
+                let admitted = &mut self.admitted[..admitted_count];
+                admitted_count = self.dead_frontier.divert_dead_nodes(rows, admitted);
+            }
+            self.beam
+                .insert_candidates(&self.admitted[..admitted_count]);
         }
-        self.beam.insert_candidates(admitted);
     }
 }

@@ -6,23 +6,16 @@
 use super::beam::{BeamLimits, Candidate};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::traversal::Traversal;
-use super::{MAX_SCAN_WIDENING, MAX_SLACK_WIDENING, Neighbor, SearchQuery, SearchScratch};
+use super::{MAX_SLACK_WIDENING, Neighbor, Ranking, SearchQuery, SearchScratch};
 use crate::graph::View;
 use crate::{Graph, VectorSource};
 use vecgraft_model::NodeId;
 
 /// Candidates. Insertion into a wider beam costs more than its distances, so a scan replaces it.
 const MAX_BEAM_WIDTH: usize = 1 << 15;
-/// Candidates, about 2 ms. Most beams that converge beyond the default slack's width stay below it.
-const MAX_SHORT_WIDTH: usize = 2048;
-/// A list that the errors of the codes have widened beyond this multiple of `effort` must be selective
-/// if the query is unrelated to the data: the first one that passes barely passes, and its traversal
-/// is too narrow for results that far down.
+/// A list that the errors of the codes have widened beyond this multiple of `effort` must be selective:
+/// the first one that passes barely passes, and its traversal is too narrow for results that far down.
 const MARGINAL_WIDENING: usize = 4;
-/// A query is unrelated if its projection has a lower mean cosine than this with those of this many
-/// first candidates. Random queries have up to 0.3, and rare text queries 0.38 or more.
-const MIN_RELATED_COSINE: f32 = 0.35;
-const RELATED_CANDIDATE_COUNT: usize = 10;
 /// The limit of that widening while the codes exclude the last candidates. One round of such a list
 /// reads a tenth of the vectors of a traversal by exact distances.
 const MAX_RANKING_WIDENING: usize = 128;
@@ -59,8 +52,8 @@ impl Graph {
         &scratch.ranking.neighbors
     }
 
-    /// Returns the result of `search`, or `None` once that needs a scan, or a beam wider than both
-    /// `MAX_SHORT_WIDTH` and the widest beam of the query's slack.
+    /// Returns the result of `search`, or `None` once that needs more than the widest beam of the
+    /// query's slack, which takes about 1 ms by default.
     pub fn try_short_search<'s>(
         &self,
         query: SearchQuery<'_>,
@@ -70,21 +63,28 @@ impl Graph {
         let view = self.view.load();
         let mut search = BeamSearch::new(self, &view, query);
         search.is_short = true;
-        let short_width = search.limits.slack_width.max(MAX_SHORT_WIDTH);
-        search.limits.max_width = search.limits.max_width.min(short_width);
+        search.limits.max_width = search.limits.slack_width;
         (search.find_neighbors(vectors, scratch)).then_some(&scratch.ranking.neighbors)
     }
-}
 
-fn is_unrelated(candidates: &[Candidate], probe: &CodeProbe<'_>) -> bool {
-    let cosines = candidates
-        .iter()
-        .take(RELATED_CANDIDATE_COUNT)
-        .map(|candidate| {
-            let code = probe.codes.get_code(candidate.get_node());
-            (probe.query).compute_projection_cosine(code, candidate.get_distance())
-        });
-    cosines.sum::<f32>() < MIN_RELATED_COSINE * RELATED_CANDIDATE_COUNT as f32
+    /// Does the part of `search` that needs no full vector. The result lists the nodes whose exact
+    /// distances complete it. Returns `None` if one round of exact distances is not enough.
+    pub fn select_candidates<'s>(
+        &self,
+        query: SearchQuery<'_>,
+        scratch: &'s mut SearchScratch,
+    ) -> Option<&'s mut Ranking> {
+        let view = self.view.load();
+        let mut search = BeamSearch::new(self, &view, query);
+        let is_selected = match search.traverse_codes(scratch) {
+            NextStep::ScanAllNodes => {
+                query.result_count > 0
+                    && self.select_scanned(query, search.list_live_nodes(), scratch)
+            }
+            step => step == NextStep::Finish,
+        };
+        is_selected.then_some(&mut scratch.ranking)
+    }
 }
 
 struct BeamSearch<'a> {
@@ -139,13 +139,7 @@ impl<'a> BeamSearch<'a> {
             step = self.traverse_vectors(vectors, scratch);
         }
         if step == NextStep::ScanAllNodes && !self.is_short {
-            // Distances that saturate a beam are so concentrated that most need the longest list.
-            let first_widening = match scratch.traversal.beam.is_saturated() {
-                true => MAX_SCAN_WIDENING,
-                false => 1,
-            };
-            let nodes = self.list_live_nodes();
-            (self.graph).scan_nodes(self.query, nodes, first_widening, vectors, scratch);
+            (self.graph).scan_nodes(self.query, self.list_live_nodes(), vectors, scratch);
             return true;
         }
         step == NextStep::Finish
@@ -173,19 +167,10 @@ impl<'a> BeamSearch<'a> {
         }
         let (mut limits, margin) = (self.limits, query.get_ranking_margin());
         let first_width = limits.width;
-        let mut is_resumable = false;
         loop {
             let traversal = &mut scratch.traversal;
             let long_nodes = (scratch.long_vectors).find_nodes(probe, view, limits.width);
-            if is_resumable {
-                let excluded = query.excluded.map(|node| node.0);
-                traversal.widen_beam(probe, &graph.rows, limits);
-                traversal.resume_from_entry_points(probe, &graph.rows, long_nodes, excluded);
-                is_resumable = !self.is_slack_shortened(traversal.beam.get_candidates());
-            }
-            if !is_resumable {
-                is_resumable = self.traverse_graph(traversal, probe, limits, long_nodes);
-            }
+            self.traverse_graph(traversal, probe, limits, long_nodes);
             let candidates = traversal.beam.get_candidates();
             let is_wide_enough =
                 (scratch.ranking).select_candidates(candidates, query.result_count, margin, probe)
@@ -201,8 +186,7 @@ impl<'a> BeamSearch<'a> {
                 && width / MARGINAL_WIDENING > first_width
                 && width < max_width
                 && !scratch.traversal.beam.is_complete()
-                && !scratch.ranking.are_estimates_selective()
-                && is_unrelated(scratch.traversal.beam.get_candidates(), probe);
+                && !scratch.ranking.are_estimates_selective();
             if is_wide_enough && !is_marginal || step == NextStep::ScanAllNodes {
                 return step;
             }
@@ -240,14 +224,14 @@ impl<'a> BeamSearch<'a> {
     }
 
     /// Continues from the nodes in the beam, and then from `later_points`. If dead nodes lead the
-    /// resulting beam, it does so again with a beam of live nodes only, and returns `false`.
+    /// resulting beam, it does so again with a beam of live nodes only.
     fn traverse_graph(
         &self,
         traversal: &mut Traversal,
         probe: &mut impl Probe,
         limits: BeamLimits,
         later_points: &[u32],
-    ) -> bool {
+    ) {
         let (rows, excluded) = (&self.graph.rows, self.query.excluded.map(|node| node.0));
         for max_dead_count in [0, self.max_expansion_count] {
             traversal.dead_frontier.max_expansion_count = max_dead_count;
@@ -257,13 +241,13 @@ impl<'a> BeamSearch<'a> {
                 break;
             }
         }
-        std::mem::take(&mut traversal.dead_frontier.max_expansion_count) == 0
+        traversal.dead_frontier.max_expansion_count = 0;
     }
 
     /// Decides whether the nodes that the ranking took from the beam can make the results.
     fn check_beam(&self, scratch: &SearchScratch) -> NextStep {
         let (traversal, counts) = (&scratch.traversal, self.view.header.counts);
-        let selected_count = scratch.ranking.get_selected_count();
+        let selected_count = scratch.ranking.get_selected_nodes().len();
         if selected_count < self.query.result_count.min(counts.live_count as usize)
             || traversal.dead_frontier.is_exhausted
             || traversal.beam.is_saturated()

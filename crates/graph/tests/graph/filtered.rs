@@ -163,23 +163,3 @@ fn find_matches_in_a_gap_if_a_scan_is_too_expensive() {
         );
     }
 }
-
-/// A filter lists its matches in an order that differs between nodes.
-#[test]
-fn scan_to_the_same_results_in_any_order_of_tied_nodes() {
-    let mut generator = Generator::new(DIMENSION, 8);
-    let table = Table::new(create_options(DIMENSION, Metric::L2));
-    let mut vectors = generator.generate_vectors(300);
-    vectors.extend(vec![vectors[0].clone(); 600]);
-    let mut nodes = table.insert_vectors(&vectors, 1000);
-    let (query, scratch) = (
-        create_query(&vectors[0], RESULT_COUNT, 32),
-        &mut SearchScratch::default(),
-    );
-    let expected = (table.graph.scan(query, &nodes, &table.vectors, scratch)).to_vec();
-    nodes.reverse();
-    assert_eq!(
-        table.graph.scan(query, &nodes, &table.vectors, scratch),
-        expected
-    );
-}

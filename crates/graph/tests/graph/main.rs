@@ -2,7 +2,6 @@
 
 mod audit;
 mod filtered;
-mod fine_codes;
 mod harness;
 mod hints;
 mod minorities;

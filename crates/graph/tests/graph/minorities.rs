@@ -2,8 +2,7 @@
 
 use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use rayon::prelude::*;
-use vecgraft_distance::ExactQuery;
-use vecgraft_graph::{Neighbor, PlanRequest, SearchQuery, SearchScratch, Training, VectorSource};
+use vecgraft_graph::{Neighbor, PlanRequest, SearchQuery, SearchScratch, Training};
 use vecgraft_model::{ElementType, Metric, NodeId};
 
 const DIMENSION: usize = 384;
@@ -244,68 +243,52 @@ fn rank_near_duplicates_whose_estimates_differ_only_by_noise() {
     }
 }
 
-/// Reports distances that contradict every prediction of the codes.
-struct InfiniteDistances<'a>(&'a dyn VectorSource);
-
-impl VectorSource for InfiniteDistances<'_> {
-    fn read_vector<'a>(&'a self, node: NodeId, buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        self.0.read_vector(node, buffer)
-    }
-
-    fn measure_vectors(
-        &self,
-        _query: &ExactQuery,
-        nodes: &[NodeId],
-        _buffer: &mut Vec<u8>,
-        visit: &mut dyn FnMut(usize, f32),
-    ) {
-        (0..nodes.len()).for_each(|index| visit(index, f32::INFINITY));
+#[test]
+fn give_the_same_results_in_two_steps_without_a_vector_source() {
+    let shift = Shift::Extension { deviation: 0.25 };
+    let scenario = Scenario::new(shift, 600, Metric::Cosine, ElementType::Float32);
+    let (table, mut scratch) = (&scenario.table, SearchScratch::default());
+    for vector in scenario
+        .majority_queries
+        .iter()
+        .chain(&scenario.minority_queries)
+    {
+        let query = create_slack_query(vector);
+        let expected = (table.graph.search(query, &table.vectors, &mut scratch)).to_vec();
+        let costs = scratch.get_costs();
+        let ranking = table.graph.select_candidates(query, &mut scratch).unwrap();
+        let mut distances: Vec<f32> = (ranking.get_selected_nodes())
+            .map(|node| table.rank_exactly(vector, &[node])[0].distance)
+            .collect();
+        if costs.is_exact {
+            assert!(scenario.minority_queries.contains(vector));
+            assert_eq!(ranking.rank_selected(&distances), None);
+        } else {
+            assert_eq!(distances.len(), costs.vector_count);
+            assert_eq!(ranking.rank_selected(&distances), Some(&expected[..]));
+        }
+        distances.fill(f32::INFINITY);
+        assert_eq!(ranking.rank_selected(&distances), None);
     }
 }
 
 #[test]
-fn traverse_by_exact_distances_only_if_they_refute_the_codes() {
-    let shift = Shift::Extension { deviation: 0.25 };
-    let scenario = Scenario::new(shift, 600, Metric::Cosine, ElementType::Float32);
+fn give_the_same_results_in_a_short_search_or_none() {
+    let shift = Shift::Extension { deviation: 1.0 };
+    let scenario = Scenario::new(shift, 600, Metric::L2, ElementType::Float32);
     let (table, scratch) = (&scenario.table, &mut SearchScratch::default());
-    for vector in (scenario.majority_queries.iter()).chain(&scenario.minority_queries) {
-        let query = create_slack_query(vector);
-        table.graph.search(query, &table.vectors, scratch);
-        assert!(!scratch.get_costs().is_exact || scenario.minority_queries.contains(vector));
-        (table.graph).search(query, &InfiniteDistances(&table.vectors), scratch);
-        assert!(scratch.get_costs().is_exact);
-    }
-}
-
-/// Also checks that each short search that finishes has the results of the full search.
-fn count_stopped_searches(table: &Table, queries: &[Vector]) -> usize {
-    let scratch = &mut SearchScratch::default();
     let mut stopped_count = 0;
-    for vector in queries {
+    for vector in (scenario.majority_queries.iter()).chain(&scenario.minority_queries) {
         let query = create_slack_query(vector);
         let expected = (table.graph.search(query, &table.vectors, scratch)).to_vec();
         let is_exact = scratch.get_costs().is_exact;
         match table.graph.try_short_search(query, &table.vectors, scratch) {
             Some(neighbors) => assert!(neighbors == expected && !is_exact),
-            None => stopped_count += 1,
+            None => {
+                assert!(scenario.minority_queries.contains(vector));
+                stopped_count += 1;
+            }
         }
     }
-    stopped_count
-}
-
-#[test]
-fn give_the_same_results_in_a_short_search_or_none() {
-    let mut generator = Generator::new(DIMENSION as u32, 2);
-    let unrelated_queries = [(); 10].map(|()| generator.generate_noise(DIMENSION, 1.0));
-    for (deviation, min_minority_count, min_unrelated_count) in [(1.0, 0, 1), (2.0, 1, 0)] {
-        let shift = Shift::Extension { deviation };
-        let scenario = Scenario::new(shift, 600, Metric::L2, ElementType::Float32);
-        let (table, label) = (&scenario.table, &scenario.label);
-        let majority_count = count_stopped_searches(table, &scenario.majority_queries);
-        let minority_count = count_stopped_searches(table, &scenario.minority_queries);
-        let unrelated_count = count_stopped_searches(table, &unrelated_queries);
-        assert_eq!(majority_count, 0, "{label}");
-        assert!(minority_count >= min_minority_count, "{label}");
-        assert!(unrelated_count >= min_unrelated_count, "{label}");
-    }
+    assert!(stopped_count > 0);
 }

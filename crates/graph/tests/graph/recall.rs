@@ -3,8 +3,8 @@
 use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
-use vecgraft_graph::{SearchQuery, SearchScratch};
-use vecgraft_model::{Metric, NodeId, VectorOptions};
+use vecgraft_graph::SearchScratch;
+use vecgraft_model::{Metric, NodeId};
 
 const VECTOR_COUNT: usize = 6000;
 const QUERY_COUNT: usize = 50;
@@ -228,31 +228,4 @@ fn reach_the_recall_for_far_queries_among_groups_of_near_duplicates() {
     let queries = Vec::from_iter((0..200).map(|_| generator.generate_noise(DIMENSION, 1.0)));
     let recall = table.measure_recall(&queries, 512);
     assert!(recall >= 0.98, "recall is {recall}");
-}
-
-#[test]
-fn finish_a_short_search_that_converges_beyond_the_width_of_its_slack() {
-    // The slack widens a beam of 32 to 512, and a scan replaces one of over 801.
-    const SLACK_WIDTH: usize = 512;
-    let mut generator = Generator::new(32, 5);
-    let mut generate_vectors =
-        |count| Vec::from_iter((0..count).map(|_| generator.generate_noise(32, 1.0)));
-    let table = Table::new(VectorOptions {
-        ef_construction: Some(32),
-        ..create_options(32, Metric::L2)
-    });
-    table.insert_vectors(&generate_vectors(64_000), 1000);
-    let (scratch, mut wide_count) = (&mut SearchScratch::default(), 0);
-    for vector in generate_vectors(200) {
-        let query = SearchQuery {
-            slack: 0.7,
-            ..create_query(&vector, 10, 32)
-        };
-        let expected = table.graph.search(query, &table.vectors, scratch).to_vec();
-        if let Some(neighbors) = table.graph.try_short_search(query, &table.vectors, scratch) {
-            assert_eq!(neighbors, expected);
-            wide_count += usize::from(scratch.get_costs().expansion_count > SLACK_WIDTH * 5 / 4);
-        }
-    }
-    assert!(wide_count >= 5, "wide_count is {wide_count}");
 }

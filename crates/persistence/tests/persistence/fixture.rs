@@ -136,7 +136,6 @@ pub fn create_index_command() -> WriteCommand {
         target_recall: DEFAULT_TARGET_RECALL,
         m: None,
         ef_construction: None,
-        compression: None,
         ef_runtime: None,
     };
     WriteCommand::CreateIndex(Box::new(IndexDefinition {

@@ -211,11 +211,3 @@ pub(super) fn create_value_error(
 pub(super) fn create_unsupported_error(feature: impl Display) -> CommandError {
     CommandError::Invalid(format!("{feature} is not supported"))
 }
-
-/// Takes the value of `LANGUAGE`.
-pub(super) fn check_language(arguments: &mut Arguments) -> Result<(), CommandError> {
-    match &*arguments.take_keyword("LANGUAGE")? {
-        "ENGLISH" => Ok(()),
-        other => Err(create_unsupported_error(format_args!("LANGUAGE {other}"))),
-    }
-}

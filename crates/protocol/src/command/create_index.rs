@@ -1,17 +1,14 @@
-//! Parses `FT.CREATE` and `FT.ALTER`.
+//! Parses `FT.CREATE`.
 
-use super::arguments::{
-    Arguments, check_language, check_unreserved, create_unsupported_error, create_value_error,
-};
+use super::arguments::{Arguments, check_unreserved, create_unsupported_error, create_value_error};
 use bytes::Bytes;
 use vecgraft_model::{
-    CommandError, Compression, DEFAULT_TARGET_RECALL, ElementType, FieldDefinition, FieldKind,
-    IndexDefinition, MAX_DIMENSION, MAX_FIELD_COUNT, MAX_NAME_BYTES, MAX_PREFIX_COUNT, Metric,
-    VectorAlgorithm, VectorFormat, VectorOptions, WriteCommand, quote_bytes,
+    CommandError, DEFAULT_TARGET_RECALL, ElementType, FieldDefinition, FieldKind, IndexDefinition,
+    MAX_DIMENSION, MAX_FIELD_COUNT, MAX_NAME_BYTES, MAX_PREFIX_COUNT, Metric, VectorAlgorithm,
+    VectorFormat, VectorOptions, quote_bytes,
 };
 
 const MAX_EF: u32 = 1_000_000;
-const MAX_STOP_WORD_COUNT: usize = 1024;
 
 pub(super) fn parse_index_definition(
     arguments: &mut Arguments,
@@ -24,54 +21,10 @@ pub(super) fn parse_index_definition(
         options: Default::default(),
     };
     parse_index_options(arguments, &mut definition)?;
-    definition.fields = parse_fields(arguments)?;
-    Ok(definition)
-}
-
-pub(super) fn parse_alteration(arguments: &mut Arguments) -> Result<WriteCommand, CommandError> {
-    let index_name = arguments.take_bytes("index")?;
-    let option = arguments.take_keyword("SCHEMA")?;
-    match &*option {
-        "SCHEMA" => {}
-        "SKIPINITIALSCAN" => return Err(create_unsupported_error("FT.ALTER SKIPINITIALSCAN")),
-        _ => return Err(arguments.create_option_error(&option)),
-    }
-    let action = arguments.take_keyword("ADD or SET")?;
-    match &*action {
-        "ADD" => Ok(WriteCommand::AddFields {
-            index_name,
-            fields: parse_fields(arguments)?,
-        }),
-        "SET" => {
-            let attribute = arguments.take_bytes("field")?;
-            let name = arguments.take_keyword("vector attribute")?;
-            if &*name != "TARGET_RECALL" {
-                let expected = "TARGET_RECALL, the only one that can change";
-                return Err(create_value_error(
-                    "vector attribute",
-                    name.original,
-                    expected,
-                ));
-            }
-            Ok(WriteCommand::SetTargetRecall {
-                index_name,
-                attribute,
-                target_recall: take_target_recall(arguments)?,
-            })
-        }
-        _ => Err(create_value_error("action", action.original, "ADD or SET")),
-    }
-}
-
-fn take_target_recall(arguments: &mut Arguments) -> Result<f32, CommandError> {
-    arguments.take_number("TARGET_RECALL", 0.01..=1.0)
-}
-
-fn parse_fields(arguments: &mut Arguments) -> Result<Vec<FieldDefinition>, CommandError> {
-    let mut fields = Vec::<FieldDefinition>::new();
-    while fields.is_empty() || !arguments.is_empty() {
+    while definition.fields.is_empty() || !arguments.is_empty() {
         let field = parse_field(arguments)?;
-        if fields
+        if definition
+            .fields
             .iter()
             .any(|other| other.attribute == field.attribute)
         {
@@ -80,14 +33,14 @@ fn parse_fields(arguments: &mut Arguments) -> Result<Vec<FieldDefinition>, Comma
                 "duplicate field {name} in SCHEMA"
             )));
         }
-        if fields.len() == MAX_FIELD_COUNT {
+        if definition.fields.len() == MAX_FIELD_COUNT {
             return Err(CommandError::Invalid(format!(
                 "SCHEMA exceeds the limit of {MAX_FIELD_COUNT} fields"
             )));
         }
-        fields.push(field);
+        definition.fields.push(field);
     }
-    Ok(fields)
+    Ok(definition)
 }
 
 /// Parses the options up to and including `SCHEMA`.
@@ -123,13 +76,14 @@ fn parse_index_options(
             }
             "SKIPINITIALSCAN" => definition.skips_initial_scan = true,
             "STOPWORDS" => {
-                let mut words = arguments.take_counted("STOPWORDS count", MAX_STOP_WORD_COUNT)?;
-                let stop_words = options.stop_words.insert(Vec::new());
-                while !words.is_empty() {
-                    stop_words.push(words.take_name("stop word")?);
+                if !arguments
+                    .take_counted("STOPWORDS count", usize::MAX)?
+                    .is_empty()
+                {
+                    return Err(create_unsupported_error("a STOPWORDS list"));
                 }
+                options.stop_words = Some(Vec::new());
             }
-            "LANGUAGE" => check_language(arguments)?,
             // These affect only relevance ranking, or the memory that Redis spends on it.
             "SCORE" => options.default_score = Some(arguments.take_number("SCORE", 0.0..=1.0)?),
             "MAXTEXTFIELDS" => options.has_max_text_fields = true,
@@ -137,8 +91,8 @@ fn parse_index_options(
             "NOHL" => options.omits_highlighting = true,
             "NOOFFSETS" => options.omits_offsets = true,
             "NOFIELDS" => options.omits_field_flags = true,
-            "FILTER" | "LANGUAGE_FIELD" | "SCORE_FIELD" | "PAYLOAD_FIELD" | "TEMPORARY"
-            | "INDEXALL" => {
+            "FILTER" | "LANGUAGE" | "LANGUAGE_FIELD" | "SCORE_FIELD" | "PAYLOAD_FIELD"
+            | "TEMPORARY" | "INDEXALL" => {
                 return Err(create_unsupported_error(format_args!(
                     "FT.CREATE option {}",
                     &*option
@@ -228,12 +182,6 @@ fn parse_field_option(
         ("WITHSUFFIXTRIE", _) => field.options.has_suffix_trie = true,
         ("NOSTEM", FieldKind::Text) => field.options.skips_stemming = true,
         ("UNF", FieldKind::Numeric) => {}
-        ("NOINDEX", FieldKind::Tag { .. } | FieldKind::Numeric | FieldKind::Text) => {
-            field.options.is_unindexed = true
-        }
-        ("INDEXEMPTY", FieldKind::Tag { .. } | FieldKind::Text) => {
-            field.options.indexes_empty = true
-        }
         (name @ ("NOINDEX" | "INDEXEMPTY" | "PHONETIC" | "UNF"), _) => {
             return Err(create_unsupported_error(format_args!(
                 "field option {name}"
@@ -254,7 +202,7 @@ fn is_field_type(keyword: &str) -> bool {
 
 fn parse_vector_options(arguments: &mut Arguments) -> Result<VectorOptions, CommandError> {
     let algorithm = match &*arguments.take_keyword("vector algorithm")? {
-        "HNSW" | "SVS-VAMANA" => VectorAlgorithm::Graph,
+        "HNSW" => VectorAlgorithm::Graph,
         "FLAT" => VectorAlgorithm::Flat,
         other => {
             return Err(create_unsupported_error(format_args!(
@@ -265,31 +213,24 @@ fn parse_vector_options(arguments: &mut Arguments) -> Result<VectorOptions, Comm
     let attributes = &mut arguments.take_counted("vector attribute count", usize::MAX)?;
     let (mut element_type, mut dimension, mut metric) = (None, None, None);
     let (mut m, mut ef_construction, mut ef_runtime) = (None, None, None);
-    let (mut target_recall, mut compression) = (DEFAULT_TARGET_RECALL, None);
+    let mut target_recall = DEFAULT_TARGET_RECALL;
     while !attributes.is_empty() {
         let name = attributes.take_keyword("vector attribute")?;
         match &*name {
             "TYPE" => element_type = Some(parse_element_type(attributes)?),
             "DIM" => dimension = Some(attributes.take_number("DIM", 1..=MAX_DIMENSION)?),
             "DISTANCE_METRIC" => metric = Some(parse_metric(attributes)?),
-            "TARGET_RECALL" => target_recall = take_target_recall(attributes)?,
+            "TARGET_RECALL" => {
+                target_recall = attributes.take_number("TARGET_RECALL", 0.01..=1.0)?
+            }
             "M" => m = Some(attributes.take_number("M", 1..=4096)?),
-            // `M` counts half of a node's links.
-            "GRAPH_MAX_DEGREE" => {
-                m = Some(attributes.take_number(&name, 1..=8192_u32)?.div_ceil(2))
+            "EF_CONSTRUCTION" => {
+                ef_construction = Some(attributes.take_number("EF_CONSTRUCTION", 1..=MAX_EF)?)
             }
-            "EF_CONSTRUCTION" | "CONSTRUCTION_WINDOW_SIZE" => {
-                ef_construction = Some(attributes.take_number(&name, 1..=MAX_EF)?)
-            }
-            "EF_RUNTIME" | "SEARCH_WINDOW_SIZE" => {
-                ef_runtime = Some(attributes.take_number(&name, 1..=MAX_EF)?)
-            }
-            "COMPRESSION" => compression = parse_compression(attributes)?,
+            "EF_RUNTIME" => ef_runtime = Some(attributes.take_number("EF_RUNTIME", 1..=MAX_EF)?),
             // Tuning hints for data structures that vecgraft does not have.
             "EPSILON" => drop(attributes.take_number("EPSILON", 0.0..=1e9)?),
-            "INITIAL_CAP" | "BLOCK_SIZE" | "TRAINING_THRESHOLD" | "REDUCE" => {
-                attributes.take_number(&name, 0..=u64::MAX)?;
-            }
+            "INITIAL_CAP" | "BLOCK_SIZE" => drop(attributes.take_number(&name, 0..=u64::MAX)?),
             _ => return Err(attributes.create_option_error(&name)),
         }
     }
@@ -308,23 +249,7 @@ fn parse_vector_options(arguments: &mut Arguments) -> Result<VectorOptions, Comm
         m,
         ef_construction,
         ef_runtime,
-        compression,
     })
-}
-
-/// Each of Redis's names selects the bits of the code from which it takes its final distances.
-fn parse_compression(attributes: &mut Arguments) -> Result<Option<Compression>, CommandError> {
-    let name = attributes.take_keyword("COMPRESSION")?;
-    match &*name {
-        "SQ4" | "LVQ4" | "LVQ4X4" => Ok(Some(Compression::Sq4)),
-        "SQ8" | "LVQ8" | "LVQ4X8" | "LEANVEC4X8" | "LEANVEC8X8" => Ok(Some(Compression::Sq8)),
-        "NO_COMPRESSION" => Ok(None),
-        _ => Err(create_value_error(
-            "COMPRESSION",
-            name.original,
-            "SQ4, SQ8, LVQ4, LVQ8, LVQ4x4, LVQ4x8, LeanVec4x8 or LeanVec8x8",
-        )),
-    }
 }
 
 fn parse_element_type(attributes: &mut Arguments) -> Result<ElementType, CommandError> {

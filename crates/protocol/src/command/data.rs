@@ -3,9 +3,7 @@
 use super::arguments::{
     Arguments, check_unreserved, create_unsupported_error, create_value_error, parse_number,
 };
-use super::create_index::{parse_alteration, parse_index_definition};
-use super::script::parse_script_call;
-use bytes::Bytes;
+use super::create_index::parse_index_definition;
 use vecgraft_model::{CommandError, ExpiryConditions, ExpiryTime, ReadCommand, WriteCommand};
 
 /// Larger `COUNT` hints of `SCAN` are reduced to this.
@@ -65,10 +63,6 @@ pub(super) fn parse_read(
         "FT.INFO" => ReadCommand::IndexInfo {
             index_name: arguments.take_bytes("index")?,
         },
-        "FT.TAGVALS" => ReadCommand::TagValues {
-            index_name: arguments.take_bytes("index")?,
-            attribute: arguments.take_bytes("field")?,
-        },
         "FT._LIST" => ReadCommand::ListIndexes,
         "DEBUG" => match &*arguments.take_keyword("subcommand")? {
             "DIGEST" => ReadCommand::Digest,
@@ -84,12 +78,18 @@ pub(super) fn parse_write(
     arguments: &mut Arguments,
 ) -> Result<Option<WriteCommand>, CommandError> {
     Ok(Some(match name {
-        "HSET" | "HMSET" => WriteCommand::HashSet {
-            key: arguments.take_bytes("key")?,
-            fields: take_fields(arguments)?,
-            replies_ok: name == "HMSET",
-        },
-        "EVAL" => parse_script_call(arguments)?,
+        "HSET" | "HMSET" => {
+            let key = arguments.take_bytes("key")?;
+            let mut fields = Vec::new();
+            while fields.is_empty() || !arguments.is_empty() {
+                fields.push((take_field_name(arguments)?, arguments.take_bytes("value")?));
+            }
+            WriteCommand::HashSet {
+                key,
+                fields,
+                replies_ok: name == "HMSET",
+            }
+        }
         "HSETNX" => WriteCommand::HashSetIfAbsent {
             key: arguments.take_bytes("key")?,
             field: take_field_name(arguments)?,
@@ -133,7 +133,6 @@ pub(super) fn parse_write(
             WriteCommand::FlushAll
         }
         "FT.CREATE" => WriteCommand::CreateIndex(Box::new(parse_index_definition(arguments)?)),
-        "FT.ALTER" => parse_alteration(arguments)?,
         "FT.DROPINDEX" => {
             let index_name = arguments.take_bytes("index")?;
             // redis-py 5 sends an empty string in place of DD.
@@ -155,16 +154,7 @@ pub(super) fn parse_write(
     }))
 }
 
-/// Takes all remaining arguments as one or more pairs of name and value.
-pub(super) fn take_fields(arguments: &mut Arguments) -> Result<Vec<(Bytes, Bytes)>, CommandError> {
-    let mut fields = Vec::new();
-    while fields.is_empty() || !arguments.is_empty() {
-        fields.push((take_field_name(arguments)?, arguments.take_bytes("value")?));
-    }
-    Ok(fields)
-}
-
-fn take_field_name(arguments: &mut Arguments) -> Result<Bytes, CommandError> {
+fn take_field_name(arguments: &mut Arguments) -> Result<bytes::Bytes, CommandError> {
     let name = arguments.take_bytes("field")?;
     check_unreserved(&name)?;
     Ok(name)

@@ -2,13 +2,10 @@
 //!
 //! Invariant: an option is either obeyed, cannot change a result, or is refused by name.
 
-mod aggregate;
 mod arguments;
 mod create_index;
 mod data;
 mod node;
-mod role;
-mod script;
 mod search;
 mod session;
 mod unsupported;
@@ -16,11 +13,9 @@ mod unsupported;
 use arguments::{Arguments, Keyword};
 use bytes::Bytes;
 use search::SearchParser;
-use std::time::Duration;
 use vecgraft_model::{CommandError, DataCommand, Position, ReadCommand, SearchRequest};
 
-pub use node::{NodeCommand, SLOW_LOG_PARAMETER, SentinelQuery};
-pub use role::Role;
+pub use node::{NodeCommand, SentinelQuery};
 pub use session::{Credentials, SessionCommand};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -38,8 +33,6 @@ pub struct Request {
     pub command: Command,
     /// Set by `WITHPOSITION`: its `MIN`, or position 0 without one.
     pub min_position: Option<Position>,
-    /// The `TIMEOUT` of a search. Zero sets no limit.
-    pub timeout: Option<Duration>,
 }
 
 /// Holds scratch space, so that parsing a search allocates nothing.
@@ -51,13 +44,11 @@ pub struct CommandParser {
 impl CommandParser {
     pub fn parse_command(&mut self, request: &[Bytes]) -> Result<Request, CommandError> {
         let mut arguments = Arguments::new(b"WITHPOSITION", request);
-        self.search_parser.timeout = None;
         if !arguments.skip_keyword("WITHPOSITION") {
             let command = self.parse_bare_command(arguments)?;
             return Ok(Request {
                 command,
                 min_position: None,
-                timeout: self.search_parser.timeout,
             });
         }
         let mut min_position = Position(0);
@@ -68,7 +59,6 @@ impl CommandParser {
             command @ (Command::Data(_) | Command::Exec) => Ok(Request {
                 command,
                 min_position: Some(min_position),
-                timeout: self.search_parser.timeout,
             }),
             _ => Err(CommandError::Invalid(
                 "WITHPOSITION takes a command that reads or writes data, or EXEC".into(),
@@ -89,15 +79,6 @@ impl CommandParser {
                 let request = self.search_parser.parse_search(arguments)?;
                 Command::Data(DataCommand::Read(ReadCommand::Search(request)))
             }
-            "FT.AGGREGATE" => {
-                let request = aggregate::parse_aggregation(&mut self.search_parser, arguments)?;
-                Command::Data(DataCommand::Read(ReadCommand::Aggregate(request.into())))
-            }
-            "FT.PROFILE" => {
-                let read = aggregate::parse_profiled_read(&mut self.search_parser, arguments)?;
-                Command::Data(DataCommand::Read(ReadCommand::Profile(read.into())))
-            }
-            "FT.CURSOR" => Command::Node(aggregate::parse_cursor_command(arguments)?),
             "MULTI" => Command::Multi,
             "EXEC" => Command::Exec,
             "DISCARD" => Command::Discard,

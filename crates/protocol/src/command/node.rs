@@ -7,9 +7,6 @@ use vecgraft_model::{CommandError, NodeAddress};
 
 /// Each pattern is compiled on an event loop, which takes up to 2 ms.
 const MAX_CONFIG_PATTERN_COUNT: usize = 64;
-/// The entries that `SLOWLOG GET` returns without a count, as in Redis.
-const DEFAULT_SLOW_LOG_COUNT: usize = 10;
-pub const SLOW_LOG_PARAMETER: &str = "slowlog-log-slower-than";
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum SentinelQuery {
@@ -36,23 +33,7 @@ pub enum NodeCommand {
     GetConfig {
         patterns: Vec<Bytes>,
     },
-    /// `CONFIG SET slowlog-log-slower-than`.
-    SetSlowLogThreshold {
-        threshold_us: i64,
-    },
-    GetSlowLog {
-        max_count: usize,
-    },
-    CountSlowLog,
-    ResetSlowLog,
     ListModules,
-    ReadCursor {
-        cursor_id: u64,
-        page_length: Option<usize>,
-    },
-    DeleteCursor {
-        cursor_id: u64,
-    },
     /// `service_name` is `None` only for `SentinelQuery::Masters`.
     Sentinel {
         query: SentinelQuery,
@@ -117,7 +98,7 @@ pub(super) fn parse_node_command(
         },
         "SAVE" => NodeCommand::Save,
         "SHUTDOWN" => NodeCommand::Shutdown,
-        "CLIENT" | "CONFIG" | "MODULE" | "SLOWLOG" | "VOTER" => {
+        "CLIENT" | "CONFIG" | "MODULE" | "VOTER" => {
             match (name, &*arguments.take_keyword("subcommand")?) {
                 ("CLIENT", "LIST") => NodeCommand::ListClients,
                 ("CLIENT", "KILL") if arguments.skip_keyword("ID") => NodeCommand::KillClient {
@@ -127,19 +108,6 @@ pub(super) fn parse_node_command(
                     return Err(create_unsupported_error("CLIENT KILL without ID"));
                 }
                 ("CONFIG", "GET") => parse_get_config(arguments)?,
-                ("CONFIG", "SET") if arguments.skip_keyword(SLOW_LOG_PARAMETER) => {
-                    let threshold_us = arguments.take_number(SLOW_LOG_PARAMETER, -1..=i64::MAX)?;
-                    NodeCommand::SetSlowLogThreshold { threshold_us }
-                }
-                ("SLOWLOG", "GET") => NodeCommand::GetSlowLog {
-                    max_count: match arguments.is_empty() {
-                        true => DEFAULT_SLOW_LOG_COUNT,
-                        false => (arguments.take_number("count", -1..=i64::MAX)?.try_into())
-                            .unwrap_or(usize::MAX),
-                    },
-                },
-                ("SLOWLOG", "LEN") => NodeCommand::CountSlowLog,
-                ("SLOWLOG", "RESET") => NodeCommand::ResetSlowLog,
                 ("MODULE", "LIST") => NodeCommand::ListModules,
                 ("VOTER", "ADD") => NodeCommand::AddVoter(take_address(arguments)?),
                 ("VOTER", "REMOVE") => NodeCommand::RemoveVoter(take_address(arguments)?),

@@ -1,12 +1,11 @@
 //! Parses the options of `FT.SEARCH`. The query string is parsed by `crate::query`.
 
-use super::arguments::{Arguments, check_language, check_unreserved, create_unsupported_error};
+use super::arguments::{Arguments, check_unreserved, create_unsupported_error};
 use crate::query::{Dialect, parse_query};
 use bytes::Bytes;
-use std::time::Duration;
 use vecgraft_model::{
     CommandError, Filter, POSITION_FIELD, Projection, ReturnField, SearchRequest, SortOrder,
-    TextMatching, quote_bytes,
+    quote_bytes,
 };
 
 /// Limit on the count of `KNN`, and on the offset plus the count of `LIMIT`.
@@ -19,27 +18,6 @@ pub(super) struct SearchParser {
     spare_request: Option<Box<SearchRequest>>,
     spare_fields: Vec<ReturnField>,
     parameters: Vec<(Bytes, Bytes)>,
-    /// The `TIMEOUT` of the last request.
-    pub timeout: Option<Duration>,
-}
-
-/// The options that change the meaning of the query string.
-struct QueryOptions {
-    dialect: Dialect,
-    matching: TextMatching,
-    keys: Option<Vec<Bytes>>,
-}
-
-impl QueryOptions {
-    fn adjust_filter(self, filter: &mut Filter) {
-        filter.restrict_matching(self.matching);
-        if let Some(keys) = self.keys {
-            *filter = Filter::And(vec![
-                Filter::Keys(keys),
-                std::mem::replace(filter, Filter::All),
-            ]);
-        }
-    }
 }
 
 impl SearchParser {
@@ -47,19 +25,18 @@ impl SearchParser {
         &mut self,
         arguments: &mut Arguments,
     ) -> Result<Box<SearchRequest>, CommandError> {
-        let mut request = self.spare_request.take().unwrap_or_default();
+        let mut request = self
+            .spare_request
+            .take()
+            .unwrap_or_else(|| Box::new(create_default_request()));
         request.index_name = arguments.take_bytes("index")?;
         let query = arguments.take_borrowed("query")?;
-        let result = self
+        let parsed_query = self
             .parse_options(arguments, &mut request)
-            .and_then(|options| {
-                let parsed_query = parse_query(query, &self.parameters, options.dialect)?;
-                (request.filter, request.knn) = (parsed_query.filter, parsed_query.knn);
-                options.adjust_filter(&mut request.filter);
-                Ok(())
-            });
+            .and_then(|dialect| parse_query(query, &self.parameters, dialect));
         self.parameters.clear();
-        result?;
+        let parsed_query = parsed_query?;
+        (request.filter, request.knn) = (parsed_query.filter, parsed_query.knn);
         match request.knn.as_ref().map(|knn| knn.neighbor_count) {
             Some(count) if count > MAX_RESULT_COUNT => Err(CommandError::Invalid(format!(
                 "KNN count {count} exceeds the limit of {MAX_RESULT_COUNT}"
@@ -69,7 +46,7 @@ impl SearchParser {
     }
 
     pub fn recycle_request(&mut self, mut request: Box<SearchRequest>) {
-        let used_request = std::mem::take(&mut *request);
+        let used_request = std::mem::replace(&mut *request, create_default_request());
         if let Projection::Fields(mut fields) = used_request.projection {
             fields.clear();
             self.spare_fields = fields;
@@ -81,9 +58,8 @@ impl SearchParser {
         &mut self,
         arguments: &mut Arguments,
         request: &mut SearchRequest,
-    ) -> Result<QueryOptions, CommandError> {
+    ) -> Result<Dialect, CommandError> {
         let (mut omits_content, mut dialect) = (false, Dialect::Version2);
-        let (mut matching, mut keys) = (TextMatching::UNQUOTED, None);
         while !arguments.is_empty() {
             let option = arguments.take_keyword("option")?;
             match &*option {
@@ -102,26 +78,12 @@ impl SearchParser {
                         _ => Dialect::Version2,
                     }
                 }
-                "TIMEOUT" => {
-                    let timeout_ms = arguments.take_number("TIMEOUT", 0..=u64::MAX)?;
-                    self.timeout = Some(Duration::from_millis(timeout_ms));
-                }
-                "VERBATIM" => matching.uses_stems = false,
-                "NOSTOPWORDS" => matching.ignores_stop_words = false,
-                "LANGUAGE" => check_language(arguments)?,
-                "INKEYS" => {
-                    keys = Some(
-                        arguments
-                            .take_counted("INKEYS count", usize::MAX)?
-                            .take_rest()
-                            .to_vec(),
-                    )
-                }
-                // A search always counts.
-                "WITHCOUNT" | "WITHOUTCOUNT" => {}
+                // A search always runs to completion, without stemming or stop words, and counts.
+                "TIMEOUT" => drop(arguments.take_number("TIMEOUT", 0..=u64::MAX)?),
+                "VERBATIM" | "NOSTOPWORDS" | "WITHCOUNT" | "WITHOUTCOUNT" => {}
                 "WITHSCORES" | "WITHPAYLOADS" | "WITHSORTKEYS" | "FILTER" | "GEOFILTER"
-                | "INFIELDS" | "SUMMARIZE" | "HIGHLIGHT" | "SLOP" | "INORDER" | "EXPANDER"
-                | "SCORER" | "EXPLAINSCORE" | "PAYLOAD" | "FORMAT" => {
+                | "INKEYS" | "INFIELDS" | "SUMMARIZE" | "HIGHLIGHT" | "SLOP" | "INORDER"
+                | "LANGUAGE" | "EXPANDER" | "SCORER" | "EXPLAINSCORE" | "PAYLOAD" | "FORMAT" => {
                     return Err(create_unsupported_error(format_args!(
                         "FT.SEARCH option {}",
                         &*option
@@ -133,11 +95,7 @@ impl SearchParser {
         if omits_content {
             request.projection = Projection::KeysOnly;
         }
-        Ok(QueryOptions {
-            dialect,
-            matching,
-            keys,
-        })
+        Ok(dialect)
     }
 
     fn parse_parameters(&mut self, arguments: &mut Arguments) -> Result<(), CommandError> {
@@ -180,6 +138,18 @@ impl SearchParser {
     }
 }
 
+fn create_default_request() -> SearchRequest {
+    SearchRequest {
+        index_name: Bytes::new(),
+        filter: Filter::All,
+        knn: None,
+        projection: Projection::AllFields,
+        sort_order: None,
+        offset: 0,
+        limit: 10,
+    }
+}
+
 fn parse_sort_order(arguments: &mut Arguments) -> Result<SortOrder, CommandError> {
     let attribute = strip_sigil(arguments.take_borrowed("SORTBY field")?);
     let is_descending = !arguments.skip_keyword("ASC") && arguments.skip_keyword("DESC");
@@ -190,6 +160,6 @@ fn parse_sort_order(arguments: &mut Arguments) -> Result<SortOrder, CommandError
 }
 
 /// Removes the optional `@` before a field name.
-pub(super) fn strip_sigil(name: &Bytes) -> Bytes {
+fn strip_sigil(name: &Bytes) -> Bytes {
     name.slice(usize::from(name.starts_with(b"@"))..)
 }

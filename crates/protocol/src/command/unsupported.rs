@@ -13,7 +13,7 @@ pub(super) fn create_unknown_command_error(name: &Keyword) -> CommandError {
         }
         "VADD" | "VSIM" => "vector sets are not supported; use HSET and FT.SEARCH",
         "WATCH" => "optimistic locking is not supported",
-        "EVALSHA" | "SCRIPT" | "FUNCTION" | "FCALL" => "scripting is not supported",
+        "EVAL" | "EVALSHA" | "SCRIPT" | "FUNCTION" | "FCALL" => "scripting is not supported",
         "HEXPIRE" | "HPEXPIRE" | "HEXPIREAT" | "HTTL" | "HPERSIST" | "HGETEX" | "HSETEX" => {
             "expiry of single fields is not supported; use EXPIRE on the key"
         }
@@ -23,8 +23,13 @@ pub(super) fn create_unknown_command_error(name: &Keyword) -> CommandError {
             "Redis Cluster is not supported; use Sentinel discovery"
         }
         "SYNC" | "PSYNC" | "REPLCONF" => "Redis replication is not supported; use --replica-of",
-        "ACL" => "users cannot be changed at run time; use --users-file",
-        "FT.HYBRID" => "hybrid ranking is not supported",
+        "ACL" => "users are not supported; use --password-file",
+        "FT.AGGREGATE" | "FT.HYBRID" | "FT.CURSOR" => {
+            "aggregation and hybrid ranking are not supported"
+        }
+        "FT.ALTER" => {
+            "changing a schema is not supported; create a second index and use FT.ALIASUPDATE"
+        }
         name if name.starts_with("JSON.") => {
             "JSON documents are not supported; every key holds a hash"
         }

@@ -6,7 +6,7 @@ use super::field_terms::{accept_comparison, parse_bracket_term, parse_tag_list};
 use super::lexer::*;
 use bytes::Bytes;
 use std::cell::Cell;
-use vecgraft_model::{Filter, TextMatching};
+use vecgraft_model::Filter;
 use winnow::stream::Stream;
 
 /// Bounds the recursion of the parser and of everything that walks its result.
@@ -174,29 +174,24 @@ fn parse_scoped_operand(input: &mut Input, text_fields: &[Bytes]) -> ParseResult
 }
 
 fn parse_text_term(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter> {
-    let (phrase, matching) = if peek_byte(input) == Some(b'$') {
-        (parse_parameter(input)?.clone(), TextMatching::UNQUOTED)
+    let phrase = if peek_byte(input) == Some(b'$') {
+        parse_parameter(input)?.clone()
     } else if let Some(phrase) = accept_quoted(input)? {
-        (phrase, TextMatching::default())
+        phrase
     } else {
         let word = take_escaped(input, is_word_byte);
         if word.is_empty() {
             return fail_expecting(input, "a term, '*' or '('");
         }
-        (share_bytes(input, word), TextMatching::UNQUOTED)
+        share_bytes(input, word)
     };
-    let is_prefix = accept_prefix_mark(input)?;
+    if input.starts_with(b"*") {
+        return fail_unsupported(input, "prefix matching");
+    }
     count_expanded_bytes(input, phrase.len() * text_fields.len().saturating_sub(1))?;
-    let create_term = |attribute: Option<&Bytes>| match is_prefix {
-        true => Filter::TextPrefix {
-            attribute: attribute.cloned(),
-            prefix: phrase.clone(),
-        },
-        false => Filter::Text {
-            attribute: attribute.cloned(),
-            phrase: phrase.clone(),
-            matching,
-        },
+    let create_term = |attribute: Option<&Bytes>| Filter::Text {
+        attribute: attribute.cloned(),
+        phrase: phrase.clone(),
     };
     Ok(match text_fields {
         [] | [_] => create_term(text_fields.first()),

@@ -11,43 +11,25 @@ const MAX_RANGE_COUNT: usize = 16;
 /// The punctuation that Redis reads as a space in an unquoted tag.
 const IGNORED_PUNCTUATION: &[u8] = b"!#&'+,./<=>?^`";
 
-/// Parses `{a | b c | "d" | $e | f*}`.
+/// Parses `{a | b c | "d" | $e}`.
 pub(super) fn parse_tag_list(input: &mut Input, attribute: &Bytes) -> ParseResult<Filter> {
     expect_symbol(input, "{")?;
-    let (mut tags, mut alternatives) = (Vec::new(), Vec::new());
-    loop {
-        let tag = parse_tag(input)?;
-        match accept_prefix_mark(input)? {
-            true => alternatives.push(Filter::TagPrefix {
-                attribute: attribute.clone(),
-                prefix: tag,
-            }),
-            false => tags.push(tag),
-        }
-        if !accept_symbol(input, "|") {
-            break;
-        }
+    let mut tags = vec![parse_tag(input)?];
+    while accept_symbol(input, "|") {
         count_terms(input, 1)?;
+        tags.push(parse_tag(input)?);
     }
     expect_symbol(input, "}")?;
-    let whole_tags = Filter::Tag {
+    Ok(Filter::Tag {
         attribute: attribute.clone(),
         tags,
-    };
-    if alternatives.is_empty() {
-        return Ok(whole_tags);
-    }
-    alternatives.push(whole_tags);
-    Ok(Filter::Or(alternatives))
+    })
 }
 
 fn parse_tag(input: &mut Input) -> ParseResult<Bytes> {
-    Ok(match accept_quoted(input)? {
+    let tag = match accept_quoted(input)? {
         Some(tag) => unescape_bytes(tag),
         None if input.starts_with(b"w'") => return fail_unsupported(input, "wildcard matching"),
-        None if input.starts_with(b"*") => {
-            return fail_unsupported(input, "suffix and infix matching");
-        }
         None => {
             let mut words = vec![parse_tag_word(input)?];
             while peek_byte(input).is_some_and(|byte| !b"|{}*".contains(&byte)) {
@@ -59,7 +41,11 @@ fn parse_tag(input: &mut Input) -> ParseResult<Bytes> {
                 _ => words.join(&b' ').into(),
             }
         }
-    })
+    };
+    if input.starts_with(b"*") {
+        return fail_unsupported(input, "prefix, suffix and infix matching");
+    }
+    Ok(tag)
 }
 
 /// Parses a parameter, a number or a word, and removes its escapes.
@@ -84,7 +70,7 @@ fn parse_tag_word(input: &mut Input) -> ParseResult<Bytes> {
                 char::from(byte)
             ),
         ),
-        _ if word.is_empty() => fail_expecting(input, "a tag"),
+        next_byte if word.is_empty() && next_byte != Some(&b'*') => fail_expecting(input, "a tag"),
         _ => Ok(unescape_bytes(share_bytes(input, word))),
     }
 }

@@ -167,17 +167,6 @@ pub(super) fn expect_symbol(input: &mut Input, symbol: &str) -> ParseResult<()> 
     }
 }
 
-/// Accepts a `*` that directly follows a term and ends it.
-pub(super) fn accept_prefix_mark(input: &mut Input) -> ParseResult<bool> {
-    match input.input {
-        [b'*', next, ..] if is_word_byte(*next) || b"*\\".contains(next) => {
-            fail_unsupported(input, "a '*' inside a term")
-        }
-        [b'*', ..] => Ok(accept_symbol(input, "*")),
-        _ => Ok(false),
-    }
-}
-
 /// Accepts a whole word in any case.
 pub(super) fn accept_keyword(input: &mut Input, keyword: &str) -> bool {
     skip_space(input);

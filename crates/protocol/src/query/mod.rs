@@ -5,7 +5,7 @@
 //! alternation = conjunction { "|" conjunction }
 //! conjunction = operand { operand }
 //! operand     = "-" operand | atom [ attributes ]
-//! atom        = "*" | "(" alternation ")" | "ismissing(@"field")" | word [ "*" ] | '"' phrase '"'
+//! atom        = "*" | "(" alternation ")" | "ismissing(@"field")" | word | '"' phrase '"'
 //!             | "@"field ":" ( "{" tags "}" | "[" bounds "]" | "[VECTOR_RANGE" radius "$"vector "]" | operand )
 //!             | "@"field ( "==" | "!=" | "<" | "<=" | ">" | ">=" ) number
 //! attributes  = "=>" "{" { "$"name ":" value ";" } "}"

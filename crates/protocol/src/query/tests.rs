@@ -61,23 +61,13 @@ fn render_filter(filter: &Filter) -> String {
                 render_bound(upper)
             )
         }
-        Filter::Text {
-            attribute, phrase, ..
-        } => {
+        Filter::Text { attribute, phrase } => {
             format!(
                 "{}<{}>",
                 attribute.as_ref().map(render_text).unwrap_or_default(),
                 render_text(phrase)
             )
         }
-        Filter::TextPrefix { attribute, prefix } => {
-            let attribute = attribute.as_ref().map(render_text).unwrap_or_default();
-            format!("{attribute}<{}*>", render_text(prefix))
-        }
-        Filter::TagPrefix { attribute, prefix } => {
-            format!("{}{{{}*}}", render_text(attribute), render_text(prefix))
-        }
-        Filter::Keys(_) => unreachable!("INKEYS is no part of a query string"),
         Filter::Missing { attribute } => format!("missing({})", render_text(attribute)),
         Filter::VectorRange {
             attribute,
@@ -98,8 +88,6 @@ fn parse_filters() {
     let cases = [
         (" * ", "all"),
         ("(*)", "all"),
-        ("hel* @a:wor* *", "and(<hel*> a<wor*> all)"),
-        ("@t:{a b* | c}", "or(t{a b*} t{c})"),
         (r"@t:{a\-b\ c|x\.y}", "t{a-b c/x.y}"),
         (
             r#"@t : { new york | "a|b" | $tag }"#,
@@ -224,14 +212,18 @@ fn report_the_offset_and_cause_of_errors() {
         ("v1.2", 2, "ambiguous"),
         ("-INF", 0, "ambiguous"),
         ("@t:{a", 5, "expected '}'"),
-        ("@t:{*ab}", 4, "suffix and infix matching is not supported"),
+        (
+            "@t:{ab*}",
+            6,
+            "prefix, suffix and infix matching is not supported",
+        ),
         ("@t:{$absent}", 4, "No such parameter 'absent'"),
         ("@n:[5 1]", 3, "the minimum 5 is above the maximum 1"),
         ("@n:[1 nan]", 6, "expected a number, got 'nan'"),
         ("@n:[1 2", 7, "expected ']'"),
         ("@g:[$p $p $p m]", 3, "a GEO filter is not supported"),
         ("@g:[WITHIN $q]", 3, "a GEOSHAPE filter is not supported"),
-        ("hel*o", 3, "a '*' inside a term is not supported"),
+        ("hel*", 3, "prefix matching is not supported"),
         ("a %b%", 2, "fuzzy matching is not supported"),
         ("~a", 0, "the optional operator '~' is not supported"),
         ("\"a b", 4, "expected a closing quote"),

@@ -111,9 +111,7 @@ fn build_attribute(field: &FieldDefinition, version: RespVersion) -> Reply {
             field.options.is_sortable && field.kind == FieldKind::Numeric,
         ),
         ("NOSTEM", field.options.skips_stemming),
-        ("NOINDEX", field.options.is_unindexed),
         ("WITHSUFFIXTRIE", field.options.has_suffix_trie),
-        ("INDEXEMPTY", field.options.indexes_empty),
         ("INDEXMISSING", field.options.indexes_missing),
     ]));
     let mut entries = vec![
@@ -163,10 +161,6 @@ fn list_vector_options(options: &VectorOptions) -> Entries {
         entries.extend(options.ef_runtime.map(|ef| ("ef_runtime", build_count(ef))));
         entries.push(("target_recall", build_text(options.target_recall)));
     }
-    if let Some(compression) = options.compression {
-        let name = format!("SQ{}", compression.get_bit_count());
-        entries.push(("compression", build_text(name)));
-    }
     entries
 }
 
@@ -187,10 +181,6 @@ fn build_vector_statistics(field: &VectorFieldInfo) -> Reply {
         (
             "measured_recall",
             field.measured_recall.map_or(Reply::Nil, build_text),
-        ),
-        (
-            "uses_fine_codes",
-            build_count(u64::from(field.uses_fine_codes)),
         ),
     ])
 }

@@ -2,12 +2,8 @@
 //!
 //! Invariant: a status or error line is short and holds no control character, whatever text it is given.
 
-mod aggregation;
-mod error_counts;
 mod index_info;
 mod search;
-
-pub use error_counts::{count_error, list_error_counts};
 
 use std::fmt::Display;
 use std::io::Write;
@@ -53,8 +49,6 @@ impl<'a> ReplyWriter<'a> {
             }
             Reply::Error(error) => self.write_error(error),
             Reply::Search(response) => self.write_search_response(response),
-            Reply::Aggregation(page) => self.write_aggregate_page(page),
-            Reply::Profile(pair) => self.write_profile(&pair.0, &pair.1),
             Reply::IndexInfo(info) => {
                 self.write_reply(&index_info::build_reply(info, self.version))
             }
@@ -69,9 +63,7 @@ impl<'a> ReplyWriter<'a> {
 
     /// Writes an error whose text starts with its prefix, such as `ERR`.
     pub fn write_error(&mut self, error: impl Display) {
-        let start = self.output.len();
         self.write_line(b'-', error);
-        count_error(&self.output[start + 1..]);
     }
 
     /// Writes text for display, which `redis-cli` prints without escapes.
@@ -98,12 +90,6 @@ impl<'a> ReplyWriter<'a> {
             .for_each(|element| self.write_reply(element));
     }
 
-    /// Appends bytes that are RESP already.
-    #[inline]
-    pub fn write_encoded(&mut self, bytes: &[u8]) {
-        self.output.extend_from_slice(bytes);
-    }
-
     pub fn write_array_header(&mut self, element_count: usize) {
         self.write_number(b'*', element_count);
     }
@@ -123,7 +109,7 @@ impl<'a> ReplyWriter<'a> {
     }
 
     #[inline]
-    pub(crate) fn write_bulk(&mut self, bytes: &[u8]) {
+    fn write_bulk(&mut self, bytes: &[u8]) {
         self.write_number(b'$', bytes.len());
         self.output.extend_from_slice(bytes);
         self.output.extend_from_slice(b"\r\n");

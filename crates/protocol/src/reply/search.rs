@@ -1,7 +1,7 @@
 //! The reply shapes of `FT.SEARCH`. Encoding allocates nothing beyond the output buffer.
 
-use super::{ReplyWriter, RespVersion, build_map, build_text};
-use vecgraft_model::{Reply, SearchProfile, SearchResponse};
+use super::{ReplyWriter, RespVersion};
+use vecgraft_model::SearchResponse;
 
 impl ReplyWriter<'_> {
     pub fn write_search_response(&mut self, response: &SearchResponse) {
@@ -19,7 +19,8 @@ impl ReplyWriter<'_> {
             }
             return;
         }
-        self.begin_results(hit_count);
+        self.write_encoded(b"%6\r\n+attributes\r\n*0\r\n+format\r\n+STRING\r\n+results\r\n");
+        self.write_array_header(hit_count);
         for hit_index in 0..hit_count {
             self.write_map_header(2 + usize::from(response.has_fields));
             self.write_encoded(b"+id\r\n");
@@ -30,46 +31,6 @@ impl ReplyWriter<'_> {
             }
             self.write_encoded(b"+values\r\n*0\r\n");
         }
-        self.finish_results(response);
-    }
-
-    /// Has the shape of a Redis cluster with one shard.
-    pub(super) fn write_profile(&mut self, reply: &Reply, profile: &SearchProfile) {
-        let has_keys = self.version == RespVersion::Resp3;
-        self.write_encoded(if has_keys {
-            b"%2\r\n+Results\r\n"
-        } else {
-            b"*2\r\n"
-        });
-        self.write_reply(reply);
-        self.write_encoded(if has_keys { b"+Profile\r\n" } else { b"" });
-        let duration_ms = profile.duration.as_secs_f64() * 1e3;
-        let shard = build_map([
-            (
-                "Total profile time",
-                build_text(format_args!("{duration_ms:.3}")),
-            ),
-            ("Node", build_text(&profile.node_address)),
-            ("Method", build_text(profile.methods.join(", "))),
-            ("Vectors read", Reply::Integer(profile.vector_count as i64)),
-            (
-                "Fine codes read",
-                Reply::Integer(profile.fine_code_count as i64),
-            ),
-        ]);
-        self.write_reply(&build_map([
-            ("Shards", Reply::Array(vec![shard])),
-            ("Coordinator", Reply::Map(Vec::new())),
-        ]));
-    }
-
-    /// Writes the part of a RESP3 reply that precedes its results.
-    pub(super) fn begin_results(&mut self, result_count: usize) {
-        self.write_encoded(b"%6\r\n+attributes\r\n*0\r\n+format\r\n+STRING\r\n+results\r\n");
-        self.write_array_header(result_count);
-    }
-
-    pub(super) fn finish_results(&mut self, response: &SearchResponse) {
         self.write_encoded(b"+total_results\r\n");
         self.write_number(b':', response.total_count);
         self.write_encoded(b"+warning\r\n*0\r\n+position\r\n");
@@ -84,5 +45,10 @@ impl ReplyWriter<'_> {
         }
         self.write_encoded(b"$10\r\n__position\r\n");
         self.write_bulk(position);
+    }
+
+    #[inline]
+    fn write_encoded(&mut self, bytes: &[u8]) {
+        self.output.extend_from_slice(bytes);
     }
 }

@@ -1,12 +1,8 @@
-//! The final distances of one clause: from fine codes, or else from local vectors and from holders.
+//! The exact distances of one clause, from local vectors and from holders.
 
-mod fine;
 mod lookahead;
 
-pub(crate) use fine::measure_pinned_nodes;
-
 use crate::plan::VectorClause;
-use crate::profile::edit_profile;
 use lookahead::Lookahead;
 use parking_lot::Mutex;
 use vecgraft_distance::ExactQuery;
@@ -14,7 +10,6 @@ use vecgraft_graph::VectorSource;
 use vecgraft_model::NodeId;
 use vecgraft_state::Store;
 use vecgraft_state::holders::AbsentVectors;
-use vecgraft_state::interruption::check_interruption;
 use vecgraft_state::pin::ReadError;
 use vecgraft_vectors::AlignedBuffer;
 
@@ -28,17 +23,7 @@ pub(crate) fn measure_vectors(
     buffer: &mut AlignedBuffer,
     mut visit: impl FnMut(usize, f32),
 ) -> Result<(), ReadError> {
-    check_interruption()?;
     let table = &*clause.table;
-    edit_profile(|profile| match clause.fine_distances {
-        Some(_) => profile.fine_code_count += node_ids.len() as u64,
-        None => profile.vector_count += node_ids.len() as u64,
-    });
-    if let Some(fine_distances) = &clause.fine_distances {
-        let distances = fine::measure_nodes(store, table, fine_distances, node_ids)?;
-        (distances.into_iter().enumerate()).for_each(|(index, distance)| visit(index, distance));
-        return Ok(());
-    }
     if !table.has_absent_vectors() {
         return Ok((table.vectors).measure_vectors(query, node_ids, buffer, visit)?);
     }
@@ -67,7 +52,7 @@ pub(crate) struct ClauseSource<'a> {
 #[derive(Default)]
 struct Reads {
     error: Option<ReadError>,
-    /// Set after the first call if a holder is asked. Most searches make no second one.
+    /// Set after the first call if vectors are absent. Most searches make no second one.
     lookahead: Option<Lookahead>,
 }
 
@@ -94,8 +79,7 @@ impl<'a> ClauseSource<'a> {
     ) -> Result<(), ReadError> {
         let (store, clause, buffer) = (self.store, self.clause, &mut AlignedBuffer::default());
         let Some(lookahead) = lookahead else {
-            let asks_holder = clause.table.has_absent_vectors() && clause.fine_distances.is_none();
-            *lookahead = asks_holder.then(Lookahead::default);
+            *lookahead = clause.table.has_absent_vectors().then(Lookahead::default);
             return measure_vectors(store, clause, query, nodes, buffer, visit);
         };
         let measure = |nodes: &[NodeId]| {

@@ -3,16 +3,12 @@
 //! Invariants: writes are submitted without waiting for their results. Any other command that looks
 //! at the node first waits for the connection's earlier writes, and so sees them.
 
-mod arrivals;
 mod channel;
 mod data;
-mod forwarding;
 mod output_buffer;
 mod reply_queue;
 mod session;
-mod slow_read;
 mod socket;
-mod statistics;
 mod subscriptions;
 mod suspended_search;
 mod transaction;
@@ -20,11 +16,8 @@ mod transaction;
 use crate::clients::Registration;
 use crate::node_commands::{NodeReply, execute_node_command};
 use crate::server::Server;
-use crate::users::User;
 use bytes::Bytes;
 use channel::Channel;
-use forwarding::{Batch, WriteOrder};
-use socket::Socket;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -33,13 +26,12 @@ use std::time::{Duration, Instant};
 use subscriptions::Subscriptions;
 use tokio::sync::OwnedSemaphorePermit;
 use transaction::QueuedTransaction;
-use vecgraft_model::{CommandError, DataCommand, Position, Reply};
+use vecgraft_model::{CommandError, DataCommand, Reply};
 use vecgraft_protocol::{
     Command, CommandParser, NodeCommand, ProtocolError, Request, RequestLimits, RequestParser,
     SessionCommand,
 };
 
-pub use forwarding::{ForwardingState, execute_forwarded_commands};
 pub use socket::secure_socket;
 
 /// Time that a client has for the TLS handshake, and for authenticating.
@@ -80,20 +72,13 @@ struct Connection {
     request_parser: RequestParser,
     command_parser: CommandParser,
     arguments: Vec<Bytes>,
-    /// `None` before authentication, without a password, and for the requests of another process.
-    user: Option<Arc<User>>,
     /// Set between `MULTI` and `EXEC`.
     transaction: Option<QueuedTransaction>,
     subscriptions: Option<Subscriptions>,
     /// The connection closes once the requests that have arrived are answered.
     has_written_to_former_primary: bool,
-    /// Requests that wait to be sent to another node together.
-    batch: Batch,
-    /// On a router, no reply may be below this position. `None` before the first one.
-    routed_position: Option<Position>,
-    write_order: WriteOrder,
     /// Counts toward `--max-clients`.
-    _permit: Option<OwnedSemaphorePermit>,
+    _permit: OwnedSemaphorePermit,
 }
 
 /// Hands a new client to an event loop.
@@ -126,30 +111,17 @@ impl Connection {
     ) -> io::Result<Self> {
         let handshake = secure_socket(stream.try_into()?, server.settings.tls.as_ref());
         let socket = tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??;
-        Ok(Self::new(server, socket, registration, Some(permit)))
-    }
-
-    fn new(
-        server: Arc<Server>,
-        socket: Socket,
-        registration: Registration,
-        permit: Option<OwnedSemaphorePermit>,
-    ) -> Self {
-        Self {
+        Ok(Self {
             channel: Channel::new(server.clone(), socket, registration),
             server,
             request_parser: RequestParser::default(),
             command_parser: CommandParser::default(),
             arguments: Vec::new(),
-            user: None,
             transaction: None,
             subscriptions: None,
             has_written_to_former_primary: false,
-            batch: Batch::default(),
-            routed_position: None,
-            write_order: WriteOrder::default(),
             _permit: permit,
-        }
+        })
     }
 
     async fn run(mut self) {
@@ -160,7 +132,6 @@ impl Connection {
     }
 
     fn migrate_to_loop(mut self, loop_index: usize) {
-        self.channel.turn = None;
         let runtime = self.server.event_loops[loop_index].runtime.clone();
         runtime.spawn(async move {
             if let Err(error) = self.channel.move_to_loop(loop_index) {
@@ -204,17 +175,14 @@ impl Connection {
     /// Returns the index of another event loop once the balancer has assigned one.
     async fn serve_requests(&mut self) -> Result<usize, CloseReason> {
         loop {
-            let has_more_requests = self.execute_time_slice().await?;
-            if self.has_written_to_former_primary && !has_more_requests {
+            self.wait_for_input().await?;
+            self.execute_buffered_requests().await?;
+            if self.has_written_to_former_primary {
                 return Err(CloseReason::CloseRequested);
             }
             let loop_index = self.channel.get_client().get_loop_index();
             if loop_index != self.channel.loop_index {
                 return Ok(loop_index);
-            }
-            match has_more_requests {
-                true => self.channel.yield_to_other_connections().await?,
-                false => self.wait_for_input().await?,
             }
         }
     }
@@ -233,25 +201,21 @@ impl Connection {
         }
     }
 
-    /// Executes buffered requests. Returns true if the time slice ends before they do.
-    async fn execute_time_slice(&mut self) -> Result<bool, CloseReason> {
-        let (mut slice_start, mut is_slice_over) = (Instant::now(), false);
-        while !is_slice_over && self.take_next_request().await? {
+    async fn execute_buffered_requests(&mut self) -> Result<(), CloseReason> {
+        let mut slice_start = Instant::now();
+        while self.parse_request()? {
             self.execute_request().await?;
-            self.arguments.clear();
-            self.arguments.shrink_to(RETAINED_ARGUMENT_COUNT);
             self.charge_session_state(0);
             self.channel.wait_for_reply_capacity().await?;
-            if let Some(turn) = &self.channel.turn {
-                slice_start = turn.start_time;
+            if !self.channel.input.is_empty() && slice_start.elapsed() > TIME_SLICE {
+                self.record_busy_time(slice_start);
+                self.channel.yield_to_other_connections().await?;
+                slice_start = Instant::now();
             }
-            is_slice_over = self.batch.purpose.is_none()
-                && !self.channel.input.is_empty()
-                && slice_start.elapsed() > TIME_SLICE;
         }
         self.record_busy_time(slice_start);
         self.charge_session_state(0);
-        Ok(is_slice_over)
+        Ok(())
     }
 
     /// `request_bytes` is the memory of the request that is being executed.
@@ -260,7 +224,6 @@ impl Connection {
         let subscriptions = self.subscriptions.as_ref();
         self.channel.set_external_bytes(
             request_bytes
-                + self.batch.bytes.len()
                 + transaction.map_or(0, QueuedTransaction::get_byte_count)
                 + subscriptions.map_or(0, Subscriptions::get_memory_bytes)
                 + self.request_parser.get_scratch_bytes(),
@@ -274,21 +237,6 @@ impl Connection {
             .get_client()
             .busy_ns
             .fetch_add(busy_ns, Relaxed);
-    }
-
-    /// Returns false if no complete request is buffered. The batch is then empty.
-    async fn take_next_request(&mut self) -> Result<bool, CloseReason> {
-        loop {
-            let result = self.parse_request();
-            if matches!(result, Ok(true)) || self.batch.purpose.is_none() {
-                return result;
-            }
-            if result.is_err() || !self.extend_input_for_batch().await? {
-                self.send_batch().await?;
-                // More input may have arrived meanwhile.
-                return result.and_then(|_| self.parse_request());
-            }
-        }
     }
 
     fn parse_request(&mut self) -> Result<bool, CloseReason> {
@@ -308,33 +256,19 @@ impl Connection {
 
     async fn execute_request(&mut self) -> Result<(), CloseReason> {
         let request = self.command_parser.parse_command(&self.arguments);
-        let request = request.and_then(|request| self.check_role(request));
-        let refusal = self.find_refusal(&request);
-        if let (Ok(request), None) = (&request, refusal)
-            && let Some(route) = self.choose_route(request)
-        {
-            return self.add_to_batch(route).await;
-        }
-        self.send_batch().await?;
         if request.is_err() && is_http_request(&self.arguments) {
             return Err(CloseReason::HttpRequest);
         }
-        if let Some(refusal) = refusal {
-            self.channel.replies.get_writer().write_error(refusal);
-            return Ok(());
-        }
-        self.execute_here(request).await
-    }
-
-    /// Executes `request`, which was parsed from `self.arguments`, in this process.
-    async fn execute_here(
-        &mut self,
-        request: Result<Request, CommandError>,
-    ) -> Result<(), CloseReason> {
         let byte_count = estimate_command_bytes(&self.arguments);
         self.charge_session_state(byte_count);
         if let Some(transaction) = &mut self.transaction {
             transaction.count_request(&self.arguments);
+        }
+        self.arguments.clear();
+        self.arguments.shrink_to(RETAINED_ARGUMENT_COUNT);
+        if let Some(refusal) = self.find_refusal(&request) {
+            self.channel.replies.get_writer().write_error(refusal);
+            return Ok(());
         }
         if self.transaction.is_some() {
             return self.execute_in_transaction(request).await;
@@ -343,11 +277,10 @@ impl Connection {
             Ok(Request {
                 command,
                 min_position,
-                timeout,
             }) => match command {
                 Command::Data(command) => {
                     return self
-                        .execute_data_command(command, byte_count, min_position, timeout)
+                        .execute_data_command(command, byte_count, min_position)
                         .await;
                 }
                 Command::Session(command) => return self.execute_session_command(command).await,
@@ -393,13 +326,12 @@ impl Connection {
 
     async fn execute_node_command(&mut self, command: NodeCommand) -> Result<(), CloseReason> {
         self.channel.finish_writes().await?;
-        let written_position =
-            (self.routed_position).unwrap_or(self.channel.replies.get_last_write_position());
-        let client = self.channel.get_client().clone();
+        let written_position = self.channel.replies.get_last_write_position();
+        let client_id = self.channel.get_client().id;
         let is_abandonable = matches!(command, NodeCommand::Wait { .. });
         let is_shutdown = matches!(command, NodeCommand::Shutdown);
         let execution =
-            execute_node_command(self.server.clone(), client, command, written_position);
+            execute_node_command(self.server.clone(), client_id, command, written_position);
         let reply = match is_abandonable {
             true => self.channel.wait_while_open(execution).await?,
             // A task of its own, so that a broken connection cannot interrupt a failover halfway.

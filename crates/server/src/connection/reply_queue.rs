@@ -107,21 +107,12 @@ impl ReplyQueue {
         }
     }
 
-    /// Returns whether every reply has been sent.
-    pub fn is_empty(&self) -> bool {
-        self.pending.is_empty() && self.output.get_unsent_bytes().is_empty()
-    }
-
     pub fn get_pending_write_count(&self) -> usize {
         self.pending.len()
     }
 
     pub fn get_last_write_position(&self) -> Position {
         self.last_write_position
-    }
-
-    pub fn set_last_write_position(&mut self, position: Position) {
-        self.last_write_position = position;
     }
 
     /// Returns whether one more transaction with both reads and writes may be submitted.

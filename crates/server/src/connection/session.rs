@@ -2,10 +2,9 @@
 
 use super::{CloseReason, Connection};
 use crate::node_commands::{REDIS_VERSION, list_modules};
-use crate::users::DEFAULT_USER_NAME;
 use std::time::Duration;
-use vecgraft_model::{CommandError, NodeRole, Reply};
-use vecgraft_protocol::{Credentials, Request, RespVersion, SessionCommand, build_map, build_text};
+use vecgraft_model::{NodeRole, Reply};
+use vecgraft_protocol::{Credentials, RespVersion, SessionCommand, build_map, build_text};
 
 /// Slows down guessing, which a pipeline would otherwise do at the speed of the parser.
 const WRONG_PASSWORD_DELAY: Duration = Duration::from_millis(100);
@@ -86,39 +85,24 @@ impl Connection {
         Ok(())
     }
 
-    /// Turns a request that the user may not send into an error, which also aborts a transaction.
-    #[inline]
-    pub(super) fn check_role(&self, request: Request) -> Result<Request, CommandError> {
-        match (&self.user, request.command.get_required_role()) {
-            (Some(user), role) if user.role < role => Err(CommandError::NoPermission(format!(
-                "user {} has the role {}, but this command needs the role {}",
-                user.name,
-                user.role.get_name(),
-                role.get_name()
-            ))),
-            _ => Ok(request),
-        }
-    }
-
     /// Returns false, after writing the error reply, if `credentials` are not accepted.
     async fn authenticate_client(
         &mut self,
         credentials: &Credentials,
     ) -> Result<bool, CloseReason> {
-        let name = (credentials.username.as_deref()).unwrap_or(DEFAULT_USER_NAME.as_bytes());
-        let users = &self.server.settings.users;
-        if users.is_empty() {
+        let is_default_user = credentials
+            .username
+            .as_ref()
+            .is_none_or(|name| name == "default");
+        let Some(password) = &self.server.settings.password else {
             // As in Redis, the default user without a password accepts any, if it is named.
-            let is_accepted =
-                name == DEFAULT_USER_NAME.as_bytes() && credentials.username.is_some();
+            let is_accepted = is_default_user && credentials.username.is_some();
             if !is_accepted {
                 self.write_invalid("AUTH was sent, but this node has no --password-file");
             }
             return Ok(is_accepted);
-        }
-        if let Some(user) = users.find_user(Some(name), &credentials.password) {
-            self.channel.get_client().labels.lock().user_name = Some(user.name.clone());
-            self.user = Some(user);
+        };
+        if password.is_match(&credentials.password) && is_default_user {
             self.channel.mark_authenticated();
             return Ok(true);
         }

@@ -3,11 +3,10 @@
 use super::session::create_stateless_reply;
 use super::{CloseReason, Connection};
 use bytes::Bytes;
-use std::time::Duration;
-use vecgraft_model::{CommandError, DataCommand, Position, Reply, Transaction, TransactionResult};
-use vecgraft_protocol::{
-    Command, ReplyWriter, Request, RequestLimits, SessionCommand, write_request,
+use vecgraft_model::{
+    CommandError, DataCommand, Position, ReadCommand, Reply, Transaction, TransactionResult,
 };
+use vecgraft_protocol::{Command, ReplyWriter, Request, RequestLimits, SessionCommand};
 
 /// Bounds the time for which one transaction occupies the pipeline.
 const MAX_COMMAND_COUNT: usize = 100_000;
@@ -79,14 +78,10 @@ pub struct QueuedTransaction {
     commands: Transaction,
     slots: Vec<ReplySlot>,
     min_position: Option<Position>,
-    /// The longest `TIMEOUT` of its searches. Zero is the longest of all.
-    timeout: Option<Duration>,
     request_bytes: usize,
     argument_count: usize,
     /// Set once a command was refused. Nothing is kept from then on.
     is_aborted: bool,
-    /// On a router, the queued requests in RESP.
-    requests: Vec<u8>,
 }
 
 impl QueuedTransaction {
@@ -98,11 +93,7 @@ impl QueuedTransaction {
     pub fn get_byte_count(&self) -> usize {
         match self.is_aborted {
             true => 0,
-            false => {
-                self.request_bytes
-                    + self.requests.len()
-                    + self.argument_count * size_of::<DataCommand>()
-            }
+            false => self.request_bytes + self.argument_count * size_of::<DataCommand>(),
         }
     }
 
@@ -111,7 +102,6 @@ impl QueuedTransaction {
         Request {
             command,
             min_position,
-            timeout,
         }: Request,
     ) -> Result<(), CommandError> {
         let RequestLimits {
@@ -132,14 +122,7 @@ impl QueuedTransaction {
         }
         let slot = match command {
             Command::Data(command) => {
-                if let DataCommand::Read(read) = &command
-                    && let Some(request) = read.find_search()
-                {
-                    if read.opens_cursor() {
-                        return Err(CommandError::Invalid(
-                            "WITHCURSOR is not supported in MULTI".into(),
-                        ));
-                    }
+                if let DataCommand::Read(ReadCommand::Search(request)) = &command {
                     // A parsed query term takes as much memory as an argument.
                     self.argument_count += request.filter.count_terms();
                 }
@@ -157,8 +140,6 @@ impl QueuedTransaction {
             )
         })?);
         self.min_position = self.min_position.max(min_position);
-        self.timeout = (self.timeout.into_iter().chain(timeout))
-            .max_by_key(|&timeout| (timeout.is_zero(), timeout));
         Ok(())
     }
 }
@@ -176,7 +157,6 @@ impl Connection {
             Ok(Request {
                 command: Command::Exec,
                 min_position,
-                ..
             }) => {
                 return self.execute_transaction(transaction, min_position).await;
             }
@@ -198,12 +178,7 @@ impl Connection {
                 ..
             }) => self.write_invalid("MULTI calls can not be nested"),
             request => match request.and_then(|request| transaction.queue_request(request)) {
-                Ok(()) => {
-                    if self.server.node.get_router().is_some() && !transaction.is_aborted {
-                        write_request(&mut transaction.requests, &self.arguments);
-                    }
-                    self.write_reply(&Reply::Status("QUEUED"));
-                }
+                Ok(()) => self.write_reply(&Reply::Status("QUEUED")),
                 Err(error) => {
                     transaction = QueuedTransaction {
                         is_aborted: true,
@@ -231,12 +206,6 @@ impl Connection {
             self.channel.replies.get_writer().write_error(message);
             return Ok(());
         }
-        let has_writes = (commands.iter()).any(|command| matches!(command, DataCommand::Write(_)));
-        if self.server.node.get_router().is_some() {
-            return self
-                .route_transaction(&transaction.requests, has_writes)
-                .await;
-        }
         if !self
             .wait_for_position(transaction.min_position.max(min_position))
             .await?
@@ -247,15 +216,16 @@ impl Connection {
             reports_position: min_position.is_some(),
             slots,
         };
-        if has_writes {
+        if commands
+            .iter()
+            .any(|command| matches!(command, DataCommand::Write(_)))
+        {
             return self.submit_writes(commands, byte_count, shape).await;
         }
         let reads = commands.into_iter().filter_map(|command| match command {
             DataCommand::Read(read) => Some(read),
             DataCommand::Write(_) => None,
         });
-        self.channel.finish_writes().await?;
-        let deadline = self.create_deadline(transaction.timeout);
-        Box::pin(self.execute_reads(reads.collect(), shape, deadline)).await
+        Box::pin(self.execute_reads(reads.collect(), shape)).await
     }
 }

@@ -104,9 +104,10 @@ fn route_request(server: &Server, request: &Request<Incoming>) -> Response<Strin
 }
 
 fn is_authorized(server: &Server, headers: &HeaderMap) -> bool {
-    let users = &server.settings.users;
-    let find_user = |password: Vec<u8>| users.find_user(None, &password);
-    users.is_empty() || extract_password(headers).and_then(find_user).is_some()
+    let Some(password) = &server.settings.password else {
+        return true;
+    };
+    extract_password(headers).is_some_and(|candidate| password.is_match(&candidate))
 }
 
 /// Accepts a bearer token, or basic authentication with any user name.

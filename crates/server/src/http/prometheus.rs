@@ -1,14 +1,13 @@
 //! Formats `/metrics` in the Prometheus text format.
 
 use crate::machine;
-use crate::metrics::{BUCKET_BOUNDS_US, CommandKind, HistogramSnapshot};
+use crate::metrics::{BUCKET_BOUNDS_US, CommandKind};
 use crate::server::Server;
 use std::fmt::Display;
 use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_model::{
     IndexInfo, NodeRole, NodeStatus, ReadCommand, Reply, ServingState, VectorFieldInfo,
 };
-use vecgraft_protocol::list_error_counts;
 use vecgraft_store::ExecuteReads;
 
 #[derive(Default)]
@@ -27,21 +26,6 @@ impl MetricsText {
             "" => format!("vecgraft_{name} {value}\n"),
             labels => format!("vecgraft_{name}{{{labels}}} {value}\n"),
         };
-    }
-
-    fn write_histogram(&mut self, name: &str, label: (&str, &[u8]), histogram: &HistogramSnapshot) {
-        let bounds = (BUCKET_BOUNDS_US.iter()).map(|&bound_us| (bound_us as f64 / 1e6).to_string());
-        let mut count = 0;
-        for (bound, bucket_count) in bounds.chain(["+Inf".into()]).zip(histogram.bucket_counts) {
-            count += bucket_count;
-            self.write_sample(
-                &format!("{name}_bucket"),
-                &[label, ("le", bound.as_bytes())],
-                count,
-            );
-        }
-        self.write_sample(&format!("{name}_sum"), &[label], histogram.sum_seconds);
-        self.write_sample(&format!("{name}_count"), &[label], count);
     }
 
     /// Writes a metric without labels. By Prometheus convention, only counters end in `_total`.
@@ -63,9 +47,7 @@ pub(super) fn format_metrics(server: &Server) -> String {
     let mut text = MetricsText::default();
     write_replication_metrics(&mut text, server);
     write_resource_metrics(&mut text, server);
-    write_load_metrics(&mut text, server);
     write_latency_histograms(&mut text, server);
-    write_error_counts(&mut text);
     write_index_metrics(&mut text, &list_indexes(server));
     text.0
 }
@@ -81,7 +63,7 @@ fn write_replication_metrics(text: &mut MetricsText, server: &Server) {
         (
             "is_primary",
             "1 on the primary.",
-            u64::from(status.role == NodeRole::Primary && server.node.get_router().is_none()),
+            u64::from(status.role == NodeRole::Primary),
         ),
         (
             "is_serving",
@@ -171,11 +153,6 @@ fn write_resource_metrics(text: &mut MetricsText, server: &Server) {
             clients.get_buffer_bytes() as u64,
         ),
         (
-            "forwarded_requests_total",
-            "Requests of this process's clients that other nodes answered.",
-            server.count_forwarded_requests(),
-        ),
-        (
             "clients_rejected_total",
             "Connections refused at --max-clients.",
             clients.rejected_count.load(Relaxed),
@@ -183,17 +160,6 @@ fn write_resource_metrics(text: &mut MetricsText, server: &Server) {
     ] {
         text.write_scalar(name, help, value);
     }
-}
-
-fn write_load_metrics(text: &mut MetricsText, server: &Server) {
-    let admission = &server.admission;
-    let help = "Work that clients offer, as a share of the cores. An autoscaler should follow it.";
-    text.write_scalar("load", help, admission.get_smoothed_utilization());
-    let help = "Expected wait of a search that arrives now.";
-    let queue_delay = admission.get_load().queue_delay;
-    text.write_scalar("queue_delay_seconds", help, queue_delay.as_secs_f64());
-    let help = "Reads that were refused because of an overload.";
-    text.write_scalar("reads_refused_total", help, admission.get_refusal_count());
 }
 
 fn write_latency_histograms(text: &mut MetricsText, server: &Server) {
@@ -204,42 +170,21 @@ fn write_latency_histograms(text: &mut MetricsText, server: &Server) {
         "Time from the start of a command's execution to its reply.",
     );
     for (kind, kind_name) in CommandKind::NAMED {
-        text.write_histogram(
-            name,
-            ("kind", kind_name.as_bytes()),
-            &server.sum_latencies(kind),
-        );
-    }
-    let name = "index_search_duration_seconds";
-    text.write_header(
-        name,
-        "histogram",
-        "The same for each index's searches and aggregations.",
-    );
-    let index_names = server
-        .node
-        .get_serving_store()
-        .map(|store| store.list_index_names());
-    for (index_id, index_name) in index_names.unwrap_or_default() {
-        let mut total = HistogramSnapshot::default();
-        for event_loop in &server.event_loops {
-            (event_loop.index_latencies.lock().get(&index_id))
-                .inspect(|part| total.add_histogram(part));
+        let (histogram, kind_label) = (server.sum_latencies(kind), ("kind", kind_name.as_bytes()));
+        let bounds = BUCKET_BOUNDS_US
+            .iter()
+            .map(|&bound_us| (bound_us as f64 / 1e6).to_string());
+        let mut count = 0;
+        for (bound, bucket_count) in bounds.chain(["+Inf".into()]).zip(histogram.bucket_counts) {
+            count += bucket_count;
+            text.write_sample(
+                &format!("{name}_bucket"),
+                &[kind_label, ("le", bound.as_bytes())],
+                count,
+            );
         }
-        if total.get_count() > 0 {
-            text.write_histogram(name, ("index", &index_name), &total);
-        }
-    }
-}
-
-fn write_error_counts(text: &mut MetricsText) {
-    text.write_header(
-        "errors_total",
-        "counter",
-        "Error replies, by their first word.",
-    );
-    for (prefix, count) in list_error_counts() {
-        text.write_sample("errors_total", &[("prefix", prefix.as_bytes())], count);
+        text.write_sample(&format!("{name}_sum"), &[kind_label], histogram.sum_seconds);
+        text.write_sample(&format!("{name}_count"), &[kind_label], count);
     }
 }
 

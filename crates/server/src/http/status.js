@@ -3,10 +3,6 @@
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
-// A live page's data are younger than one interval and one slow reply.
-const STALE_AGE_MS = 2500;
-// A problem of more nodes than this names only the first ones.
-const MAX_NAMED_NODE_COUNT = 3;
 const ROLE_NAMES = { Primary: "primary", Voter: "voter", ReadReplica: "read replica" };
 const SYNC_MODE_NAMES = {
   none: "",
@@ -17,7 +13,6 @@ const SYNC_MODE_NAMES = {
 
 const formatCount = (count) => count.toLocaleString("en-US");
 const isUnreachable = (node) => node.state === "unreachable";
-const isRecovering = (node) => node.is_recovering && !isUnreachable(node);
 const isLagging = (node) => node.state === "serving" && !node.is_ready;
 
 function formatBytes(byteCount) {
@@ -55,24 +50,20 @@ function createRow([node, branch]) {
   const row = document.createElement("tr");
   const addCell = (textContent, className = "") =>
     Object.assign(row.insertCell(), { textContent, className });
-  const indentation = Object.assign(document.createElement("span"), { className: "branch" });
-  indentation.textContent = branch;
-  Object.assign(addCell(node.address, "address"), { title: node.address }).prepend(indentation);
-  addCell(isRecovering(node) ? "voter, recovering" : ROLE_NAMES[node.role]);
+  addCell(branch + node.address, "address");
+  addCell(ROLE_NAMES[node.role]);
   if (isLagging(node)) addCell("serving, not ready", "state");
   else addCell(node.state.replace("_", " "), `state ${node.state}`);
-  const addNumberCell = (label, text, isKnown = !isUnreachable(node)) => {
-    addCell(isKnown ? text : "–", "number").dataset.label = label;
-  };
-  addNumberCell("Shards", formatCount(node.shard_count));
-  addNumberCell("Position", formatCount(node.position));
-  addNumberCell("Lag", `${formatCount(node.lag_ms)} ms`);
-  addNumberCell("Searches/s", formatCount(node.searches_per_second));
-  addNumberCell("Age", `${(node.age_ms / 1000).toFixed(1)} s`, true);
+  const addNumberCell = (text) => addCell(isUnreachable(node) ? "–" : text, "number");
+  addNumberCell(formatCount(node.shard_count));
+  addNumberCell(formatCount(node.position));
+  addNumberCell(`${formatCount(node.lag_ms)} ms`);
+  addNumberCell(formatCount(node.searches_per_second));
+  addCell(`${(node.age_ms / 1000).toFixed(1)} s`, "number");
   const progress = node.sync_progress;
   const needsVectors = node.state !== "syncing" && node.local_vector_percent < 100;
-  const vectorText = needsVectors ? `${node.local_vector_percent}% of the vectors` : "";
-  const syncText = [SYNC_MODE_NAMES[node.last_sync_mode], vectorText].filter(Boolean).join(", ");
+  const vectorText = needsVectors ? `, ${node.local_vector_percent}% of the vectors` : "";
+  const syncText = SYNC_MODE_NAMES[node.last_sync_mode] + vectorText;
   const syncCell = addCell(node.detail || syncText, "sync");
   if (progress) {
     const bar = document.createElement("progress");
@@ -87,13 +78,6 @@ function setText(id, text) {
   document.getElementById(id).textContent = text;
 }
 
-function describeProblem(nodes, title) {
-  const addresses = nodes.slice(0, MAX_NAMED_NODE_COUNT).map((node) => node.address);
-  const otherCount = nodes.length - addresses.length;
-  const suffix = otherCount > 0 ? ` and ${otherCount} more` : "";
-  return nodes.length > 0 ? [`${title}: ${addresses.join(", ")}${suffix}.`] : [];
-}
-
 function renderNodes(nodes) {
   const primary = nodes.find((node) => node.role === "Primary");
   const readyCount = nodes.filter((node) => node.is_ready).length;
@@ -101,9 +85,8 @@ function renderNodes(nodes) {
   const votingCount = voters.filter((node) => !isUnreachable(node) && !node.is_recovering).length;
   const problems = [
     ...(primary ? [] : ["No primary: writes are refused."]),
-    ...describeProblem(nodes.filter(isUnreachable), "Unreachable voters"),
-    ...describeProblem(nodes.filter(isRecovering), "Recovering voters, which do not vote yet"),
-    ...describeProblem(nodes.filter(isLagging), "Lagging nodes, which fail /ready"),
+    ...nodes.filter(isUnreachable).map((node) => `The voter ${node.address} is unreachable.`),
+    ...nodes.filter(isLagging).map((node) => `${node.address} lags and fails /ready.`),
   ];
   const createItem = (textContent) => Object.assign(document.createElement("li"), { textContent });
   document.getElementById("problems").replaceChildren(...problems.map(createItem));
@@ -115,48 +98,20 @@ function renderNodes(nodes) {
   document.getElementById("nodes").replaceChildren(...listTreeRows(nodes).map(createRow));
 }
 
-// When the rendered nodes were fetched, and why the last poll did not replace them.
-let renderTime = null;
-let obstacle = "";
-let isPointerDown = false;
-
-function renderAge() {
-  const ageMs = Date.now() - renderTime;
-  const isStale = obstacle !== "" || ageMs > STALE_AGE_MS;
-  const age = renderTime === null ? "No data yet." : `Data are ${Math.round(ageMs / 1000)} s old.`;
-  setText("connection", isStale ? `${age} ${obstacle}` : `Live, as seen by ${location.host}`);
-  document.body.classList.toggle("stale", isStale);
-}
-
-// Rendering would end a selection, also one that is only beginning.
-function isSelecting() {
-  const [selection, main] = [getSelection(), document.querySelector("main")];
-  return isPointerDown || (!selection.isCollapsed && selection.containsNode(main, true));
-}
-
 async function pollNodes() {
   try {
     // fetch refuses a base URL with credentials in it, which location.origin leaves out.
     const url = new URL("nodes", location.origin + location.pathname);
     const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (!response.ok) throw new Error(`HTTP ${response.status}`);
-    const nodes = await response.json();
-    obstacle = isSelecting() ? "Paused while text is selected." : "";
-    if (obstacle === "") {
-      renderNodes(nodes);
-      renderTime = Date.now();
-    }
+    renderNodes(await response.json());
+    setText("connection", `Live, as seen by ${location.host}`);
+    document.body.classList.remove("stale");
   } catch (error) {
-    obstacle = `No answer from ${location.host} (${error.message}).`;
+    setText("connection", `No answer from ${location.host} (${error.message}). Retrying.`);
+    document.body.classList.add("stale");
   }
-  renderAge();
   setTimeout(pollNodes, POLL_INTERVAL_MS);
 }
 
-addEventListener("pointerdown", (event) => (isPointerDown = event.button === 0));
-for (const name of ["pointerup", "pointercancel"]) {
-  addEventListener(name, () => (isPointerDown = false));
-}
-// A poll that hangs must not leave old data marked as live.
-setInterval(renderAge, POLL_INTERVAL_MS);
 pollNodes();

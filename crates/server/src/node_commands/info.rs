@@ -4,26 +4,23 @@ use super::REDIS_VERSION;
 use crate::clients::Client;
 use crate::machine;
 use crate::metrics::CommandKind;
-use crate::router::fetch_key_count;
 use crate::sentinel::record_role_reply;
 use crate::server::Server;
 use bytes::Bytes;
 use std::fmt::Display;
 use std::sync::atomic::Ordering::Relaxed;
-use vecgraft_model::{NodeRole, NodeStatus, Position, ServingState};
-use vecgraft_protocol::list_error_counts;
+use vecgraft_model::{NodeRole, NodeStatus, ServingState};
 use vecgraft_transport::split_address;
 
 type WriteSection = fn(&mut InfoText, &Server, &NodeStatus);
 
-const SECTIONS: [(&str, WriteSection); 8] = [
+const SECTIONS: [(&str, WriteSection); 7] = [
     ("Server", write_server_section),
     ("Clients", write_clients_section),
     ("Memory", write_memory_section),
     ("Persistence", write_persistence_section),
     ("Stats", write_stats_section),
     ("Replication", write_replication_section),
-    ("Errorstats", write_errors_section),
     ("Keyspace", write_keyspace_section),
 ];
 
@@ -36,11 +33,10 @@ impl InfoText {
     }
 }
 
-pub(super) async fn format_info(
+pub(super) fn format_info(
     server: &Server,
     client: &Client,
     requested_sections: &[Bytes],
-    written_position: Position,
 ) -> String {
     let is_requested = |name: &str| {
         requested_sections
@@ -51,11 +47,7 @@ pub(super) async fn format_info(
         || ["all", "default", "everything"]
             .into_iter()
             .any(is_requested);
-    let mut status = server.node.get_status();
-    if server.node.get_router().is_some() && (includes_all || is_requested("keyspace")) {
-        let key_count = fetch_key_count(server, client.get_loop_index(), written_position).await;
-        status.key_count = key_count.unwrap_or(status.key_count);
-    }
+    let status = server.node.get_status();
     if includes_all || is_requested("replication") {
         record_role_reply(server, client, &status);
     }
@@ -94,12 +86,10 @@ fn write_memory_section(text: &mut InfoText, server: &Server, _: &NodeStatus) {
 }
 
 fn write_persistence_section(text: &mut InfoText, server: &Server, status: &NodeStatus) {
-    if let Ok(node) = server.node.get_local_node() {
-        let log_usage = node.get_log_usage();
-        text.write_field("log_bytes", log_usage.stored_bytes);
-        text.write_field("log_appended_bytes", log_usage.appended_bytes);
-        text.write_field("disk_available_bytes", log_usage.unreserved_bytes);
-    }
+    let log_usage = server.node.get_log_usage();
+    text.write_field("log_bytes", log_usage.stored_bytes);
+    text.write_field("log_appended_bytes", log_usage.appended_bytes);
+    text.write_field("disk_available_bytes", log_usage.unreserved_bytes);
     text.write_field("loading", u8::from(status.state != ServingState::Serving));
     if status.state != ServingState::Serving {
         let remaining_ms = status
@@ -127,15 +117,6 @@ fn write_stats_section(text: &mut InfoText, server: &Server, status: &NodeStatus
             server.sum_latencies(kind).get_count(),
         );
     }
-    text.write_field("forwarded_count", server.count_forwarded_requests());
-    text.write_field("forwarding_link_count", server.forwarder.count_links());
-    let command_counts = CommandKind::NAMED.map(|(kind, _)| server.sum_latencies(kind).get_count());
-    text.write_field(
-        "total_commands_processed",
-        command_counts.iter().sum::<u64>(),
-    );
-    let error_counts = list_error_counts().map(|(_, count)| count);
-    text.write_field("total_error_replies", error_counts.sum::<u64>());
     text.write_field("searches_per_second", status.searches_per_second);
 }
 
@@ -161,12 +142,9 @@ fn write_replication_section(text: &mut InfoText, server: &Server, status: &Node
             "local"
         },
     );
-    let is_router = server.node.get_router().is_some();
-    text.write_field("is_router", u8::from(is_router));
-    text.write_field("is_voter", u8::from(status.is_voter() && !is_router));
+    text.write_field("is_voter", u8::from(status.role != NodeRole::ReadReplica));
     let voter_state = match status.role {
         NodeRole::ReadReplica => "none",
-        _ if is_router => "none",
         _ if status.is_recovering => "recovering",
         _ => "voting",
     };
@@ -189,7 +167,7 @@ fn write_replication_section(text: &mut InfoText, server: &Server, status: &Node
     if status.role == NodeRole::Primary {
         text.write_field(
             "connected_slaves",
-            count_nodes(NodeStatus::is_reachable).saturating_sub(1),
+            count_nodes(NodeStatus::is_reachable) - 1,
         );
     } else {
         if let Some((host, port)) = status.primary_address.as_deref().map(split_address) {
@@ -221,24 +199,8 @@ fn write_replication_section(text: &mut InfoText, server: &Server, status: &Node
     }
 }
 
-fn write_errors_section(text: &mut InfoText, _: &Server, _: &NodeStatus) {
-    for (prefix, count) in list_error_counts().filter(|(_, count)| *count > 0) {
-        text.write_field(
-            &format!("errorstat_{prefix}"),
-            format_args!("count={count}"),
-        );
-    }
-}
-
-/// `redis_exporter` ignores a line without `expires`. As on a Redis replica, `avg_ttl` is always 0.
-fn write_keyspace_section(text: &mut InfoText, server: &Server, status: &NodeStatus) {
-    let expiry_counts = (server.node.get_serving_store())
-        .map(|store| format!(",expires={},avg_ttl=0", store.count_expiring_keys()));
+fn write_keyspace_section(text: &mut InfoText, _: &Server, status: &NodeStatus) {
     if status.key_count > 0 {
-        let expiry_counts = expiry_counts.unwrap_or_default();
-        text.write_field(
-            "db0",
-            format_args!("keys={}{expiry_counts}", status.key_count),
-        );
+        text.write_field("db0", format_args!("keys={}", status.key_count));
     }
 }

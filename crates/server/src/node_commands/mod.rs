@@ -10,8 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 use vecgraft_model::{CommandError, GlobPattern, NodeRole, Position, Reply, ServingState};
-use vecgraft_protocol::{NodeCommand, SLOW_LOG_PARAMETER, build_map, build_text};
-use vecgraft_store::{delete_cursor, read_cursor};
+use vecgraft_protocol::{NodeCommand, build_map, build_text};
 use vecgraft_transport::split_address;
 
 /// The Redis release whose commands and reply shapes vecgraft follows. Clients check it.
@@ -28,15 +27,18 @@ pub enum NodeReply {
 /// `written_position` is the position of the connection's last write.
 pub async fn execute_node_command(
     server: Arc<Server>,
-    client: Arc<Client>,
+    client_id: u64,
     command: NodeCommand,
     written_position: Position,
 ) -> Result<NodeReply, CommandError> {
-    let (server, node) = (&*server, server.node.get_local_node());
+    let (server, node) = (&*server, &server.node);
+    let client = server.clients.find_client(client_id);
+    let client = client.ok_or_else(|| CommandError::Invalid("the connection has closed".into()))?;
     Ok(NodeReply::Value(match command {
         NodeCommand::Info { sections } => {
-            let text = info::format_info(server, &client, &sections, written_position).await;
-            return Ok(NodeReply::Text(text));
+            return Ok(NodeReply::Text(info::format_info(
+                server, &client, &sections,
+            )));
         }
         NodeCommand::ListClients => {
             let clients = server.clients.list_clients();
@@ -63,23 +65,6 @@ pub async fn execute_node_command(
             ])
         }
         NodeCommand::GetConfig { patterns } => get_config(server, &patterns),
-        NodeCommand::ReadCursor {
-            cursor_id,
-            page_length,
-        } => Reply::Aggregation(read_cursor(cursor_id, page_length)?.into()),
-        NodeCommand::DeleteCursor { cursor_id } => delete_cursor(cursor_id).map(|()| Reply::OK)?,
-        NodeCommand::SetSlowLogThreshold { threshold_us } => {
-            server.slow_log.threshold_us.store(threshold_us, Relaxed);
-            Reply::OK
-        }
-        NodeCommand::GetSlowLog { max_count } => {
-            Reply::Array(server.slow_log.list_entries(max_count))
-        }
-        NodeCommand::CountSlowLog => Reply::Integer(server.slow_log.count_entries() as i64),
-        NodeCommand::ResetSlowLog => {
-            server.slow_log.clear_entries();
-            Reply::OK
-        }
         NodeCommand::ListModules => list_modules(),
         NodeCommand::Sentinel {
             query,
@@ -91,39 +76,38 @@ pub async fn execute_node_command(
         } => {
             let timeout = timeout.unwrap_or(Duration::MAX);
             Reply::Integer(
-                node?
-                    .wait_for_replicas(written_position, replica_count, timeout)
+                node.wait_for_replicas(written_position, replica_count, timeout)
                     .await as i64,
             )
         }
         NodeCommand::Failover { target } => {
             // Like `CLIENT KILL`, the demotion spares the connection that causes it.
             client.expects_primary.store(false, Relaxed);
-            node?.fail_over(target).await?;
+            node.fail_over(target).await?;
             sentinel::check_demotion(server);
             Reply::OK
         }
         NodeCommand::ForceFailover => Reply::Status(
-            match node?.force_failover().await?.may_miss_acknowledged_writes {
+            match node.force_failover().await?.may_miss_acknowledged_writes {
                 true => "OK acknowledged writes may be missing",
                 false => "OK every acknowledged write is present",
             },
         ),
-        NodeCommand::AddVoter(address) => node?.add_voter(address).await.map(|()| Reply::OK)?,
+        NodeCommand::AddVoter(address) => node.add_voter(address).await.map(|()| Reply::OK)?,
         NodeCommand::RemoveVoter(address) => {
-            if address == server.node.get_status().address {
+            if address == node.get_status().address {
                 client.expects_primary.store(false, Relaxed);
             }
-            node?.remove_voter(address).await.map(|()| Reply::OK)?
+            node.remove_voter(address).await.map(|()| Reply::OK)?
         }
         NodeCommand::Backup { name } => {
-            let (directory, position) = node?.write_backup(&name).await?;
+            let (directory, position) = node.write_backup(&name).await?;
             build_map([
                 ("directory", build_text(directory.display())),
                 ("position", Reply::Integer(position.0 as i64)),
             ])
         }
-        NodeCommand::Save => node?.write_checkpoint().await.map(|()| Reply::OK)?,
+        NodeCommand::Save => node.write_checkpoint().await.map(|()| Reply::OK)?,
         NodeCommand::Shutdown => {
             server.shutdown.cancel();
             Reply::OK
@@ -196,14 +180,6 @@ fn get_config(server: &Server, patterns: &[Bytes]) -> Reply {
         ("maxmemory", build_text(server.settings.max_memory_bytes)),
         ("maxmemory-policy", build_text("noeviction")),
         ("port", build_text(server.port)),
-        (
-            SLOW_LOG_PARAMETER,
-            build_text(server.slow_log.threshold_us.load(Relaxed)),
-        ),
-        (
-            "slowlog-max-len",
-            build_text(crate::slow_log::MAX_ENTRY_COUNT),
-        ),
     ];
     // A pattern that is too long matches nothing.
     let globs: Vec<_> = (patterns.iter())

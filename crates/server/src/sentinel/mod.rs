@@ -22,7 +22,6 @@ struct Topology {
     primary: Option<NodeAddress>,
     /// The first leader that this node knew. It can die before this node sees it accept writes.
     first_leader: Option<NodeAddress>,
-    /// Voters only while no read replica is ready, because they need their cores for commits.
     ready_replicas: BTreeSet<NodeAddress>,
     /// Read replicas come and go, so clients are told to ask only the voters.
     /// The value tells whether the voter is reachable.
@@ -32,7 +31,7 @@ struct Topology {
 impl Topology {
     fn read(server: &Server) -> Self {
         let own_status = server.node.get_status();
-        let (mut topology, mut ready_voters) = (Self::default(), BTreeSet::new());
+        let mut topology = Self::default();
         for status in server.node.list_nodes() {
             let is_self = status.address == own_status.address;
             if status.is_voter() && !is_self {
@@ -45,14 +44,8 @@ impl Topology {
             if status.role == NodeRole::Primary {
                 topology.primary = Some(status.address);
             } else if is_ready && own_status.primary_address.as_ref() != Some(&status.address) {
-                match status.is_voter() {
-                    true => ready_voters.insert(status.address),
-                    false => topology.ready_replicas.insert(status.address),
-                };
+                topology.ready_replicas.insert(status.address);
             }
-        }
-        if topology.ready_replicas.is_empty() {
-            topology.ready_replicas = ready_voters;
         }
         topology.first_leader = own_status.primary_address;
         topology

@@ -93,8 +93,8 @@ impl ExpiryQueue {
         counts
     }
 
-    /// `counts` is a result of [`Self::compute_expired_counts`].
-    pub(crate) fn set_expired_counts(&mut self, counts: Vec<u32>) {
+    pub(crate) fn move_expired_time(&mut self, old_unix_ms: u64, new_unix_ms: u64) {
+        let counts = self.compute_expired_counts(old_unix_ms, new_unix_ms);
         for (group, expired_count) in self.groups.iter_mut().zip(counts) {
             group.expired_count = expired_count;
         }
@@ -103,12 +103,6 @@ impl ExpiryQueue {
     /// Lists the membership and the expired count of each group.
     pub(crate) fn list_groups(&self) -> impl Iterator<Item = (&IndexSet, u32)> {
         (self.groups.iter()).map(|group| (&group.membership, group.expired_count))
-    }
-
-    /// Returns the number of entries that have not expired.
-    pub(crate) fn count_pending_entries(&self) -> u64 {
-        let count_entries = |group: &Group| u64::from(group.entry_count - group.expired_count);
-        self.groups.iter().map(count_entries).sum()
     }
 
     pub fn get_memory_bytes(&self) -> usize {

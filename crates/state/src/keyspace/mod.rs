@@ -5,16 +5,14 @@ mod buffer;
 mod counts;
 mod document_table;
 mod expiry_queue;
-mod filter_edits;
 mod layout;
 mod node_filters;
 mod slot_filters;
 mod stripe;
 
 pub use document_table::prefetch_lookups;
-pub(crate) use filter_edits::{EditLimits, Replacement};
 pub use layout::*;
-pub use node_filters::{NodeFilters, RowLists, SegmentId};
+pub use node_filters::{NodeFilters, RowLists, SegmentId, StripeChanges};
 pub use stripe::Stripe;
 pub(crate) use stripe::compute_reference_digest;
 
@@ -41,10 +39,6 @@ impl DocumentFields for Document<'_> {
         self.find_field(identifier).is_some()
     }
 
-    fn get_key(&self) -> &[u8] {
-        Document::get_key(*self)
-    }
-
     #[inline]
     fn get_expiry_unix_ms(&self) -> Option<u64> {
         Document::get_expiry_unix_ms(*self)
@@ -56,10 +50,6 @@ impl DocumentFields for Document<'_> {
         prefetch_bytes(bytes.as_ptr(), bytes.len().min(PREFETCHED_DOCUMENT_BYTES));
     }
 }
-
-/// The expired documents of each group of each stripe. Empty if they stay as they are.
-#[derive(Default)]
-pub(crate) struct ExpiredCounts(Vec<Vec<u32>>);
 
 pub struct Keyspace {
     pub layout: ShardLayout,
@@ -80,26 +70,8 @@ impl Keyspace {
         }
     }
 
-    /// Returns an input of [`Self::set_catalog`], in time proportional to the keys that expire.
-    pub(crate) fn count_expired(&self, old_catalog: &Catalog, catalog: &Catalog) -> ExpiredCounts {
-        let [old_unix_ms, new_unix_ms] =
-            [old_catalog, catalog].map(|catalog| catalog.expired_through_unix_ms);
-        let stripes = self
-            .stripes
-            .iter()
-            .take_while(|_| old_unix_ms != new_unix_ms);
-        let count_stripe =
-            |stripe: &Stripe| (stripe.expiries).compute_expired_counts(old_unix_ms, new_unix_ms);
-        ExpiredCounts(stripes.map(count_stripe).collect())
-    }
-
     /// Replaces `old_catalog`, and returns the filter indexes of the indexes that were dropped.
-    pub(crate) fn set_catalog(
-        &mut self,
-        old_catalog: &Catalog,
-        catalog: &Catalog,
-        expired_counts: ExpiredCounts,
-    ) -> Vec<FilterIndex> {
+    pub fn set_catalog(&mut self, old_catalog: &Catalog, catalog: &Catalog) -> Vec<FilterIndex> {
         let mut dropped_filters = self.node_filters.set_catalog(catalog);
         let dropped_ids = (old_catalog.indexes.iter().map(|index| index.id))
             .filter(|id| (catalog.indexes.binary_search_by_key(id, |index| index.id)).is_err());
@@ -112,19 +84,39 @@ impl Keyspace {
                 dropped_filters.extend(stripe.remove_indexes(catalog, &removed_ids));
             }
         }
-        for old_index in &old_catalog.indexes {
-            let index_number =
-                (catalog.indexes).binary_search_by_key(&old_index.id, |index| index.id);
-            if let Ok(index) = index_number.map(|index_number| &catalog.indexes[index_number])
-                && index.table_ids.len() > old_index.table_ids.len()
-            {
-                (self.stripes.iter_mut()).for_each(|stripe| stripe.add_fields(index));
+        let [old_unix_ms, new_unix_ms] =
+            [old_catalog, catalog].map(|catalog| catalog.expired_through_unix_ms);
+        if old_unix_ms != new_unix_ms {
+            for stripe in &mut self.stripes {
+                stripe.move_expired_time(old_unix_ms, new_unix_ms);
             }
         }
-        for (stripe, counts) in self.stripes.iter_mut().zip(expired_counts.0) {
-            stripe.expiries.set_expired_counts(counts);
-        }
         dropped_filters
+    }
+
+    /// Stores `document` under `key`, or deletes the key if it is `None`. Returns the key's id, or
+    /// `None` if there was nothing to delete.
+    #[inline]
+    pub(crate) fn write_document(
+        &mut self,
+        catalog: &Catalog,
+        location: KeyLocation,
+        key: &[u8],
+        document: Option<Document>,
+    ) -> Option<DocumentId> {
+        let KeyLocation {
+            stripe_index,
+            stripe_hash,
+        } = location;
+        let update_filters =
+            |_, old: Option<Document>| self.node_filters.update_document(old, document);
+        let stripe = &mut self.stripes[stripe_index as usize];
+        let slot_index =
+            stripe.write_document(catalog, stripe_hash, key, document, update_filters)?;
+        Some(self.layout.get_document_id(SlotAddress {
+            stripe_index,
+            slot_index,
+        }))
     }
 
     /// Makes the node filters of a formerly torn copy exact. `get_label` must be exact.

@@ -8,7 +8,7 @@ use super::document_table::DocumentTable;
 use crate::catalog::{Catalog, IndexEntry, IndexId, IndexSet};
 use crate::document::Document;
 use std::collections::BTreeMap;
-use vecgraft_filter::{FilterIndex, get_segment_index};
+use vecgraft_filter::{FilterIndex, RowUpdate, get_segment_index};
 use vecgraft_model::TableId;
 
 impl IndexEntry {
@@ -26,7 +26,7 @@ impl IndexEntry {
     }
 }
 
-/// Invariant: between two records, no filter index is empty.
+/// Invariant: no filter index is empty.
 #[derive(Default)]
 pub struct SlotFilters(BTreeMap<IndexId, FilterIndex>);
 
@@ -58,7 +58,7 @@ impl SlotFilters {
         filters
     }
 
-    pub(super) fn open_filter(&mut self, index: &IndexEntry) -> &mut FilterIndex {
+    fn open_filter(&mut self, index: &IndexEntry) -> &mut FilterIndex {
         (self.0.entry(index.id)).or_insert_with(|| FilterIndex::new(index.definition.clone(), None))
     }
 
@@ -67,19 +67,15 @@ impl SlotFilters {
         self.0.get(&index_id)
     }
 
-    pub(crate) fn add_fields(&mut self, index: &IndexEntry) {
-        if let Some(filter) = self.0.get_mut(&index.id) {
-            filter.add_fields(&index.definition);
-        }
-    }
-
     pub(crate) fn remove_filter(&mut self, index_id: IndexId) -> Option<FilterIndex> {
         self.0.remove(&index_id)
     }
 
-    pub(super) fn remove_if_empty(&mut self, index_id: IndexId) {
-        if (self.find_filter(index_id)).is_some_and(|filter| filter.get_document_count() == 0) {
-            self.0.remove(&index_id);
+    pub fn update_row(&mut self, index: &IndexEntry, update: RowUpdate<Document>) {
+        let filter = self.open_filter(index);
+        filter.update_row(update);
+        if filter.get_document_count() == 0 {
+            self.0.remove(&index.id);
         }
     }
 

@@ -1,18 +1,18 @@
 //! One stripe of a shard: its documents and everything that is derived from them.
 //!
-//! Invariant: counts, the expiry queue, the digest and, once a write's `FilterEdits` are applied,
-//! the slot filters are pure functions of the stored documents and the catalog. They are updated
-//! from the value actually replaced, so they stay exact on a torn copy. This requires that no stored
-//! document has a catalog version above that of the catalog.
+//! Invariant: slot filters, counts, the expiry queue and the digest are pure functions of the
+//! stored documents and the catalog. They are updated from the value actually replaced, so they
+//! stay exact on a torn copy. This requires that no stored document has a catalog version above
+//! that of the catalog.
 
 use super::counts::DocumentCounts;
 use super::document_table::DocumentTable;
 use super::expiry_queue::ExpiryQueue;
 use super::slot_filters::SlotFilters;
-use crate::catalog::{Catalog, IndexEntry, IndexId, IndexSet};
+use crate::catalog::{Catalog, IndexId, IndexSet};
 use crate::document::{Document, VectorReference};
 use smallvec::SmallVec;
-use vecgraft_filter::FilterIndex;
+use vecgraft_filter::{FilterIndex, RowUpdate};
 use vecgraft_model::TableId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -24,12 +24,12 @@ type ReferenceCounts = SmallVec<[(TableId, u32); 4]>;
 #[repr(align(128))]
 pub struct Stripe {
     documents: DocumentTable,
-    pub(super) slot_filters: SlotFilters,
+    slot_filters: SlotFilters,
     /// The appended documents that belong in `slot_filters`, until those are built.
     deferred_slots: Vec<u32>,
     counts: DocumentCounts,
     reference_counts: ReferenceCounts,
-    pub(super) expiries: ExpiryQueue,
+    expiries: ExpiryQueue,
     digest: u64,
     /// The wrapping sum of [`compute_reference_digest`] over all vector references.
     reference_digest: u64,
@@ -77,6 +77,11 @@ impl Stripe {
         &self.expiries
     }
 
+    /// Follows a change of the catalog's `expired_through_unix_ms`.
+    pub(crate) fn move_expired_time(&mut self, old_unix_ms: u64, new_unix_ms: u64) {
+        self.expiries.move_expired_time(old_unix_ms, new_unix_ms);
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         self.documents.get_memory_bytes()
             + self.slot_filters.get_memory_bytes()
@@ -114,11 +119,6 @@ impl Stripe {
         (self.slot_filters, self.deferred_slots) = (slot_filters, Vec::new());
     }
 
-    /// Adopts the fields that `FT.ALTER` has added to `index`.
-    pub(crate) fn add_fields(&mut self, index: &IndexEntry) {
-        self.slot_filters.add_fields(index);
-    }
-
     /// Adopts `catalog`, which no longer lists `removed_ids` as indexes, or no longer as deletions.
     /// Returns their filter indexes.
     pub(crate) fn remove_indexes(
@@ -141,7 +141,7 @@ impl Stripe {
 
     /// Stores `document` under `key`, or deletes the key if it is `None`. Returns the key's slot
     /// index, or `None` if there was nothing to delete. It passes that index and the replaced
-    /// document to `observe_write`. It changes no filter index.
+    /// document to `observe_write`.
     #[inline]
     pub(crate) fn write_document(
         &mut self,
@@ -215,10 +215,18 @@ impl Stripe {
             old_document.inspect(|_| self.counts.add_documents(&old_membership, -1));
             document.inspect(|_| self.counts.add_documents(&membership, 1));
         }
-        if let (Write::Append, Some(document)) = (write, document)
-            && (catalog.indexes.iter()).any(|index| index.has_slot_row(document, &membership))
-        {
-            self.deferred_slots.push(slot_index);
+        for index in &catalog.indexes {
+            let update = RowUpdate {
+                row: slot_index,
+                old_document: old_document.filter(|&old| index.has_slot_row(old, &old_membership)),
+                new_document: document.filter(|&new| index.has_slot_row(new, &membership)),
+            };
+            if update.old_document.is_some() || update.new_document.is_some() {
+                if write == Write::Append {
+                    return self.deferred_slots.push(slot_index);
+                }
+                self.slot_filters.update_row(index, update);
+            }
         }
     }
 }

@@ -113,7 +113,10 @@ impl Primary {
 
     pub fn feed_follower(&self, follower: &Store) {
         let backlog = &self.log[follower.get_cursor().log_index as usize..];
-        follower.apply_entries(backlog, |_| {}, || {}).unwrap();
+        let mut records = (backlog.iter()).map(|(log_index, record)| (*log_index, &record[..]));
+        while records.len() > 0 {
+            follower.apply_group(&mut records, |_| {}).unwrap();
+        }
     }
 }
 
@@ -195,7 +198,6 @@ pub fn create_vector_kind(element_type: ElementType, dimension: u32, metric: Met
         target_recall: DEFAULT_TARGET_RECALL,
         m: None,
         ef_construction: None,
-        compression: None,
         ef_runtime: None,
     })
 }

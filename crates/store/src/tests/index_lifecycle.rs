@@ -10,18 +10,6 @@ fn create_unindexed_primary() -> Primary {
     primary
 }
 
-fn create_key_search(index_name: &'static str, filter: Filter) -> SearchRequest {
-    SearchRequest {
-        index_name: index_name.into(),
-        filter,
-        knn: None,
-        projection: Projection::KeysOnly,
-        sort_order: None,
-        offset: 0,
-        limit: 10,
-    }
-}
-
 fn count_tables(primary: &Primary) -> usize {
     primary.store.state.read().tables.len()
 }
@@ -85,11 +73,18 @@ fn index_the_unchanged_tag_of_a_document_that_was_not_a_member() {
     assert_eq!(get_index_info(&primary.store, "i").document_count, 0);
 
     primary.write_all(keys[..2].iter().map(|key| set_field(key, "other", "1")));
-    let filter = Filter::Tag {
-        attribute: "t".into(),
-        tags: vec!["a".into()],
+    let request = SearchRequest {
+        index_name: "i".into(),
+        filter: Filter::Tag {
+            attribute: "t".into(),
+            tags: vec!["a".into()],
+        },
+        knn: None,
+        projection: Projection::KeysOnly,
+        sort_order: None,
+        offset: 0,
+        limit: 10,
     };
-    let request = create_key_search("i", filter);
     let reply = read_one(&primary.store, ReadCommand::Search(request.into()));
     assert!(
         matches!(&reply, Reply::Search(response) if response.total_count == 2),
@@ -217,48 +212,4 @@ fn limit_the_vector_fields_of_all_indexes() {
     assert_error_contains(reply, "is 2049: expected at most 2048");
     primary.write_one(drop_index("i0", false));
     assert_eq!(primary.write_one(create_index("j", "p:")), Reply::OK);
-}
-
-#[test]
-fn refuse_only_the_searches_of_an_added_field_until_its_backfill_ends() {
-    let mut primary = create_unindexed_primary();
-    primary.write_one(create_index("i", "p:"));
-    primary.write_all((0..300).map(|number| set_field(&format!("p:{number}"), "note", "a")));
-    primary.finish_background_work();
-    let count_matches = |store: &crate::Store, attribute: Option<&'static str>| {
-        let filter = attribute.map_or(Filter::All, |attribute| Filter::Tag {
-            attribute: attribute.into(),
-            tags: vec!["a".into()],
-        });
-        let request = create_key_search("i", filter);
-        match read_one(store, ReadCommand::Search(request.into())) {
-            Reply::Search(response) => Some(response.total_count),
-            Reply::Error(CommandError::Loading(_)) => None,
-            reply => panic!("FT.SEARCH replied {reply:?}"),
-        }
-    };
-
-    let tag_kind = FieldKind::Tag {
-        separator: b',',
-        is_case_sensitive: false,
-    };
-    primary.write_one(WriteCommand::AddFields {
-        index_name: "i".into(),
-        fields: create_definition("", "", vec![("note", tag_kind)]).fields,
-    });
-    primary.write_all([set_field("p:0", "note", "b"), delete_key("p:299")]);
-    assert_eq!(count_matches(&primary.store, Some("note")), None);
-    assert_eq!(count_matches(&primary.store, None), Some(299));
-
-    let follower = create_store(9);
-    primary.feed_follower(&follower);
-    primary.store = follower;
-    primary.restart_planner(SMALL_LIMITS);
-    primary.finish_background_work();
-    let redone = create_store(24);
-    redone.redo(&primary.log).unwrap();
-    for store in [&primary.store, &redone] {
-        assert_eq!(count_matches(store, Some("note")), Some(298));
-        check_derived_state(store);
-    }
 }

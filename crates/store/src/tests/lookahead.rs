@@ -87,40 +87,6 @@ fn keep_all_nodes_equal_across_failovers_skipped_records_and_slot_reuse() {
 }
 
 #[test]
-fn repair_every_link_although_batches_overtake_the_prepared_steps() {
-    let mut random = StdRng::seed_from_u64(4);
-    let mut primary = Primary::new(4);
-    primary.write_one(create_index("products", "p:"));
-    (0..40).for_each(|_| _ = primary.run_batch(&generate_batch(&mut random), &[]));
-    let mut step_count = 0;
-    for round in 0..BATCH_COUNT {
-        let planned = primary.plan_batch(&generate_batch(&mut random)[..5], &[]);
-        step_count += usize::from(!planned.repair_steps.is_empty());
-        primary.planner.repairs = std::thread::scope(|scope| {
-            let repair = scope.spawn(|| planned.repair_steps.prepare_repairs());
-            planned.record.map(|record| primary.commit_entry(record));
-            primary.planner.is_repair_running = true;
-            for _ in 0..round % 4 {
-                let planned = primary.plan_batch(&generate_batch(&mut random)[..5], &[]);
-                assert!(planned.repair_steps.is_empty());
-                planned.record.map(|record| primary.commit_entry(record));
-            }
-            primary.planner.is_repair_running = false;
-            repair.join().unwrap()
-        });
-        check_derived_state(&primary.store);
-    }
-    assert!(step_count > 10, "step_count is {step_count}");
-    let graph = primary.store.state.read().tables[0]
-        .graph
-        .load_full()
-        .unwrap();
-    let counts = graph.get_counts();
-    assert_eq!(graph.count_reachable_nodes(), counts.live_count);
-    assert!(counts.dead_count < counts.live_count / 5, "{counts:?}");
-}
-
-#[test]
 fn accept_writes_during_a_training_and_then_ship_its_quantizer() {
     let mut random = StdRng::seed_from_u64(2);
     let (mut primary, follower) = (Primary::new(4), create_store(7));

@@ -2,7 +2,6 @@
 
 mod commands;
 mod expiry;
-mod fine_codes;
 pub(crate) mod fixture;
 mod index_lifecycle;
 mod limits;

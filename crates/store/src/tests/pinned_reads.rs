@@ -128,38 +128,6 @@ fn sort_keys(reply: Reply) -> Reply {
     Reply::Array(elements)
 }
 
-#[test]
-fn answer_at_the_previous_position_while_a_large_record_is_published() {
-    let (mut primary, mut random) = (Primary::new(2), StdRng::seed_from_u64(2));
-    let indexes = [create_flat_index("a"), create_flat_index("b")];
-    primary.write_all(indexes.into_iter().chain([set_alias("a")]));
-    primary.finish_background_work();
-    let (store, mut overlap_count) = (create_store(3), 0);
-    primary.feed_follower(&store);
-    while overlap_count < 8 {
-        assert!(primary.log.len() < 500, "no read began inside a record");
-        // These wait for the end of a record.
-        let commands = generate_reads(&mut random).split_off(5);
-        let expected = store.read(&commands);
-        primary.write_all((0..2 * KEY_COUNT).map(|_| generate_write(&mut random)));
-        std::thread::scope(|scope| {
-            let applier = scope.spawn(|| primary.feed_follower(&store));
-            let old_version = store.state.read().undo_log.get_newest_version().clone();
-            while old_version.next_step.get().is_none() && !applier.is_finished() {
-                std::hint::spin_loop();
-            }
-            let source = PinnedSource::pin_position(&store, &commands).unwrap();
-            let actual = source.execute_commands(&commands).unwrap();
-            if actual.position == expected.position {
-                overlap_count += 1;
-                assert_eq!(actual.replies, expected.replies);
-            }
-        });
-        assert_eq!(store.read(&commands), primary.store.read(&commands));
-    }
-    check_derived_state(&store);
-}
-
 fn check_reads_under_writes(store: &Store) {
     let (mut primary, mut random) = (Primary::new(2), StdRng::seed_from_u64(1));
     primary.write_all([
@@ -230,8 +198,8 @@ fn lose_the_pin_when_the_undo_log_reaches_its_limit() {
     let mut replace_megabytes = |megabyte_count: u8| {
         for round in 0..megabyte_count {
             primary.write_one(set_field("k", "f", vec![round; 1 << 20]));
-            primary.feed_follower(&store);
         }
+        primary.feed_follower(&store);
     };
     for (megabyte_count, expected) in [(10, false), (10, false), (20, true), (10, false)] {
         let source = PinnedSource::pin_position(&store, &commands).unwrap();
@@ -269,7 +237,8 @@ fn free_a_long_undo_log_without_recursion() {
     let pin = store.state.read().pin_position();
     let undo_log = &mut store.state.write().undo_log;
     for _ in 0..500_000 {
-        undo_log.push_step(Vec::new(), Default::default());
+        let step = undo_log.begin_step(0);
+        undo_log.finish_step(step, &[]);
     }
     drop(pin);
     assert_eq!(

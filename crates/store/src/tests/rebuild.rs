@@ -78,14 +78,17 @@ fn list_all_documents_of_a_group_as_unlinked_until_it_is_linked() {
             &[],
         );
     }
-    let first_version = follower.state.read().undo_log.get_newest_version().clone();
-    (follower.apply_entries(&primary.log[first_index..], |_| {}, || {})).unwrap();
-    let versions = std::iter::successors(Some(&first_version), |version| {
-        Some(&version.next_step.get()?.as_ref()?.next_version)
-    });
-    let record_versions = versions.filter(|version| version.changed_ids.is_empty());
-    let actual_counts = record_versions.map(|version| version.list_unlinked_ids().len());
-    assert!(actual_counts.eq((0..10).chain([0])));
+    let count_unlinked_ids = || {
+        let pin = follower.state.read().pin_position();
+        pin.undo.list_unlinked_ids().count()
+    };
+    let mut actual_counts = Vec::new();
+    let mut records = (primary.log[first_index..].iter())
+        .inspect(|_| actual_counts.push(count_unlinked_ids()))
+        .map(|(log_index, record)| (*log_index, &record[..]));
+    follower.apply_group(&mut records, |_| {}).unwrap();
+    assert_eq!(actual_counts, Vec::from_iter(0..10));
+    assert_eq!(count_unlinked_ids(), 0);
     check_rebuilt_store(&follower);
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use std::sync::{Arc, Mutex};
-use vecgraft_forwarding::{RecentVersions, VectorHolders, VectorRequest, answer_request};
+use vecgraft_holder::{RecentVersions, VectorHolders, VectorRequest, answer_request};
 use vecgraft_model::*;
 use vecgraft_store::{ExecuteReads, Store};
 use vecgraft_vectors::StorageConfig;

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use vecgraft_filter::SEGMENT_ROW_COUNT;
 use vecgraft_model::*;
-use vecgraft_store::{ExecuteReads, SearchContext, Store};
+use vecgraft_store::Store;
 use vecgraft_vectors::StorageConfig;
 use workload::*;
 
@@ -58,13 +58,6 @@ fn compare_searches(
     for _ in 0..search_count {
         let request = generate_request(&mut primary.random, vector_fields);
         let expected = search_store(&primary.store, &request);
-        let (mut inline_context, mut response) =
-            (SearchContext::default(), SearchResponse::default());
-        inline_context.rejects_long_search = true;
-        match (primary.store).search(&request, &mut inline_context, &mut response) {
-            Ok(()) => assert_equal_responses(&response, &expected, &format!("inline: {request:?}")),
-            Err(error) => assert!(matches!(error, CommandError::Loading(_)), "{error}"),
-        }
         for (history, store) in nodes {
             let context = format!("the node that {history}: {request:?}");
             assert_equal_responses(&search_store(store, &request), &expected, &context);

@@ -30,7 +30,6 @@ pub fn create_index(name: &'static str, vector_fields: &[&'static str]) -> Write
             target_recall: DEFAULT_TARGET_RECALL,
             m: None,
             ef_construction: None,
-            compression: None,
             ef_runtime: None,
         })
     };
@@ -151,7 +150,6 @@ pub fn generate_filter(
         3 => Filter::Text {
             attribute: None,
             phrase: generate_terms(random, 2, " "),
-            matching: TextMatching::UNQUOTED,
         },
         4 => Filter::Missing {
             attribute: choose_name(random, &[vector_fields, &["tag", "number"]].concat()).into(),

@@ -220,8 +220,8 @@ fn return_k_valid_hits_from_a_changing_graph() {
         800,
         generate_request,
         |documents, request, response| {
-            let matches = documents.iter().filter(|(key, document)| {
-                document.vector.is_some() && document.matches_filter(key, &request.filter)
+            let matches = documents.values().filter(|document| {
+                document.vector.is_some() && document.matches_filter(&request.filter)
             });
             let distinct_keys: BTreeSet<_> = list_keys(response).into_iter().collect();
             assert_eq!(

@@ -52,16 +52,12 @@ impl Document {
         )
     }
 
-    pub fn matches_filter(&self, key: &str, filter: &Filter) -> bool {
+    pub fn matches_filter(&self, filter: &Filter) -> bool {
         match filter {
             Filter::All => true,
-            Filter::And(operands) => operands
-                .iter()
-                .all(|operand| self.matches_filter(key, operand)),
-            Filter::Or(operands) => operands
-                .iter()
-                .any(|operand| self.matches_filter(key, operand)),
-            Filter::Not(operand) => !self.matches_filter(key, operand),
+            Filter::And(operands) => operands.iter().all(|operand| self.matches_filter(operand)),
+            Filter::Or(operands) => operands.iter().any(|operand| self.matches_filter(operand)),
+            Filter::Not(operand) => !self.matches_filter(operand),
             Filter::Tag { tags, .. } => self
                 .tag
                 .is_some_and(|tag| tags.contains(&tag.to_string().into())),
@@ -72,13 +68,7 @@ impl Document {
             Filter::VectorRange { vector, radius, .. } => self
                 .compute_distance(vector)
                 .is_some_and(|distance| distance <= *radius),
-            Filter::TagPrefix { prefix, .. } => {
-                (self.tag).is_some_and(|tag| tag.to_string().as_bytes().starts_with(prefix))
-            }
-            Filter::Keys(keys) => keys.iter().any(|other| other == key),
-            Filter::Text { .. } | Filter::TextPrefix { .. } => {
-                unreachable!("the schema has no TEXT field")
-            }
+            Filter::Text { .. } => unreachable!("the schema has no TEXT field"),
         }
     }
 }
@@ -90,16 +80,7 @@ pub fn generate_filter(random: &mut SmallRng, depth: u32, allows_ranges: bool) -
             .collect()
     };
     match random.random_range(0..if depth == 0 { 9 } else { 16 }) {
-        1 if depth == 0 => Filter::Keys(
-            (0..200)
-                .map(|half| format!("d:{}", 2 * half).into())
-                .collect(),
-        ),
         0 | 1 => Filter::All,
-        3 if depth == 0 => Filter::TagPrefix {
-            attribute: "t".into(),
-            prefix: random.random_range(0..4).to_string().into(),
-        },
         2 | 3 => Filter::Tag {
             attribute: "t".into(),
             tags: vec![random.random_range(0..4).to_string().into()],
@@ -156,7 +137,7 @@ pub fn generate_request(random: &mut SmallRng) -> SearchRequest {
 pub fn search_directly(documents: &Documents, request: &SearchRequest) -> (u64, Vec<String>) {
     let mut hits: Vec<_> = documents
         .iter()
-        .filter(|(key, document)| document.matches_filter(key, &request.filter))
+        .filter(|(_, document)| document.matches_filter(&request.filter))
         .collect();
     let get_distance = |document: &Document| {
         Some(document.compute_distance(&request.knn.as_ref()?.vector)? as i32)
@@ -195,7 +176,7 @@ pub fn check_hits(documents: &Documents, request: &SearchRequest, response: &Sea
             .get(key)
             .unwrap_or_else(|| panic!("{key} does not exist"));
         assert!(
-            document.matches_filter(key, &request.filter),
+            document.matches_filter(&request.filter),
             "{key} does not match {request:?}"
         );
         let mut expected_fields = document.list_fields();

@@ -39,13 +39,13 @@ struct Link {
 }
 
 struct Host {
-    store: Mutex<Option<Arc<Store>>>,
+    store: Option<Arc<Store>>,
     nodes: Arc<Mutex<Vec<NodeStatus>>>,
 }
 
 impl TransferHost for Host {
     fn get_donor_store(&self) -> Option<Arc<Store>> {
-        self.store.lock().clone()
+        self.store.clone()
     }
 
     fn list_nodes(&self) -> Vec<NodeStatus> {
@@ -61,29 +61,12 @@ pub struct Network {
 pub struct Node {
     pub transfer: Arc<Transfer>,
     pub log: Arc<Log>,
-    pub address: String,
-    host: Arc<Host>,
     link: Arc<Link>,
     _log_directory: tempfile::TempDir,
 }
 
 impl Network {
-    /// Announces `node` as a serving read replica.
-    pub fn announce_replica(&self, node: &Node, store: Arc<Store>) {
-        let mut status = describe_donor(&node.address, NodeRole::ReadReplica);
-        status.local_vector_percent = store.get_local_vector_percent();
-        *node.host.store.lock() = Some(store);
-        self.nodes.lock().push(status);
-    }
-
-    /// Changes the role with which `node` is announced.
-    pub fn set_role(&self, node: &Node, role: NodeRole) {
-        let mut nodes = self.nodes.lock();
-        let status = nodes.iter_mut().find(|other| other.address == node.address);
-        status.unwrap().role = role;
-    }
-
-    /// A node with a `store` is announced as a serving voter. The first one becomes the origin.
+    /// A node with a `store` is announced as serving. The first one becomes the origin.
     pub async fn start_node(&self, store: Option<Arc<Store>>) -> Node {
         let public_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -99,23 +82,25 @@ impl Network {
             let role = if nodes.is_empty() {
                 NodeRole::Voter
             } else {
-                NodeRole::Primary
+                NodeRole::ReadReplica
             };
-            nodes.push(describe_donor(&address, role));
+            nodes.push(NodeStatus {
+                address: address.clone(),
+                role,
+                state: ServingState::Serving,
+                holds_shared_graph: true,
+                local_vector_percent: 100,
+                ..NodeStatus::default()
+            });
         }
         let log_directory = tempfile::tempdir().unwrap();
         let log = Log::open(log_directory.path(), LogOptions::default()).unwrap();
         let host = Arc::new(Host {
-            store: Mutex::new(store),
+            store,
             nodes: self.nodes.clone(),
         });
         let transport = Arc::new(Transport::new(None, None));
-        let transfer = Transfer::new(
-            address.clone(),
-            transport.clone(),
-            log.clone(),
-            host.clone(),
-        );
+        let transfer = Transfer::new(address, transport.clone(), log.clone(), host);
         let acceptor = transfer.clone();
         tokio::spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
@@ -127,8 +112,6 @@ impl Network {
         Node {
             transfer,
             log,
-            address,
-            host,
             link,
             _log_directory: log_directory,
         }
@@ -156,17 +139,6 @@ impl Node {
         self.transfer
             .begin_fetch(create_options(shard_count), LoaderOptions::default())
             .await
-    }
-}
-
-fn describe_donor(address: &str, role: NodeRole) -> NodeStatus {
-    NodeStatus {
-        address: address.to_owned(),
-        role,
-        state: ServingState::Serving,
-        holds_shared_graph: true,
-        local_vector_percent: 100,
-        ..NodeStatus::default()
     }
 }
 

@@ -1,8 +1,8 @@
 //! Transfers of the vectors to stores that have finished their first stage.
 
-use crate::node::Node;
+use crate::Cluster;
+use crate::node::{Fault, Node};
 use crate::source::Source;
-use crate::{Cluster, run_failure_cases};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinHandle;
@@ -58,22 +58,14 @@ async fn leave_the_slots_for_which_the_donor_is_ahead_to_the_stream() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn finish_from_another_donor_when_the_origin_dies_or_stalls() {
-    run_failure_cases(|fault, roles| async move {
+    for fault in [Fault::Death, Fault::Stall] {
         let mut cluster = start_cluster(2).await;
-        cluster.assign_roles(roles);
         let replica = load_first_stage(&cluster).await;
         let origin = &cluster.donors[0];
-        let fault_bytes = origin.get_sent_bytes() + VECTOR_BYTES / 20;
-        origin.plan_fault(fault, fault_bytes);
+        origin.plan_fault(fault, origin.get_sent_bytes() + VECTOR_BYTES / 20);
         spawn_second_stage(&replica).await.unwrap();
-        let sent_bytes = origin.get_sent_bytes();
-        assert!(
-            sent_bytes >= fault_bytes,
-            "{roles:?} did not reach {fault:?}"
-        );
         cluster.source.assert_equal_state(&replica.1);
-    })
-    .await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -92,23 +84,4 @@ async fn relay_vectors_between_members() {
         "relayed_bytes {relayed_bytes}"
     );
     (replicas.iter()).for_each(|(_, store)| cluster.source.assert_equal_state(store));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn fetch_each_stage_from_a_replica_that_has_it_and_not_from_a_voter() {
-    let mut cluster = start_cluster(1).await;
-    let first = load_first_stage(&cluster).await;
-    cluster.network.announce_replica(&first.0, first.1.clone());
-    let voter_bytes = cluster.donors[0].get_sent_bytes();
-    let second = load_first_stage(&cluster).await;
-    assert!(cluster.donors[0].get_sent_bytes() - voter_bytes < first.0.get_sent_bytes());
-
-    spawn_second_stage(&second).await.unwrap();
-    cluster
-        .network
-        .announce_replica(&second.0, second.1.clone());
-    let voter_bytes = cluster.donors[0].get_sent_bytes();
-    spawn_second_stage(&first).await.unwrap();
-    assert!(cluster.donors[0].get_sent_bytes() - voter_bytes < VECTOR_BYTES / 2);
-    cluster.source.assert_equal_state(&first.1);
 }

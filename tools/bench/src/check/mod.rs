@@ -40,7 +40,7 @@ pub enum Promise {
     P2,
     /// Every hit exists at the reported position, with the returned fields and score.
     P3,
-    /// The position of a node, and of a connection, never decreases.
+    /// A node's position never decreases.
     P4,
     /// Recall is at least 0.95 and within 0.01 of the primary's, and idle nodes answer identically.
     P5,
@@ -84,17 +84,12 @@ pub struct Report {
     pub search_count: u64,
     pub failed_search_count: u64,
     pub read_count: u64,
-    /// Reads that nodes reported to have passed to other nodes.
-    pub forwarded_count: u64,
-    /// Requests that a router answered without an error.
-    pub routed_count: u64,
     pub audited_key_count: u64,
     /// Pairs of digests from different nodes at the same position.
     pub digest_comparison_count: u64,
     /// Pairs of answers to one request from different idle nodes.
     pub answer_comparison_count: u64,
     pub alias_probes: ProbeCounts,
-    pub schema_probes: ProbeCounts,
     pub transaction_probes: ProbeCounts,
     pub expiry_probes: ProbeCounts,
     /// Reads of expiry probes at positions where the keys had to be absent.
@@ -138,7 +133,6 @@ impl Report {
         }
         for counts in [
             &self.alias_probes,
-            &self.schema_probes,
             &self.transaction_probes,
             &self.expiry_probes,
         ] {
@@ -153,7 +147,6 @@ impl Report {
     fn get_probe_counts(&mut self, probe: Probe) -> &mut ProbeCounts {
         match probe {
             Probe::Alias => &mut self.alias_probes,
-            Probe::Schema => &mut self.schema_probes,
             Probe::Transaction { .. } => &mut self.transaction_probes,
             Probe::Expiry { .. } => &mut self.expiry_probes,
         }
@@ -175,7 +168,6 @@ impl Report {
             EventKind::Search(_) => self.search_count += 1,
             EventKind::SearchFailure(_) => self.failed_search_count += 1,
             EventKind::Read { .. } => self.read_count += 1,
-            EventKind::Usage(usage) => self.forwarded_count += usage.forwarded_count,
             EventKind::Audit { documents, .. } => self.audited_key_count += documents.len() as u64,
             _ => {}
         }
@@ -235,11 +227,10 @@ pub fn check_history(history: &History, options: CheckOptions) -> Result<Report>
         violations: Mutex::default(),
     };
     let mut report = Report::default();
-    for event in &history.events {
-        report.count_event(event);
-        let is_routed = event.node >= history.node_count && event.get_position().is_some();
-        report.routed_count += u64::from(is_routed);
-    }
+    history
+        .events
+        .iter()
+        .for_each(|event| report.count_event(event));
     let known_positions = PositionTimeline::new(&history.events, Event::get_position);
     let deadlines = deadlines::Deadlines::new(&history.events);
     // Several checks have long serial phases, which the others fill.
@@ -247,7 +238,6 @@ pub fn check_history(history: &History, options: CheckOptions) -> Result<Report>
         scope.spawn(|_| answers::check_answers(&checker));
         scope.spawn(|_| positions::check_write_order(&checker, &known_positions));
         scope.spawn(|_| positions::check_node_positions(&checker));
-        scope.spawn(|_| positions::check_connection_positions(&checker));
         scope.spawn(|_| report.digest_comparison_count = positions::check_digests(&checker));
         scope.spawn(|_| {
             report.overdue_read_count =

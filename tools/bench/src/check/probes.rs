@@ -68,7 +68,7 @@ fn get_promise(probe: Probe) -> Promise {
     match probe {
         Probe::Expiry { .. } => Promise::P1,
         Probe::Transaction { .. } => Promise::P2,
-        Probe::Alias | Probe::Schema => Promise::P3,
+        Probe::Alias => Promise::P3,
     }
 }
 

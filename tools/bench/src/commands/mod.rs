@@ -6,12 +6,10 @@ mod faults;
 mod filters;
 mod generate;
 mod load;
-mod peak_writes;
 mod ranges;
 mod record;
 mod search;
 mod search_measurement;
-pub mod spike;
 pub mod time_to_serve;
 mod write;
 
@@ -30,14 +28,10 @@ pub enum BenchCommand {
     Filters(filters::FilterOptions),
     /// Send 40% inserts, 30% updates and 30% deletes on Zipf-distributed keys
     Write(write::WriteOptions),
-    /// Start voters and a replica, and measure latency, throughput and catch-up at a high write rate
-    PeakWrites(Box<peak_writes::PeakWriteOptions>),
     /// Replace all documents repeatedly, and report recall, speed and size after each turnover
     Churn(churn::ChurnOptions),
     /// Start a cluster, add replicas under load, and time them against a raw copy
     TimeToServe(Box<time_to_serve::TimeToServeOptions>),
-    /// Raise the load on long-lived connections, add replicas, and measure the time-to-relief
-    Spike(Box<spike::SpikeOptions>),
     /// Start voters and read replicas, inject faults under load, and check the history
     Faults(faults::FaultOptions),
     /// Run such a cluster for an hour with failovers and joining replicas, as one checked history
@@ -57,10 +51,8 @@ pub fn run_bench(command: BenchCommand) -> Result<()> {
         BenchCommand::Search(options) => search::run_search(options),
         BenchCommand::Filters(options) => filters::run_filters(options),
         BenchCommand::Write(options) => write::run_write(options),
-        BenchCommand::PeakWrites(options) => peak_writes::run_peak_writes(*options),
         BenchCommand::Churn(options) => churn::run_churn(options),
         BenchCommand::TimeToServe(options) => time_to_serve::run_time_to_serve(*options),
-        BenchCommand::Spike(options) => spike::run_spike(*options),
         BenchCommand::Faults(options) => faults::run_faults(options),
         BenchCommand::Soak(options) => faults::run_soak(options),
         BenchCommand::Record(options) => record::run_record(options),

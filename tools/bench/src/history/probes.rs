@@ -13,8 +13,6 @@ pub enum Probe {
     Transaction { group: u32 },
     /// The value is the number of keys in a group that is written once, with one deadline.
     Expiry { group: u32 },
-    /// The value is the number of the last field that `FT.ALTER` has added to an index.
-    Schema,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

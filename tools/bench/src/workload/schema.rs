@@ -48,7 +48,6 @@ pub fn create_index(
         spec.metric.get_name()
     );
     attributes.extend(target_recall.map(|recall| format!(" TARGET_RECALL {recall}")));
-    attributes.extend((spec.compression).map(|bits| format!(" COMPRESSION {}", bits.get_name())));
     let attribute_count = attributes.split(' ').count();
     let mut command = format!(
         "FT.CREATE {INDEX_NAME} ON HASH PREFIX 1 {KEY_PREFIX} SCHEMA v VECTOR HNSW {attribute_count} {attributes}"
@@ -125,7 +124,6 @@ pub struct VectorStatistics {
     pub slot_count: u64,
     /// `None` while searches are exact.
     pub search_effort: Option<u64>,
-    pub uses_fine_codes: bool,
 }
 
 pub fn fetch_vector_statistics(connection: &mut Connection) -> Result<VectorStatistics> {
@@ -143,7 +141,6 @@ pub fn fetch_vector_statistics(connection: &mut Connection) -> Result<VectorStat
         dead_count: get_count("dead_count")?,
         slot_count: get_count("slot_count")?,
         search_effort: get_count("search_effort").ok(),
-        uses_fine_codes: get_count("uses_fine_codes").is_ok_and(|flag| flag == 1),
     })
 }
 

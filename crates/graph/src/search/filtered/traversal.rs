@@ -6,28 +6,26 @@
 //! about the nodes that it takes from the frontier, in batches.
 
 use super::NodeFilter;
-use super::frontier::Frontier;
+use super::frontier::{Frontier, NodeCache};
+use crate::config::MAX_ROW_WIDTH;
 use crate::rows::Rows;
 use crate::search::beam::Candidate;
 use crate::search::probe::Probe;
 use crate::search::scan::measure_in_blocks;
-use crate::search::traversal::DESCENT_LENGTH;
 use crate::search::{CONVERGENCE_FACTOR, MAX_SLACK_WIDENING, REQUIRED_SLACK_FRACTION, SearchQuery};
 use hashbrown::HashSet;
-use vecgraft_distance::{VisitedCache, run_vectorized};
+use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_model::NodeId;
 
 /// A step takes this fraction of the nodes taken so far, within these bounds. Their memory reads
 /// overlap.
-const STEP_DIVISOR: usize = 12;
-const MIN_STEP_LENGTH: usize = 3;
-const MAX_STEP_LENGTH: usize = 1024;
-/// Up to this many nodes are measured one step after their request, if the traversal has descended.
-const MAX_DELAYED_NODE_COUNT: usize = 256;
+const STEP_DIVISOR: usize = 8;
+const MIN_STEP_LENGTH: usize = 2;
+const MAX_STEP_LENGTH: usize = 256;
 /// Nodes taken before the acceptance rate is used to predict the cost.
 const MIN_PREDICTION_COUNT: usize = 64;
-/// With its slack, a traversal takes about this many nodes for each unit of its routing width.
-const TAKEN_PER_WIDTH: f64 = 4.0 / 3.0;
+/// A traversal takes about this many nodes for each one that is nearer than its last result.
+const TAKEN_PER_RANK: f64 = 2.0;
 /// The prediction counts this many more accepted nodes than were seen, so it rarely stops too early.
 const ASSUMED_ACCEPTED_COUNT: usize = 3;
 /// The predicted remaining cost is at least this fraction of the cost so far.
@@ -37,19 +35,15 @@ const MIN_REMAINING_FRACTION: f64 = 0.5;
 const GAP_COST_FACTOR: f64 = 8.0;
 /// With this factor on the slack, an independent filter has the recall of an unfiltered search.
 const SLACK_FACTOR: f32 = 1.1;
-/// The cache of measured nodes has this many cells for each, within bounds. Few nodes are reached
-/// again after their eviction from the largest, which is about as large as a core's own cache.
-const CELLS_PER_MEASURED_NODE: usize = 2;
-const VISITED_CELL_COUNTS: [usize; 2] = [1 << 13, 1 << 17];
 /// A larger set of taken nodes is freed after its search.
-const MAX_RETAINED_NODE_COUNT: usize = 1 << 15;
+const MAX_RETAINED_NODE_COUNT: usize = 1 << 13;
 
 #[derive(Default)]
 pub struct FilteredTraversal {
     /// The accepted live nodes, nearest first.
     pub candidates: Vec<Candidate>,
     pub(super) frontier: Frontier,
-    measured: VisitedCache,
+    measured: NodeCache,
     /// The nodes that were taken from the frontier. `measured` may admit a node twice.
     taken: HashSet<u32>,
     /// The distances of the taken nodes that were expanded whether accepted or not.
@@ -65,7 +59,6 @@ pub struct FilteredTraversal {
     step_candidates: Vec<Candidate>,
     step_nodes: Vec<NodeId>,
     expanded_nodes: Vec<u32>,
-    /// Listed, but not yet measured.
     nodes: Vec<u32>,
     distances: Vec<f32>,
 }
@@ -136,7 +129,7 @@ impl FilteredTraversal {
     pub(super) fn start_from(&mut self, probe: &mut impl Probe, seeds: &[u32]) {
         self.candidates.clear();
         self.frontier.clear_candidates();
-        self.measured.reset_cells(VISITED_CELL_COUNTS[0]);
+        self.measured.clear_nodes();
         self.taken.clear();
         self.taken.shrink_to(MAX_RETAINED_NODE_COUNT);
         self.routed_distances.clear();
@@ -144,19 +137,21 @@ impl FilteredTraversal {
         (self.result_rank, self.last_result_expansion) = (None, 0);
         self.nodes.clear();
         self.nodes.extend(seeds);
-        self.measure_new_nodes(probe);
+        self.measure_new_nodes(probe, f32::INFINITY);
     }
 
-    /// Moves `nodes` to the frontier.
-    fn measure_new_nodes(&mut self, probe: &mut impl Probe) {
+    /// Adds those of `nodes` to the frontier that are not beyond `max_distance`.
+    fn measure_new_nodes(&mut self, probe: &mut impl Probe, max_distance: f32) {
         measure_in_blocks(
             probe,
             &self.nodes,
             &mut self.distances,
             #[inline(always)]
-            |nodes, distances| self.frontier.push_candidates(nodes, distances),
+            |nodes, distances| {
+                self.frontier
+                    .push_candidates(nodes, distances, max_distance)
+            },
         );
-        self.nodes.clear();
     }
 
     /// Returns how far rejected nodes are expanded: as far as an unfiltered search for `result_rank`
@@ -212,7 +207,7 @@ impl FilteredTraversal {
             Budget::Total(max_count) => return task.distance_count > max_count,
             Budget::Remaining(max_count) => max_count,
         };
-        let remaining_factor = match (routing, self.step_candidates.iter().max()) {
+        let remaining_factor = match (routing, self.step_candidates.last()) {
             (Routing::Below(_) | Routing::Converged, _) if self.has_crossed_gap(task) => {
                 GAP_COST_FACTOR
             }
@@ -220,10 +215,8 @@ impl FilteredTraversal {
             (_, Some(last_taken)) if self.taken.len() >= MIN_PREDICTION_COUNT => {
                 // Farther nodes were accepted on the way to the query, and are no progress.
                 let passed_count = self.candidates.partition_point(|other| other <= last_taken);
-                let result_rank = task.query.result_count.saturating_mul(self.taken.len())
-                    / (passed_count + ASSUMED_ACCEPTED_COUNT);
-                let width = compute_routing_width(task.query, result_rank) as f64;
-                TAKEN_PER_WIDTH * width / self.taken.len() as f64 - 1.0
+                let result_count = task.query.result_count as f64;
+                TAKEN_PER_RANK * result_count / (passed_count + ASSUMED_ACCEPTED_COUNT) as f64 - 1.0
             }
             _ => 0.0,
         };
@@ -253,61 +246,57 @@ impl FilteredTraversal {
             let last_accepted = self.candidates.get(task.accepted_width - 1);
             let bound = (routing_bound.zip(last_accepted))
                 .map(|(bound, accepted)| bound.max(accepted.get_distance()));
-            let is_descending = self.taken.len() < DESCENT_LENGTH;
-            let step_length = match is_descending {
-                true => 1,
-                false => (self.taken.len() / STEP_DIVISOR).clamp(MIN_STEP_LENGTH, MAX_STEP_LENGTH),
-            };
-            let is_within_bound = |candidate| is_below(bound, candidate);
-            (self.frontier).take_nearest(step_length, is_within_bound, &mut self.step_candidates);
-            if self.step_candidates.is_empty() && self.nodes.is_empty() {
+            self.frontier.take_nearest(
+                (self.taken.len() / STEP_DIVISOR).clamp(MIN_STEP_LENGTH, MAX_STEP_LENGTH),
+                |candidate| is_below(bound, candidate),
+                &mut self.step_candidates,
+            );
+            if self.step_candidates.is_empty() {
                 return true;
             }
             (self.step_candidates).retain(|candidate| self.taken.insert(candidate.get_node()));
-            self.filter_step(probe, task, |candidate| is_below(routing_bound, candidate));
-            probe.measure_nodes(&self.nodes, &mut self.distances);
-            run_vectorized(
-                #[inline(always)]
-                || self.frontier.push_candidates(&self.nodes, &self.distances),
-            );
-            self.list_new_neighbors(task, probe.get_node_limit());
-            if is_descending || self.nodes.len() > MAX_DELAYED_NODE_COUNT {
-                self.measure_new_nodes(probe);
-            }
+            self.filter_step(task, |candidate| is_below(routing_bound, candidate));
+            self.list_new_neighbors(task.rows, probe.get_node_limit());
+            task.distance_count += self.nodes.len();
+            let max_distance = bound.filter(|_| !task.expands_rejected_nodes);
+            self.measure_new_nodes(probe, max_distance.unwrap_or(f32::INFINITY));
         }
     }
 
-    /// Fills `nodes`.
-    fn list_new_neighbors(&mut self, task: &mut Task<impl NodeFilter>, node_limit: u32) {
-        let cell_count = CELLS_PER_MEASURED_NODE * task.distance_count;
-        (self.measured).grow_cells(cell_count.min(VISITED_CELL_COUNTS[1]));
-        self.nodes.clear();
-        let lines =
-            (self.expanded_nodes.iter()).flat_map(|&node| task.rows.get_words(node).as_chunks().0);
-        (self.measured).append_new_targets(lines, node_limit, &mut self.nodes);
-        task.distance_count += self.nodes.len();
+    /// Fills `nodes`. Whether a neighbor is new is unpredictable, so nothing branches on it.
+    fn list_new_neighbors(&mut self, rows: &Rows, node_limit: u32) {
+        self.nodes
+            .resize(self.expanded_nodes.len() * MAX_ROW_WIDTH, 0);
+        let (nodes, mut node_count) = (self.nodes.as_mut_slice(), 0);
+        let mut insert_word = self.measured.create_inserter();
+        for &node in &self.expanded_nodes {
+            for word in rows.get_words(node) {
+                let word = word.load(Relaxed);
+                nodes[node_count] = word.wrapping_sub(1);
+                node_count += usize::from(insert_word(word) & (word.wrapping_sub(1) < node_limit));
+            }
+        }
+        self.nodes.truncate(node_count);
     }
 
     /// Moves the accepted `step_candidates` to `candidates`. Fills `expanded_nodes` with them and
-    /// with those for which `is_routing` holds. It requests `nodes` in the same burst as their links.
+    /// with those for which `is_routing` holds.
     fn filter_step(
         &mut self,
-        probe: &impl Probe,
         task: &mut Task<impl NodeFilter>,
         is_routing: impl Fn(Candidate) -> bool,
     ) {
         self.step_nodes.clear();
         for &candidate in &self.step_candidates {
-            task.rows.prefetch_state(candidate.get_node());
             if is_routing(candidate) {
                 task.rows.prefetch_links(candidate.get_node());
                 self.routed_distances.push(candidate.get_distance());
             }
             self.step_nodes.push(NodeId(candidate.get_node()));
         }
-        probe.prefetch_nodes(&self.nodes);
         task.filter.retain_nodes(&mut self.step_nodes);
         for node in &self.step_nodes {
+            task.rows.prefetch_state(node.0);
             task.rows.prefetch_links(node.0);
         }
         self.expanded_nodes.clear();
@@ -331,22 +320,15 @@ impl FilteredTraversal {
             && let Some(last_result) = self.candidates.get(task.query.result_count - 1)
         {
             let result_distance = last_result.get_distance();
+            let count_nearer = |bound: f32| {
+                let distances = self.routed_distances.iter();
+                distances.filter(|&&distance| distance < bound).count()
+            };
             let inner_bound = self.least_distance
                 + (result_distance - self.least_distance) / (1.0 + task.query.slack);
-            let [nearer_count, inner_count] = run_vectorized(
-                #[inline(always)]
-                || {
-                    let mut counts = [0_u32; 2];
-                    for &distance in &self.routed_distances {
-                        counts[0] += u32::from(distance < result_distance);
-                        counts[1] += u32::from(distance < inner_bound);
-                    }
-                    counts
-                },
-            );
-            let result_rank = (nearer_count as usize + 1).max(task.query.result_count);
+            let result_rank = (count_nearer(result_distance) + 1).max(task.query.result_count);
             self.result_rank = Some(result_rank);
-            self.shell_rank = result_rank.saturating_sub(inner_count as usize);
+            self.shell_rank = result_rank.saturating_sub(count_nearer(inner_bound));
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use super::injector::Injector;
 use crate::commands::record::{combine_results, report_history};
-use crate::dataset::{Compression, Dataset, DatasetSpec};
+use crate::dataset::{Dataset, DatasetSpec};
 use crate::history::availability::Availability;
 use crate::process::{LocalCluster, LocalOptions, Placement, list_files};
 use crate::workload::Recording;
@@ -30,9 +30,6 @@ pub struct CampaignOptions {
     voter_count: usize,
     #[arg(long = "read-replicas", default_value = "2", value_parser = crate::parse_positive_count)]
     read_replica_count: usize,
-    /// Starts no router, for a --binary that has none
-    #[arg(long)]
-    pub no_router: bool,
     /// Gives the read replicas no data directory; the faults of disks then fail on them
     #[arg(long)]
     diskless_read_replicas: bool,
@@ -46,9 +43,6 @@ pub struct CampaignOptions {
     /// Dimension of the vectors
     #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u32).range(1..=4096))]
     dimension: u32,
-    /// The index's COMPRESSION; scores are then checked within its stated error
-    #[arg(long, value_enum, ignore_case = true)]
-    compression: Option<Compression>,
     #[command(flatten)]
     stress: StressOptions,
     #[command(flatten)]
@@ -74,20 +68,12 @@ impl<'a> Campaign<'a> {
             Placement::Loopback { first_port: None }
         };
         let node_count = options.voter_count + options.read_replica_count;
-        let local = LocalCluster::create_with_routers(
-            &options.local,
-            placement,
-            options.voter_count,
-            node_count,
-            usize::from(!options.no_router),
-        )?;
+        let local =
+            LocalCluster::create(&options.local, placement, options.voter_count, node_count)?;
         let rng = SeedableRng::seed_from_u64(options.seed);
         let mut injector = Injector::new(local, rng, options.recovery_timeout);
         injector.has_diskless_read_replicas = options.diskless_read_replicas;
         injector.allows_disk_mode = !options.no_disk_mode;
-        if options.local.server_flags.contains("--threads") {
-            injector.thread_flag = "";
-        }
         Ok(Self { injector, options })
     }
 
@@ -98,7 +84,6 @@ impl<'a> Campaign<'a> {
     ) -> Result<()> {
         let result = self
             .start_cluster()
-            .and_then(|()| self.start_routers())
             .and_then(|()| check_histories(&mut self));
         result.with_context(|| {
             let local = &mut self.injector.local;
@@ -129,7 +114,6 @@ impl<'a> Campaign<'a> {
         let spec = DatasetSpec {
             seed: options.seed,
             has_fields: true,
-            compression: options.compression,
             ..DatasetSpec::create_catalog(options.row_count, options.dimension)
         };
         let result = load_dataset(
@@ -141,11 +125,6 @@ impl<'a> Campaign<'a> {
         );
         injector.local.ensure_no_exit()?;
         result.and_then(|_| injector.wait_for_recovery())
-    }
-
-    fn start_routers(&mut self) -> Result<()> {
-        let local = &mut self.injector.local;
-        (local.cluster.list_routers()).try_for_each(|router| local.start_router(router, None))
     }
 
     /// Keeps the load running during `inject_faults`, audits all nodes, and prints one summary line.

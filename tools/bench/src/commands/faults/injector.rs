@@ -32,8 +32,6 @@ pub struct Injector {
     pub log_retention: &'static str,
     pub has_diskless_read_replicas: bool,
     pub allows_disk_mode: bool,
-    /// Few event loops, so that a burst of searches queues, and some of them are forwarded.
-    pub thread_flag: &'static str,
     /// Nodes whose process a soak never ends, so that a leak has time to show.
     pub long_running_nodes: Vec<usize>,
     scenario_count: usize,
@@ -55,7 +53,6 @@ impl Injector {
             log_retention: "64mb",
             has_diskless_read_replicas: false,
             allows_disk_mode: true,
-            thread_flag: "--threads 2",
             long_running_nodes: Vec::new(),
             scenario_count: 0,
             paused_nodes: Vec::new(),
@@ -193,8 +190,8 @@ impl Injector {
             has_data_directory,
             cores: None,
             flags: format!(
-                "--vector-storage {storage} --log-retention {} {} {flags}",
-                self.log_retention, self.thread_flag
+                "--vector-storage {storage} --log-retention {} {flags}",
+                self.log_retention
             ),
         };
         self.log_action(&format!(
@@ -270,7 +267,7 @@ impl Injector {
         }
         if !std::mem::take(&mut self.cut_links).is_empty() {
             self.log_action("heal the network");
-            (0..self.local.cluster.list_routers().end)
+            self.list_nodes()
                 .try_for_each(|node| self.apply_links(node))?;
         }
         Ok(())

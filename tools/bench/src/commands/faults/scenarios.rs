@@ -59,8 +59,6 @@ pub enum Scenario {
     ForcedFailover,
     /// A read replica leaves, and an empty one joins
     ReplaceReadReplica,
-    /// Drop what the primary and a read replica send to the router, which then gets no replies
-    CutRouter,
 }
 
 impl Scenario {
@@ -74,7 +72,6 @@ impl Scenario {
                 | OneWayFollower
                 | CutOneLink
                 | RandomPartitions
-                | CutRouter
         )
     }
 
@@ -128,12 +125,6 @@ impl Scenario {
             Self::RelayedSync => lose_node_during_relayed_sync(injector, roles),
             Self::ForcedFailover => fail_over_by_force(injector, roles),
             Self::ReplaceReadReplica => lose_node(injector, read_replica, Injector::destroy_node),
-            Self::CutRouter => {
-                let routers = Vec::from_iter(injector.local.cluster.list_routers());
-                injector.cut_links(&[primary, read_replica], &routers)?;
-                injector.sleep_ms(500..2500);
-                Ok(())
-            }
         }
     }
 }

@@ -1,11 +1,10 @@
-//! Clients for aliases, schema changes, large transactions and expiry deadlines.
+//! Clients for aliases, large transactions and expiry deadlines.
 //!
 //! Invariant: their keys start with `probe:`, and exist only between `create_probes` and
 //! `remove_probes`, so an audit does not see them.
 
 mod aliases;
 mod expiry;
-mod schema;
 mod transactions;
 
 use super::writer::classify_refusal;
@@ -61,7 +60,6 @@ pub fn start_probes(
         timeout,
     };
     let mut tasks = starter.start_workload(aliases::Aliases);
-    tasks.extend(starter.start_workload(schema::Schema));
     tasks.extend(starter.start_workload(transactions::Transactions));
     tasks.extend(starter.start_workload(expiry::Expiry::default()));
     Ok(tasks)
@@ -75,7 +73,6 @@ fn create_probes(cluster: &Cluster, large_document_bytes: usize) -> Result<u64> 
     let mut position = 0;
     let commands = std::iter::once(create_index)
         .chain(aliases::list_setup_commands())
-        .chain(schema::list_setup_commands())
         .chain(transactions::list_setup_commands(large_document_bytes));
     for command in commands {
         position = call_with_position(&mut connection, &command)?;
@@ -115,7 +112,6 @@ impl Starter<'_> {
             connection_count: 1,
             pipeline_depth,
             requests_per_second: Some(rate),
-            schedule: Default::default(),
             timeout: self.timeout,
         };
         let writer = ProbeWriter {
@@ -125,7 +121,7 @@ impl Starter<'_> {
         };
         let options = create_options(Target::Primary, WRITE_PIPELINE_DEPTH, W::WRITES_PER_SECOND);
         let mut tasks = vec![start_clients(self.cluster, options, vec![writer])];
-        for node in 0..self.cluster.list_routers().end {
+        for node in 0..self.cluster.addresses.len() {
             let reader = ProbeReader {
                 workload: Arc::clone(&workload),
                 rng: SmallRng::seed_from_u64(self.seed ^ node as u64),

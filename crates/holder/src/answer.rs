@@ -1,0 +1,163 @@
+//! Answers one request from a store, while records are applied to it.
+//!
+//! Invariant: a torn, newer or older vector is never used. Either no record was being applied
+//! throughout the read, and the slots have the requested checksums. Or each item is computed from a
+//! private copy of the vector, whose checksum is computed and compared with the requested one.
+
+use crate::Refusal;
+use bytes::Bytes;
+use hashbrown::HashMap;
+use std::sync::Arc;
+use vecgraft_distance::ExactQuery;
+use vecgraft_model::NodeId;
+use vecgraft_state::Store;
+use vecgraft_state::holders::VectorRequest;
+use vecgraft_state::table::Table;
+use vecgraft_state::undo_log::{OldVector, Version};
+use vecgraft_vectors::AlignedBuffer;
+
+/// Two recent positions in a store's undo log. While they are held, the log keeps the vectors that
+/// were live there and have been overwritten, which a node that is behind still asks for.
+#[derive(Clone, Default)]
+pub struct RecentVersions([Option<Arc<Version>>; 2]);
+
+impl RecentVersions {
+    /// Replaces the older position by the current one of `store`.
+    pub fn advance_positions(&mut self, store: Option<&Store>) {
+        self.0.swap(0, 1);
+        self.0[1] = store.map(|store| store.state.read().undo_log.get_newest_version().clone());
+    }
+
+    /// Calls `visit` with the overwritten vectors of `table`, some of them twice.
+    fn visit_vectors(&self, table: &Table, mut visit: impl FnMut(NodeId, &[u8])) {
+        for first_version in self.0.iter().flatten() {
+            let versions = std::iter::successors(Some(first_version), |version| {
+                Some(&version.next_step.get()?.as_ref()?.next_version)
+            });
+            let old_vectors = versions.filter_map(|version| version.overwritten_vectors.get());
+            for (reference, old_vector) in old_vectors.flatten() {
+                if let (true, OldVector::Present(vector)) =
+                    (reference.table_id == table.id, old_vector)
+                {
+                    visit(reference.node_id, vector);
+                }
+            }
+        }
+    }
+}
+
+/// Returns what [`VectorHolders::send_request`](crate::VectorHolders::send_request) promises. It
+/// blocks if the vectors are on disk.
+pub fn answer_request(
+    store: &Store,
+    recent_versions: &RecentVersions,
+    request: &VectorRequest,
+) -> Result<Bytes, Refusal> {
+    let state = store.state.read();
+    let (log_index, table) = (state.cursor.log_index, state.find_table(request.table_id));
+    let table = table.cloned();
+    drop(state);
+    let expected = request.log_index;
+    let refusal = match log_index < expected {
+        true => Refusal::Behind {
+            log_index,
+            expected,
+        },
+        false => Refusal::Overwritten { log_index },
+    };
+    let Some(table) = table else {
+        return Err(refusal);
+    };
+    let (vectors, versions) = (&table.vectors, &request.versions);
+    let node_ids = Vec::from_iter(versions.iter().map(|version| version.node_id));
+    let slot_count = table.get_slot_count();
+    if node_ids.iter().any(|node_id| node_id.0 >= slot_count) {
+        return Err(refusal);
+    }
+    let mut writer = ItemWriter::new(&table, request)?;
+    let is_idle = || store.get_started_index() == log_index;
+    if is_idle() && writer.try_measure_in_place(&node_ids) && is_idle() {
+        return Ok(writer.items.into());
+    }
+    let mut missing_indexes = HashMap::<NodeId, Vec<usize>>::new();
+    let buffer = &mut AlignedBuffer::default();
+    let result = vectors.visit_vectors(&node_ids, buffer, |index, vector| {
+        if !writer.write_if_matching(index, vector) {
+            (missing_indexes.entry(node_ids[index]).or_default()).push(index);
+        }
+    });
+    result.map_err(|error| Refusal::Failed(error.to_string()))?;
+    if !missing_indexes.is_empty() {
+        recent_versions.visit_vectors(&table, |node_id, vector| {
+            if let Some(indexes) = missing_indexes.get_mut(&node_id) {
+                indexes.retain(|&index| !writer.write_if_matching(index, vector));
+            }
+        });
+    }
+    match missing_indexes.values().all(Vec::is_empty) {
+        true => Ok(writer.items.into()),
+        false => Err(refusal),
+    }
+}
+
+struct ItemWriter<'a> {
+    table: &'a Table,
+    request: &'a VectorRequest,
+    query: Option<ExactQuery>,
+    item_bytes: usize,
+    items: Vec<u8>,
+}
+
+impl<'a> ItemWriter<'a> {
+    fn new(table: &'a Table, request: &'a VectorRequest) -> Result<Self, Refusal> {
+        let vector_bytes = table.vectors.get_vector_bytes();
+        let (mut query, mut item_bytes) = (None::<ExactQuery>, vector_bytes);
+        if let Some(vector) = &request.query {
+            if vector.len() != vector_bytes {
+                return Err(Refusal::Failed(format!(
+                    "the query has {} bytes: expected {vector_bytes}",
+                    vector.len()
+                )));
+            }
+            let options = &table.options;
+            (query.get_or_insert_default()).set_vector(options.metric, options.format, vector);
+            item_bytes = size_of::<f32>();
+        }
+        Ok(Self {
+            table,
+            request,
+            query,
+            item_bytes,
+            items: vec![0; request.versions.len() * item_bytes],
+        })
+    }
+
+    /// Writes all distances without copying a vector. They are wrong if a slot changes meanwhile.
+    fn try_measure_in_place(&mut self, node_ids: &[NodeId]) -> bool {
+        let (vectors, items) = (&self.table.vectors, self.items.as_chunks_mut().0);
+        let Some(query) = self.query.as_ref().filter(|_| vectors.is_resident()) else {
+            return false;
+        };
+        let write_item = |index: usize, distance: f32| items[index] = distance.to_le_bytes();
+        let buffer = &mut AlignedBuffer::default();
+        (self.request.versions.iter())
+            .all(|version| vectors.get_checksum(version.node_id) == version.checksum)
+            && (vectors.measure_vectors(query, node_ids, buffer, write_item)).is_ok()
+    }
+
+    /// Writes item `index` and returns true, if `vector` is the requested version.
+    fn write_if_matching(&mut self, index: usize, vector: &[u8]) -> bool {
+        let expected = self.request.versions[index].checksum;
+        if vector.len() != self.table.vectors.get_vector_bytes()
+            || self.table.vectors.compute_checksum(vector) != expected
+        {
+            return false;
+        }
+        let item = &mut self.items[index * self.item_bytes..][..self.item_bytes];
+        match &self.query {
+            Some(query) => item.copy_from_slice(&query.compute_distance(vector).to_le_bytes()),
+            None => item.copy_from_slice(vector),
+        }
+        true
+    }
+}

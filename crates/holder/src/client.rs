@@ -1,0 +1,190 @@
+//! Chooses a holder for each request, and asks the next one if it refuses, fails or is slow.
+
+use crate::link::{Link, REPLY_TIMEOUT};
+use crate::suspension::{is_in_job, suspend_until};
+use bytes::Bytes;
+use parking_lot::RwLock;
+use rand::seq::SliceRandom;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, ThreadId};
+use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc::unbounded_channel;
+use tokio::task::unconstrained;
+use tokio::time::timeout;
+use vecgraft_state::holders::{VectorHolders, VectorRequest};
+use vecgraft_transport::Transport;
+
+/// After this long without a reply the next holder is asked too. Two silent holders in a row cost a
+/// read under 100 ms.
+const HEDGE_DELAY: Duration = Duration::from_millis(40);
+/// Added for each vector of the request: what a holder needs that reads them from disk.
+const HEDGE_DELAY_PER_VECTOR: Duration = Duration::from_micros(20);
+
+/// A node that reports having all vectors.
+pub struct Holder {
+    pub address: String,
+    /// A holder is asked only if those of lower rank have failed.
+    pub rank: u8,
+}
+
+struct RankedLink {
+    link: Arc<Link>,
+    rank: u8,
+}
+
+/// Links whose tasks run on one runtime.
+struct LinkSet {
+    /// The event loop whose suspended reads use the set. `None` for the set of all other reads.
+    thread_id: Option<ThreadId>,
+    runtime: Handle,
+    /// In random order, so that nodes break ties between holders differently.
+    links: Vec<RankedLink>,
+}
+
+impl LinkSet {
+    fn new(thread_id: Option<ThreadId>, runtime: Handle) -> Self {
+        let links = Vec::new();
+        Self {
+            thread_id,
+            runtime,
+            links,
+        }
+    }
+
+    fn set_holders(&mut self, holders: &[Holder], transport: &Arc<Transport>) {
+        let links = &mut self.links;
+        links.iter_mut().for_each(|link| link.rank = u8::MAX);
+        for &Holder { ref address, rank } in holders {
+            match (links.iter_mut()).find(|known| known.link.status.address == *address) {
+                Some(known) => known.rank = rank,
+                None => {
+                    let link = Link::open_link(address.clone(), transport.clone(), &self.runtime);
+                    let link = Arc::new(link);
+                    links.push(RankedLink { link, rank });
+                    links.shuffle(&mut rand::rng());
+                }
+            }
+        }
+        links.retain(|known| known.rank < u8::MAX || known.link.status.is_connected.load(Relaxed));
+    }
+
+    fn list_connected_links(&self) -> impl Iterator<Item = &RankedLink> {
+        (self.links.iter()).filter(|known| known.link.status.is_connected.load(Relaxed))
+    }
+}
+
+pub struct HolderClient {
+    transport: Arc<Transport>,
+    /// The shared set, and then one for each event loop that has needed a holder. A loop thus sends
+    /// the requests of one turn in one message, and wakes no other thread.
+    link_sets: RwLock<Vec<LinkSet>>,
+}
+
+impl HolderClient {
+    /// `runtime` runs the links of blocking reads.
+    pub fn new(transport: Arc<Transport>, runtime: Handle) -> Self {
+        let link_sets = RwLock::new(vec![LinkSet::new(None, runtime)]);
+        Self {
+            transport,
+            link_sets,
+        }
+    }
+
+    /// Connects to `holders`; call it periodically. A former holder stays, at the last rank, until
+    /// its connection fails: the list of nodes can be incomplete while there is no primary.
+    pub fn set_holders(&self, holders: &[Holder]) {
+        (self.link_sets.write().iter_mut())
+            .for_each(|set| set.set_holders(holders, &self.transport));
+    }
+
+    pub fn close_links(&self) {
+        (self.link_sets.write().iter_mut()).for_each(|set| set.links.clear());
+    }
+
+    #[cfg(test)]
+    pub(crate) fn count_connections(&self) -> usize {
+        (self
+            .link_sets
+            .read()
+            .iter()
+            .flat_map(LinkSet::list_connected_links))
+        .count()
+    }
+
+    /// Returns the best connected link to a holder that none of `tried_links` leads to.
+    fn choose_link(
+        &self,
+        thread_id: Option<ThreadId>,
+        tried_links: &[Arc<Link>],
+    ) -> Option<Arc<Link>> {
+        let link_sets = self.link_sets.read();
+        let Some(own_set) = link_sets.iter().find(|set| set.thread_id == thread_id) else {
+            drop(link_sets);
+            (self.link_sets.write()).push(LinkSet::new(thread_id, Handle::current()));
+            return self.choose_link(thread_id, tried_links);
+        };
+        [own_set, &link_sets[0]].into_iter().find_map(|set| {
+            let candidates = set
+                .list_connected_links()
+                .filter(|RankedLink { link, .. }| {
+                    (tried_links.iter()).all(|tried| tried.status.address != link.status.address)
+                });
+            let best = candidates.min_by_key(|RankedLink { link, rank }| {
+                let unanswered_count = link.status.unanswered_count.load(Relaxed);
+                (
+                    link.status.get_recent_failure_time(),
+                    *rank,
+                    unanswered_count,
+                )
+            });
+            best.map(|best| best.link.clone())
+        })
+    }
+
+    async fn ask_holders(
+        &self,
+        thread_id: Option<ThreadId>,
+        request: VectorRequest,
+    ) -> Result<Bytes, String> {
+        let hedge_delay = HEDGE_DELAY + HEDGE_DELAY_PER_VECTOR * request.versions.len() as u32;
+        let (request, start_time) = (Arc::new(request), Instant::now());
+        let (result_sender, mut results) = unbounded_channel();
+        let (mut tried_links, mut failure_count) = (Vec::new(), 0);
+        let mut reason = "no node that has them is reachable".to_owned();
+        while start_time.elapsed() < REPLY_TIMEOUT {
+            let next_link = self.choose_link(thread_id, &tried_links);
+            match &next_link {
+                Some(link) => link.queue_request(request.clone(), result_sender.clone()),
+                None if failure_count == tried_links.len() => return Err(reason),
+                None => {}
+            }
+            tried_links.extend(next_link.clone());
+            match timeout(hedge_delay, results.recv()).await.ok().flatten() {
+                Some(Ok(items)) => return Ok(items),
+                Some(Err(error)) => (reason, failure_count) = (error, failure_count + 1),
+                None => next_link
+                    .iter()
+                    .for_each(|link| link.status.record_failure()),
+            }
+        }
+        Err(format!(
+            "no node answered within {} ms",
+            REPLY_TIMEOUT.as_millis()
+        ))
+    }
+}
+
+/// A [`SuspendableJob`](crate::SuspendableJob) is suspended, and any other caller blocks.
+impl VectorHolders for HolderClient {
+    fn send_request(&self, request: VectorRequest) -> Result<Bytes, String> {
+        if is_in_job() {
+            let result = suspend_until(self.ask_holders(Some(thread::current().id()), request));
+            return result.unwrap_or_else(|| Err("the read was cancelled".into()));
+        }
+        let runtime = self.link_sets.read()[0].runtime.clone();
+        let _guard = runtime.enter();
+        futures_executor::block_on(unconstrained(self.ask_holders(None, request)))
+    }
+}

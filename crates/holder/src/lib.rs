@@ -1,0 +1,23 @@
+//! Both ends of `Service::Reads`, on which a node without its vectors asks nodes that hold them.
+//!
+//! ```text
+//! read ─► client (chooses and hedges) ─► link (batches) ═► server (admits) ─► answer
+//! ```
+//!
+//! This crate knows nothing of searches or of the cluster's roles.
+
+mod answer;
+mod client;
+mod link;
+mod messages;
+mod server;
+mod suspension;
+#[cfg(test)]
+mod tests;
+
+pub use answer::{RecentVersions, answer_request};
+pub use client::{Holder, HolderClient};
+pub use messages::Refusal;
+pub use server::{HolderHost, HolderServer};
+pub use suspension::SuspendableJob;
+pub use vecgraft_state::holders::{VectorHolders, VectorRequest};

@@ -1,0 +1,172 @@
+//! One persistent connection to one holder. Requests that are queued together share a message.
+
+use crate::messages::{ReplyBatch, Request, RequestBatch, RequestId};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::task::AbortHandle;
+use tokio::time::sleep;
+use vecgraft_state::holders::VectorRequest;
+use vecgraft_transport::{PeerConnection, Service, Transport, TransportError};
+
+/// A request that takes longer fails, and its connection is replaced. A paused node completes no
+/// handshake, so it then gets no more requests.
+pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most by which `REPLY_TIMEOUT` is noticed late, and the delay between two dials.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// About 200 KB of queries at 768 dimensions, and 1 ms of the holder's time.
+const MAX_BATCH_LENGTH: usize = 64;
+/// A holder that failed is asked last for this long, which must exceed `REPLY_TIMEOUT`.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
+
+pub(crate) type ResultSender = UnboundedSender<Result<Bytes, String>>;
+
+pub(crate) struct LinkStatus {
+    pub address: String,
+    pub is_connected: AtomicBool,
+    pub unanswered_count: AtomicUsize,
+    failure_time: Mutex<Option<Instant>>,
+}
+
+impl LinkStatus {
+    pub fn record_failure(&self) {
+        *self.failure_time.lock() = Some(Instant::now());
+    }
+
+    pub fn get_recent_failure_time(&self) -> Option<Instant> {
+        (*self.failure_time.lock()).filter(|time| time.elapsed() < AVOIDANCE_PERIOD)
+    }
+}
+
+/// One request to one holder. It sends exactly one result, when it is dropped.
+struct Call {
+    request: Arc<VectorRequest>,
+    start_time: Instant,
+    result: Option<Result<Bytes, String>>,
+    result_sender: ResultSender,
+    status: Arc<LinkStatus>,
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        let result = (self.result.take()).unwrap_or_else(|| Err("the connection failed".into()));
+        let result = result.map_err(|reason| {
+            self.status.record_failure();
+            format!("{} did not answer: {reason}", self.status.address)
+        });
+        self.status.unanswered_count.fetch_sub(1, Relaxed);
+        let _ = self.result_sender.send(result);
+    }
+}
+
+pub(crate) struct Link {
+    pub status: Arc<LinkStatus>,
+    calls: UnboundedSender<Call>,
+    task: AbortHandle,
+}
+
+impl Link {
+    /// Dials `address` until the link is dropped.
+    pub fn open_link(address: String, transport: Arc<Transport>, runtime: &Handle) -> Self {
+        let status = Arc::new(LinkStatus {
+            address,
+            is_connected: AtomicBool::new(false),
+            unanswered_count: AtomicUsize::new(0),
+            failure_time: Mutex::default(),
+        });
+        let (calls, receiver) = unbounded_channel();
+        let task = runtime.spawn(run_link(status.clone(), transport, receiver));
+        Self {
+            status,
+            calls,
+            task: task.abort_handle(),
+        }
+    }
+
+    pub fn queue_request(&self, request: Arc<VectorRequest>, result_sender: ResultSender) {
+        self.status.unanswered_count.fetch_add(1, Relaxed);
+        let _ = self.calls.send(Call {
+            request,
+            start_time: Instant::now(),
+            result: None,
+            result_sender,
+            status: self.status.clone(),
+        });
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn run_link(
+    status: Arc<LinkStatus>,
+    transport: Arc<Transport>,
+    mut calls: UnboundedReceiver<Call>,
+) {
+    loop {
+        let result = async {
+            let connection = transport.connect(&status.address, Service::Reads).await?;
+            status.is_connected.store(true, Relaxed);
+            exchange_messages(connection, &mut calls).await
+        };
+        if let Err(error) = result.await {
+            tracing::debug!(%error, holder = status.address, "the connection to a holder failed");
+        }
+        status.is_connected.store(false, Relaxed);
+        while calls.try_recv().is_ok() {}
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+async fn exchange_messages(
+    connection: PeerConnection,
+    calls: &mut UnboundedReceiver<Call>,
+) -> Result<(), TransportError> {
+    let (mut reader, mut writer) = connection.split();
+    let sent_calls = Mutex::new(BTreeMap::<RequestId, Call>::new());
+    let send_requests = async {
+        let (mut new_calls, mut ids) = (Vec::new(), 0..);
+        while calls.recv_many(&mut new_calls, MAX_BATCH_LENGTH).await > 0 {
+            let batch =
+                RequestBatch::from_iter(new_calls.drain(..).zip(&mut ids).map(|(call, id)| {
+                    let request = Request::Vectors(call.request.clone());
+                    sent_calls.lock().insert(id, call);
+                    (id, request)
+                }));
+            writer.send(&batch).await?;
+        }
+        Ok(())
+    };
+    let receive_replies = async {
+        loop {
+            for (id, reply) in reader.receive::<ReplyBatch>().await? {
+                if let Some(mut call) = sent_calls.lock().remove(&id) {
+                    call.result = Some(reply.map_err(|refusal| refusal.to_string()));
+                }
+            }
+        }
+    };
+    let detect_timeout = async {
+        let is_overdue = |call: &Call| call.start_time.elapsed() > REPLY_TIMEOUT;
+        while !sent_calls.lock().values().next().is_some_and(is_overdue) {
+            sleep(RETRY_INTERVAL).await;
+        }
+        let timeout_ms = REPLY_TIMEOUT.as_millis();
+        Err(TransportError::Idle { timeout_ms })
+    };
+    tokio::select! {
+        biased;
+        result = send_requests => result,
+        result = receive_replies => result,
+        result = detect_timeout => result,
+    }
+}

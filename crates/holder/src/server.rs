@@ -1,0 +1,134 @@
+//! Admits and answers the requests of other nodes.
+//!
+//! Admission rule: a short request runs at once on the `holder` threads, which are at most half of
+//! the cores and which a commit preempts. Any other waits for a permit. A connection that has too
+//! many of those is refused, so that its node turns to another holder.
+
+use crate::answer::{RecentVersions, answer_request};
+use crate::messages::{Refusal, Reply, ReplyBatch, Request, RequestBatch};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{MissedTickBehavior, interval, timeout};
+use vecgraft_model::LogIndex;
+use vecgraft_state::Store;
+use vecgraft_state::holders::VectorRequest;
+use vecgraft_threads::roles::HOLDER;
+use vecgraft_transport::{PeerConnection, TransportError};
+
+/// Reading this many bytes of vectors takes about 100 µs, for which it delays its batch.
+const MAX_SHORT_BYTES: usize = 1 << 20;
+/// Long requests that run at once for each `holder` thread, if they wait for the disk.
+const DISK_READS_PER_THREAD: u32 = 4;
+/// Above the read pool of a node with 64 cores, each thread of which has one request.
+const MAX_UNFINISHED_COUNT: usize = 512;
+/// A healthy node trails another by less. It is half of the time after which a request is hedged.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(20);
+/// Overwritten vectors are kept for one to two of these, which covers the lag of a ready node.
+const VERSION_INTERVAL: Duration = Duration::from_secs(1);
+/// Ends a connection whose peer has stopped reading, and with it the hold on the undo log.
+const SEND_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The node on which a [`HolderServer`] runs.
+pub trait HolderHost: Send + Sync + 'static {
+    fn get_serving_store(&self) -> Option<Arc<Store>>;
+
+    /// Resolves once the node has applied `log_index`.
+    fn wait_for_index(&self, log_index: LogIndex) -> impl Future<Output = ()> + Send;
+}
+
+pub struct HolderServer {
+    /// A request that waits for the disk takes one, and one that computes takes a thread's share.
+    permits: Semaphore,
+}
+
+impl Default for HolderServer {
+    fn default() -> Self {
+        let permits = Semaphore::new(HOLDER.get_thread_count() * DISK_READS_PER_THREAD as usize);
+        Self { permits }
+    }
+}
+
+impl HolderServer {
+    /// Runs until the connection fails.
+    pub async fn serve_connection(
+        self: Arc<Self>,
+        host: Arc<impl HolderHost>,
+        mut connection: PeerConnection,
+    ) -> Result<(), TransportError> {
+        let (mut recent_versions, mut long_jobs) = (RecentVersions::default(), JoinSet::new());
+        let mut version_timer = interval(VERSION_INTERVAL);
+        version_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let mut replies = ReplyBatch::new();
+            tokio::select! {
+                biased;
+                _ = version_timer.tick() => {
+                    recent_versions.advance_positions(host.get_serving_store().as_deref());
+                }
+                Some(Ok(reply)) = long_jobs.join_next() => replies.push(reply),
+                batch = connection.receive::<RequestBatch>() => {
+                    for (id, Request::Vectors(request)) in batch? {
+                        if let Some(reply) = try_answer_now(&*host, &recent_versions, &request) {
+                            replies.push((id, reply));
+                        } else if long_jobs.len() >= MAX_UNFINISHED_COUNT {
+                            let max_count = MAX_UNFINISHED_COUNT;
+                            replies.push((id, Err(Refusal::Busy { max_count })));
+                        } else {
+                            let (host, versions) = (host.clone(), recent_versions.clone());
+                            let job = self.clone().answer_later(host, versions, request);
+                            long_jobs.spawn(async move { (id, job.await) });
+                        }
+                    }
+                }
+            }
+            replies.extend(std::iter::from_fn(|| long_jobs.try_join_next()).flatten());
+            if !replies.is_empty() {
+                let result = timeout(SEND_TIMEOUT, connection.send(&replies)).await;
+                result.map_err(std::io::Error::from)??;
+            }
+        }
+    }
+
+    async fn answer_later(
+        self: Arc<Self>,
+        host: Arc<impl HolderHost>,
+        recent_versions: RecentVersions,
+        request: Arc<VectorRequest>,
+    ) -> Reply {
+        // Even a node that stays behind has most vectors, so the request is tried in either case.
+        let _ = timeout(CATCH_UP_TIMEOUT, host.wait_for_index(request.log_index)).await;
+        let store = host.get_serving_store().ok_or(Refusal::NotServing)?;
+        let permit_count = match store.options.vector_storage.is_disk() {
+            true => 1,
+            false if is_short(&store, &request) => {
+                return answer_request(&store, &recent_versions, &request);
+            }
+            false => DISK_READS_PER_THREAD,
+        };
+        let _permits = self.permits.acquire_many(permit_count).await;
+        let job = spawn_blocking(move || answer_request(&store, &recent_versions, &request));
+        job.await.unwrap_or(Err(Refusal::NotServing))
+    }
+}
+
+/// Returns `None` if the request is long, or if this node may soon have a vector that it lacks.
+fn try_answer_now(
+    host: &impl HolderHost,
+    recent_versions: &RecentVersions,
+    request: &VectorRequest,
+) -> Option<Reply> {
+    let Some(store) = host.get_serving_store() else {
+        return Some(Err(Refusal::NotServing));
+    };
+    let reply = is_short(&store, request).then(|| answer_request(&store, recent_versions, request));
+    reply.filter(|reply| !matches!(reply, Err(Refusal::Behind { .. })))
+}
+
+fn is_short(store: &Store, request: &VectorRequest) -> bool {
+    (store.state.read().find_table(request.table_id)).is_none_or(|table| {
+        let byte_count = request.versions.len() * table.vectors.get_vector_bytes();
+        table.vectors.is_resident() && byte_count <= MAX_SHORT_BYTES
+    })
+}

@@ -1,0 +1,219 @@
+//! `vecgraft import`: one `HSET` for each row of a matrix file.
+
+use anyhow::{Context, Result, bail, ensure};
+use std::path::PathBuf;
+use vecgraft_bench::client::resp::{Reply, encode_command};
+use vecgraft_bench::client::{Connection, ConnectionOptions};
+use vecgraft_bench::dataset::Metric;
+use vecgraft_bench::dataset::files::MatrixFile;
+use vecgraft_bench::{LoadOptions, write_rows};
+use vecgraft_model::CommandError;
+
+#[derive(Debug, clap::Args)]
+pub struct ImportOptions {
+    /// A .fbin file, or a .npy array of float16, float32 or float64 with one vector in each row
+    file: PathBuf,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+    /// Each key is this prefix followed by a number
+    #[arg(long, env = "VECGRAFT_PREFIX", default_value = "doc:")]
+    prefix: String,
+    /// Number in the key of the first row
+    #[arg(long, env = "VECGRAFT_FIRST_ID", default_value_t = 0)]
+    first_id: u64,
+    /// Hash field that receives the vector, as FLOAT32
+    #[arg(long, env = "VECGRAFT_FIELD", default_value = "v")]
+    field: String,
+    /// Creates an index of this name over the prefix and field, or checks that the existing one covers them
+    #[arg(long, env = "VECGRAFT_INDEX")]
+    index: Option<String>,
+    /// Metric of the index [default: that of the existing index, or l2]
+    #[arg(
+        long,
+        env = "VECGRAFT_METRIC",
+        value_enum,
+        ignore_case = true,
+        requires = "index"
+    )]
+    metric: Option<Metric>,
+}
+
+pub fn run_import(options: ImportOptions) -> Result<()> {
+    let matrix = MatrixFile::open(&options.file)?;
+    let (row_count, dimension) = (matrix.row_count, matrix.column_count);
+    ensure!(
+        options.first_id.checked_add(row_count.into()).is_some(),
+        "--first-id {} is too high for {row_count} rows",
+        options.first_id
+    );
+    let cluster = options.connection.discover_cluster()?;
+    if let Some(index_name) = &options.index {
+        prepare_index(
+            &mut cluster.connect_node(cluster.get_primary())?,
+            index_name,
+            &matrix,
+            &options,
+        )?;
+    }
+    let ImportOptions {
+        prefix,
+        first_id,
+        field,
+        ..
+    } = options;
+    let first_key = format!("{prefix}{first_id}");
+    let duration = write_rows(
+        &cluster,
+        row_count,
+        LoadOptions::default(),
+        move |rows, commands| {
+            let mut elements = Vec::new();
+            matrix.append_rows(rows.start, rows.len(), &mut elements)?;
+            for (row, vector) in rows.zip(elements.chunks(dimension)) {
+                if let Some(column) = vector.iter().position(|element| !element.is_finite()) {
+                    bail!(
+                        "row {row}, column {column} is {} as FLOAT32: expected a finite value",
+                        vector[column]
+                    );
+                }
+                let (key, mut command) =
+                    (format!("{prefix}{}", first_id + u64::from(row)), Vec::new());
+                encode_command(
+                    &mut command,
+                    &[
+                        b"HSET",
+                        key.as_bytes(),
+                        field.as_bytes(),
+                        bytemuck::cast_slice(vector),
+                    ],
+                );
+                commands.push(command);
+            }
+            Ok(())
+        },
+    )?;
+    println!(
+        "Imported {row_count} vectors of {dimension} dimensions from key {first_key} on, in {:.1} s.",
+        duration.as_secs_f64()
+    );
+    Ok(())
+}
+
+/// Returns the value of `name` in a flat list of names and values.
+fn find_entry<'a>(entries: &'a Reply, name: &str) -> Result<&'a Reply> {
+    let pairs = entries.get_elements()?.as_chunks().0;
+    let pair =
+        (pairs.iter()).find(|[key, _]| key.get_bytes().is_ok_and(|key| key == name.as_bytes()));
+    Ok(&pair.with_context(|| format!("FT.INFO lacks {name}"))?[1])
+}
+
+/// Checks that the index with the `FT.INFO` reply `info` will index every imported vector.
+fn check_index(info: &Reply, matrix: &MatrixFile, options: &ImportOptions) -> Result<()> {
+    let prefixes = find_entry(find_entry(info, "index_definition")?, "prefixes")?.get_elements()?;
+    let prefixes: Vec<_> = prefixes
+        .iter()
+        .map(Reply::get_bytes)
+        .collect::<Result<_>>()?;
+    let is_covered = |key: &String| {
+        prefixes
+            .iter()
+            .any(|prefix| key.as_bytes().starts_with(prefix))
+    };
+    // An index's prefix may extend into the number of a key.
+    let mut keys = (0..u64::from(matrix.row_count))
+        .map(|row| format!("{}{}", options.prefix, options.first_id + row));
+    if !is_covered(&options.prefix)
+        && let Some(key) = keys.find(|key| !is_covered(key))
+    {
+        let prefixes: Vec<_> = prefixes.into_iter().map(String::from_utf8_lossy).collect();
+        bail!(
+            "its prefixes {prefixes:?} do not cover the key {key:?} of --prefix {:?}",
+            options.prefix
+        );
+    }
+    let has_text = |field, name, expected: &str| {
+        find_entry(field, name)
+            .and_then(Reply::get_text)
+            .is_ok_and(|text| text == expected)
+    };
+    let fields: Vec<_> = (find_entry(info, "attributes")?.get_elements()?.iter())
+        .filter(|field| {
+            has_text(field, "identifier", &options.field) && has_text(field, "type", "VECTOR")
+        })
+        .collect();
+    ensure!(
+        !fields.is_empty(),
+        "it has no VECTOR field on the hash field {:?} of --field",
+        options.field
+    );
+    for field in &fields {
+        let element_type = find_entry(field, "data_type")?.get_text()?;
+        ensure!(
+            element_type == "FLOAT32",
+            "its TYPE is {element_type}: expected FLOAT32"
+        );
+        let dimension = find_entry(field, "dim")?.get_integer()?;
+        ensure!(
+            dimension == matrix.column_count as i64,
+            "its DIM is {dimension}, but the file has {} columns",
+            matrix.column_count
+        );
+    }
+    if let Some(metric) = options.metric.map(Metric::get_name) {
+        ensure!(
+            fields
+                .iter()
+                .any(|field| has_text(field, "distance_metric", metric)),
+            "its DISTANCE_METRIC is {}, but --metric is {metric}",
+            find_entry(fields[0], "distance_metric")?.get_text()?
+        );
+    }
+    Ok(())
+}
+
+/// Creates the index, or checks the existing index or alias of that name.
+fn prepare_index(
+    connection: &mut Connection,
+    index_name: &str,
+    matrix: &MatrixFile,
+    options: &ImportOptions,
+) -> Result<()> {
+    match connection.call_command(&["FT.INFO", index_name]) {
+        Ok(info) => check_index(&info, matrix, options)
+            .with_context(|| format!("the existing index {index_name:?} does not fit the import")),
+        Err(error) if format!("{error:#}").contains(&CommandError::UnknownIndex.to_string()) => {
+            create_index(connection, index_name, matrix.column_count, options)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+fn create_index(
+    connection: &mut Connection,
+    index_name: &str,
+    dimension: usize,
+    options: &ImportOptions,
+) -> Result<()> {
+    let dimension = dimension.to_string();
+    let command = [
+        "FT.CREATE",
+        index_name,
+        "ON",
+        "HASH",
+        "PREFIX",
+        "1",
+        &options.prefix,
+        "SCHEMA",
+        &options.field,
+        "VECTOR",
+        "HNSW",
+        "6",
+        "TYPE",
+        "FLOAT32",
+        "DIM",
+        &dimension,
+        "DISTANCE_METRIC",
+        options.metric.unwrap_or_default().get_name(),
+    ];
+    connection.call_command(&command).map(drop)
+}

@@ -1,1 +1,0 @@
-"""The parts of `measure_many_replicas.py`."""
