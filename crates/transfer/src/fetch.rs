@@ -13,7 +13,6 @@ use parking_lot::RwLock;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
-use vecgraft_model::NodeAddress;
 use vecgraft_store::{LoadedStore, Manifest};
 use vecgraft_threads::roles;
 use vecgraft_transport::PeerConnection;
@@ -68,18 +67,6 @@ impl Fetch {
 
     pub fn get_manifest(&self) -> &Manifest {
         &self.round.manifest
-    }
-
-    /// Returns the node that issued the manifest. Its log is pinned from the manifest's cursor,
-    /// which can be minutes old if this node joined a transfer in progress.
-    pub fn get_origin_address(&self) -> NodeAddress {
-        self.round.sources.lock()[0].address.clone()
-    }
-
-    /// Returns how many other nodes are known to be fetching the same snapshot.
-    pub fn count_other_members(&self) -> usize {
-        let sources = self.round.sources.lock();
-        sources.iter().filter(|source| source.is_member).count()
     }
 
     /// Loads every chunk and renumbers the labels.
@@ -193,7 +180,7 @@ impl Fetch {
 
     /// Fetches documents and labels anew from another serving node, if one is reachable now.
     async fn replace_origin(&mut self) -> Result<(), TransferError> {
-        let old_address = self.get_origin_address();
+        let old_address = self.round.sources.lock()[0].address.clone();
         let request = JoinRequest::Resume(self.round.manifest.clone());
         let Ok(swarm) = self.transfer.join_swarm(request, Some(&old_address)).await else {
             return Ok(());

@@ -3,33 +3,26 @@
 //!
 //! Invariant: local data is discarded only once a donor has promised a replacement.
 
-use super::receiver::{Stream, StreamEnd};
+use super::upstream::stream_from_upstream;
 use crate::NodeError;
 use crate::context::Context;
 use crate::local_state::Event;
-use crate::topology::compute_tree_level;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
-use vecgraft_lifecycle::{FollowerAction, PrimaryView, State};
-use vecgraft_model::{HistoryRelation, Lineage, LogIndex, NodeAddress, Position};
+use vecgraft_lifecycle::{FollowerAction, State};
+use vecgraft_model::{HistoryRelation, Lineage, LogIndex, Position};
 use vecgraft_store::LoadedStore;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const MAX_SYNC_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// How often a node that streams from the primary retries its assigned upstream node.
-const UPSTREAM_RETRY_INTERVAL: Duration = Duration::from_millis(300);
-/// A node needs two polls to become another's upstream node.
-const TREE_LEVEL_DELAY: Duration = Duration::from_millis(150);
 
 /// Where a snapshot that is being fetched starts.
 struct SnapshotStart {
     lineage: Lineage,
     position: Position,
-    /// The node that pins its log from `position` on.
-    origin: NodeAddress,
 }
 
 pub(crate) async fn run_follower(context: Arc<Context>, snapshots: Sender<LoadedStore>) {
@@ -76,17 +69,15 @@ async fn sync_and_follow(
         .begin_fetch(context.get_store_options(), context.get_loader_options())
         .await?;
     let cursor = fetch.get_manifest().get_cursor();
-    let tree_level = compute_tree_level(fetch.count_other_members());
     let start = SnapshotStart {
         lineage: fetch.get_manifest().get_lineage().clone(),
         position: cursor.position,
-        origin: fetch.get_origin_address(),
     };
     if primary.relate_history(&start.lineage, start.position) != HistoryRelation::Prefix {
         let primary = primary.address.clone();
         return Err(NodeError::ForeignSnapshot { primary });
     }
-    tracing::info!(position = %cursor.position, tree_level, "fetching a snapshot");
+    tracing::info!(position = %cursor.position, "fetching a snapshot");
     let generation = discard_local_data(context, cursor.log_index).await?;
 
     let load_snapshot = async {
@@ -105,14 +96,9 @@ async fn sync_and_follow(
             .await;
         Ok(())
     };
-    // Nodes that start together would all stream from the primary until the tree has formed.
-    let follow_stream = async {
-        sleep(TREE_LEVEL_DELAY * tree_level).await;
-        follow_history(context, Some(&start)).await;
-    };
     tokio::select! {
         result = load_snapshot => result,
-        () = follow_stream => Ok(()),
+        () = follow_history(context, Some(&start)) => Ok(()),
     }
 }
 
@@ -140,7 +126,8 @@ async fn discard_local_data(context: &Context, snapshot_index: LogIndex) -> Resu
 ///
 /// `snapshot` gives the local history while there is no store yet.
 async fn follow_history(context: &Context, snapshot: Option<&SnapshotStart>) {
-    let (local, origin) = (&context.local, snapshot.map(|start| &start.origin));
+    let local = &context.local;
+    let _slot = context.topology.upstream.request_slot();
     let history = snapshot.map(|start| (&start.lineage, start.position));
     let mut is_log_refused = false;
     loop {
@@ -154,7 +141,7 @@ async fn follow_history(context: &Context, snapshot: Option<&SnapshotStart>) {
         );
         match action {
             FollowerAction::Stream => {
-                is_log_refused = stream_from_primary(context, &primary, origin).await
+                is_log_refused = stream_from_upstream(context, &primary).await
             }
             FollowerAction::WaitForApplier => {
                 local.wait_for_cursor(|c| c.log_index >= commit_index).await;
@@ -176,85 +163,8 @@ async fn follow_history(context: &Context, snapshot: Option<&SnapshotStart>) {
     }
 }
 
-/// Streams until `primary` is replaced or a connection fails. Returns true if not even the primary
-/// can continue the local log.
-async fn stream_from_primary(
-    context: &Context,
-    primary: &PrimaryView,
-    origin: Option<&NodeAddress>,
-) -> bool {
-    let mut stream = match open_first_stream(context, primary, origin).await {
-        Ok(stream) => stream,
-        Err(end) => return report_end(context, &primary.address, primary, end),
-    };
-    loop {
-        let upstream = stream.upstream.clone();
-        tokio::select! {
-            end = stream.receive_entries(context) => {
-                return report_end(context, &upstream, primary, end);
-            }
-            () = context.topology.wait_for_next_leadership(primary) => return false,
-            next_stream = open_assigned_stream(context, primary, &upstream) => stream = next_stream,
-        }
-    }
-}
-
-/// Opens a stream from the assigned upstream node, the snapshot's `origin`, or else the primary.
-async fn open_first_stream(
-    context: &Context,
-    primary: &PrimaryView,
-    origin: Option<&NodeAddress>,
-) -> Result<Stream, StreamEnd> {
-    let mut slow_upstreams = Vec::new();
-    let upstreams = [&primary.upstream].into_iter().chain(origin);
-    for upstream in upstreams.filter(|upstream| **upstream != primary.address) {
-        let stream = Stream::open(context, upstream, primary);
-        match tokio::time::timeout(UPSTREAM_RETRY_INTERVAL, stream).await {
-            Ok(Ok(stream)) => return Ok(stream),
-            Ok(Err(_)) => {}
-            Err(_) => slow_upstreams.push(upstream),
-        }
-    }
-    let result = Stream::open(context, &primary.address, primary).await;
-    if matches!(result, Err(StreamEnd::Purged)) {
-        // A distant node may be the only one with the entries, and the alternative is a new sync.
-        for upstream in slow_upstreams {
-            if let Ok(stream) = Stream::open(context, upstream, primary).await {
-                return Ok(stream);
-            }
-        }
-    }
-    result
-}
-
-/// Resolves once the assigned upstream node differs from `current_upstream` and can take over.
-async fn open_assigned_stream(
-    context: &Context,
-    primary: &PrimaryView,
-    current_upstream: &str,
-) -> Stream {
-    loop {
-        sleep(UPSTREAM_RETRY_INTERVAL).await;
-        if let Some(view) = context.topology.get_primary()
-            && view.upstream != current_upstream
-            && let Ok(stream) = Stream::open(context, &view.upstream, primary).await
-        {
-            return stream;
-        }
-    }
-}
-
-fn report_end(context: &Context, upstream: &str, primary: &PrimaryView, end: StreamEnd) -> bool {
-    let needs_snapshot =
-        upstream == primary.address && matches!(end, StreamEnd::Purged | StreamEnd::Conflict);
-    if !matches!(end, StreamEnd::NotReady) {
-        report_problem(context, format!("cannot stream from {upstream}: {end}"));
-    }
-    needs_snapshot
-}
-
 /// Records `problem` for operators, and logs it unless it is a repetition.
-fn report_problem(context: &Context, problem: String) {
+pub(super) fn report_problem(context: &Context, problem: String) {
     let previous = context
         .local
         .diagnostics

@@ -6,6 +6,7 @@ use std::time::Duration;
 use vecgraft_log::LogEntry;
 use vecgraft_model::LogIndex;
 use vecgraft_transport::HasAttachments;
+use xxhash_rust::xxh3::Xxh3;
 
 /// The sender sends an empty batch after this long without entries.
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -14,12 +15,16 @@ pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) struct StreamRequest {
     /// The receiver's last committed entry, if it has one, so that it can compare the two copies.
     pub first_index: LogIndex,
+    /// Asks for the hash of that entry instead of the entry, which can be large.
+    pub has_first_entry: bool,
     /// The latest leadership in the history that the receiver accepted.
     pub leadership_nonce: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum StreamReply {
+    /// The first reply to a request with `has_first_entry`.
+    FirstEntryHash(u128),
     /// Consecutive committed entries.
     Entries(Vec<LogEntry>),
     /// The sender no longer has the next entry.
@@ -28,6 +33,13 @@ pub(super) enum StreamReply {
     NotReady,
     /// The sender is still reading the next entries from its disk.
     Reading,
+}
+
+pub(super) fn hash_entry(entry: &LogEntry) -> u128 {
+    let mut hasher = Xxh3::with_seed(entry.header.len() as u64);
+    hasher.update(&entry.header);
+    hasher.update(&entry.record);
+    hasher.digest128()
 }
 
 impl HasAttachments for StreamReply {

@@ -3,15 +3,13 @@
 //! Invariant: a committed local entry is never replaced, and an uncommitted one only by a committed
 //! entry that differs from it.
 
-use super::messages::{StreamReply, StreamRequest};
-use crate::NodeError;
+use super::messages::{StreamReply, StreamRequest, hash_entry};
 use crate::context::Context;
-use crate::local_state::Event;
 use std::time::Duration;
 use tokio::task::block_in_place;
-use vecgraft_lifecycle::PrimaryView;
-use vecgraft_log::{Log, LogEntry, LogError};
-use vecgraft_transport::{PeerConnection, Service};
+use vecgraft_log::{Log, LogBounds, LogEntry, LogError};
+use vecgraft_model::LogIndex;
+use vecgraft_transport::{PeerConnection, ReadProgress, Service, TransportError};
 
 const IDLE_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -24,80 +22,91 @@ pub(super) enum StreamEnd {
     NotReady,
     #[error("its log differs from this node's")]
     Conflict,
+    #[error("its reply does not match the request")]
+    UnexpectedReply,
     #[error(transparent)]
-    Failed(#[from] NodeError),
+    Transport(#[from] TransportError),
+    #[error(transparent)]
+    LocalLog(#[from] LogError),
 }
 
-/// A connection whose first entries continued the local log.
+/// Returns the first entry that an upstream node must have to continue a log with `bounds`.
+pub(crate) fn get_resume_index(bounds: LogBounds) -> LogIndex {
+    bounds.commit_index.max(bounds.first_index)
+}
+
+/// A connection to a node whose log continues the local one.
 pub(super) struct Stream {
     connection: PeerConnection,
-    pub upstream: String,
-    leadership_nonce: Option<u64>,
 }
 
 impl Stream {
+    /// `leadership_nonce` is the latest one of the primary whose history this node accepted.
     pub async fn open(
         context: &Context,
         upstream: &str,
-        primary: &PrimaryView,
+        leadership_nonce: Option<u64>,
     ) -> Result<Self, StreamEnd> {
         tracing::debug!(upstream, "opening a stream");
         let transport = &context.config.transport;
-        let connection = transport.connect(upstream, Service::Stream).await;
         let mut stream = Self {
-            connection: connection.map_err(NodeError::from)?,
-            upstream: upstream.to_owned(),
-            leadership_nonce: primary.lineage.get_latest_nonce(),
+            connection: transport.connect(upstream, Service::Stream).await?,
         };
         let bounds = context.log.get_bounds();
+        let first_index = get_resume_index(bounds);
         let request = StreamRequest {
-            first_index: bounds.commit_index.max(bounds.first_index),
-            leadership_nonce: stream.leadership_nonce,
+            first_index,
+            has_first_entry: first_index == bounds.commit_index,
+            leadership_nonce,
         };
-        let connection = &mut stream.connection;
-        connection.send(&request).await.map_err(NodeError::from)?;
-        stream.receive_batch(context).await?;
+        stream.connection.send(&request).await?;
+        match (stream.receive_reply().await?, request.has_first_entry) {
+            (StreamReply::FirstEntryHash(hash), true) => {
+                let own_hash = block_in_place(|| {
+                    let entries = context.log.read(first_index, first_index, usize::MAX);
+                    entries.map(|entries| entries.first().map(hash_entry))
+                })?;
+                (own_hash == Some(hash))
+                    .then_some(())
+                    .ok_or(StreamEnd::Conflict)?;
+            }
+            (StreamReply::Entries(entries), false) => append_committed(&context.log, entries)?,
+            _ => return Err(StreamEnd::UnexpectedReply),
+        }
         Ok(stream)
     }
 
-    /// Appends entries until the stream ends. After dropping the future, drop the stream too.
-    pub async fn receive_entries(&mut self, context: &Context) -> StreamEnd {
-        context.handle_event(Event::StreamAccepted(self.leadership_nonce));
-        let diagnostics = &context.local.diagnostics;
-        diagnostics.lock().upstream = Some(self.upstream.clone());
-        diagnostics.lock().stream_problem = None;
-        loop {
-            if let Err(end) = self.receive_batch(context).await {
-                diagnostics.lock().upstream = None;
-                return end;
-            }
+    pub fn watch_progress(&self) -> ReadProgress {
+        self.connection.watch_progress()
+    }
+
+    /// After dropping the future, drop the stream too.
+    pub async fn receive_batch(&mut self, context: &Context) -> Result<(), StreamEnd> {
+        match self.receive_reply().await? {
+            StreamReply::Entries(entries) => append_committed(&context.log, entries),
+            _ => Err(StreamEnd::UnexpectedReply),
         }
     }
 
-    async fn receive_batch(&mut self, context: &Context) -> Result<(), StreamEnd> {
-        let entries = loop {
-            let progress = self.connection.watch_progress();
+    async fn receive_reply(&mut self) -> Result<StreamReply, StreamEnd> {
+        loop {
+            let progress = self.watch_progress();
             let reply = self.connection.receive_with_attachments();
-            let reply = progress.run_unless_idle(IDLE_TIMEOUT, reply).await;
-            match reply.map_err(NodeError::from)? {
+            match progress.run_unless_idle(IDLE_TIMEOUT, reply).await? {
                 StreamReply::Purged => return Err(StreamEnd::Purged),
                 StreamReply::NotReady => return Err(StreamEnd::NotReady),
                 StreamReply::Reading => {}
-                StreamReply::Entries(entries) => break entries,
+                reply => return Ok(reply),
             }
-        };
-        match append_committed(&context.log, entries).map_err(NodeError::from)? {
-            true => Ok(()),
-            false => Err(StreamEnd::Conflict),
         }
     }
 }
 
-/// Adds consecutive committed `entries` to `log`. Returns false, and changes nothing, if one of
+/// Adds consecutive committed `entries` to `log`. Fails, and changes nothing, if one of
 /// them differs from a committed entry of `log`.
-fn append_committed(log: &Log, mut entries: Vec<LogEntry>) -> Result<bool, LogError> {
+fn append_committed(log: &Log, mut entries: Vec<LogEntry>) -> Result<(), StreamEnd> {
     let Some(last_index) = entries.last().map(|entry| entry.index) else {
-        return Ok(true);
+        return Ok(());
     };
     let bounds = log.get_bounds();
     let mut equal_count = 0;
@@ -106,7 +115,7 @@ fn append_committed(log: &Log, mut entries: Vec<LogEntry>) -> Result<bool, LogEr
         if local_entries.first() == Some(entry) {
             equal_count += 1;
         } else if entry.index <= bounds.commit_index {
-            return Ok(false);
+            return Err(StreamEnd::Conflict);
         } else {
             block_in_place(|| log.truncate_after(entry.index - 1))?;
             break;
@@ -117,5 +126,5 @@ fn append_committed(log: &Log, mut entries: Vec<LogEntry>) -> Result<bool, LogEr
         log.append(entries)?;
     }
     log.set_commit_index(last_index);
-    Ok(true)
+    Ok(())
 }

@@ -2,14 +2,13 @@
 //!
 //! The backlog is the log itself: a slow receiver costs one batch of memory and a log lease.
 
-use super::messages::{HEARTBEAT_INTERVAL, StreamReply, StreamRequest};
+use super::messages::{HEARTBEAT_INTERVAL, StreamReply, StreamRequest, hash_entry};
 use crate::NodeError;
 use crate::context::Context;
 use std::time::{Duration, Instant};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
-use vecgraft_log::LogEntry;
-use vecgraft_model::LogIndex;
+use vecgraft_log::{Log, LogError};
 use vecgraft_transport::PeerConnection;
 
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -40,6 +39,21 @@ pub(crate) async fn send_stream(
     };
     let mut bounds = log.watch_bounds();
     let mut next_index = request.first_index;
+    if request.has_first_entry {
+        let hash = read_log(context, &mut connection, move |log| {
+            Ok(log
+                .read(next_index, next_index, usize::MAX)?
+                .first()
+                .map(hash_entry))
+        });
+        let hash = hash.await;
+        let reply = match lease.is_broken() {
+            true => StreamReply::Purged,
+            false => hash?.map_or(StreamReply::NotReady, StreamReply::FirstEntryHash),
+        };
+        send_reply(&mut connection, reply).await?;
+        next_index += 1;
+    }
     loop {
         let new_entries = bounds.wait_for(|bounds| bounds.commit_index >= next_index);
         let has_entries = timeout(HEARTBEAT_INTERVAL, new_entries).await.is_ok();
@@ -48,7 +62,10 @@ pub(crate) async fn send_stream(
             false => Ok(Vec::new()),
             true => match log.read_cached(next_index, commit_index, MAX_BATCH_BYTES) {
                 Some(entries) => Ok(entries),
-                None => read_entries(context, &mut connection, next_index, commit_index).await,
+                None => {
+                    let read = move |log: &Log| log.read(next_index, commit_index, MAX_BATCH_BYTES);
+                    read_log(context, &mut connection, read).await
+                }
             },
         };
         if lease.is_broken() {
@@ -62,17 +79,16 @@ pub(crate) async fn send_stream(
 }
 
 /// Reads from disk, and meanwhile keeps the receiver from taking the delay for a failure.
-async fn read_entries(
+async fn read_log<Output: Send + 'static>(
     context: &Context,
     connection: &mut PeerConnection,
-    first_index: LogIndex,
-    last_index: LogIndex,
-) -> Result<Vec<LogEntry>, NodeError> {
+    read: impl FnOnce(&Log) -> Result<Output, LogError> + Send + 'static,
+) -> Result<Output, NodeError> {
     let (log, start_time) = (context.log.clone(), Instant::now());
-    let mut read = spawn_blocking(move || log.read(first_index, last_index, MAX_BATCH_BYTES));
+    let mut read = spawn_blocking(move || read(&log));
     loop {
         match timeout(HEARTBEAT_INTERVAL, &mut read).await {
-            Ok(entries) => return Ok(entries.map_err(std::io::Error::from)??),
+            Ok(output) => return Ok(output.map_err(std::io::Error::from)??),
             Err(_) if start_time.elapsed() > READ_TIMEOUT => {}
             Err(_) => send_reply(connection, StreamReply::Reading).await?,
         }

@@ -4,9 +4,10 @@
 //! lost writes that the node holds.
 
 use super::copy_history;
-use super::messages::{Poll, PollReply, Redirect, Report};
+use super::messages::{LogReport, Poll, PollReply, Redirect, Report};
 use crate::context::Context;
 use crate::local_state::Event;
+use crate::stream::get_resume_index;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use std::collections::BTreeSet;
@@ -23,8 +24,11 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// For read replicas, which become the primary only by `FAILOVER FORCE`.
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const NODE_LIST_INTERVAL: Duration = Duration::from_millis(200);
-/// A node whose log lags by more does not pass the stream on.
-const MAX_RELAY_LAG: Duration = Duration::from_secs(1);
+/// The primary's traffic for the lists grows with the square of the node count. So a read replica
+/// adds one `NODE_LIST_INTERVAL` for each this many nodes, up to `MAX_NODE_LIST_INTERVAL`.
+const NODE_COUNT_PER_INTERVAL: usize = 16;
+/// Half the time after which the directory drops a status.
+const MAX_NODE_LIST_INTERVAL: Duration = Duration::from_millis(1500);
 
 #[derive(Debug, thiserror::Error)]
 enum PollError {
@@ -53,6 +57,8 @@ struct PrimaryLink {
     view: Option<PrimaryView>,
     nodes: Option<Vec<NodeStatus>>,
     voters: Vec<NodeAddress>,
+    /// The shortest time that a poll took.
+    round_trip: Duration,
 }
 
 pub(crate) async fn run_client(context: Arc<Context>) {
@@ -86,6 +92,7 @@ pub(crate) async fn run_client(context: Arc<Context>) {
             }
         }
         context.topology.primary.send_replace(None);
+        context.topology.upstream.set_address(None);
     }
 }
 
@@ -177,6 +184,7 @@ async fn probe_node(context: &Context, address: &str) -> Result<PrimaryLink, Pol
         view: None,
         nodes: None,
         voters: Vec::new(),
+        round_trip: Duration::MAX,
     };
     let poll = Poll {
         needs_nodes: true,
@@ -197,10 +205,17 @@ async fn poll_primary(
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut node_list_time = Instant::now();
     let mut accepts_writes = false;
+    let mut node_list_interval = NODE_LIST_INTERVAL;
     loop {
         if let Some(nodes) = link.nodes.take() {
             node_list_time = Instant::now();
             accepts_writes = nodes.iter().any(|node| node.role == NodeRole::Primary);
+            node_list_interval = match context.get_role() {
+                Role::Observer => (NODE_LIST_INTERVAL
+                    * (1 + nodes.len() / NODE_COUNT_PER_INTERVAL) as u32)
+                    .min(MAX_NODE_LIST_INTERVAL),
+                _ => NODE_LIST_INTERVAL,
+            };
             candidates.extend(link.voters.iter().cloned());
             let mut directory = topology.directory.lock();
             directory.replace_statuses(nodes, node_list_time);
@@ -210,21 +225,38 @@ async fn poll_primary(
             .primary
             .send_replace(link.view.clone().map(Arc::new));
         context.handle_event(Event::Tick);
-        ticks.tick().await;
-        let log_lag = topology.get_lag(context.log.get_bounds().commit_index);
+        tokio::select! {
+            _ = ticks.tick() => {}
+            () = topology.upstream.poll_request.notified() => {}
+        }
         let store = context.local.get_serving_store().map(|store| store.clone());
         let poll = Poll {
-            report: Some(Report {
-                status: context.get_status(),
-                can_relay: log_lag <= MAX_RELAY_LAG && context.log.get_bounds().last_index > 0,
-            }),
+            report: Some(build_report(context, link.round_trip)),
             // Sentinel clients wait for the list in which a new primary accepts writes.
-            needs_nodes: !accepts_writes || node_list_time.elapsed() >= NODE_LIST_INTERVAL,
+            needs_nodes: !accepts_writes || node_list_time.elapsed() >= node_list_interval,
             query_samples: store.map_or_else(Vec::new, |store| store.take_query_samples()),
         };
         if let Err(error) = link.send_poll(context, &poll).await {
             return error;
         }
+    }
+}
+
+fn build_report(context: &Context, round_trip: Duration) -> Report {
+    let topology = &context.topology;
+    let is_following = topology.upstream.is_requested() || context.get_role() == Role::Follower;
+    let bounds = context.log.get_bounds();
+    Report {
+        status: context.get_status(),
+        log: is_following.then(|| LogReport {
+            first_index: bounds.first_index,
+            resume_index: get_resume_index(bounds),
+            lag: topology
+                .get_lag(bounds.commit_index)
+                .saturating_sub(round_trip),
+        }),
+        failed_upstream: topology.upstream.take_failed_address(),
+        round_trip,
     }
 }
 
@@ -238,18 +270,19 @@ impl PrimaryLink {
             PollReply::Redirect(redirect) => return Err(PollError::Redirected(redirect)),
             PollReply::Primary(reply) => *reply,
         };
+        self.round_trip = self.round_trip.min(send_time.elapsed());
         let previous_lineage = self.view.take().map(|view| view.lineage);
         let lineage = reply.lineage.map(Arc::new).or(previous_lineage);
         let view = PrimaryView {
+            upstream: reply.address.clone(),
             address: reply.address,
             lineage: lineage.unwrap_or_default(),
             position: reply.position,
             confirmed_index: reply.confirmed_index,
-            upstream: reply.upstream,
         };
         match history.map(|(lineage, position)| view.relate_history(&lineage, position)) {
             Some(HistoryRelation::Diverged { .. } | HistoryRelation::OtherCluster)
-                if !reply.is_serving =>
+                if !reply.is_history_complete =>
             {
                 return Err(PollError::Loading);
             }
@@ -264,6 +297,7 @@ impl PrimaryLink {
             let mut lag = context.topology.lag.lock();
             lag.add_sample(send_time, reply.commit_index, applied_index);
         }
+        context.topology.upstream.set_address(reply.upstream);
         self.view = Some(view);
         self.nodes = reply.nodes;
         self.voters = reply.voters;

@@ -1,6 +1,7 @@
 //! Messages of `Service::Topology`: polls and their replies, alternating.
 
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 use vecgraft_model::{Lineage, LogIndex, NodeAddress, NodeStatus, Position};
 use vecgraft_store::QuerySample;
 
@@ -16,8 +17,21 @@ pub(super) struct Poll {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Report {
     pub status: NodeStatus,
-    /// The node's log is current, so it can pass the stream on.
-    pub can_relay: bool,
+    /// Absent while neither Raft nor the stream fills the node's log.
+    pub log: Option<LogReport>,
+    /// A node from which it failed to stream since its last report.
+    pub failed_upstream: Option<NodeAddress>,
+    /// The shortest time that a poll on this connection took.
+    pub round_trip: Duration,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct LogReport {
+    pub first_index: LogIndex,
+    /// The first entry that an upstream node must have.
+    pub resume_index: LogIndex,
+    /// The lag of the last committed entry, without `round_trip`.
+    pub lag: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,11 +55,13 @@ pub(super) struct PrimaryReply {
     pub lineage: Option<Lineage>,
     pub position: Position,
     pub commit_index: LogIndex,
-    /// If false, `lineage` and `position` may cover only a part of the primary's log.
-    pub is_serving: bool,
+    /// A quorum confirmed that `lineage` and `position` cover every entry that was committed
+    /// before the poll. Otherwise the sender of the poll can be ahead of them on the same history.
+    pub is_history_complete: bool,
     /// Confirmed by a quorum after the lineage was last sent.
     pub confirmed_index: Option<LogIndex>,
-    pub upstream: NodeAddress,
+    /// Absent unless the poll has a `LogReport`.
+    pub upstream: Option<NodeAddress>,
     pub voters: Vec<NodeAddress>,
     pub nodes: Option<Vec<NodeStatus>>,
 }

@@ -8,9 +8,12 @@ mod directory;
 mod messages;
 mod registry;
 mod server;
+mod tree;
+#[cfg(test)]
+mod tree_tests;
+mod upstream;
 
 pub(crate) use client::run_client;
-pub(crate) use registry::compute_tree_level;
 pub(crate) use server::answer_polls;
 
 use crate::context::Context;
@@ -20,6 +23,7 @@ use registry::Registry;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
+use upstream::UpstreamAssignment;
 use vecgraft_lifecycle::{LagTracker, PrimaryView};
 use vecgraft_model::{Lineage, LogIndex, NodeAddress, NodeRole, NodeStatus, Position};
 
@@ -32,6 +36,7 @@ fn copy_history(context: &Context) -> Option<(Lineage, Position)> {
 pub(crate) struct Topology {
     /// `None` on the primary, and while it is unreachable.
     primary: watch::Sender<Option<Arc<PrimaryView>>>,
+    pub upstream: UpstreamAssignment,
     directory: Mutex<Directory>,
     registry: Mutex<Registry>,
     lag: Mutex<LagTracker>,
@@ -43,6 +48,7 @@ impl Topology {
         Self {
             primary: watch::Sender::default(),
             directory: Mutex::new(Directory::new(Instant::now())),
+            upstream: UpstreamAssignment::default(),
             registry: Mutex::default(),
             lag: Mutex::new(LagTracker::new(Instant::now())),
             problem: Mutex::default(),

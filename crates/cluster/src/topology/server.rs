@@ -6,7 +6,7 @@ use crate::NodeError;
 use crate::context::Context;
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
-use vecgraft_model::{LogIndex, NodeAddress};
+use vecgraft_model::{Cursor, LogIndex, NodeAddress};
 use vecgraft_transport::PeerConnection;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -42,43 +42,57 @@ pub(crate) async fn answer_polls(
 
 async fn answer_poll(context: &Context, peer: &mut PeerRecord, poll: Poll) -> PollReply {
     let topology = &context.topology;
+    let get_history = || {
+        let is_primary = context.is_leader() && !context.is_forced_history_pending();
+        copy_history(context).filter(|_| is_primary)
+    };
+    let mut history = get_history();
+    let mut is_history_complete = false;
+    if let Some((lineage, _)) = &history
+        && (peer.sent_nonce != Some(lineage.get_latest_nonce()) || peer.confirmed_index.is_none())
+    {
+        peer.confirmed_index = None;
+        let confirmation = async {
+            let index = context.get_consensus().confirm_commit_index().await.ok()?;
+            peer.confirmed_index = Some(index);
+            context.local.get_serving_store()?;
+            let is_applied = |cursor: &Cursor| cursor.log_index >= index;
+            context.local.wait_for_cursor(is_applied).await;
+            Some(())
+        };
+        is_history_complete = timeout(CONFIRMATION_TIMEOUT, confirmation).await == Ok(Some(()));
+        history = get_history();
+    }
     let voters = context.list_voters();
-    let is_primary = context.is_leader() && !context.is_forced_history_pending();
-    // Read before the history, which is complete if this is true.
-    let is_serving = context.local.get_serving_store().is_some();
-    let history = copy_history(context).filter(|_| is_primary);
     let Some((lineage, position)) = history else {
         let status = context.get_status();
         return PollReply::Redirect(Box::new(Redirect { status, voters }));
     };
     let nonce = lineage.get_latest_nonce();
     let is_new_leadership = peer.sent_nonce.replace(nonce) != Some(nonce);
-    if is_new_leadership || peer.confirmed_index.is_none() {
-        let confirmation = context.get_consensus().confirm_commit_index();
-        let confirmation = timeout(CONFIRMATION_TIMEOUT, confirmation).await;
-        peer.confirmed_index = confirmation.ok().and_then(Result::ok);
-    }
     if let Some(store) = context.local.get_serving_store() {
         store.add_query_samples(poll.query_samples);
     }
-    let upstream = {
-        let mut registry = topology.registry.lock();
-        if let Some(report) = poll.report {
-            peer.peer_address = Some(report.status.address.clone());
-            let status = report.status.clone();
-            topology.directory.lock().add_status(status, Instant::now());
-            registry.add_report(report, Instant::now());
-        }
-        registry.assign_upstream(peer.peer_address.as_deref())
-    };
+    let upstream = poll.report.and_then(|report| {
+        peer.peer_address = Some(report.status.address.clone());
+        let status = report.status.clone();
+        topology.directory.lock().add_status(status, Instant::now());
+        let first_index = context.log.get_bounds().first_index;
+        (topology.registry.lock()).add_report(
+            report,
+            &context.config.address,
+            first_index,
+            Instant::now(),
+        )
+    });
     let address = context.config.address.clone();
     PollReply::Primary(Box::new(PrimaryReply {
         lineage: is_new_leadership.then_some(lineage),
         position,
-        is_serving,
+        is_history_complete,
         commit_index: context.log.get_bounds().commit_index,
         confirmed_index: peer.confirmed_index,
-        upstream: upstream.unwrap_or_else(|| address.clone()),
+        upstream,
         voters,
         nodes: poll.needs_nodes.then(|| context.list_nodes()),
         address,

@@ -1,0 +1,108 @@
+//! Streams from the node that the primary assigns, and moves when the assignment changes.
+//!
+//! Invariant: a node has at most one stream, and opens it only to its assigned upstream node. So no
+//! lag or failure can put more streams on a node than the primary has given it.
+
+use super::follower::report_problem;
+use super::receiver::{Stream, StreamEnd};
+use crate::context::Context;
+use crate::local_state::Event;
+use std::pin::pin;
+use std::time::Duration;
+use tokio::time::sleep;
+use vecgraft_lifecycle::{POLL_INTERVAL, PrimaryView};
+use vecgraft_transport::Service;
+
+/// A node that moves finishes the batch in transit, unless that has been silent for this long.
+const LAST_BATCH_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Streams until `primary` is replaced or a connection fails. Returns true if not even the primary
+/// can continue the local log.
+pub(super) async fn stream_from_upstream(context: &Context, primary: &PrimaryView) -> bool {
+    let assignment = &context.topology.upstream;
+    let follow_assignments = async {
+        loop {
+            let upstream = assignment.wait_for_other_address(None).await;
+            if let Err(end) = receive_entries(context, &upstream, primary).await {
+                return report_end(context, &upstream, primary, &end);
+            }
+        }
+    };
+    tokio::select! {
+        needs_snapshot = follow_assignments => needs_snapshot,
+        () = context.topology.wait_for_next_leadership(primary) => false,
+    }
+}
+
+/// Shows the upstream node in this node's status until it is dropped.
+struct UpstreamStatus<'a>(&'a Context);
+
+impl<'a> UpstreamStatus<'a> {
+    fn publish(context: &'a Context, upstream: &str) -> Self {
+        let mut diagnostics = context.local.diagnostics.lock();
+        (diagnostics.upstream, diagnostics.stream_problem) = (Some(upstream.to_owned()), None);
+        Self(context)
+    }
+}
+
+impl Drop for UpstreamStatus<'_> {
+    fn drop(&mut self) {
+        self.0.local.diagnostics.lock().upstream = None;
+    }
+}
+
+/// Returns `Ok` once another node than `upstream` is assigned.
+async fn receive_entries(
+    context: &Context,
+    upstream: &str,
+    primary: &PrimaryView,
+) -> Result<(), StreamEnd> {
+    let nonce = primary.lineage.get_latest_nonce();
+    let mut stream = tokio::select! {
+        stream = Stream::open(context, upstream, nonce) => stream?,
+        _ = context.topology.upstream.wait_for_other_address(Some(upstream)) => return Ok(()),
+    };
+    context.handle_event(Event::StreamAccepted(nonce));
+    let _status = UpstreamStatus::publish(context, upstream);
+    let mut reassignment = pin!(wait_for_reachable_successor(context, upstream));
+    let progress = stream.watch_progress();
+    loop {
+        let mut batch = pin!(stream.receive_batch(context));
+        tokio::select! {
+            result = &mut batch => result?,
+            () = &mut reassignment => {
+                let last_batch = async { Ok(batch.await) };
+                // The next upstream node sends whatever this one did not.
+                let _ = progress.run_unless_idle(LAST_BATCH_IDLE_TIMEOUT, last_batch).await;
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Keeps a working stream from being given up for a node that cannot be reached.
+async fn wait_for_reachable_successor(context: &Context, upstream: &str) {
+    let assignment = &context.topology.upstream;
+    loop {
+        let successor = assignment.wait_for_other_address(Some(upstream)).await;
+        let connection = context
+            .config
+            .transport
+            .connect(&successor, Service::Stream);
+        if connection.await.is_ok() {
+            return;
+        }
+        assignment.report_failure(&successor);
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn report_end(context: &Context, upstream: &str, primary: &PrimaryView, end: &StreamEnd) -> bool {
+    if !matches!(end, StreamEnd::NotReady) {
+        report_problem(context, format!("cannot stream from {upstream}: {end}"));
+    }
+    if !matches!(end, StreamEnd::NotReady | StreamEnd::LocalLog(_)) {
+        context.topology.upstream.report_failure(upstream);
+    }
+    upstream == primary.address && matches!(end, StreamEnd::Purged | StreamEnd::Conflict)
+}

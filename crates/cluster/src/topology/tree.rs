@@ -1,0 +1,356 @@
+//! The stream tree: which node each read replica streams from. The primary keeps it.
+//!
+//! Invariants:
+//! * A read replica holds one slot of its upstream node, however far it lags. A node has more
+//!   children than slots only while one of them can stream from no node with a free slot.
+//! * A new upstream node has a path to the primary that avoids its child, so there is no cycle.
+
+use super::messages::{LogReport, Report};
+use std::collections::{BTreeMap, HashMap};
+use std::time::{Duration, Instant};
+use vecgraft_model::{LogIndex, NodeAddress, ServingState};
+
+/// Read replicas that one node feeds. A larger value lowers the depth of the tree, but takes more
+/// of a link that may be carrying a snapshot.
+const FAN_OUT: usize = 2;
+/// A node whose log is older than this is *lagging*.
+const MAX_RELAY_LAG: Duration = Duration::from_secs(1);
+/// The interval at which a node's upstream is reconsidered. It doubles with each move that has not
+/// ended the node's lag, because the node's own link may be the cause.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_REVIEW_INTERVAL: Duration = Duration::from_secs(64);
+/// Longer than a review interval, so that a lagging relay tries another upstream node before it
+/// loses its children.
+const RELAY_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Reviews without progress after which a node moves even if no current node has a free slot.
+const MAX_STALLED_REVIEW_COUNT: u32 = 5;
+/// For this long a node that fed a child too slowly is the last choice among the current nodes.
+const PENALTY_DURATION: Duration = Duration::from_secs(600);
+/// For this long a node is not assigned an upstream node from which it failed to stream.
+const FAILURE_RETENTION: Duration = Duration::from_secs(30);
+/// A node that failed to stream from this many others gets the primary, which it does reach.
+const MAX_FAILED_UPSTREAM_COUNT: usize = 3;
+/// A current node moves only to rise by this many levels, so that one loss moves few nodes.
+const MIN_DEPTH_GAIN: usize = 2;
+
+struct TreeNode {
+    is_voter: bool,
+    is_serving: bool,
+    log: LogReport,
+    /// The node that it streams from now. That slot stays in use until it has switched.
+    reported_upstream: Option<NodeAddress>,
+    /// `None` for a voter, and for a read replica that awaits an assignment.
+    upstream: Option<NodeAddress>,
+    /// Each with the time of the failure.
+    failed_upstreams: Vec<(NodeAddress, Instant)>,
+    /// Since when the node lags although its upstream node does not.
+    own_lag_start: Option<Instant>,
+    penalty_start: Option<Instant>,
+    review: Review,
+}
+
+struct Review {
+    time: Instant,
+    interval: Duration,
+    /// The node's lag at `time`.
+    lag: Duration,
+    /// Consecutive reviews at which the node lagged, and by no less than before.
+    stalled_count: u32,
+}
+
+/// A node that could feed a given read replica. The order of the fields is that of preference.
+#[derive(Clone, Eq, Ord, PartialEq, PartialOrd)]
+struct Candidate {
+    is_lagging: bool,
+    is_penalized: bool,
+    is_syncing: bool,
+    depth: usize,
+    child_count: usize,
+    address: NodeAddress,
+    slot_count: usize,
+}
+
+impl Candidate {
+    fn has_free_slot(&self) -> bool {
+        self.child_count < self.slot_count
+    }
+}
+
+impl TreeNode {
+    fn new(log: LogReport, now: Instant) -> Self {
+        Self {
+            is_voter: true,
+            is_serving: true,
+            reported_upstream: None,
+            upstream: None,
+            failed_upstreams: Vec::new(),
+            own_lag_start: None,
+            penalty_start: None,
+            review: Review {
+                time: now,
+                interval: REVIEW_INTERVAL,
+                lag: log.lag,
+                stalled_count: 0,
+            },
+            log,
+        }
+    }
+
+    fn is_lagging(&self) -> bool {
+        self.log.lag > MAX_RELAY_LAG
+    }
+
+    fn is_slow_relay(&self, now: Instant) -> bool {
+        (self.own_lag_start).is_some_and(|start| now - start >= RELAY_CATCH_UP_TIMEOUT)
+    }
+
+    fn has_failed_at(&self, upstream: &str) -> bool {
+        (self.failed_upstreams.iter()).any(|(address, _)| address == upstream)
+    }
+}
+
+/// Holds the primary, and the nodes that have a log which follows it.
+pub(super) struct StreamTree {
+    primary: NodeAddress,
+    nodes: BTreeMap<NodeAddress, TreeNode>,
+}
+
+impl StreamTree {
+    pub fn new(primary: NodeAddress, now: Instant) -> Self {
+        let root = TreeNode::new(LogReport::default(), now);
+        Self {
+            nodes: BTreeMap::from([(primary.clone(), root)]),
+            primary,
+        }
+    }
+
+    pub fn set_primary_first_index(&mut self, first_index: LogIndex) {
+        let primary = self.primary.clone();
+        self.get_node(&primary).log.first_index = first_index;
+    }
+
+    /// The node's children get another upstream node with their next reports.
+    pub fn remove_node(&mut self, address: &str) {
+        if address != self.primary && self.nodes.remove(address).is_some() {
+            for node in self.nodes.values_mut() {
+                (node.failed_upstreams).retain(|(upstream, _)| upstream != address);
+            }
+        }
+    }
+
+    /// Records `report`, and returns the node that its sender is to stream from.
+    pub fn assign_upstream(&mut self, report: &Report, now: Instant) -> Option<NodeAddress> {
+        let address = &report.status.address;
+        let Some(log) = report.log.filter(|_| *address != self.primary) else {
+            self.remove_node(address);
+            return None;
+        };
+        self.update_node(report, log, now);
+        let node = &self.nodes[address];
+        if node.is_voter {
+            return Some(self.choose_voter_upstream(address, now));
+        }
+        let upstream = (node.upstream.clone())
+            .filter(|upstream| self.nodes.contains_key(upstream) && !node.has_failed_at(upstream));
+        let upstream = match upstream {
+            None => self.choose_upstream(address, now),
+            Some(upstream) => (self.shed_excess_child(address, &upstream, now))
+                .or_else(|| self.review_upstream(address, &upstream, now))
+                .unwrap_or(upstream),
+        };
+        let node = self.get_node(address);
+        if node.upstream.replace(upstream.clone()).as_ref() != Some(&upstream) {
+            tracing::debug!(node = address, upstream, "assigned an upstream node");
+            (node.own_lag_start, node.review.time) = (None, now);
+        }
+        Some(upstream)
+    }
+
+    fn get_node(&mut self, address: &str) -> &mut TreeNode {
+        (self.nodes.get_mut(address)).expect("address is that of a node in the tree")
+    }
+
+    fn update_node(&mut self, report: &Report, log: LogReport, now: Instant) {
+        let status = &report.status;
+        let failed_upstream = (report.failed_upstream.clone())
+            .filter(|upstream| *upstream != self.primary && self.nodes.contains_key(upstream));
+        let is_upstream_lagging = (self.nodes.get(&status.address))
+            .and_then(|node| self.nodes.get(node.upstream.as_ref()?))
+            .is_some_and(TreeNode::is_lagging);
+        let entry = self.nodes.entry(status.address.clone());
+        let node = entry.or_insert_with(|| TreeNode::new(log, now));
+        (node.log, node.is_voter) = (log, status.is_voter());
+        node.is_serving = status.state == ServingState::Serving;
+        node.reported_upstream = status.upstream_address.clone().filter(|_| !node.is_voter);
+        node.upstream = node.upstream.take().filter(|_| !node.is_voter);
+        node.own_lag_start =
+            (node.is_lagging() && !is_upstream_lagging).then(|| node.own_lag_start.unwrap_or(now));
+        node.failed_upstreams.retain(|(upstream, time)| {
+            now - *time < FAILURE_RETENTION && Some(upstream) != failed_upstream.as_ref()
+        });
+        (node.failed_upstreams).extend(failed_upstream.map(|upstream| (upstream, now)));
+        if !node.is_lagging() {
+            (node.review.interval, node.review.stalled_count) = (REVIEW_INTERVAL, 0);
+        }
+    }
+
+    /// A voter that is catching up takes no slot. It needs another node only for purged entries.
+    fn choose_voter_upstream(&self, address: &str, now: Instant) -> NodeAddress {
+        if self.has_entries_for(&self.primary, address) {
+            return self.primary.clone();
+        }
+        let mut candidates = self.list_candidates(address, now).into_iter();
+        let candidate = candidates.find(|candidate| !candidate.is_lagging);
+        candidate.map_or_else(|| self.primary.clone(), |candidate| candidate.address)
+    }
+
+    /// Without a free slot the result gets an excess child. If no node has the next entry, the
+    /// result is the primary, whose refusal starts a sync.
+    fn choose_upstream(&self, address: &str, now: Instant) -> NodeAddress {
+        let node = &self.nodes[address];
+        let is_isolated = node.failed_upstreams.len() >= MAX_FAILED_UPSTREAM_COUNT;
+        let candidates = self.list_candidates(address, now).into_iter();
+        let best_candidate = candidates.min_by_key(|candidate| {
+            let is_primary = candidate.address == self.primary;
+            (
+                is_isolated && !is_primary,
+                candidate.slot_count == 0,
+                (candidate.child_count + 1).saturating_sub(candidate.slot_count),
+                node.reported_upstream.as_ref() != Some(&candidate.address),
+            )
+        });
+        best_candidate.map_or_else(|| self.primary.clone(), |candidate| candidate.address)
+    }
+
+    /// Returns another upstream node for `address` if `upstream` has more children than slots.
+    fn shed_excess_child(
+        &self,
+        address: &str,
+        upstream: &str,
+        now: Instant,
+    ) -> Option<NodeAddress> {
+        let is_child = |node: &&TreeNode| node.upstream.as_deref() == Some(upstream);
+        let child_count = self.nodes.values().filter(is_child).count();
+        let is_isolated = self.nodes[address].failed_upstreams.len() >= MAX_FAILED_UPSTREAM_COUNT;
+        if is_isolated || child_count <= self.count_slots(upstream, now) {
+            return None;
+        }
+        Some(self.find_free_slot(address, upstream, now)?.address)
+    }
+
+    /// Returns another upstream node if a review is due and finds that `upstream` delays `address`.
+    fn review_upstream(
+        &mut self,
+        address: &str,
+        upstream: &str,
+        now: Instant,
+    ) -> Option<NodeAddress> {
+        let node = self.get_node(address);
+        let (is_lagging, has_own_lag) = (node.is_lagging(), node.own_lag_start.is_some());
+        let review = &mut node.review;
+        if now - review.time < review.interval {
+            return None;
+        }
+        let is_stalled = review.lag > MAX_RELAY_LAG && node.log.lag >= review.lag;
+        review.stalled_count = (review.stalled_count + 1) * u32::from(is_stalled);
+        (review.time, review.lag) = (now, node.log.lag);
+        let is_overdue = review.stalled_count >= MAX_STALLED_REVIEW_COUNT;
+        let slot = self.find_free_slot(address, upstream, now);
+        if !is_lagging {
+            let depth = self.find_depth(upstream, address)?;
+            let is_better = |slot: &Candidate| {
+                !(slot.is_lagging || slot.is_penalized || slot.is_syncing)
+                    && slot.depth + MIN_DEPTH_GAIN <= depth
+            };
+            return Some(slot.filter(is_better)?.address);
+        }
+        // Lag that begins higher up ends when the nodes there have moved.
+        if !(has_own_lag && is_stalled || self.nodes[upstream].is_slow_relay(now)) {
+            return None;
+        }
+        let next_upstream = match slot {
+            Some(slot) if !slot.is_lagging => slot.address,
+            _ if is_overdue => (self.take_slot_of(upstream, address)).or(slot.map(|s| s.address))?,
+            _ => return None,
+        };
+        self.get_node(upstream).penalty_start = Some(now);
+        let review = &mut self.get_node(address).review;
+        review.interval = (2 * review.interval).min(MAX_REVIEW_INTERVAL);
+        review.stalled_count = 0;
+        Some(next_upstream)
+    }
+
+    /// Detaches the read replica `relay`, and returns its upstream node for its child `address`.
+    fn take_slot_of(&mut self, relay: &str, address: &str) -> Option<NodeAddress> {
+        let upstream = self.nodes[relay].upstream.as_ref()?;
+        self.find_depth(upstream, address)?;
+        let is_usable =
+            self.has_entries_for(upstream, address) && !self.nodes[address].has_failed_at(upstream);
+        self.get_node(relay).upstream.take_if(|_| is_usable)
+    }
+
+    fn find_free_slot(&self, address: &str, upstream: &str, now: Instant) -> Option<Candidate> {
+        let mut candidates = self.list_candidates(address, now).into_iter();
+        candidates.find(|candidate| candidate.has_free_slot() && candidate.address != upstream)
+    }
+
+    /// Lists the nodes that can feed `child`, with or without a free slot, the best first.
+    fn list_candidates(&self, child: &str, now: Instant) -> Vec<Candidate> {
+        let mut child_counts = HashMap::<&str, usize>::new();
+        for (_, node) in self.nodes.iter().filter(|(address, _)| *address != child) {
+            let former_upstream = (node.reported_upstream.iter())
+                .filter(|upstream| node.upstream.as_ref() != Some(upstream));
+            for upstream in node.upstream.iter().chain(former_upstream) {
+                *child_counts.entry(upstream).or_default() += 1;
+            }
+        }
+        let usable_nodes = self.nodes.iter().filter(|(address, _)| {
+            self.has_entries_for(address, child) && !self.nodes[child].has_failed_at(address)
+        });
+        let mut candidates = Vec::from_iter(usable_nodes.filter_map(|(address, node)| {
+            Some(Candidate {
+                depth: self.find_depth(address, child)?,
+                is_lagging: node.is_lagging(),
+                is_penalized: (node.penalty_start)
+                    .is_some_and(|time| now - time < PENALTY_DURATION),
+                is_syncing: !node.is_serving,
+                child_count: child_counts.get(address.as_str()).copied().unwrap_or(0),
+                address: address.clone(),
+                slot_count: self.count_slots(address, now),
+            })
+        }));
+        candidates.sort();
+        candidates
+    }
+
+    /// Returns true if `relay` has the next entry of `child`, or is going to receive it.
+    fn has_entries_for(&self, relay: &str, child: &str) -> bool {
+        self.nodes[relay].log.first_index <= self.nodes[child].log.resume_index
+    }
+
+    /// The primary feeds read replicas only while no other voter can.
+    fn count_slots(&self, address: &str, now: Instant) -> usize {
+        let is_relaying_voter = |(address, node): (&NodeAddress, &TreeNode)| {
+            node.is_voter && *address != self.primary && !node.is_slow_relay(now)
+        };
+        match address == self.primary && self.nodes.iter().any(is_relaying_voter) {
+            true => 0,
+            false => FAN_OUT,
+        }
+    }
+
+    /// Returns `None` unless `address` has a path to the primary that avoids `excluded_address`.
+    fn find_depth<'a>(&'a self, mut address: &'a str, excluded_address: &str) -> Option<usize> {
+        for depth in 0..self.nodes.len() {
+            if address == self.primary {
+                return Some(depth);
+            }
+            let node = (self.nodes.get(address)).filter(|_| address != excluded_address)?;
+            address = match node.is_voter {
+                true => &self.primary,
+                false => node.upstream.as_ref()?,
+            };
+        }
+        None
+    }
+}
