@@ -36,8 +36,8 @@ enum PollError {
     Transport(#[from] TransportError),
     #[error("it is not the primary")]
     Redirected(Box<Redirect>),
-    #[error("it is still loading its data")]
-    Loading,
+    #[error("it is still loading its data, or no quorum has confirmed it")]
+    Unconfirmed,
     #[error(
         "its history lacks this node's writes after position {0}, so it may have an old disk; \
          this node keeps its data: send it FAILOVER FORCE once that primary is stopped, or empty \
@@ -284,7 +284,7 @@ impl PrimaryLink {
             Some(HistoryRelation::Diverged { .. } | HistoryRelation::OtherCluster)
                 if !reply.is_history_complete =>
             {
-                return Err(PollError::Loading);
+                return Err(PollError::Unconfirmed);
             }
             Some(HistoryRelation::Diverged { fork_position }) => {
                 return Err(PollError::Diverged(fork_position));

@@ -1,0 +1,34 @@
+# Bug 57: the stream tree collapsed onto the primary
+
+**Found by** an independent tester (a model) that tested syncs, and earlier by a run of 100 replicas.
+
+**How it showed.** On capped links that fit two streams, one burst of writes, or 14 replicas that started
+together, moved every replica to the primary. Its link was then overloaded for good. A relay with a slow link
+starved its children.
+
+**Cause.** The assignment was recomputed for each poll, and a replica that lagged by 1 s neither used a slot nor
+offered any. Once all lagged, all got the primary. A replica also fell back on the primary by itself whenever its
+upstream node took 300 ms for a first batch. Both rules added load exactly when there was too much.
+
+**Fix.** The primary keeps the tree (`cluster/src/topology/tree.rs`), and a replica streams only from its assigned
+node. Lag never frees a slot. A node moves for one of four reasons:
+
+- Its upstream node is gone, or it reports that it cannot stream from it. After three such nodes it gets the primary.
+- Its lag grows although its upstream node is current, or its upstream node has been the first lagging one of its path
+  for 1.5 s. It then takes a free slot of a current node. Nobody can tell which end of a link is slow, so the interval
+  between moves doubles until the lag ends. If no such slot appears for five reviews, it swaps places with its relay.
+- Its upstream node has an excess child, which only that node could feed because the others have purged the entries.
+- It is current and can rise by two levels.
+
+A move finishes the batch in transit. The two ends now compare a hash of the last common entry and no longer the
+entry: on paper, a replica that was moved after each copy of a 60 MiB entry would never have advanced. The delay by
+tree level at the start of a sync is gone, because no node falls back on the primary.
+
+The node list costs the primary traffic that is quadratic in the node count, about 3 MB/s at 100 nodes. Read replicas
+now ask for it less often in a large cluster, every 1.4 s at 100 nodes.
+
+**Cost.** The messages of the stream and of the topology changed. A replica whose upstream node is cut off from it alone
+moves after 2 to 4 s, where it used to try the primary after 300 ms of a failed reconnection.
+
+**Tests.** `cluster/src/topology/tree_tests.rs` and `tests/test_stream_tree.py`. The latter replaces a test of the delay
+by tree level.
