@@ -61,7 +61,12 @@ async fn answer_poll(context: &Context, peer: &mut PeerRecord, poll: Poll) -> Po
             Some(())
         };
         is_history_complete = timeout(CONFIRMATION_TIMEOUT, confirmation).await == Ok(Some(()));
+        let confirmed_nonce = lineage.get_latest_nonce();
         history = get_history();
+        // The index must be confirmed after the leadership that the reply names has begun.
+        if (history.as_ref()).is_some_and(|(new, _)| new.get_latest_nonce() != confirmed_nonce) {
+            (peer.confirmed_index, is_history_complete) = (None, false);
+        }
     }
     let voters = context.list_voters();
     let Some((lineage, position)) = history else {
