@@ -9,11 +9,12 @@ MIB = 1 << 20
 MIN_LAG_MS = 3000
 
 
-def is_lagging_tree(replicas: list[Node]) -> bool:
+def is_lagging_tree(replicas: list[Node], min_key_count: int) -> bool:
     infos = [replica.get_info() for replica in replicas]
     upstreams = Counter(info.get("upstream") for info in infos)
     return (
         all(int(info["lag_ms"]) >= MIN_LAG_MS for info in infos)
+        and all(replica.execute("DBSIZE") >= min_key_count for replica in replicas)
         and None not in upstreams
         and max(upstreams.values()) <= 2
     )
@@ -24,12 +25,13 @@ def test_keep_lagging_replicas_off_the_primary(cluster: Cluster) -> None:
     replicas = [cluster.start_replica(proxy) for _ in range(5)]
     wait_for_convergence([primary, *(replica.wait_until_serving() for replica in replicas)])
 
-    # One copy of the writes would take 80 s.
-    proxy.bytes_per_second = MIB / 2
+    # One copy of the writes would take 40 s.
+    proxy.bytes_per_second = MIB
     client = primary.connect()
     for key in range(400):
         client.hset(str(key), "field", bytes(100 << 10))
-    wait_until(lambda: is_lagging_tree(replicas), "a tree of lagging replicas with fan-out 2")
+    # 40 keys are four batches, after which every move that lag would cause is complete.
+    wait_until(lambda: is_lagging_tree(replicas, 40), "a lagging tree with fan-out 2")
 
     proxy.bytes_per_second = None
     wait_for_convergence([primary, *replicas])
