@@ -28,6 +28,10 @@ impl Node {
         store.ok_or_else(|| self.context.describe_loading())
     }
 
+    pub fn is_accepting_writes(&self) -> bool {
+        self.context.writes.is_accepting()
+    }
+
     /// Resolves once the write queue has room. Await it before each [`Self::submit`].
     pub async fn wait_for_write_capacity(&self) {
         self.context.writes.wait_for_capacity().await;

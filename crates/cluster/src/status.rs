@@ -105,6 +105,9 @@ impl Context {
         // A redo holds the store's lock almost without a break. The threads that accept connections
         // and answer probes call this method, and must not wait for it.
         let store = (lifecycle.store.as_deref()).filter(|_| !lifecycle.is_redoing());
+        // A read sees a position before the applier reports it to the lifecycle.
+        let cursor = (store.filter(|_| state == ServingState::Serving))
+            .map_or(cursor, |store| store.get_cursor());
         let mut status = NodeStatus {
             address: self.config.address.clone(),
             role,

@@ -160,7 +160,7 @@ fn segment_run(run: &[u8]) -> Vec<Vec<u8>> {
     // UAX 29 alone would keep `Levi’s` together, whereas `Levi's` is two words.
     for part in text.split(is_unicode_separator) {
         let mut follows_escape = None;
-        for segment in part.split_word_bounds() {
+        for segment in part.split_word_bounds().flat_map(split_katakana) {
             let visible_characters = segment.chars().filter(|&next| !is_invisible(next));
             let word: String = visible_characters.nfc().map(fold_character).collect();
             if word.is_empty() {
@@ -176,6 +176,22 @@ fn segment_run(run: &[u8]) -> Vec<Vec<u8>> {
         }
     }
     words
+}
+
+/// Makes each Katakana character a segment. UAX 29 does that for Kanji and Hiragana, but joins
+/// Katakana, whose compounds have no spaces either.
+fn split_katakana(mut segment: &str) -> impl Iterator<Item = &str> {
+    let is_katakana = |character| matches!(character, '\u{30a1}'..='\u{30ff}' | '\u{31f0}'..='\u{31ff}' | '\u{ff66}'..='\u{ff9d}');
+    std::iter::from_fn(move || {
+        let length = match segment.find(is_katakana) {
+            Some(0) => segment.graphemes(true).next()?.len(),
+            Some(length) => length,
+            None => segment.len(),
+        };
+        let first;
+        (first, segment) = segment.split_at(length);
+        (length > 0).then_some(first)
+    })
 }
 
 /// Returns true for the Latin and Cyrillic letters, which need no segmentation or composition.
@@ -265,8 +281,9 @@ mod tests {
             ("\u{feff}hy\u{ad}phen \u{200e}", "hyphen"),
             (
                 "東京タワー、iPhone手机。한국어",
-                "東/京/タワー/iphone/手/机/한국어",
+                "東/京/タ/ワ/ー/iphone/手/机/한국어",
             ),
+            ("ケ\u{3099}ーム_a ｹﾞｰ", "ゲ/ー/ム/_a/ｹﾞ/ｰ"),
             ("हिन्दी।भाषा", "हिन्दी/भाषा"),
             ("nice👍🏽❤\u{fe0f} 5€ Acme™", "nice/👍🏽/❤/5/€/acme/™"),
             (r"A\!b \-5 x\ y é\-è—z", "a!b/-5/x y/é-è/z"),

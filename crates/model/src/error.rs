@@ -14,9 +14,12 @@ pub enum CommandError {
     /// Clients match this exact text.
     #[error("Index already exists")]
     DuplicateIndex,
-    /// The node or the index is not serving reads yet.
+    /// The node is not serving reads yet. redis-py takes it for a lost connection.
     #[error("LOADING {0}")]
     Loading(String),
+    /// The data that this request needs, such as an index, are not ready. Nothing changed.
+    #[error("LOADINGDATA {0}")]
+    LoadingData(String),
     /// The node is not the primary. The write was not applied.
     #[error("READONLY {0}")]
     ReadOnly(String),
@@ -29,6 +32,22 @@ pub enum CommandError {
     /// A wait ended. For a write, the outcome is unknown.
     #[error("TIMEOUT {0}")]
     Timeout(String),
+}
+
+impl CommandError {
+    pub fn is_loading(&self) -> bool {
+        matches!(self, Self::Loading(_) | Self::LoadingData(_))
+    }
+
+    /// Replaces an error after which stock clients resend their whole pipeline by one that they
+    /// report. Both mean that this request was not applied.
+    pub fn prevent_resend(self) -> Self {
+        match self {
+            Self::Loading(text) => Self::LoadingData(text),
+            Self::ReadOnly(text) => Self::NoReplicas(format!("{text}; the write was not applied")),
+            error => error,
+        }
+    }
 }
 
 /// Formats a client's bytes for an error message: quoted, escaped and cut to 64 bytes.

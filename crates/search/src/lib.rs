@@ -119,10 +119,10 @@ fn search_at_pin(
     context: &mut SearchContext,
     response: &mut SearchResponse,
 ) -> Result<(), ReadError> {
+    response.position = pin.position;
     let (catalog, undo) = (&*pin.catalog, &mut pin.undo);
     let index = &catalog.indexes[catalog.find_index_number(&request.index_name)?];
     let plan = SearchPlan::create_plan(store, undo, catalog, index, request)?;
-    response.position = pin.position;
     let mut attempt = Attempt { spare_factor: 0 };
     loop {
         let mut search = Search {

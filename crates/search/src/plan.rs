@@ -48,7 +48,7 @@ impl SearchPlan {
         let state = undo.lock_state(store)?;
         if !catalog.is_index_ready(index) {
             let (name, percent) = (definition.name.escape_ascii(), state.sweep_percent);
-            return Err(ReadError::Failure(CommandError::Loading(format!(
+            return Err(ReadError::Failure(CommandError::LoadingData(format!(
                 "index '{name}' is being built over existing keys: {percent}% done"
             ))));
         }
@@ -198,7 +198,7 @@ pub(crate) fn locate_index(state: &State, index_id: IndexId) -> Result<usize, Re
     let index_number = index_number.map_err(|_| ReadError::PinLost)?;
     if !state.has_usable_graph() {
         let name = indexes[index_number].definition.name.escape_ascii();
-        return Err(ReadError::Failure(CommandError::Loading(format!(
+        return Err(ReadError::Failure(CommandError::LoadingData(format!(
             "the graph of index '{name}' is being rebuilt"
         ))));
     }

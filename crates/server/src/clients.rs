@@ -27,12 +27,13 @@ pub struct Client {
     pub labels: Mutex<ClientLabels>,
     /// Time spent executing requests since the balancer last read it.
     pub busy_ns: AtomicU64,
-    /// Woken after `request_close`.
+    /// Woken after `request_close` and `request_drain`.
     pub waker: AtomicWaker,
     /// The last reply to `ROLE` or `INFO` said that this node is the primary.
     pub expects_primary: AtomicBool,
     loop_index: AtomicUsize,
     is_closing: AtomicBool,
+    is_draining: AtomicBool,
     is_evicted: AtomicBool,
     buffer_bytes: AtomicUsize,
 }
@@ -47,6 +48,16 @@ impl Client {
     pub fn request_close(&self) {
         self.is_closing.store(true, Relaxed);
         self.waker.wake();
+    }
+
+    /// Like `request_close`, but a pipeline in which a write has started is answered to its end.
+    pub fn request_drain(&self) {
+        self.is_draining.store(true, Relaxed);
+        self.waker.wake();
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
     }
 
     pub fn is_closing(&self) -> bool {
@@ -104,7 +115,11 @@ impl ClientRegistry {
     }
 
     /// Assigns a new client to the loop with the fewest. Returns `None` after `close_all`.
-    pub fn register_client(self: &Arc<Self>, address: SocketAddr) -> Option<Registration> {
+    pub fn register_client(
+        self: &Arc<Self>,
+        address: SocketAddr,
+        connect_time: Instant,
+    ) -> Option<Registration> {
         let mut members = self.members.lock();
         if members.is_closed {
             return None;
@@ -116,13 +131,14 @@ impl ClientRegistry {
         let client = Arc::new(Client {
             id: members.accepted_count,
             address,
-            connect_time: Instant::now(),
+            connect_time,
             labels: Mutex::default(),
             busy_ns: AtomicU64::new(0),
             waker: AtomicWaker::new(),
             loop_index: AtomicUsize::new(loop_index),
             expects_primary: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
+            is_draining: AtomicBool::new(false),
             is_evicted: AtomicBool::new(false),
             buffer_bytes: AtomicUsize::new(0),
         });
@@ -147,7 +163,7 @@ impl ClientRegistry {
         self.members.lock().is_closed = true;
         self.list_clients()
             .iter()
-            .for_each(|client| client.request_close());
+            .for_each(|client| client.request_drain());
     }
 
     pub fn list_clients(&self) -> Vec<Arc<Client>> {
@@ -173,6 +189,10 @@ impl ClientRegistry {
     /// Returns true while half of the budget is in use. Connections then hold as little as they can.
     pub fn is_budget_low(&self) -> bool {
         self.get_buffer_bytes() >= self.max_buffer_bytes / 2
+    }
+
+    pub fn exceeds_budget(&self) -> bool {
+        self.get_buffer_bytes() > self.max_buffer_bytes
     }
 
     fn evict_largest_clients(&self) {
@@ -235,7 +255,8 @@ mod tests {
     fn evict_only_the_largest_client_when_a_small_one_exceeds_the_budget() {
         let registry = ClientRegistry::new(1, 100);
         let address = SocketAddr::from(([127, 0, 0, 1], 1));
-        let mut registrations = [(); 3].map(|()| registry.register_client(address).unwrap());
+        let mut registrations =
+            [(); 3].map(|()| registry.register_client(address, Instant::now()).unwrap());
         for (index, byte_count) in [(0, 35), (1, 60), (2, 10), (2, 20)] {
             registrations[index].set_buffer_bytes(byte_count);
         }

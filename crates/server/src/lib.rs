@@ -21,6 +21,7 @@ mod password;
 mod sentinel;
 mod server;
 mod settings;
+mod write_gate;
 
 pub use lifecycle::run_server;
 pub use options::ServerOptions;

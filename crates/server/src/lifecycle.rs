@@ -92,6 +92,7 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
             .collect::<Result<_, _>>()?,
         sentinel_events: Default::default(),
         demotion: Default::default(),
+        write_gate: Default::default(),
         pool_permits: Arc::new(Semaphore::new(settings.pool_thread_count)),
         control_runtime: tokio::runtime::Handle::current(),
         shutdown: Default::default(),
@@ -128,6 +129,7 @@ async fn stop_server(server: &Server) {
     tracing::info!("shutting down");
     let status = server.node.get_status();
     if status.role == NodeRole::Primary && status.is_durable {
+        let _pause = server.pause_writes().await;
         match timeout(HANDOVER_TIMEOUT, server.node.fail_over(None)).await {
             Ok(Ok(_)) => tracing::info!("handed over leadership"),
             Ok(Err(error)) => tracing::warn!(%error, "cannot hand over leadership"),

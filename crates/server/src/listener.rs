@@ -10,7 +10,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -29,6 +29,9 @@ const DISCARDED_INPUT_BYTES: usize = 16 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Idle time before TCP probes, which free the slot of a client whose host is gone.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
+/// Replies that the kernel holds beyond the client's window. With a whole send buffer, the socket
+/// would accept more only after megabytes, and a slow reader would pass for one that reads nothing.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// The content type of a TLS handshake record (RFC 8446, section 5.1).
 const TLS_HANDSHAKE_MARKER: u8 = 0x16;
 
@@ -85,6 +88,7 @@ async fn route_connection(
     address: SocketAddr,
     permit: OwnedSemaphorePermit,
 ) -> io::Result<()> {
+    let connect_time = Instant::now();
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
     let first_byte = match server.settings.password {
@@ -98,7 +102,10 @@ async fn route_connection(
         _ if first_byte == PEER_MARKER => server.node.accept_peer(socket.into_std()?),
         (false, true) => refuse_connection(socket, "this node requires TLS").await?,
         (true, false) => refuse_connection(socket, "this node does not use TLS").await?,
-        _ => start_connection(server, socket.into_std()?, address, permit),
+        _ => {
+            SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+            start_connection(server, socket.into_std()?, address, connect_time, permit);
+        }
     }
     Ok(())
 }

@@ -6,10 +6,11 @@ use crate::machine;
 use crate::metrics::{CommandKind, HistogramSnapshot};
 use crate::sentinel::{Demotion, SentinelEvents};
 use crate::settings::{BLOCKING_READS_PER_CORE, Settings};
+use crate::write_gate::WriteGate;
 use std::sync::Arc;
 use std::time::Instant;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use vecgraft_cluster::Node;
 use vecgraft_model::CommandError;
@@ -24,6 +25,7 @@ pub struct Server {
     pub event_loops: Vec<EventLoop>,
     pub sentinel_events: SentinelEvents,
     pub demotion: Demotion,
+    pub write_gate: Arc<WriteGate>,
     /// Its blocking threads are the pool for expensive reads.
     pub control_runtime: Handle,
     /// One for each pool thread. A read that never blocks takes a whole core's share.
@@ -33,18 +35,23 @@ pub struct Server {
 }
 
 impl Server {
-    /// Runs `read` on the pool. Each connection waits for its job, which bounds the queue.
+    /// Waits for a turn on the pool. Each connection waits for its job, which bounds the queue.
+    pub async fn acquire_pool_permits(&self) -> OwnedSemaphorePermit {
+        let may_block = (self.node.get_serving_store()).map(|store| store.may_block_on_vectors());
+        let permit_count = match may_block {
+            Ok(false) => BLOCKING_READS_PER_CORE as u32,
+            Ok(true) | Err(_) => 1,
+        };
+        let permits = self.pool_permits.clone().acquire_many_owned(permit_count);
+        permits.await.expect("the semaphore is never closed")
+    }
+
     pub async fn read_on_pool<T: Send + 'static>(
         &self,
+        permits: OwnedSemaphorePermit,
         read: impl FnOnce(&Store) -> T + Send + 'static,
     ) -> Result<T, CommandError> {
         let node = self.node.clone();
-        let permit_count = match node.get_serving_store()?.may_block_on_vectors() {
-            true => 1,
-            false => BLOCKING_READS_PER_CORE as u32,
-        };
-        let permits = self.pool_permits.clone();
-        let permits = permits.acquire_many_owned(permit_count).await;
         let job = self.control_runtime.spawn_blocking(move || {
             let _permits = permits;
             Ok(read(&*node.get_serving_store()?))

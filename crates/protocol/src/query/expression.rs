@@ -179,12 +179,40 @@ fn parse_text_term(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filt
     } else if let Some(phrase) = accept_quoted(input)? {
         phrase
     } else {
-        let word = take_escaped(input, is_word_byte);
-        if word.is_empty() {
-            return fail_expecting(input, "a term, '*' or '('");
-        }
-        share_bytes(input, word)
+        return parse_list(input, Filter::And, skip_word_punctuation, |input| {
+            let word = take_escaped(input, is_word_byte);
+            if word.is_empty() {
+                return fail_expecting(input, "a term, '*' or '('");
+            }
+            let word = share_bytes(input, word);
+            if matches!(input.first(), Some(b'-' | b'\'')) {
+                count_terms(input, text_fields.len().max(1))?;
+            }
+            create_text_term(input, word, text_fields)
+        });
     };
+    create_text_term(input, phrase, text_fields)
+}
+
+/// Skips the hyphens and apostrophes that directly follow a word, as in `t-shirt` and `kids'`: they
+/// start neither a negation nor a quoted string. Returns whether another word follows directly.
+fn skip_word_punctuation(input: &mut Input) -> bool {
+    let length = (input.iter().take_while(|byte| b"-'".contains(byte))).count();
+    let (punctuation, rest) = input.input.split_at(length);
+    let next_byte = rest.first().copied();
+    let is_negation =
+        punctuation.ends_with(b"-") && next_byte.is_some_and(|byte| b"(@$\"".contains(&byte));
+    if !is_negation {
+        input.input = rest;
+    }
+    length > 0 && next_byte.is_some_and(|byte| is_word_byte(byte) || byte == b'\\')
+}
+
+fn create_text_term(
+    input: &mut Input,
+    phrase: Bytes,
+    text_fields: &[Bytes],
+) -> ParseResult<Filter> {
     if input.starts_with(b"*") {
         return fail_unsupported(input, "prefix matching");
     }

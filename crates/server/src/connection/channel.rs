@@ -1,10 +1,12 @@
 //! Moves bytes between a client's socket and its buffers.
 //!
 //! Invariant: every wait goes through `poll_until`, so replies are sent and timeouts apply whatever
-//! the connection waits for. Requests are read while output is blocked, because many clients send
-//! a whole pipeline before they read. The connection's charge to the client budget is updated after
-//! each request and before each wait.
+//! the connection waits for. A wait for anything but input also reads ahead, because many clients
+//! send a whole pipeline before they read. The connection's charge to the client budget is updated
+//! after each request and before each wait.
 
+use super::burst::Burst;
+use super::read_ahead::ReadAhead;
 use super::reply_queue::ReplyQueue;
 use super::socket::{self, Socket};
 use super::{AUTHENTICATION_TIMEOUT, CloseReason};
@@ -20,7 +22,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::{AsyncWrite, AsyncWriteExt, Interest};
-use tokio::time::{Sleep, sleep, timeout};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 /// Holds several requests with a vector each, and is small enough for every idle client.
 const INPUT_BUFFER_BYTES: usize = 32 << 10;
@@ -38,6 +41,13 @@ const MAX_EVICTED_QUEUE_BYTES: usize = 128 << 10;
 const MAX_PENDING_WRITE_COUNT: usize = 8192;
 /// Replaces `--client-output-timeout-ms` once the connection was asked to close.
 const CLOSING_OUTPUT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A client that takes no replies for this long may be sending its whole pipeline first.
+const OUTPUT_STALL_TIME: Duration = Duration::from_secs(1);
+/// A closing connection discards input until this long after its last acknowledgement. A busy client
+/// that sends before it reads would otherwise get a reset, lose that reply and resend the write.
+const ACKNOWLEDGEMENT_LINGER_TIME: Duration = Duration::from_secs(60);
+/// The same during a shutdown, which waits for it.
+const SHUTDOWN_LINGER_TIME: Duration = Duration::from_secs(2);
 /// How long a blocked command can outlast its client.
 const DISCONNECT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -45,7 +55,13 @@ pub struct Channel {
     pub input: BytesMut,
     pub replies: ReplyQueue,
     pub loop_index: usize,
-    server: Arc<Server>,
+    pub(super) server: Arc<Server>,
+    pub(super) read_ahead: ReadAhead,
+    pub(super) burst: Option<Burst>,
+    /// A request has waited for an index, a holder or a position since the connection was idle.
+    pub(super) has_waited_for_data: bool,
+    /// The client's input has ended, and it has had the time to reset the connection.
+    pub(super) has_probed_client: bool,
     socket: Socket,
     registration: Registration,
     /// Memory that the connection holds outside the channel's buffers.
@@ -56,8 +72,8 @@ pub struct Channel {
     is_draining: bool,
     /// Set until the client has authenticated.
     authentication_timer: Option<Pin<Box<Sleep>>>,
-    /// Set while the socket accepts no output.
-    output_timer: Option<Pin<Box<Sleep>>>,
+    /// Set while the socket accepts no output, with the time since which it has not.
+    output_timer: Option<(Instant, Pin<Box<Sleep>>)>,
 }
 
 impl Channel {
@@ -69,6 +85,10 @@ impl Channel {
             loop_index: registration.client.get_loop_index(),
             authentication_timer: password.map(|_| Box::pin(sleep(AUTHENTICATION_TIMEOUT))),
             output_timer: None,
+            read_ahead: ReadAhead::default(),
+            burst: None,
+            has_waited_for_data: false,
+            has_probed_client: false,
             external_bytes: 0,
             has_input_buffer: false,
             has_grown_input: false,
@@ -102,24 +122,18 @@ impl Channel {
         self.external_bytes = external_bytes;
     }
 
-    /// Sends replies until more input arrives.
-    pub async fn read_input(&mut self) -> Result<(), CloseReason> {
+    pub(super) fn get_tcp_stream(&mut self) -> &mut TcpStream {
+        socket::get_tcp_stream(&mut self.socket)
+    }
+
+    /// Frees the buffer of a large request that has been parsed.
+    pub(super) fn shrink_input(&mut self) {
         if self.has_grown_input && self.input.len() < MIN_READ_BYTES {
             let rest =
                 std::mem::replace(&mut self.input, BytesMut::with_capacity(INPUT_BUFFER_BYTES));
             self.input.extend_from_slice(&rest);
             self.has_grown_input = false;
         }
-        self.poll_until(|channel, context| {
-            if channel.get_client().is_closing() {
-                return Poll::Ready(Err(CloseReason::CloseRequested));
-            }
-            match ready!(channel.poll_receive(context))? {
-                0 => Poll::Ready(Err(CloseReason::EndOfInput)),
-                _ => Poll::Ready(Ok(())),
-            }
-        })
-        .await
     }
 
     /// Sends replies until `future` finishes.
@@ -128,7 +142,7 @@ impl Channel {
         match future.as_mut().now_or_never() {
             Some(output) => Ok(output),
             None => {
-                self.poll_until(|_, context| future.as_mut().poll(context).map(Ok))
+                self.read_ahead_until(|_, context| future.as_mut().poll(context))
                     .await
             }
         }
@@ -140,6 +154,9 @@ impl Channel {
         future: impl Future<Output = T>,
     ) -> Result<T, CloseReason> {
         let mut future = pin!(future);
+        if let Some(output) = future.as_mut().now_or_never() {
+            return Ok(output);
+        }
         loop {
             match self
                 .wait_for(timeout(DISCONNECT_POLL_INTERVAL, &mut future))
@@ -153,7 +170,8 @@ impl Channel {
 
     /// Sends replies, and resumes once the event loop has run its other ready connections.
     pub async fn yield_to_other_connections(&mut self) -> Result<(), CloseReason> {
-        self.poll_until(|_, _| Poll::Ready(Ok(()))).await?;
+        self.poll_until(|channel, context| Poll::Ready(channel.poll_read_ahead(context)))
+            .await?;
         tokio::task::yield_now().await;
         Ok(())
     }
@@ -173,20 +191,7 @@ impl Channel {
     /// Waits until the queues have room for the reply to one more request.
     pub async fn wait_for_reply_capacity(&mut self) -> Result<(), CloseReason> {
         self.update_charge()?;
-        if self.has_reply_capacity() {
-            return Ok(());
-        }
-        self.poll_until(|channel, context| {
-            while !channel.has_reply_capacity() {
-                // A client whose replies wait on a low budget may still be sending its pipeline,
-                // and would never start to read if that blocked.
-                if !channel.is_within_bounds() || ready!(channel.poll_receive(context))? == 0 {
-                    return Poll::Pending;
-                }
-            }
-            Poll::Ready(Ok(()))
-        })
-        .await
+        self.wait_until(Self::has_reply_capacity).await
     }
 
     fn is_within_bounds(&self) -> bool {
@@ -205,42 +210,57 @@ impl Channel {
 
     /// With a low budget, the connection accumulates whichever is smaller: requests or replies.
     fn has_reply_capacity(&self) -> bool {
+        let input_bytes = self.input.len() + self.read_ahead.get_memory_bytes();
         self.is_within_bounds()
-            && (self.replies.get_reply_bytes() <= self.input.len().max(LOW_BUDGET_QUEUE_BYTES)
+            && (self.replies.get_reply_bytes() <= input_bytes.max(LOW_BUDGET_QUEUE_BYTES)
                 || !self.server.clients.is_budget_low())
     }
 
     /// Fails if the client has disconnected or the connection was asked to close.
-    fn check_open(&mut self) -> Result<(), CloseReason> {
-        let readiness = socket::get_tcp_stream(&mut self.socket)
+    pub(super) fn check_open(&mut self) -> Result<(), CloseReason> {
+        let readiness = self
+            .get_tcp_stream()
             .ready(Interest::READABLE)
             .now_or_never();
-        if readiness
-            .transpose()?
-            .is_some_and(|readiness| readiness.is_read_closed())
+        if (readiness.transpose()?).is_some_and(|readiness| readiness.is_read_closed())
+            || self.read_ahead.has_ended()
         {
             return Err(CloseReason::EndOfInput);
         }
-        match self.get_client().is_closing() {
+        match self.must_close() {
             true => Err(CloseReason::CloseRequested),
             false => Ok(()),
         }
     }
 
-    /// Sends the remaining replies, then discards input for at most `linger_time`: closing a socket
-    /// with unread input sends a reset, which can discard those replies at the client.
-    pub async fn close(mut self, linger_time: Duration) -> Result<(), CloseReason> {
+    /// Sends the remaining replies, and discards input until the client closes or for at least
+    /// `min_linger_time`: a socket that is closed with unread input, or gets input later, sends a
+    /// reset, which can discard those replies at the client.
+    pub async fn close(mut self, min_linger_time: Duration) -> Result<(), CloseReason> {
         (self.input, self.external_bytes) = (BytesMut::new(), 0);
         (self.has_input_buffer, self.is_draining) = (false, true);
+        self.read_ahead.discard_chunks();
         self.update_charge()?;
         self.finish_writes().await?;
-        self.poll_until(|channel, context| channel.poll_send(context).map_err(CloseReason::from))
-            .await?;
-        let discard_input = async {
-            self.socket.shutdown().await?;
-            tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await
+        self.end_burst();
+        self.read_ahead_until(Self::poll_send).await??;
+        self.socket.shutdown().await?;
+        let min_deadline = Instant::now() + min_linger_time;
+        let acknowledgement_time = self.replies.get_last_acknowledgement_time();
+        let linger_for = |linger_time| {
+            let deadline = acknowledgement_time.map(|time| Instant::from(time) + linger_time);
+            sleep_until(deadline.map_or(min_deadline, |deadline| deadline.max(min_deadline)))
         };
-        timeout(linger_time, discard_input).await.unwrap_or(Ok(0))?;
+        let shutdown = async {
+            self.server.shutdown.cancelled().await;
+            linger_for(SHUTDOWN_LINGER_TIME).await;
+        };
+        let mut sink = tokio::io::sink();
+        tokio::select! {
+            result = tokio::io::copy(&mut self.socket, &mut sink) => drop(result?),
+            () = linger_for(ACKNOWLEDGEMENT_LINGER_TIME) => {}
+            () = shutdown => {}
+        }
         Ok(())
     }
 
@@ -248,17 +268,54 @@ impl Channel {
         if condition(self) {
             return Ok(());
         }
-        self.poll_until(|channel, _| {
-            if condition(channel) {
-                Poll::Ready(Ok(()))
-            } else {
-                Poll::Pending
-            }
+        self.read_ahead_until(|channel, _| match condition(channel) {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
         })
         .await
     }
 
-    fn poll_until<T>(
+    fn read_ahead_until<T>(
+        &mut self,
+        mut poll_goal: impl FnMut(&mut Self, &mut Context) -> Poll<T>,
+    ) -> impl Future<Output = Result<T, CloseReason>> {
+        self.poll_until(move |channel, context| {
+            channel.poll_read_ahead(context)?;
+            poll_goal(channel, context).map(Ok)
+        })
+    }
+
+    /// Reads what a client that sends before it reads must be able to send. See [`ReadAhead`].
+    fn poll_read_ahead(&mut self, context: &mut Context) -> Result<(), CloseReason> {
+        let is_output_stalled = (self.output_timer.as_ref())
+            .is_some_and(|(start_time, _)| start_time.elapsed() >= OUTPUT_STALL_TIME);
+        let has_last_input = self.burst.as_ref().is_some_and(Burst::has_last_input);
+        while self.is_authenticated() {
+            let is_due = self.read_ahead.poll_minimum_rate(context)
+                && !has_last_input
+                && !self.server.clients.is_budget_low();
+            if !(is_due || is_output_stalled || self.is_draining)
+                || self.poll_read_ahead_chunk(context)? != Poll::Ready(true)
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false at the end of the input.
+    pub(super) fn poll_read_ahead_chunk(
+        &mut self,
+        context: &mut Context,
+    ) -> Poll<Result<bool, CloseReason>> {
+        let has_chunk = ready!(self.read_ahead.poll_chunk(&mut self.socket, context))?;
+        if self.is_draining {
+            self.read_ahead.discard_chunks();
+        }
+        Poll::Ready(self.update_charge().map(|()| has_chunk))
+    }
+
+    pub(super) fn poll_until<T>(
         &mut self,
         mut poll_goal: impl FnMut(&mut Self, &mut Context) -> Poll<Result<T, CloseReason>>,
     ) -> impl Future<Output = Result<T, CloseReason>> {
@@ -287,16 +344,18 @@ impl Channel {
             self.output_timer = None;
             return Ok(());
         }
-        let output_timeout = match self.get_client().is_closing() {
-            true => CLOSING_OUTPUT_TIMEOUT,
-            false => self.server.settings.client_output_timeout,
-        };
-        let deadline = tokio::time::Instant::now() + output_timeout;
-        let timer = self
-            .output_timer
-            .get_or_insert_with(|| Box::pin(sleep(output_timeout)));
-        if deadline < timer.deadline() {
-            timer.as_mut().reset(deadline);
+        let client = self.get_client();
+        let owes_no_acknowledgement = self.replies.get_last_acknowledgement_time().is_none();
+        let output_timeout =
+            match client.is_closing() || (client.is_draining() && owes_no_acknowledgement) {
+                true => CLOSING_OUTPUT_TIMEOUT,
+                false => self.server.settings.client_output_timeout,
+            };
+        let now = Instant::now();
+        let (_, timer) =
+            (self.output_timer).get_or_insert_with(|| (now, Box::pin(sleep(output_timeout))));
+        if now + output_timeout < timer.deadline() {
+            timer.as_mut().reset(now + output_timeout);
         }
         match timer.poll_unpin(context) {
             Poll::Ready(()) => Err(CloseReason::OutputTimeout(output_timeout)),
@@ -318,14 +377,26 @@ impl Channel {
 
     /// Appends to `input`, and returns 0 at its end. While the budget is low, a connection that
     /// waits for input keeps no empty buffer.
-    fn poll_receive(&mut self, context: &mut Context) -> Poll<Result<usize, CloseReason>> {
+    pub(super) fn poll_receive(
+        &mut self,
+        context: &mut Context,
+    ) -> Poll<Result<usize, CloseReason>> {
         self.has_grown_input |= self.input.len() >= MIN_READ_BYTES;
         if !std::mem::replace(&mut self.has_input_buffer, true) {
             self.input.reserve(INPUT_BUFFER_BYTES);
         }
         self.input.reserve(MIN_READ_BYTES);
-        let socket = Pin::new(&mut self.socket);
-        let result = tokio_util::io::poll_read_buf(socket, context, &mut self.input)?;
+        let result = match self.read_ahead.move_chunk(&mut self.input) {
+            Some(byte_count) => Poll::Ready(byte_count),
+            None => {
+                let socket = Pin::new(&mut self.socket);
+                let result = tokio_util::io::poll_read_buf(socket, context, &mut self.input)?;
+                if let Poll::Ready(byte_count) = result {
+                    self.read_ahead.count_received_bytes(byte_count);
+                }
+                result
+            }
+        };
         if result.is_pending() && self.server.clients.is_budget_low() {
             self.replies.output.release_spare_capacity();
             // Reclaiming fails while a queued command refers to the buffer, and so keeps it alive.
@@ -340,11 +411,13 @@ impl Channel {
     /// Charges the connection's memory to the client budget. Fails if the connection is evicted.
     fn update_charge(&mut self) -> Result<(), CloseReason> {
         // The capacity of a grown buffer is not resident beyond its length.
-        let input_bytes =
-            (self.input.len()).max(usize::from(self.has_input_buffer) * INPUT_BUFFER_BYTES);
+        let input_bytes = (self.input.len())
+            .max(usize::from(self.has_input_buffer) * INPUT_BUFFER_BYTES)
+            + self.read_ahead.get_memory_bytes();
         let queue_bytes = self.replies.get_reply_bytes() + self.replies.get_pending_write_bytes();
         (self.registration).set_buffer_bytes(input_bytes + queue_bytes + self.external_bytes);
-        let may_drain = self.is_draining && queue_bytes <= MAX_EVICTED_QUEUE_BYTES;
+        let may_drain = self.is_draining
+            && (queue_bytes <= MAX_EVICTED_QUEUE_BYTES || !self.server.clients.exceeds_budget());
         match self.get_client().is_evicted() && !may_drain {
             true => Err(CloseReason::ClientMemoryLimit(
                 self.server.settings.max_client_memory_bytes,

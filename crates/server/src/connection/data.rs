@@ -8,17 +8,18 @@ use super::transaction::ReplyShape;
 use super::{CloseReason, Connection};
 use crate::metrics::CommandKind;
 use crate::sentinel::is_writing_to_former_primary;
+use futures_util::FutureExt;
 use std::cell::RefCell;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 use vecgraft_model::{
-    CommandError, DataCommand, Position, ReadCommand, Reply, SearchResponse, Transaction,
-    TransactionResult,
+    DataCommand, Position, ReadCommand, Reply, SearchResponse, Transaction, TransactionResult,
 };
 use vecgraft_store::{ExecuteReads, SearchContext, Store};
 
 /// Longest wait for `WITHPOSITION MIN`. It is below the 5 s socket timeout of redis-py.
 const POSITION_TIMEOUT: Duration = Duration::from_secs(3);
-/// Longest wait for an index that is being built, or for a holder, before the reply is `LOADING`.
+/// Longest wait for an index that is being built, or for a holder, before the reply is an error.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most that polling adds to that wait.
 const LOADING_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -64,14 +65,15 @@ impl Connection {
         let Some(position @ Position(1..)) = min_position else {
             return Ok(true);
         };
-        let result = self
-            .channel
-            .wait_for(
-                self.server
-                    .node
-                    .wait_for_position(position, POSITION_TIMEOUT),
-            )
-            .await?;
+        let node = self.server.node.clone();
+        let mut wait = pin!(node.wait_for_position(position, POSITION_TIMEOUT));
+        let result = match wait.as_mut().now_or_never() {
+            Some(result) => result,
+            None => {
+                self.channel.has_waited_for_data = true;
+                self.channel.wait_for(wait).await?
+            }
+        };
         Ok(result
             .map_err(|error| self.write_reply(&Reply::Error(error)))
             .is_ok())
@@ -93,8 +95,11 @@ impl Connection {
         self.channel
             .wait_for(self.server.node.wait_for_write_capacity())
             .await?;
-        self.has_written_to_former_primary |=
-            is_writing_to_former_primary(&self.server, self.channel.get_client());
+        self.channel.admit_write().await?;
+        let client = self.channel.get_client();
+        if is_writing_to_former_primary(&self.server, client) {
+            client.request_drain();
+        }
         let write = self.server.node.submit(transaction, byte_count);
         self.channel.replies.push_write(write, shape, size);
         Ok(())
@@ -115,9 +120,12 @@ impl Connection {
             if let Some(result) = early_result {
                 break Ok(result);
             }
-            let job = self
-                .server
-                .read_on_pool(move |store| (read_with_scratch(store, &reads), reads));
+            let permits = self.server.acquire_pool_permits();
+            // Reads that their clients have abandoned must not keep the pool from the others.
+            let permits = self.channel.wait_while_open(permits).await?;
+            let job = (self.server).read_on_pool(permits, move |store| {
+                (read_with_scratch(store, &reads), reads)
+            });
             let result;
             (result, reads) = match self.channel.wait_for(job).await? {
                 Ok(output) => output,
@@ -126,31 +134,33 @@ impl Connection {
             if !is_loading(&result) || start_time.elapsed() > LOADING_TIMEOUT {
                 break Ok(result);
             }
+            self.channel.has_waited_for_data = true;
             self.channel
                 .wait_for(tokio::time::sleep(LOADING_POLL_INTERVAL))
                 .await?;
         };
-        shape.write_result(&mut self.channel.replies.get_writer(), result);
+        self.write_result(&shape, result);
         self.record_latency(kind, start_time);
         Ok(())
     }
 
     /// Writes the reply and returns true, unless `read` is expensive or must wait.
     fn try_read_inline(&mut self, read: &ReadCommand, reports_position: bool) -> bool {
-        let writer = &mut self.channel.replies.get_writer();
+        let shape = ReplyShape::Single { reports_position };
         let store = match self.server.node.get_serving_store() {
             Ok(store) if store.is_expensive(read) || may_need_holder(&store, read) => return false,
             Ok(store) => store,
             Err(error) => {
-                writer.write_error(error);
+                self.write_result(&shape, Err(error));
                 return true;
             }
         };
         let ReadCommand::Search(request) = read else {
             let result = store.read(std::slice::from_ref(read));
-            ReplyShape::Single { reports_position }.write_result(writer, Ok(result));
+            self.write_result(&shape, Ok(result));
             return true;
         };
+        let writer = &mut self.channel.replies.get_writer();
         SEARCH_SCRATCH.with_borrow_mut(|(context, response)| {
             context.rejects_long_search = true;
             let result = store.search(request, context, response);
@@ -165,7 +175,7 @@ impl Connection {
                     }
                     writer.write_search_response(response);
                 }
-                Err(CommandError::Loading(_)) => return false,
+                Err(error) if error.is_loading() => return false,
                 Err(error) => writer.write_error(error),
             }
             true
@@ -203,5 +213,5 @@ fn is_loading(result: &TransactionResult) -> bool {
     result
         .replies
         .iter()
-        .any(|reply| matches!(reply, Reply::Error(CommandError::Loading(_))))
+        .any(|reply| matches!(reply, Reply::Error(error) if error.is_loading()))
 }

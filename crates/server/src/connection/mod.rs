@@ -3,9 +3,11 @@
 //! Invariants: writes are submitted without waiting for their results. Any other command that looks
 //! at the node first waits for the connection's earlier writes, and so sees them.
 
+mod burst;
 mod channel;
 mod data;
 mod output_buffer;
+mod read_ahead;
 mod reply_queue;
 mod session;
 mod socket;
@@ -14,7 +16,7 @@ mod suspended_search;
 mod transaction;
 
 use crate::clients::Registration;
-use crate::node_commands::{NodeReply, execute_node_command};
+use crate::node_commands::{NodeReply, execute_node_command, may_hand_over};
 use crate::server::Server;
 use bytes::Bytes;
 use channel::Channel;
@@ -25,8 +27,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use subscriptions::Subscriptions;
 use tokio::sync::OwnedSemaphorePermit;
-use transaction::QueuedTransaction;
-use vecgraft_model::{CommandError, DataCommand, Reply};
+use transaction::{QueuedTransaction, ReplyShape};
+use vecgraft_model::{CommandError, DataCommand, Reply, TransactionResult};
 use vecgraft_protocol::{
     Command, CommandParser, NodeCommand, ProtocolError, Request, RequestLimits, RequestParser,
     SessionCommand,
@@ -75,8 +77,6 @@ struct Connection {
     /// Set between `MULTI` and `EXEC`.
     transaction: Option<QueuedTransaction>,
     subscriptions: Option<Subscriptions>,
-    /// The connection closes once the requests that have arrived are answered.
-    has_written_to_former_primary: bool,
     /// Counts toward `--max-clients`.
     _permit: OwnedSemaphorePermit,
 }
@@ -86,9 +86,10 @@ pub fn start_connection(
     server: Arc<Server>,
     stream: std::net::TcpStream,
     address: SocketAddr,
+    connect_time: Instant,
     permit: OwnedSemaphorePermit,
 ) {
-    let Some(registration) = server.clients.register_client(address) else {
+    let Some(registration) = server.clients.register_client(address, connect_time) else {
         return;
     };
     let runtime = server.event_loops[registration.client.get_loop_index()]
@@ -119,7 +120,6 @@ impl Connection {
             arguments: Vec::new(),
             transaction: None,
             subscriptions: None,
-            has_written_to_former_primary: false,
             _permit: permit,
         })
     }
@@ -177,9 +177,6 @@ impl Connection {
         loop {
             self.wait_for_input().await?;
             self.execute_buffered_requests().await?;
-            if self.has_written_to_former_primary {
-                return Err(CloseReason::CloseRequested);
-            }
             let loop_index = self.channel.get_client().get_loop_index();
             if loop_index != self.channel.loop_index {
                 return Ok(loop_index);
@@ -240,7 +237,7 @@ impl Connection {
     }
 
     fn parse_request(&mut self) -> Result<bool, CloseReason> {
-        if self.channel.get_client().is_closing() {
+        if self.channel.must_close() {
             return Err(CloseReason::CloseRequested);
         }
         let limits = match self.channel.is_authenticated() {
@@ -326,6 +323,9 @@ impl Connection {
 
     async fn execute_node_command(&mut self, command: NodeCommand) -> Result<(), CloseReason> {
         self.channel.finish_writes().await?;
+        if may_hand_over(&command) {
+            self.channel.end_burst();
+        }
         let written_position = self.channel.replies.get_last_write_position();
         let client_id = self.channel.get_client().id;
         let is_abandonable = matches!(command, NodeCommand::Wait { .. });
@@ -346,9 +346,18 @@ impl Connection {
             Ok(_) if is_shutdown => return Err(CloseReason::CloseRequested),
             Ok(NodeReply::Value(reply)) => self.write_reply(&reply),
             Ok(NodeReply::Text(text)) => self.channel.replies.get_writer().write_verbatim(&text),
-            Err(error) => self.write_reply(&Reply::Error(error)),
+            Err(error) => self.write_result(&ReplyShape::PLAIN, Err(error)),
         }
         Ok(())
+    }
+
+    fn write_result(
+        &mut self,
+        shape: &ReplyShape,
+        result: Result<TransactionResult, CommandError>,
+    ) {
+        let accepts_writes = self.server.node.is_accepting_writes();
+        (self.channel.replies).write_result(shape, result, accepts_writes);
     }
 
     fn write_reply(&mut self, reply: &Reply) {

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 use tokio::task::unconstrained;
 use vecgraft_cluster::PendingWrite;
-use vecgraft_model::Position;
+use vecgraft_model::{CommandError, Position, TransactionResult};
 use vecgraft_protocol::{ReplyWriter, RespVersion};
 
 /// Capacity of an empty queue, so that an idle client does not keep its longest pipeline's memory.
@@ -49,6 +49,9 @@ pub struct ReplyQueue {
     /// How many of those fit [`REPLY_WINDOW_BYTES`], going by the last ones. At least one may run.
     reading_write_window: usize,
     last_write_position: Position,
+    last_acknowledgement_time: Option<Instant>,
+    /// A write of the current burst has, or may have, taken effect.
+    pub has_applied_write: bool,
 }
 
 impl ReplyQueue {
@@ -59,6 +62,17 @@ impl ReplyQueue {
             None => self.output.get_last_chunk(),
         };
         ReplyWriter::new(buffer, self.version)
+    }
+
+    /// Makes `result` the reply to the current request. No write may be pending.
+    pub fn write_result(
+        &mut self,
+        shape: &ReplyShape,
+        result: Result<TransactionResult, CommandError>,
+        accepts_writes: bool,
+    ) {
+        let may_resend = !self.has_applied_write && !accepts_writes;
+        shape.write_result(&mut self.get_writer(), result, may_resend);
     }
 
     /// Makes the result of `write` the reply to the current request.
@@ -83,13 +97,17 @@ impl ReplyQueue {
                 return;
             };
             let finished = self.pending.pop_front().expect("the queue has a front");
-            record_latency(finished.submit_time.elapsed());
+            let now = Instant::now();
+            record_latency(now - finished.submit_time);
+            self.has_applied_write |= matches!(result, Ok(_) | Err(CommandError::Timeout(_)));
             if let Ok(result) = &result {
+                self.last_acknowledgement_time = Some(now);
                 self.last_write_position = self.last_write_position.max(result.position);
             }
             let chunk = self.output.get_last_chunk();
             let old_length = chunk.len();
-            (finished.shape).write_result(&mut ReplyWriter::new(chunk, finished.version), result);
+            let writer = &mut ReplyWriter::new(chunk, finished.version);
+            (finished.shape).write_result(writer, result, !self.has_applied_write);
             let reply_bytes = chunk.len() - old_length;
             chunk.extend_from_slice(&finished.following_replies);
             self.request_bytes -= finished.size.request_bytes;
@@ -113,6 +131,10 @@ impl ReplyQueue {
 
     pub fn get_last_write_position(&self) -> Position {
         self.last_write_position
+    }
+
+    pub fn get_last_acknowledgement_time(&self) -> Option<Instant> {
+        self.last_acknowledgement_time
     }
 
     /// Returns whether one more transaction with both reads and writes may be submitted.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::sync::Semaphore;
 use vecgraft_cluster::Node;
 use vecgraft_holder::SuspendableJob;
-use vecgraft_model::{CommandError, ReadCommand, Reply, SearchResponse, TransactionResult};
+use vecgraft_model::{ReadCommand, Reply, SearchResponse, TransactionResult};
 use vecgraft_store::{ExecuteReads, SearchContext, Store};
 
 /// Searches that one event loop has begun. Each keeps a stack and a context. This many hide a round
@@ -48,7 +48,7 @@ pub(super) async fn try_suspended_search(
         let position = response.position;
         let replies = vec![match result {
             Ok(()) => Reply::Search(response),
-            Err(CommandError::Loading(_)) => return None,
+            Err(error) if error.is_loading() => return None,
             Err(error) => Reply::Error(error),
         }];
         Some(TransactionResult { position, replies })

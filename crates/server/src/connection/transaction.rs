@@ -31,24 +31,39 @@ pub enum ReplyShape {
 }
 
 impl ReplyShape {
+    pub const PLAIN: Self = Self::Single {
+        reports_position: false,
+    };
+
+    /// `may_resend` tells whether the client may get an error that makes it resend its pipeline.
     pub fn write_result(
         &self,
         writer: &mut ReplyWriter,
         result: Result<TransactionResult, CommandError>,
+        may_resend: bool,
     ) {
         let TransactionResult { position, replies } = match result {
             Ok(result) => result,
-            Err(error) => return writer.write_error(error),
+            Err(error) if may_resend => return writer.write_error(error),
+            Err(error) => return writer.write_error(error.prevent_resend()),
         };
-        let mut replies = replies.iter();
+        // Inside the reply to `EXEC`, redis-py would return such an error as a value.
+        let may_resend = may_resend && matches!(self, Self::Single { .. });
+        let mut replies = replies.into_iter();
         let mut write_next_reply = |writer: &mut ReplyWriter, reports_position: bool| {
             let reply = replies
                 .next()
                 .expect("a result has one reply for each command");
-            if reports_position && !matches!(reply, Reply::Error(_)) {
-                writer.write_position_prefix(position);
+            match reply {
+                Reply::Error(error) if may_resend => writer.write_error(error),
+                Reply::Error(error) => writer.write_error(error.prevent_resend()),
+                reply => {
+                    if reports_position {
+                        writer.write_position_prefix(position);
+                    }
+                    writer.write_reply(&reply);
+                }
             }
-            writer.write_reply(reply);
         };
         match self {
             Self::Single { reports_position } => write_next_reply(writer, *reports_position),

@@ -15,11 +15,12 @@ use hyper::header::{self, HeaderMap, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 
 /// Enough for probes and scrapers, and well within the descriptors reserved from clients.
 const MAX_CONNECTION_COUNT: usize = 256;
@@ -31,18 +32,24 @@ const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; img-src data:";
 
 pub async fn serve_http(server: Arc<Server>, listener: TcpListener) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    let mut tasks = VecDeque::<JoinHandle<()>>::new();
     loop {
-        let permit = permits.clone().acquire_owned().await;
         let (stream, address) = accept_socket(&listener).await;
+        tasks.retain(|task| !task.is_finished());
+        // The oldest connection makes room, so that silent ones cannot delay a probe.
+        if tasks.len() == MAX_CONNECTION_COUNT
+            && let Some(oldest_task) = tasks.pop_front()
+        {
+            oldest_task.abort();
+            drop(oldest_task.await);
+        }
         let connection =
             tokio::time::timeout(CONNECTION_TIMEOUT, serve_connection(server.clone(), stream));
-        tokio::spawn(async move {
+        tasks.push_back(tokio::spawn(async move {
             if let Ok(Err(error)) = connection.await {
                 tracing::debug!(%address, %error, "an HTTP connection failed");
             }
-            drop(permit);
-        });
+        }));
     }
 }
 

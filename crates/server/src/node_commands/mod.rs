@@ -24,6 +24,14 @@ pub enum NodeReply {
     Text(String),
 }
 
+/// Returns whether `command` can wait for the writes of all connections.
+pub fn may_hand_over(command: &NodeCommand) -> bool {
+    matches!(
+        command,
+        NodeCommand::Failover { .. } | NodeCommand::RemoveVoter(_)
+    )
+}
+
 /// `written_position` is the position of the connection's last write.
 pub async fn execute_node_command(
     server: Arc<Server>,
@@ -83,6 +91,7 @@ pub async fn execute_node_command(
         NodeCommand::Failover { target } => {
             // Like `CLIENT KILL`, the demotion spares the connection that causes it.
             client.expects_primary.store(false, Relaxed);
+            let _pause = server.pause_writes().await;
             node.fail_over(target).await?;
             sentinel::check_demotion(server);
             Reply::OK
@@ -95,8 +104,10 @@ pub async fn execute_node_command(
         ),
         NodeCommand::AddVoter(address) => node.add_voter(address).await.map(|()| Reply::OK)?,
         NodeCommand::RemoveVoter(address) => {
+            let mut _pause = None;
             if address == node.get_status().address {
                 client.expects_primary.store(false, Relaxed);
+                _pause = Some(server.pause_writes().await);
             }
             node.remove_voter(address).await.map(|()| Reply::OK)?
         }

@@ -32,8 +32,7 @@ impl MatrixFile {
     /// Opens vectors: a .npy file, recognized by its magic bytes, or else a .fbin file.
     pub fn open(path: &Path) -> Result<Self> {
         let matrix = Self::open_matrix(path, "ibin").and_then(|matrix| {
-            // A small integer has the bits of a subnormal float.
-            let is_integer = |bits| f32::from_bits(bits).is_subnormal();
+            let is_integer = |bits| bits < MIN_FLOAT_BITS;
             ensure!(
                 matrix.is_npy() || !matrix.matches_sample(is_integer)?,
                 "the elements are integers: expected float32"
@@ -251,6 +250,7 @@ mod tests {
             ("a.fbin", floats, (true, false)),
             ("a.bin", floats, (true, false)),
             ("b.bin", integers, (false, true)),
+            ("c.bin", [19_999_999, 7], (false, true)),
             ("a.ibin", integers, (false, true)),
             ("b.fbin", integers, (false, false)),
             ("b.IBIN", floats, (false, false)),

@@ -1,0 +1,17 @@
+# Bug 26: `LOADING` made redis-py resend a pipeline
+
+Found by an independent tester (a model): clients and connectors.
+
+**How it showed.** A pipeline of `HINCRBY` and a search on an index that was being built applied the increment 4 to 9 times, without an error. Inside `EXEC` the error came back as a value.
+
+**Cause.** redis-py maps the exact prefix `LOADING` to a `ConnectionError`, because a loading Redis runs no write. It then resends the whole pipeline, and it raises only `ResponseError` elements of `EXEC`.
+
+**Fix.** An index that is not ready gives `LOADINGDATA`. One rule in `ReplyShape::write_result` covers the other sources: `LOADING` and `READONLY` are sent only as a whole reply, by a node that accepts no writes, to a burst of requests in which no write was applied. Otherwise they become `LOADINGDATA` and `NOREPLICAS`.
+
+`TRYAGAIN` was rejected, because cluster-mode clients such as ioredis retry on it. The new prefix begins with the old one, so a program that tests `startsWith("LOADING")` keeps working.
+
+Not covered, as in Redis: a node that finishes loading in the middle of a pipeline answers its first half with `LOADING` and applies its second half.
+
+**Cost.** A redis-py program that catches `BusyLoadingError` for a new index must catch `ResponseError`.
+
+**Test.** `test_report_loading_index_as_error_that_redis_py_does_not_retry` in `tests/server/test_pipeline_safety.py`.

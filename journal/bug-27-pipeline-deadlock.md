@@ -1,0 +1,17 @@
+# Bug 27: a pipeline that was sent before any read deadlocked or timed out
+
+Found by an independent tester (a model): clients and connectors.
+
+**How it showed.** 8,000 searches with 250 MB of replies never completed. 150,000 pairs of a write and a read blocked the sender for over 5 s. redis-py resent both, so writes applied up to 11 times.
+
+**Cause.** The node read no input while it had 64 MiB of unread replies, or while it waited for a commit.
+
+**Fix.** Every wait reads ahead into a queue of chunks that is charged to the client budget (`connection/read_ahead.rs`): at 2 MiB/s or more while the budget is not low, which wakes a blocked sender within a second, and without a limit on the rate once the client has taken no replies for 1 s. A closing connection discards input while it sends, so the reason for an eviction arrives.
+
+Reading everything at once was rejected on paper: a bulk loader that reads while it sends would be read at the speed of the link, and evicted. Appending to the parser's buffer was rejected because `BytesMut::reserve` copies the whole backlog while a queued command refers to it.
+
+What remains: a pipeline beyond `--max-client-memory` is disconnected with the reason, and redis-py then resends it.
+
+**Cost.** A client that streams requests which execute at under 2 MiB/s can fill half of the client budget.
+
+**Test.** `test_read_pipeline_whose_unread_replies_exceed_the_output_limit`, `test_read_requests_while_an_earlier_one_waits` and `test_name_the_limit_for_pipeline_that_exceeds_the_client_budget` in `tests/server/test_pipeline_safety.py`.

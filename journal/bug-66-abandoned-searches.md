@@ -1,0 +1,13 @@
+# Bug 66: searches of disconnected clients kept the pool busy
+
+Known from an earlier round.
+
+**How it showed.** After 8 clients had timed out and retried for 5 s, the next search waited for over 20 s.
+
+**Cause.** A read waited for its turn on the pool without looking at its socket.
+
+**Fix.** That wait ends, within 500 ms, once the client has closed. A search that has begun still runs to its end, so the backlog is at most one search for each pool thread. The next search took 0.5 s.
+
+**Cost.** A half-closed client whose read waits over 500 ms for the pool gets no reply.
+
+**Test.** `test_drop_queued_reads_of_clients_that_left` in `tests/server/test_pipeline_safety.py`.

@@ -1,0 +1,212 @@
+"""The node gives a stock client no reason to resend a write that was applied."""
+
+import contextlib
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import redis
+
+from harness import Cluster, Node, allocate_port, encode_vector, wait_until
+from harness.background import repeat_in_background
+from harness.products import load_products
+from harness.raw_client import ErrorReply, RawClient, encode_request
+from harness.search import execute_commands
+
+MIB = 1 << 20
+INCREMENT = encode_request("HINCRBY", "counter", "n", 1)
+
+
+def get_client_field(node: Node, name: str) -> int:
+    return int(node.get_info("clients")[name])
+
+
+def encode_wait(position: int) -> bytes:
+    """Returns a read that waits for `position`, and fails after 3 s."""
+    return encode_request("WITHPOSITION", "MIN", position, "EXISTS", "absent")
+
+
+@pytest.fixture
+def indexing_primary(cluster: Cluster) -> Node:
+    """A primary whose index `texts` stays incomplete, because it exceeds the memory limit."""
+    primary = cluster.start_primary(max_memory="32mb")
+    texts = (" ".join(f"{key}x{word}" for word in range(100)) for key in range(15_000))
+    execute_commands(primary, (("HSET", f"t:{n}", "text", text) for n, text in enumerate(texts)))
+    primary.execute("FT.CREATE", "texts", "PREFIX", 1, "t:", "SCHEMA", "text", "TEXT")
+    return primary
+
+
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_report_loading_index_as_error_that_redis_py_does_not_retry(
+    indexing_primary: Node, is_transaction: bool
+) -> None:
+    pipeline = indexing_primary.connect().pipeline(transaction=is_transaction)
+    pipeline.exists("t:0").execute_command("FT.SEARCH", "texts", "*")
+    with pytest.raises(redis.ResponseError, match="LOADINGDATA index 'texts'"):
+        pipeline.execute()
+
+
+def test_start_no_write_of_client_that_left_while_index_was_loading(indexing_primary: Node) -> None:
+    with RawClient(indexing_primary.port) as client:
+        client.execute("PING")
+        client.send_bytes(encode_request("FT.SEARCH", "texts", "*") + encode_request("DEL", "t:0"))
+    wait_until(lambda: get_client_field(indexing_primary, "connected_clients") == 1, "the close")
+    assert indexing_primary.execute("EXISTS", "t:0") == 1
+
+
+def test_start_no_write_of_client_that_left_before_position_was_reached(primary: Node) -> None:
+    position = primary.get_position() + 1000
+    with RawClient(primary.port) as client:
+        client.execute("PING")
+        client.send_bytes(encode_wait(position) + INCREMENT)
+    wait_until(lambda: get_client_field(primary, "connected_clients") == 1, "the close")
+    assert primary.execute("HGET", "counter", "n") is None
+
+
+def test_read_pipeline_whose_unread_replies_exceed_the_output_limit(primary: Node) -> None:
+    value = bytes(MIB)
+    primary.execute("HSET", "large", "f", value)
+    with RawClient(primary.port) as client:
+        client.send_bytes(encode_request("HGET", "large", "f") * 100)
+        client.send_bytes(encode_request("EXISTS", bytes(10_000)) * 5000)
+        assert all(client.read_reply() == value for _ in range(100))
+        assert all(client.read_reply() == 0 for _ in range(5000))
+
+
+def test_name_the_limit_for_pipeline_that_exceeds_the_client_budget(cluster: Cluster) -> None:
+    primary = cluster.start_primary(max_client_memory="32mb")
+    primary.execute("HSET", "large", "f", bytes(MIB))
+    with RawClient(primary.port) as client:
+        client.send_bytes(encode_request("HGET", "large", "f") * 24)
+        client.send_bytes(encode_request("EXISTS", bytes(10_000)) * 1000)
+        client.send_bytes(encode_request("ECHO", bytes(60 * MIB)))
+        assert b"--max-client-memory" in client.read_until_closed()[-200:]
+
+
+def test_read_requests_while_an_earlier_one_waits(primary: Node) -> None:
+    with RawClient(primary.port) as client:
+        client.send_bytes(b"WAIT 1 0\n")
+        client.send_bytes(encode_request("EXISTS", bytes(10_000)) * 100)
+        wait_until(lambda: get_client_field(primary, "client_buffer_bytes") > 900_000, "input")
+
+
+def test_keep_client_that_reads_slowly(cluster: Cluster) -> None:
+    primary = cluster.start_primary(client_output_timeout_ms=3000)
+    primary.execute("HSET", "large", "f", bytes(20_000))
+    with RawClient(primary.port) as client:
+        client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 128 << 10)
+        client.send_bytes(encode_request("HGET", "large", "f") * 1000)
+        for reply_index in range(1000):
+            assert client.read_reply() == bytes(20_000)
+            time.sleep(0.1 if reply_index < 50 else 0)
+
+
+def test_report_position_of_transaction_whose_search_fails(primary: Node) -> None:
+    primary.execute("HSET", "k", "f", 1)
+    with RawClient(primary.port) as client:
+        client.send_bytes(b"MULTI\nFT.SEARCH absent *\nWITHPOSITION EXEC\n")
+        *_, reply = [client.read_reply() for _ in range(3)]
+    assert reply == [primary.get_position(), [ErrorReply("Unknown Index name")]]
+
+
+def test_finish_received_pipeline_before_planned_failover(cluster: Cluster) -> None:
+    primary, *_ = cluster.start_voters()
+    with RawClient(primary.port) as client, ThreadPoolExecutor(1) as executor:
+        client.execute("ROLE")
+        # The failover arrives while the pipeline waits between its two writes.
+        client.send_bytes(INCREMENT + b"WAIT 9 700\n" + INCREMENT)
+        assert client.read_reply() == 1
+        failover = executor.submit(primary.execute, "FAILOVER")
+        client.read_reply()
+        assert client.read_reply() == 2
+        assert failover.result() == b"OK"
+        assert client.read_until_closed() == b""
+
+
+def test_refuse_rest_of_split_pipeline_without_provoking_a_resend(cluster: Cluster) -> None:
+    primary, *_ = cluster.start_voters()
+    with RawClient(primary.port) as client:
+        client.execute("ROLE")
+        # The second write stays incomplete until the failover has stopped waiting for it.
+        client.send_bytes(INCREMENT + INCREMENT[:-1])
+        assert client.read_reply() == 1
+        primary.execute("FAILOVER")
+        client.send_bytes(INCREMENT[-1:])
+        assert client.read_reply().message.startswith("NOREPLICAS")
+        assert client.read_until_closed() == b""
+
+
+def test_deliver_acknowledgement_to_client_that_sends_before_it_reads(cluster: Cluster) -> None:
+    primary, *_ = cluster.start_voters()
+    with RawClient(primary.port) as client:
+        client.execute("ROLE")
+        client.send_bytes(INCREMENT)
+        wait_until(lambda: primary.execute("HGET", "counter", "n"), "the write")
+        primary.execute("FAILOVER")
+        # A send fails once an earlier one has been answered with a reset.
+        for _ in range(10):
+            time.sleep(0.1)
+            client.send_bytes(b"PING\n")
+        assert client.read_reply() == 1
+
+
+def test_close_connection_that_was_silent_before_the_failover(cluster: Cluster) -> None:
+    primary, *followers = cluster.start_voters()
+    with RawClient(primary.port) as silent_client, RawClient(primary.port) as checking_client:
+        checking_client.execute("ROLE")
+        primary.execute("FAILOVER")
+        cluster.wait_for_primary(followers)
+        assert checking_client.read_until_closed() == b""
+        assert silent_client.execute("HSET", "k", "f", 1).message.startswith("READONLY")
+        assert silent_client.read_until_closed() == b""
+
+
+def test_close_sentinel_connections_of_primary_that_is_cut_off(cluster: Cluster) -> None:
+    primary, *followers = cluster.start_voters()
+    with RawClient(primary.port) as client:
+        assert client.execute("ROLE")[0] == b"master"
+        for follower in followers:
+            follower.pause()
+        assert client.read_until_closed() == b""
+
+
+def test_answer_probe_beside_silent_http_connections(cluster: Cluster) -> None:
+    http_port = allocate_port()
+    cluster.start_primary(http_port=http_port)
+    with contextlib.ExitStack() as stack:
+        for _ in range(800):
+            stack.enter_context(socket.create_connection(("127.0.0.1", http_port)))
+        with RawClient(http_port) as probe:
+            # The timeouts of the silent connections would add up to 15 s.
+            probe.socket.settimeout(10)
+            probe.send_bytes(b"GET /health HTTP/1.0\r\n\r\n")
+            assert b"200 OK" in probe.read_until_closed()
+
+
+def test_report_no_lower_position_in_info_than_in_the_preceding_read(primary: Node) -> None:
+    load_products(primary, count=0)
+    writes = [("HSET", f"p:{n}", "v", encode_vector([n % 71, n % 97])) for n in range(2000)]
+    with (
+        repeat_in_background(lambda: execute_commands(primary, writes)),
+        RawClient(primary.port) as client,
+    ):
+        for _ in range(3000):
+            client.send_bytes(b"WITHPOSITION DBSIZE\nINFO replication\n")
+            (read_position, _), info = client.read_reply(), client.read_reply()
+            assert int(info.split(b"\nposition:")[1].split()[0]) >= read_position
+
+
+def test_drop_queued_reads_of_clients_that_left(cluster: Cluster) -> None:
+    primary = cluster.start_primary(threads=1)
+    execute_commands(primary, (("HSET", f"k:{n}", "f", 1) for n in range(20_000)))
+    with RawClient(primary.port) as first, RawClient(primary.port) as second:
+        # These transactions occupy both threads of the pool for minutes.
+        for busy_client in (first, second):
+            busy_client.send_bytes(b"MULTI\n" + b"KEYS *absent*\n" * 90_000 + b"EXEC\n")
+            assert all(busy_client.read_reply() for _ in range(90_001))
+        for _ in range(5):
+            with RawClient(primary.port) as client:
+                client.execute("PING")
+                client.send_bytes(b"KEYS *\n")
+        wait_until(lambda: get_client_field(primary, "connected_clients") == 3, "closes", 20)
