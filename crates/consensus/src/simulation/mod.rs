@@ -15,6 +15,7 @@ mod disk;
 mod follower;
 mod host;
 mod lifecycle_scenarios;
+mod majority;
 mod network;
 mod random_faults;
 mod scenarios;

@@ -1,17 +1,16 @@
 //! Random faults under a write load, followed by a check that the cluster recovers.
 //!
 //! The faults stay within the fault model: a disk loses data only while the disks that lost data
-//! before, and have not recovered, leave a holder of every committed entry. A voter that missed the
-//! first election is no holder until it has a checkpoint or the whole log.
+//! before, and have not recovered, leave a holder of every committed entry.
 
 use super::disk::DiskImage;
+use super::majority::check_intact_majority;
 use super::scheduler::{
     ROOT_PROCESS, draw_bool, draw_duration, draw_number, get_elapsed, run_simulation, spawn_in,
 };
 use super::store::Damage;
 use super::world::{Defect, Settings, World};
-use crate::OperatorError;
-use crate::storage::EntryLog;
+use crate::{OperatorError, Role};
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -31,6 +30,9 @@ enum Profile {
     /// Never down to one voter, whose old disk nothing could detect.
     DiskLossAndMembership,
     Membership,
+    /// Voters are replaced while another is down for long. A voter loses its disk only to an empty
+    /// one, and any number of other nodes do.
+    Replacement,
     /// One successful `FAILOVER FORCE`, and membership changes in the new history.
     Force,
 }
@@ -54,7 +56,14 @@ impl FaultInjector {
             .filter(|_| draw_bool(0.4))
             .unwrap_or_else(|| draw_number(world.list_nodes()));
         self.old_images[other].push(world.copy_disk(other));
-        match draw_number(0..26) {
+        if draw_bool(0.1) {
+            world.faults.lock().stopped_nodes.clear();
+        }
+        let action_count = match self.profile {
+            Profile::Replacement => 36,
+            _ => 28,
+        };
+        match draw_number(0..action_count) {
             0 | 1 => world.crash_node(node),
             2 | 3 => self.restart_node(node),
             4 => world.list_nodes().for_each(|node| self.restart_node(node)),
@@ -87,12 +96,55 @@ impl FaultInjector {
                 world.set_paused(other, false);
                 world.start_node(other);
             }
-            _ => world.end_faults(),
+            21..=25 => world.end_faults(),
+            26 if world.faults.lock().stopped_nodes.is_empty() => world.stop_node(other),
+            26 | 27 => self.check_majority().await,
+            28..=31 => self.replace_voter().await.unwrap_or_default(),
+            32 | 33 => {
+                self.lose_data(node);
+                world.list_nodes().for_each(|node| self.restart_node(node));
+            }
+            _ if is_read_replica(&world, other) => world.replace_with_replica(other),
+            _ => {}
         }
         sleep(draw_duration(
             [0..20, 0..300, 0..1500, 0..3000][draw_number(0..4)].clone(),
         ))
         .await;
+    }
+
+    /// An operator command could remove a member of the majority.
+    async fn check_majority(&self) {
+        if let Ok(_guard) = self.min_history.try_lock()
+            && self.profile != Profile::Force
+        {
+            check_intact_majority(&self.world).await;
+        }
+    }
+
+    /// Adds a read replica as a voter and removes a voter, while one voter may miss both changes.
+    async fn replace_voter(&self) -> Option<()> {
+        let world = &self.world;
+        let _guard = self.min_history.try_lock().ok()?;
+        let leader = world.list_leaders().last()?.node;
+        let voters = world.checker.lock().list_voters();
+        let (mut voters, others): (Vec<_>, Vec<_>) =
+            (world.list_nodes()).partition(|node| voters.contains(&world.addresses[*node]));
+        voters.retain(|voter| *voter != leader);
+        if voters.len() > 1 && world.faults.lock().stopped_nodes.is_empty() {
+            world.stop_node(voters.swap_remove(draw_number(0..voters.len())));
+        }
+        let draw_node = |nodes: &[usize]| nodes.get(draw_number(0..nodes.len().max(1))).copied();
+        let (added, removed) = (draw_node(&others)?, draw_node(&voters)?);
+        let [added_address, removed_address] =
+            [added, removed].map(|node| world.addresses[node].clone());
+        tracing::info!(leader, added, removed, "FAULT: replace a voter");
+        let addition = world.call_node(leader, |c| c.add_voter(added_address).boxed());
+        addition.await?.ok()?;
+        let removal = world.call_node(leader, |c| c.remove_voter(removed_address).boxed());
+        removal.await?.ok()?;
+        world.replace_with_replica(removed);
+        Some(())
     }
 
     fn damage_store(&self, node: usize, damage: Damage) {
@@ -126,7 +178,7 @@ impl FaultInjector {
             .retain(|node, index| !world.has_recovered(*node, *index + 1));
         let max_count = match self.profile {
             Profile::DiskLoss => world.settings.voter_count / 2,
-            Profile::DiskLossAndMembership => 1,
+            Profile::DiskLossAndMembership | Profile::Replacement => 1,
             Profile::Membership | Profile::Force => 0,
         };
         if self.unrecovered_nodes.len() >= max_count && !self.unrecovered_nodes.contains_key(&node)
@@ -136,27 +188,17 @@ impl FaultInjector {
         self.unrecovered_nodes
             .insert(node, world.get_commit_index());
         let images = &self.old_images[node];
-        let is_only_holder = is_only_initial_holder(world, node);
-        let replace_disk = |image| {
-            if is_only_holder {
-                tracing::info!(node, "the only holder of committed entries keeps its disk");
-                world.crash_node(node);
-            } else {
-                world.replace_disk(node, image);
+        match draw_number(0..7) {
+            0 => return self.damage_store(node, Damage::Data),
+            1 | 2 if !images.is_empty() && self.profile != Profile::Replacement => {
+                world.replace_disk(node, images[draw_number(0..images.len())].clone())
             }
-        };
-        match draw_number(0..6) {
             5 => {
                 let mut image = world.copy_disk(node);
                 image.damage_state_file();
                 world.replace_disk(node, image);
             }
-            0 if is_only_holder => return,
-            0 => return self.damage_store(node, Damage::Data),
-            1 | 2 if !images.is_empty() => {
-                replace_disk(images[draw_number(0..images.len())].clone())
-            }
-            _ => replace_disk(DiskImage::default()),
+            _ => world.replace_disk(node, DiskImage::default()),
         }
         if draw_bool(0.7) {
             world.start_node(node);
@@ -208,7 +250,7 @@ impl FaultInjector {
                 world
                     .call_node(leader, |consensus| consensus.add_voter(address).boxed())
                     .await
-            } else if profile != Profile::DiskLossAndMembership
+            } else if matches!(profile, Profile::Membership | Profile::Force)
                 || voters.len() > 3
                 || is_stable(&world, leader, 3)
             {
@@ -223,19 +265,9 @@ impl FaultInjector {
     }
 }
 
-/// True if `node` is the only voter that can rebuild a store after a restart, in a cluster that has
-/// committed its first entries but acknowledged no write. From the first acknowledgement on, the
-/// product must keep a second holder, so this is false whatever the disks hold.
-fn is_only_initial_holder(world: &World, node: usize) -> bool {
-    let is_holder = |voter: &usize| {
-        let disk = &world.disks[*voter];
-        let bounds = disk.get_bounds();
-        disk.image.lock().checkpoint.is_some()
-            || (bounds.first_index == 1 && bounds.synced_index > 0)
-    };
-    world.count_acknowledged() == 0
-        && world.get_commit_index() > 0
-        && (0..world.settings.voter_count).filter(is_holder).eq([node])
+fn is_read_replica(world: &World, node: usize) -> bool {
+    let voters = world.checker.lock().list_voters();
+    world.get_role(node) == Some(Role::Observer) && !voters.contains(&world.addresses[node])
 }
 
 /// True if the latest membership of `leader` has `voter_count` voters and is not changing.
@@ -256,6 +288,7 @@ async fn run_random_faults(defect: Option<Defect>) -> String {
         Profile::DiskLoss,
         Profile::DiskLossAndMembership,
         Profile::Membership,
+        Profile::Replacement,
         Profile::Force,
     ];
     let profile = profiles[draw_number(0..profiles.len())];
@@ -295,6 +328,7 @@ async fn run_random_faults(defect: Option<Defect>) -> String {
     for _ in 0..FAULT_COUNT {
         injector.inject_fault().await;
     }
+    world.faults.lock().stopped_nodes.clear();
     world.end_faults();
     let min_history = *injector.min_history.lock().await;
     world.end_faults();

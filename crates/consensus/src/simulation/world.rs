@@ -14,7 +14,7 @@ use crate::storage::EntryLog;
 use crate::{Consensus, ConsensusConfig, ProposeError, Role};
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -70,6 +70,10 @@ pub struct Faults {
     pub has_unreliable_network: bool,
     pub is_writing: bool,
     pub graph_epoch_count: usize,
+    /// Nodes that nothing starts, `end_faults` included.
+    pub stopped_nodes: BTreeSet<usize>,
+    /// The `voters` flag of each node that no longer has its first one.
+    pub changed_flags: BTreeMap<usize, Vec<usize>>,
 }
 
 pub struct World {
@@ -147,9 +151,9 @@ impl World {
             && !cut_links.contains(&(target, source))
     }
 
-    /// Starts `node` with the flags that it first had, unless it is running.
+    /// Starts `node`, unless it is running or among the `stopped_nodes`.
     pub fn start_node(self: &Arc<Self>, node: usize) {
-        if self.get_process(node).is_some() {
+        if self.get_process(node).is_some() || self.faults.lock().stopped_nodes.contains(&node) {
             return;
         }
         tracing::info!(node, "FAULT: start");
@@ -161,9 +165,11 @@ impl World {
         } else {
             0
         };
+        let voters = self.faults.lock().changed_flags.get(&node).cloned();
+        let voters = voters.unwrap_or_else(|| (0..voter_count).collect());
         let config = ConsensusConfig {
             address: self.addresses[node].clone(),
-            voters: self.addresses[..voter_count].to_vec(),
+            voters: (voters.iter().map(|voter| self.addresses[*voter].clone())).collect(),
             directory: Some("simulated".into()),
             requires_durable: false,
         };
@@ -199,6 +205,19 @@ impl World {
         }
         let image = self.copy_disk(node);
         *self.disks[node].image.lock() = image;
+    }
+
+    /// Crashes `node`, and keeps it down until it is removed from the `stopped_nodes`.
+    pub fn stop_node(&self, node: usize) {
+        self.faults.lock().stopped_nodes.insert(node);
+        self.crash_node(node);
+    }
+
+    /// Gives the address of `node` to an empty read replica.
+    pub fn replace_with_replica(self: &Arc<Self>, node: usize) {
+        self.replace_disk(node, DiskImage::default());
+        self.faults.lock().changed_flags.insert(node, Vec::new());
+        self.start_node(node);
     }
 
     pub fn copy_disk(&self, node: usize) -> DiskImage {

@@ -1,0 +1,79 @@
+//! The availability property: an intact, connected majority writes while the other faults last.
+
+use super::host::Process;
+use super::scheduler::{self, draw_duration};
+use super::world::World;
+use crate::entry::{SessionId, get_generation};
+use crate::membership::{is_joint, is_write_quorum};
+use crate::storage::EntryLog;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tokio::time::sleep;
+
+/// Returns the session of `process` if it has joined, and its disk and its store are usable.
+fn find_intact_session(process: &Process) -> Option<SessionId> {
+    let context = &process.consensus.get()?.context;
+    let session = context.get_session()?;
+    let volatile = context.volatile.lock();
+    let is_intact = session.get_joined_index().is_some()
+        && process.disk.get_failure().is_none()
+        && process.get_state().may_vote
+        && !(volatile.needs_following || volatile.is_stopping);
+    is_intact.then_some(session.id)
+}
+
+/// Returns the intact voters, if they are a majority that needs no snapshot and no formation.
+fn find_intact_majority(world: &World) -> Option<Vec<usize>> {
+    let header = world.checker.lock().get_latest_header()?;
+    let processes = (world.list_nodes()).filter_map(|node| world.get_process(node));
+    let processes: Vec<_> = processes.collect();
+    let intact: BTreeMap<_, _> = (processes.iter())
+        .filter_map(|process| Some((find_intact_session(process)?, process)))
+        .collect();
+    let generation = get_generation(header.log_id.leader_id.term);
+    let is_changing = |process: &Arc<Process>| {
+        process.consensus.get().is_some_and(|consensus| {
+            let (context, session) = (&consensus.context, consensus.context.get_session());
+            let membership = session.map(|session| session.get_membership());
+            get_generation(context.get_durable_state().promised_term) > generation
+                || membership.is_some_and(|m| m.log_id() > header.membership.log_id())
+        })
+    };
+    let membership = header.membership.membership();
+    // Checkpoints go on purging, so the longest log must retain what the most distant voter lacks.
+    let retained_index = (header.log_id.index).saturating_sub(world.settings.retained_entry_count);
+    let first_indexes = (intact.values()).map(|process| process.disk.get_bounds().first_index);
+    let first_index = first_indexes.min()?.max(retained_index);
+    let is_continuable =
+        |id| (intact.get(&id)).is_some_and(|p| p.disk.get_bounds().commit_index >= first_index);
+    let is_majority = !is_joint(membership)
+        && is_write_quorum(membership, is_continuable)
+        && !processes.iter().any(is_changing);
+    is_majority.then(|| intact.values().map(|process| process.node).collect())
+}
+
+/// Connects the intact voters if they are a majority, and later crashes all other nodes. The
+/// majority must then acknowledge writes.
+pub async fn check_intact_majority(world: &World) {
+    let Some(majority) = find_intact_majority(world) else {
+        return;
+    };
+    tracing::info!(?majority, "FAULT: connect a majority");
+    {
+        let mut faults = world.faults.lock();
+        faults.has_unreliable_network = false;
+        (faults.cut_links).retain(|(from, to)| !(majority.contains(from) && majority.contains(to)));
+    }
+    for node in &majority {
+        scheduler::set_paused(world.get_process(*node).unwrap().id, false);
+    }
+    sleep(draw_duration(0..300)).await;
+    let others = world.list_nodes().filter(|node| !majority.contains(node));
+    others.for_each(|node| world.crash_node(node));
+    let expected_count = world.count_acknowledged() + 3;
+    let description = format!("the intact majority {majority:?} acknowledges writes");
+    (world.wait_until(&description, || {
+        world.count_acknowledged() >= expected_count
+    }))
+    .await;
+}
