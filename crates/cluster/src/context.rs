@@ -65,11 +65,10 @@ impl Context {
         self.get_consensus_status().voters == [self.config.address.as_str()]
     }
 
-    /// Returns true between `FAILOVER FORCE` and the record that starts the new history. Until then
-    /// the commit index can be below what nodes have shown, so no node may start to serve from it.
+    /// Returns true between `FAILOVER FORCE` or a restore and the record that starts the new history.
+    /// Until then the commit index can be below what nodes have shown, so no node may start to serve from it.
     pub fn is_forced_history_pending(&self) -> bool {
-        let is_forced = matches!(self.get_role(), Role::Leader { is_forced, .. } if is_forced);
-        is_forced && !self.writes.is_accepting()
+        self.get_role().starts_history() && !self.writes.is_accepting()
     }
 
     pub fn get_store_options(&self) -> StoreOptions {

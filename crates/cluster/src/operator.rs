@@ -1,11 +1,13 @@
 //! Operator commands.
 
-use crate::Node;
 use crate::checkpointer::write_checkpoint;
+use crate::{Node, NodeError};
 use std::path::PathBuf;
 use std::time::Duration;
-use vecgraft_consensus::{ForcedHistory, OperatorError};
+use vecgraft_consensus::{ForcedHistory, OperatorError, mark_backup};
+use vecgraft_log::{Log, LogOptions};
 use vecgraft_model::{CommandError, NodeAddress, NodeRole, Position};
+use vecgraft_persistence::LOG_DIRECTORY;
 
 const MAX_BACKUP_NAME_BYTES: usize = 100;
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -87,7 +89,13 @@ impl Node {
         let store = self.get_serving_store()?.clone();
         let log = self.context.log.clone();
         self.run_blocking(move || {
-            let position = vecgraft_persistence::write_backup(&store, &log, &directory)
+            let write_files = || {
+                let position = vecgraft_persistence::write_backup(&store, &log, &directory)?;
+                let copy = Log::open(directory.join(LOG_DIRECTORY), LogOptions::default())?;
+                mark_backup(&directory, Some(&copy))?;
+                Ok::<_, NodeError>(position)
+            };
+            let position = write_files()
                 .map_err(|error| CommandError::Invalid(format!("the backup failed: {error}")))?;
             Ok((directory, position))
         })

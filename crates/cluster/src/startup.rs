@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
-use vecgraft_consensus::{Consensus, ConsensusConfig, Role};
+use vecgraft_consensus::{Consensus, ConsensusConfig, Role, is_lone_primary, mark_backup};
 use vecgraft_log::{FsyncMode, Log, LogError, LogOptions};
 use vecgraft_persistence::{Checkpoints, LOG_DIRECTORY, create_disk_storage};
 use vecgraft_threads::{ThreadRole, roles};
@@ -35,13 +35,17 @@ impl Node {
                 (temporary.get_path().to_owned(), Some(temporary))
             }
         };
-        // This takes the directory lock, so it comes first.
+        if is_unmarked_backup(&directory) {
+            mark_backup(&directory, None)?;
+        }
+        // This takes the directory lock, so it comes before any other change.
         let checkpoints = config.data_directory.as_deref().map(Checkpoints::open);
         let checkpoints = checkpoints.transpose()?;
         let log = open_log(&directory.join(LOG_DIRECTORY), &config)?;
         let initial_bounds = log.get_bounds();
         let has_complete_log = initial_bounds.first_index == 1 && initial_bounds.last_index > 0;
-        let may_replay_log = config.is_lone_primary() && has_complete_log;
+        let may_replay_log =
+            has_complete_log && is_lone_primary(&get_consensus_config(&config), Some(&log))?;
         let lifecycle = Lifecycle::new(checkpoints.is_some(), may_replay_log);
         let context = Arc::new(Context {
             checkpoints: Mutex::new(checkpoints),
@@ -107,6 +111,13 @@ impl Node {
     }
 }
 
+/// True if `directory` holds data that no node has ever started on. The backups of earlier releases
+/// have no consensus state, and only the missing lock file tells them from a loss of that state.
+fn is_unmarked_backup(directory: &Path) -> bool {
+    let has_path = |name: &str| directory.join(name).exists();
+    has_path(LOG_DIRECTORY) && has_path("checkpoint/manifest") && !has_path("lock")
+}
+
 /// Opens the log. A damaged log is set aside on a node that can fetch its data from others.
 fn open_log(directory: &Path, config: &NodeConfig) -> Result<Arc<Log>, NodeError> {
     let mut options = LogOptions::default();
@@ -116,7 +127,12 @@ fn open_log(directory: &Path, config: &NodeConfig) -> Result<Arc<Log>, NodeError
             (retention_bytes / 4).clamp(MIN_SEGMENT_BYTES, options.segment_bytes);
     }
     match Log::open(directory, options.clone()) {
-        Err(error @ LogError::Damaged { .. }) if !config.is_lone_primary() => {
+        Err(error @ LogError::Damaged { .. })
+            if matches!(
+                is_lone_primary(&get_consensus_config(config), None),
+                Ok(false)
+            ) =>
+        {
             let damaged_directory = directory.with_extension("damaged");
             tracing::error!(%error, ?damaged_directory, "moving the damaged log aside");
             if damaged_directory.exists() {

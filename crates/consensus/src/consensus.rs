@@ -2,8 +2,10 @@
 
 use crate::context::{Command, Context, Environment};
 use crate::durable_state::DurableState;
+use crate::identity::{check_cluster_id, resolve_start};
 use crate::leadership;
 use crate::main_loop::run_supervisor;
+use crate::monitor::monitor_commits;
 use crate::proposal::{self, Origin};
 use crate::runtime::Task;
 use crate::storage::{DiskLog, DiskStateFile};
@@ -26,7 +28,7 @@ pub struct Consensus {
     pub(crate) context: Arc<Context>,
     /// `None` in the simulation, which delivers requests by itself.
     acceptor: Option<(Arc<Transport>, Handle)>,
-    _supervisor: Task,
+    _tasks: [Task; 2],
 }
 
 impl Consensus {
@@ -54,18 +56,17 @@ impl Consensus {
     ) -> Result<Self, StartError> {
         let stored_bytes = environment.state_file.read_state().await?;
         let last_header = environment.log.read_last_header().await?;
-        let state = match stored_bytes
+        let state = resolve_start(stored_bytes.as_deref(), &config, last_header.as_ref())?;
+        let commit_header = environment.log.read_commit_header().await?;
+        check_cluster_id(&state, &config, commit_header.as_ref())?;
+        let stored = stored_bytes
             .as_deref()
             .map(DurableState::decode)
-            .transpose()?
-        {
-            Some(None) => {
-                tracing::warn!("the consensus state does not match its checksum; recreating it");
-                DurableState::recreate(&config, last_header.as_ref())?
-            }
-            stored => DurableState::resolve_start(stored.flatten(), &config, last_header.as_ref())?,
-        };
-        if stored_bytes != Some(state.encode()) {
+            .transpose()?;
+        if matches!(stored, Some(None)) || (stored.is_none() && last_header.is_some()) {
+            tracing::warn!("the consensus state is damaged or missing; recreating it");
+        }
+        if stored.flatten().as_ref() != Some(&state) {
             environment.state_file.write_state(state.encode()).await?;
         }
         let mut voters = state.list_voters(last_header.as_ref());
@@ -79,11 +80,14 @@ impl Consensus {
         context.volatile.lock().voters = voters;
         context.volatile.lock().needs_following = has_reset_log;
         context.publish_status();
-        let supervisor = Task::spawn(run_supervisor(context.clone(), receiver));
+        let tasks = [
+            Task::spawn(run_supervisor(context.clone(), receiver)),
+            Task::spawn(monitor_commits(context.clone())),
+        ];
         Ok(Self {
             context,
             acceptor: None,
-            _supervisor: supervisor,
+            _tasks: tasks,
         })
     }
 

@@ -4,11 +4,11 @@
 
 use crate::control_channels::ControlChannels;
 use crate::durable_state::DurableState;
-use crate::entry::History;
 use crate::error::OperatorError;
 use crate::host::Host;
-use crate::membership::{Addresses, finish_change, list_addresses};
-use crate::message::{Fitness, Request, Response};
+use crate::known_commit::KnownCommit;
+use crate::membership::{Addresses, finish_change, list_address_sets, list_addresses};
+use crate::message::{Fitness, Formation, Request, Response};
 use crate::network::{CallResult, Network, describe_failure};
 use crate::peer_state::PeerState;
 use crate::session::Session;
@@ -29,8 +29,7 @@ pub const PROBE_TIMEOUT: Duration = Duration::from_millis(600);
 /// A request to the supervisor.
 pub enum Command {
     Prepare {
-        term: u64,
-        history: Option<History>,
+        formation: Box<Formation>,
         reply: oneshot::Sender<io::Result<PeerState>>,
     },
     ContactLeader(Box<PeerState>),
@@ -141,6 +140,18 @@ impl Context {
         Ok(())
     }
 
+    /// Stores what the log shows of the cluster, so that the node knows it after a loss of the log.
+    pub async fn store_known_commit(&self) -> io::Result<()> {
+        let own = self.read_peer_state().await?;
+        let update = self.update_durable_state(|state| {
+            state.record_commit(own.known_commit.as_ref());
+            // The session acknowledges entries of which only the log is evidence.
+            let has_session = own.session.is_some() && self.get_session().is_some();
+            (state.witnessed_cluster_id).take_if(|id| has_session && own.holds_entry_of(*id));
+        });
+        update.await
+    }
+
     pub async fn read_peer_state(&self) -> io::Result<PeerState> {
         if let Some(failure) = self.log.get_failure() {
             return Err(io::Error::other(format!("the log has failed: {failure}")));
@@ -150,6 +161,14 @@ impl Context {
         let last_header = last_header.as_ref();
         let last_log_id = last_header.map(|header| header.log_id);
         let durable = self.get_durable_state();
+        let is_restored = last_header.is_some_and(|header| durable.is_restored(header));
+        let own_commit = (commit_header.as_ref())
+            .filter(|header| !durable.is_restored(header))
+            .map(KnownCommit::from_header);
+        let known_commit = match (own_commit, durable.known_commit.clone()) {
+            (Some(own), Some(stored)) if own.precedes(&stored) => Some(stored),
+            (own, stored) => own.or(stored),
+        };
         let volatile = self.volatile.lock();
         let session = volatile.session.as_deref();
         Ok(PeerState {
@@ -164,7 +183,10 @@ impl Context {
                 .max(last_log_id.map_or(0, |log_id| log_id.leader_id.term)),
             min_forced_at_unix_ms: durable.min_forced_at_unix_ms,
             superseded_voters: durable.superseded_voters.clone(),
-            is_restored: last_header.is_some_and(|header| durable.is_restored(header)),
+            is_restored,
+            is_backup: is_restored && durable.is_backup,
+            known_commit,
+            witnessed_cluster_id: durable.witnessed_cluster_id,
             history: last_header.map(|header| header.history),
             last_index: self.log.get_bounds().last_index,
             last_log_id,
@@ -172,6 +194,9 @@ impl Context {
             voters: durable.list_voters(last_header),
             voter_sets: last_header.map_or_else(Vec::new, |header| {
                 header.membership.get_joint_config().clone()
+            }),
+            address_sets: last_header.map_or_else(Vec::new, |header| {
+                list_address_sets(header.membership.membership())
             }),
         })
     }

@@ -30,10 +30,16 @@ pub enum StartError {
         voters: Vec<NodeAddress>,
     },
     #[error(
-        "{path} is damaged, and the log does not name this node as a voter: start it with \
-         --replica-of or --voters, or delete the file to start a new cluster on this data"
+        "{path} is damaged or missing, and the log does not name this node as a voter: start it \
+         with --replica-of or --voters, or delete that file and the file `lock` beside it to \
+         start a new cluster on this data"
     )]
     DamagedState { path: PathBuf },
+    #[error(
+        "the log in {directory} is unusable or does not belong to the consensus state beside it: \
+         to restore a backup, copy it into an empty directory"
+    )]
+    MixedBackup { directory: PathBuf },
     #[error("cannot load the consensus state")]
     Storage(#[from] std::io::Error),
 }

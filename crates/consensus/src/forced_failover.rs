@@ -6,7 +6,7 @@ use crate::entry::{
     Header, History, SessionId, StoredMembership, create_log_id, get_next_generation_term,
 };
 use crate::error::OperatorError;
-use crate::formation::has_running_quorum;
+use crate::formation_rules::has_running_quorum;
 use crate::membership::create_membership;
 use crate::peer_state::PeerState;
 use crate::runtime::{generate_id, get_unix_ms};
@@ -78,6 +78,7 @@ impl Supervisor {
         let Some(History { cluster_id, .. }) = own.history else {
             return Err(io::Error::other("this node's log is being replaced"));
         };
+        let new_cluster_id = own.is_backup.then(generate_id);
         // With two voters, nothing was committed without this node's session.
         let was_in_every_quorum = matches!((&own.voter_sets[..], ended_session_id), ([set], Some(id)) if set.len() <= 2 && set.contains(&id));
         let nodes = || peers.iter().chain([&own]);
@@ -85,7 +86,7 @@ impl Supervisor {
             .map(|node| node.get_forced_at_unix_ms().max(node.min_forced_at_unix_ms))
             .max();
         let history = History {
-            cluster_id,
+            cluster_id: new_cluster_id.unwrap_or(cluster_id),
             forced_at_unix_ms: get_unix_ms().max(known_unix_ms.unwrap_or(0) + 1),
         };
         let term = get_next_generation_term(nodes().map(|node| node.max_term).max().unwrap_or(0));
@@ -93,6 +94,7 @@ impl Supervisor {
             state.is_voter = true;
             state.pending_forced_at_unix_ms = Some(history.forced_at_unix_ms);
             state.superseded_voters = superseded_voters;
+            state.pending_cluster_id = new_cluster_id.or(state.pending_cluster_id);
         });
         update.await?;
         self.context.volatile.lock().needs_following = false;

@@ -39,13 +39,13 @@ async fn dispatch_request(context: &Context, request: Request) -> HandlerResult 
             Response::State(context.read_peer_state().await?.into())
         }
         Request::Join(peer) => Response::Verdict(admit_voter(context, &peer).await?),
-        Request::Prepare { term, history } => {
+        Request::Prepare(formation) => {
             let (reply, receiver) = oneshot::channel();
-            drop(context.commands.try_send(Command::Prepare {
-                term,
-                history,
-                reply,
-            }));
+            drop(
+                context
+                    .commands
+                    .try_send(Command::Prepare { formation, reply }),
+            );
             Response::State(receiver.await??.into())
         }
         Request::RemoveVoter(address) => {

@@ -57,14 +57,17 @@ async fn begin_leadership(context: &Context, session: &Session) -> Result<(), Pr
     let (leader_id, first_index) = session.commit_barrier().await?;
     let header = context.log.read_header(first_index).await;
     let history = header.map_err(|_| ProposeError::NotLeader)?.history;
-    let pending_unix_ms = context.get_durable_state().pending_forced_at_unix_ms;
+    // If this write fails, `monitor_commits` repeats it, and a full disk must not prevent reads.
+    drop(context.store_known_commit().await);
+    let durable = context.get_durable_state();
     let id = context.leadership_count.fetch_add(1, Ordering::Relaxed) + 1;
-    let is_forced = pending_unix_ms == Some(history.forced_at_unix_ms);
+    let is_forced = durable.pending_forced_at_unix_ms == Some(history.forced_at_unix_ms);
     session.leadership.send_replace(Some(Leadership {
         id,
         role: Role::Leader {
             leadership_id: id,
             is_forced,
+            new_cluster_id: (durable.pending_cluster_id).filter(|id| *id == history.cluster_id),
             first_index,
         },
         leader_id,

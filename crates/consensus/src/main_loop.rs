@@ -27,11 +27,9 @@ pub async fn run_supervisor(context: Arc<Context>, mut commands: mpsc::Receiver<
             match command {
                 // The coordinator has given up, so ending the session would only cause an outage.
                 Command::Prepare { reply, .. } if reply.is_closed() => {}
-                Command::Prepare {
-                    term,
-                    history,
-                    reply,
-                } => drop(reply.send(supervisor.prepare_formation(term, history).await)),
+                Command::Prepare { formation, reply } => {
+                    drop(reply.send(supervisor.prepare_formation(&formation).await))
+                }
                 Command::ContactLeader(leader) => {
                     drop(supervisor.handle_announcement(&leader).await)
                 }

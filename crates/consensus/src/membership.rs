@@ -19,6 +19,15 @@ pub fn list_addresses(membership: &Membership) -> Addresses {
         .collect()
 }
 
+/// Returns the addresses of each set of Raft voters.
+pub fn list_address_sets(membership: &Membership) -> Vec<Addresses> {
+    let list_set = |ids: &BTreeSet<SessionId>| {
+        let addresses = ids.iter().filter_map(|id| membership.get_node(id));
+        addresses.cloned().collect()
+    };
+    membership.get_joint_config().iter().map(list_set).collect()
+}
+
 pub fn is_joint(membership: &Membership) -> bool {
     membership.get_joint_config().len() > 1
 }

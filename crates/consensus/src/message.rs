@@ -2,6 +2,7 @@
 
 use crate::entry::{History, LogId, RaftTypes, SessionId, Vote};
 use crate::error::OperatorError;
+use crate::known_commit::KnownCommit;
 use crate::peer_state::PeerState;
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
@@ -21,13 +22,24 @@ pub enum Request {
     Announce(Box<PeerState>),
     /// Asks a leader for a `Response::Verdict` on the sender.
     Join(Box<PeerState>),
-    /// Asks the receiver to end its session, to refuse formations up to `term`, and to start a
+    /// Asks the receiver to end its session, to refuse formations up to this one, and to start a
     /// new session. Answered with the resulting `Response::State`.
-    Prepare { term: u64, history: Option<History> },
+    Prepare(Box<Formation>),
     /// A former leader asks its successor to remove it. Answered with `Response::Outcome`.
     RemoveVoter(NodeAddress),
     /// Answered with `Response::Pong`.
     Ping,
+}
+
+/// The group that a coordinator is about to start.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Formation {
+    pub term: u64,
+    pub history: History,
+    /// The latest commit of that cluster that the coordinator knows of.
+    pub known_commit: Option<KnownCommit>,
+    /// The group is a new cluster on the data of a backup.
+    pub is_from_backup: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,11 +1,20 @@
-//! The periodic tasks of a session.
+//! The periodic tasks of a node and of its session.
 
 use crate::context::Context;
 use crate::control_channels::PING_INTERVAL;
 use crate::membership::list_addresses;
-use crate::session::Session;
+use crate::session::{Session, TICK_INTERVAL};
 use std::sync::Arc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+
+/// Keeps the cluster and the voters in the durable state current.
+pub async fn monitor_commits(context: Arc<Context>) {
+    while !context.volatile.lock().is_stopping {
+        // A failure is repeated at the next tick.
+        drop(context.store_known_commit().await);
+        sleep(TICK_INTERVAL).await;
+    }
+}
 
 /// Keeps the control channels to the other voters, and to the invited ones, connected.
 pub async fn run_pings(context: Arc<Context>, session: Arc<Session>) {

@@ -1,6 +1,7 @@
 //! What a node tells others about its log and its session.
 
 use crate::entry::{History, LogId, SessionId};
+use crate::known_commit::{KnownCommit, LogRank};
 use crate::membership::Addresses;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -23,6 +24,11 @@ pub struct PeerState {
     pub superseded_voters: Addresses,
     /// The log came from a backup or another node.
     pub is_restored: bool,
+    pub is_backup: bool,
+    /// The latest commit that the node knows of, from its log or from another node.
+    pub known_commit: Option<KnownCommit>,
+    /// As in `DurableState`.
+    pub witnessed_cluster_id: Option<u64>,
     /// The history of the last entry.
     pub history: Option<History>,
     /// Nonzero without a `last_log_id` if the host has reset the log.
@@ -33,6 +39,8 @@ pub struct PeerState {
     pub voters: Addresses,
     /// One set, or two during a membership change.
     pub voter_sets: Vec<BTreeSet<SessionId>>,
+    /// The addresses of `voter_sets`.
+    pub address_sets: Vec<Addresses>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
@@ -60,8 +68,25 @@ impl PeerState {
     }
 
     /// Orders logs. The greatest one among all voters holds every committed entry.
-    pub fn get_log_rank(&self) -> (u64, Option<LogId>) {
+    pub fn get_log_rank(&self) -> LogRank {
         (self.get_forced_at_unix_ms(), self.last_log_id)
+    }
+
+    pub fn holds_entry_of(&self, cluster_id: u64) -> bool {
+        !self.is_restored
+            && self
+                .history
+                .is_some_and(|history| history.cluster_id == cluster_id)
+    }
+
+    /// True if this node would report each change of the voters of `cluster_id` that it has
+    /// acknowledged, unless its disk is old. A node that has lost its log proves nothing.
+    pub fn is_witness(&self, cluster_id: u64) -> bool {
+        self.holds_entry_of(cluster_id) || self.witnessed_cluster_id == Some(cluster_id)
+    }
+
+    pub fn find_commit(&self, cluster_id: u64) -> Option<&KnownCommit> {
+        (self.known_commit.as_ref()).filter(|commit| commit.history.cluster_id == cluster_id)
     }
 
     /// True if this node holds committed entries of a cluster other than that of `history`.

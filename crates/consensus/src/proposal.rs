@@ -13,7 +13,6 @@ use crate::membership::is_write_quorum;
 use crate::message::Readiness;
 use crate::raft_network::Report;
 use crate::session::{CONTACT_TIMEOUT, Leadership, Session, TICK_INTERVAL};
-use crate::status::Role;
 use bytes::Bytes;
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
@@ -115,13 +114,12 @@ pub async fn propose(
     }
     match result {
         Err(ProposeError::Unknown) => context.end_leadership(&session, leadership_id),
-        Ok(_) if matches!(leadership.role, Role::Leader { is_forced, .. } if is_forced) => {
-            // If this write fails, the next leadership is reported as forced too, which is safe.
-            drop(
-                context
-                    .update_durable_state(|state| state.pending_forced_at_unix_ms = None)
-                    .await,
-            );
+        Ok(_) if leadership.role.starts_history() => {
+            let update = context.update_durable_state(|state| {
+                (state.pending_forced_at_unix_ms, state.pending_cluster_id) = (None, None);
+            });
+            // If this write fails, the next leadership is reported in the same way, which is safe.
+            drop(update.await);
         }
         _ => {}
     }

@@ -1,7 +1,7 @@
 //! A voter without a leader: it finds one and obeys its verdict, or else starts a formation.
 
 use crate::context::PROBE_TIMEOUT;
-use crate::formation::check_formation;
+use crate::formation_rules::{check_commits, check_formation};
 use crate::message::{Request, Response, Verdict};
 use crate::network::describe_failure;
 use crate::peer_state::PeerState;
@@ -23,16 +23,15 @@ impl Supervisor {
         let durable = context.get_durable_state();
         context.volatile.lock().voters = own.voters.clone();
         let mut addresses = own.voters.clone();
-        // A lone primary depends on no other node, whatever its flags once were.
-        if !own.is_alone() || own.supersedes(own.history) {
-            addresses.extend(
-                durable
-                    .configured_voters
-                    .into_iter()
-                    .chain(durable.announced_voters),
-            );
-            addresses.extend(self.discovered_voters.iter().cloned());
-        }
+        addresses.extend(durable.configured_voters);
+        addresses.extend(durable.announced_voters);
+        addresses.extend(
+            durable
+                .known_commit
+                .into_iter()
+                .flat_map(|commit| commit.voters),
+        );
+        addresses.extend(self.discovered_voters.iter().cloned());
         addresses.remove(&own.address);
         let probe_peer = async |address: String| {
             let result = context
@@ -42,6 +41,7 @@ impl Supervisor {
         };
         let mut probes: FuturesUnordered<_> = addresses.into_iter().map(probe_peer).collect();
         let (mut peers, mut failures, mut refusal) = (Vec::new(), Vec::new(), None);
+        let mut other_nodes = Vec::new();
         while let Some((address, result)) = probes.next().await {
             let is_required = own.voters.contains(&address);
             match result {
@@ -54,7 +54,15 @@ impl Supervisor {
                     {
                         self.discovered_voters.extend(peer.voters.iter().cloned());
                     }
-                    peers.extend(is_required.then_some(peer));
+                    let commit = (peer.known_commit.as_ref()).filter(|commit| {
+                        !own.conflicts_with(Some(commit.history))
+                            && commit.get_rank() > own.get_log_rank()
+                    });
+                    (self.discovered_voters).extend(commit.iter().flat_map(|c| c.voters.clone()));
+                    match is_required {
+                        true => peers.push(peer),
+                        false => other_nodes.push(peer),
+                    }
                 }
                 Err(reason) => {
                     failures.extend(is_required.then(|| format!("{address} ({reason})")))
@@ -88,6 +96,9 @@ impl Supervisor {
             return Ok(String::new());
         }
         check_formation(&own, &peers, self.progressed_at.elapsed()).map_err(io::Error::other)?;
+        if !own.is_restored {
+            check_commits(&own, &other_nodes).map_err(io::Error::other)?;
+        }
         self.form_group(&own, &peers).await?;
         Ok(String::new())
     }
@@ -158,6 +169,10 @@ impl Supervisor {
                     state.announced_voters = leader.voters.clone();
                     state.min_forced_at_unix_ms = leader.get_forced_at_unix_ms();
                     state.superseded_voters = leader.superseded_voters.clone();
+                    if state.is_voter {
+                        state.witnessed_cluster_id = leader.history.map(|h| h.cluster_id);
+                        state.record_commit(leader.known_commit.as_ref());
+                    }
                 });
                 update.await?;
             }

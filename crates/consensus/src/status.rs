@@ -25,6 +25,9 @@ pub enum Role {
         leadership_id: u64,
         /// True if `force_new_history` started the leadership.
         is_forced: bool,
+        /// The cluster was formed from a backup. Unless its lineage has this id already, the
+        /// first record of the leadership must restart the lineage with it.
+        new_cluster_id: Option<u64>,
         /// The log's commit index has reached this entry, and entries after it are proposals of
         /// this leadership or carry no record. Apply through it before planning.
         first_index: LogIndex,
@@ -36,6 +39,14 @@ pub enum Role {
     Recovering,
     /// A read replica.
     Observer,
+}
+
+impl Role {
+    /// True if the first record of this leadership may start a history or a cluster, so that no
+    /// node may follow or serve the state before it.
+    pub fn starts_history(self) -> bool {
+        matches!(self, Self::Leader { is_forced, new_cluster_id, .. } if is_forced || new_cluster_id.is_some())
+    }
 }
 
 #[derive(Clone, Debug, Default, Eq, PartialEq)]

@@ -6,7 +6,7 @@
 use crate::entry::Header;
 use futures_util::future::BoxFuture;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tokio::task::spawn_blocking;
 use vecgraft_log::{Log, LogBounds, LogEntry};
@@ -141,29 +141,31 @@ pub struct DiskStateFile(pub Option<PathBuf>);
 impl StateFile for DiskStateFile {
     fn read_state(&self) -> BoxFuture<'_, io::Result<Option<Vec<u8>>>> {
         let directory = self.0.clone();
-        let read_file = move || match directory.map(|path| fs_err::read(path.join(STATE_FILE_NAME)))
-        {
-            Some(Err(error)) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            result => result.transpose(),
-        };
+        let read_file = move || directory.map_or(Ok(None), |path| read_state_file(&path));
         Box::pin(async { spawn_blocking(read_file).await? })
     }
 
     fn write_state(&self, bytes: Vec<u8>) -> BoxFuture<'_, io::Result<()>> {
         let directory = self.0.clone();
-        let write_file = move || {
-            let Some(directory) = directory else {
-                return Ok(());
-            };
-            let path = directory.join(STATE_FILE_NAME);
-            let temporary_path = path.with_extension("tmp");
-            fs_err::create_dir_all(&directory)?;
-            let mut file = fs_err::File::create(&temporary_path)?;
-            file.write_all(&bytes)?;
-            file.sync_all()?;
-            fs_err::rename(temporary_path, path)?;
-            fs_err::File::open(directory)?.sync_all()
-        };
+        let write_file = move || directory.map_or(Ok(()), |path| write_state_file(&path, &bytes));
         Box::pin(async { spawn_blocking(write_file).await? })
     }
+}
+
+pub fn read_state_file(directory: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs_err::read(directory.join(STATE_FILE_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub fn write_state_file(directory: &Path, bytes: &[u8]) -> io::Result<()> {
+    let path = directory.join(STATE_FILE_NAME);
+    let temporary_path = path.with_extension("tmp");
+    fs_err::create_dir_all(directory)?;
+    let mut file = fs_err::File::create(&temporary_path)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs_err::rename(temporary_path, path)?;
+    fs_err::File::open(directory)?.sync_all()
 }

@@ -23,6 +23,18 @@ pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), Op
     if is_configured(&session, &address) {
         return Err(refuse("it is a voter already".to_owned()));
     }
+    // Otherwise a majority of the voters could miss the change, and later form a group without it.
+    if session
+        .get_membership()
+        .membership()
+        .non_write_voter_ids()
+        .next()
+        .is_some()
+    {
+        return Err(refuse(
+            "most voters have not caught up since the last restart".to_owned(),
+        ));
+    }
     let own = context
         .read_peer_state()
         .await

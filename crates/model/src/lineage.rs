@@ -40,7 +40,18 @@ pub enum HistoryRelation {
 }
 
 impl Lineage {
-    fn get_cluster_id(&self) -> Option<u64> {
+    /// Returns the lineage of a new cluster on a state at `position`.
+    pub fn for_new_cluster(cluster_id: u64, position: Position) -> Self {
+        let leaderships = vec![Leadership {
+            nonce: cluster_id,
+            parent_position: position,
+            is_forced: false,
+        }];
+        Self { leaderships }
+    }
+
+    /// Returns the nonce of the first leadership, which is equal on all nodes of a cluster.
+    pub fn get_cluster_id(&self) -> Option<u64> {
         self.leaderships.first().map(|leadership| leadership.nonce)
     }
 

@@ -49,6 +49,10 @@ pub enum Maintenance {
         nonce: u64,
         is_forced: bool,
     },
+    /// Precedes the first `BeginLeadership` on a backup, and separates it from the original cluster.
+    BeginCluster {
+        cluster_id: u64,
+    },
     /// Makes this node's graph the shared one. Planning a transaction on a local graph implies it.
     BeginGraphEpoch,
     Calibration(Calibration),
@@ -340,6 +344,13 @@ impl BatchPlan<'_> {
                     self.position.0 =
                         (parent_position.0 + (1 << 32)).max(self.now_unix_ms * 1024) - 1;
                 }
+            }
+            &Maintenance::BeginCluster { cluster_id } => {
+                if self.overlay.catalog.lineage.get_cluster_id() != Some(cluster_id) {
+                    let lineage = Lineage::for_new_cluster(cluster_id, self.position);
+                    self.edit_catalog().lineage = lineage;
+                }
+                return;
             }
             Maintenance::BeginGraphEpoch => self.begin_graph_epoch(),
             Maintenance::Calibration(calibration) => {

@@ -59,6 +59,7 @@ impl<'a> Pipeline<'a> {
         let Role::Leader {
             leadership_id,
             is_forced,
+            new_cluster_id,
             first_index,
         } = role
         else {
@@ -89,8 +90,10 @@ impl<'a> Pipeline<'a> {
             last_reply_time: Instant::now(),
         };
         let nonce = rand::random();
+        let new_cluster = new_cluster_id.map(|cluster_id| Maintenance::BeginCluster { cluster_id });
+        let leadership = Maintenance::BeginLeadership { nonce, is_forced };
         let batch = Batch {
-            maintenance: vec![Maintenance::BeginLeadership { nonce, is_forced }],
+            maintenance: new_cluster.into_iter().chain([leadership]).collect(),
             ..Batch::default()
         };
         pipeline.commit_batch(batch).then_some(pipeline)

@@ -16,7 +16,7 @@ pub fn decode_header(entry: &LogEntry) -> Header {
 
 #[derive(Default)]
 pub struct Checker {
-    cluster_id: Option<u64>,
+    pub cluster_id: Option<u64>,
     /// Every entry that any node has committed, by history and index.
     committed: BTreeMap<(u64, LogIndex), LogEntry>,
     committed_records: BTreeMap<Bytes, (u64, LogIndex)>,

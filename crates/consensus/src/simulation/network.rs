@@ -113,11 +113,12 @@ impl SimulatedChannel {
             return None;
         }
         match (defect, request) {
-            (Defect::FormWithoutAllVoters, Request::Probe | Request::Prepare { .. }) => {
+            (Defect::FormWithoutAllVoters, Request::Probe | Request::Prepare(_)) => {
                 let address = world.addresses[self.target].clone();
                 Some(Response::State(
                     PeerState {
                         address,
+                        witnessed_cluster_id: world.checker.lock().cluster_id,
                         ..PeerState::default()
                     }
                     .into(),

@@ -65,6 +65,7 @@ impl Process {
             leadership_id,
             is_forced,
             first_index,
+            ..
         } = role
         else {
             return None;

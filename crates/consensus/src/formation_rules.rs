@@ -1,0 +1,171 @@
+//! Decides whether a node may form a group on its log. No I/O.
+//!
+//! Invariant: absence is no evidence. A later membership than the coordinator's was stored by a
+//! majority of the coordinator's voters, and half of them are witnesses, so one of those reports it.
+
+use crate::entry::SessionId;
+use crate::membership::is_raft_quorum;
+use crate::peer_state::PeerState;
+use std::cmp::Reverse;
+use std::time::Duration;
+
+/// Running sessions that look like a quorum get this long to elect a leader by themselves.
+const ELECTION_GRACE_PERIOD: Duration = Duration::from_secs(4);
+
+fn is_running(nodes: &[&PeerState], id: SessionId) -> bool {
+    nodes
+        .iter()
+        .any(|node| node.session.is_some_and(|session| session.id == id))
+}
+
+/// True if one of `nodes` can win an election with the votes of the running sessions among them.
+pub fn has_running_quorum(nodes: &[&PeerState]) -> bool {
+    nodes.iter().any(|candidate| {
+        // A voter with a later log refuses its vote.
+        let mut voters = nodes.to_vec();
+        voters.retain(|node| node.get_log_rank() <= candidate.get_log_rank());
+        candidate.counts_as_voter(candidate)
+            && is_raft_quorum(&candidate.voter_sets, |id| is_running(&voters, id))
+    })
+}
+
+/// Returns why the node `own` must not form a group now. `peers` are all the other voters.
+pub fn check_formation(
+    own: &PeerState,
+    peers: &[PeerState],
+    leaderless_duration: Duration,
+) -> Result<(), String> {
+    let nodes: Vec<_> = peers.iter().chain([own]).collect();
+    let has_ended_session = own
+        .voter_sets
+        .iter()
+        .flatten()
+        .any(|id| !is_running(&nodes, *id));
+    let has_restarted_voter =
+        has_ended_session || nodes.iter().any(|node| !own.counts_as_voter(node));
+    if !has_restarted_voter
+        || (has_running_quorum(&nodes) && leaderless_duration < ELECTION_GRACE_PERIOD)
+    {
+        return Err("waiting for an election".to_owned());
+    }
+    check_logs(own, peers)?;
+    let get_rank = |node: &PeerState| {
+        let is_member = node.is_voter && node.voters.contains(&node.address);
+        // The followers of a leader without a quorum see no reason to act, so the leader must.
+        let is_elected = node.session.is_some_and(|session| session.is_elected);
+        (
+            node.get_log_rank(),
+            is_member,
+            is_elected,
+            !node.needs_following,
+            Reverse(node.address.clone()),
+        )
+    };
+    match peers.iter().find(|peer| get_rank(peer) > get_rank(own)) {
+        Some(peer) => Err(format!("waiting for {} to start an election", peer.address)),
+        None => Ok(()),
+    }
+}
+
+/// Returns why the log of `own` must not be the log of the new group.
+pub fn check_logs(own: &PeerState, peers: &[PeerState]) -> Result<(), String> {
+    if own.supersedes(own.history) {
+        return Err(
+            "FAILOVER FORCE abandoned this node's history, and its primary is unreachable"
+                .to_owned(),
+        );
+    }
+    for peer in peers {
+        let address = &peer.address;
+        if peer.conflicts_with(own.history) {
+            return Err(format!(
+                "the voter {address} holds the data of another cluster"
+            ));
+        }
+        if peer.get_log_rank() > own.get_log_rank() && !peer.is_voter {
+            return Err(format!(
+                "{address} runs as a read replica, but its log is later than any voter's; empty its data directory, or send it FAILOVER FORCE"
+            ));
+        }
+        if peer.get_log_rank() > own.get_log_rank() {
+            return Err(format!(
+                "waiting for {address}, which has the latest log, to start an election"
+            ));
+        }
+        if peer.supersedes(own.history) {
+            return Err(format!(
+                "the voter {address} knows of a FAILOVER FORCE that abandoned this history"
+            ));
+        }
+    }
+    match find_continued_cluster(own, peers) {
+        Some(cluster_id) => {
+            check_commits(own, peers.iter().chain([own]))?;
+            check_witnesses(own, peers, cluster_id)
+        }
+        None => check_new_cluster(own, peers),
+    }
+}
+
+/// Returns the cluster that a formation by `own` continues, or `None` if it starts a new one.
+pub fn find_continued_cluster(own: &PeerState, peers: &[PeerState]) -> Option<u64> {
+    let cluster_id = own.history?.cluster_id;
+    let is_member = |node: &PeerState| node.find_commit(cluster_id).is_some();
+    (!own.is_restored || peers.iter().chain([own]).any(is_member)).then_some(cluster_id)
+}
+
+/// Fails if one of `nodes` knows of a commit in the cluster of `own` that the log of `own` lacks.
+pub fn check_commits<'a>(
+    own: &PeerState,
+    nodes: impl IntoIterator<Item = &'a PeerState>,
+) -> Result<(), String> {
+    for node in nodes {
+        let commit = (own.history).and_then(|history| node.find_commit(history.cluster_id));
+        if let Some(commit) = commit.filter(|commit| commit.get_rank() > own.get_log_rank()) {
+            return Err(format!(
+                "{} knows of later writes than this node's log holds; waiting for the voters {:?}, or for FAILOVER FORCE",
+                node.address, commit.voters
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn check_witnesses(own: &PeerState, peers: &[PeerState], cluster_id: u64) -> Result<(), String> {
+    let is_witness = |address: &&String| {
+        (peers.iter().chain([own]))
+            .any(|node| node.address == **address && node.is_witness(cluster_id))
+    };
+    for addresses in &own.address_sets {
+        let (witnesses, others): (Vec<_>, Vec<_>) = addresses.iter().partition(is_witness);
+        if witnesses.len() < others.len() {
+            return Err(format!(
+                "the voters {others:?} have lost their logs, so this node's log may be stale; waiting for a primary, or for FAILOVER FORCE"
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn check_new_cluster(own: &PeerState, peers: &[PeerState]) -> Result<(), String> {
+    for node in peers.iter().chain([own]) {
+        let address = &node.address;
+        if node.known_commit.is_some() || (own.last_log_id.is_none() && node.last_index > 0) {
+            return Err(format!(
+                "{address} belongs to a cluster whose log no voter holds; to start a new cluster, empty its data directory"
+            ));
+        }
+        if !node.is_voter {
+            return Err(format!(
+                "{address} runs as a read replica, but a new cluster needs it started with --voters"
+            ));
+        }
+        if node.voters != own.voters {
+            return Err(format!(
+                "the voter {address} was started with the voters {:?}",
+                node.voters
+            ));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,185 @@
+//! Decides at a start which cluster a data directory belongs to, and in which role.
+//!
+//! Invariant: flags only initialize a directory. What it has stored wins over them, except that a
+//! lone primary may become a read replica, and a read replica one of several voters.
+
+use crate::durable_state::{DurableState, locate_entry};
+use crate::entry::Header;
+use crate::error::StartError;
+use crate::known_commit::KnownCommit;
+use crate::membership::Addresses;
+use crate::status::ConsensusConfig;
+use crate::storage::{STATE_FILE_NAME, read_state_file, write_state_file};
+use std::io;
+use std::path::Path;
+use vecgraft_log::Log;
+
+/// Gives the backup in `directory` a state that says what it is, unless it has a state. With the
+/// backup's `log`, a later start also detects that another log has taken its place. Blocks.
+pub fn mark_backup(directory: &Path, log: Option<&Log>) -> io::Result<()> {
+    if read_state_file(directory)?.is_some() {
+        return Ok(());
+    }
+    let last_header = log.map(read_last_header).transpose()?.flatten();
+    write_state_file(
+        directory,
+        &create_backup_state(last_header.as_ref()).encode(),
+    )
+}
+
+pub fn create_backup_state(last_header: Option<&Header>) -> DurableState {
+    DurableState {
+        is_backup: true,
+        restored_until: last_header.map(locate_entry),
+        ..DurableState::default()
+    }
+}
+
+/// Returns true if the node will start as the only voter, and so has no other node to fetch its
+/// data from. `log` is `None` if it cannot be opened. Blocks, and changes no file.
+pub fn is_lone_primary(config: &ConsensusConfig, log: Option<&Log>) -> Result<bool, StartError> {
+    let stored_bytes = config.directory.as_deref().map(read_state_file);
+    let stored_bytes = stored_bytes.transpose()?.flatten();
+    let last_header = log.and_then(|log| read_last_header(log).ok()?);
+    let state = resolve_start(stored_bytes.as_deref(), config, last_header.as_ref())?;
+    Ok(state.is_lone_primary(last_header.as_ref()))
+}
+
+fn read_last_header(log: &Log) -> io::Result<Option<Header>> {
+    let bounds = log.get_bounds();
+    let entries = log.read(
+        bounds.last_index.max(bounds.first_index),
+        bounds.last_index,
+        0,
+    )?;
+    let decode_header = |entry: &vecgraft_log::LogEntry| Header::decode(entry.index, &entry.header);
+    entries.first().map(decode_header).transpose()
+}
+
+/// Returns the state with which a node starts, given its state file, its flags and its log.
+pub fn resolve_start(
+    stored_bytes: Option<&[u8]>,
+    config: &ConsensusConfig,
+    last_header: Option<&Header>,
+) -> Result<DurableState, StartError> {
+    let configured_voters = validate_voters(config)?;
+    let initial = DurableState {
+        address: config.address.clone(),
+        is_voter: !configured_voters.is_empty(),
+        configured_voters,
+        ..DurableState::default()
+    };
+    let directory = config.directory.clone().unwrap_or_default();
+    let mut state = match stored_bytes.map(DurableState::decode).transpose()? {
+        None if last_header.is_none() => return Ok(initial),
+        None | Some(None) => return recreate_state(initial, &directory, last_header),
+        Some(Some(state)) => state,
+    };
+    let restored_until = last_header.map(locate_entry);
+    if state.address.is_empty() {
+        if restored_until.is_none()
+            || state
+                .restored_until
+                .is_some_and(|end| restored_until != Some(end))
+        {
+            return Err(StartError::MixedBackup { directory });
+        }
+        return Ok(DurableState {
+            is_backup: true,
+            restored_until,
+            ..initial
+        });
+    }
+    let was_lone_primary = state.is_lone_primary(last_header);
+    let has_moved = state.address != initial.address;
+    let has_new_flags = has_moved || state.configured_voters != initial.configured_voters;
+    if initial.configured_voters.len() == 1 && has_new_flags && !was_lone_primary {
+        if !state.is_voter {
+            return Err(StartError::ReplicaDirectory { directory });
+        }
+        if has_moved {
+            let voters = state.list_voters(last_header).into_iter().collect();
+            return Err(StartError::VoterDirectory {
+                directory,
+                address: state.address,
+                voters,
+            });
+        }
+    }
+    if has_moved {
+        let is_restored = last_header.is_some_and(|header| state.is_restored(header));
+        // Without a log, only this keeps the node from starting an empty cluster.
+        let mut known_commit = state.known_commit.filter(|_| last_header.is_none());
+        if let Some(commit) = &mut known_commit {
+            commit.voters.clone_from(&initial.configured_voters);
+        }
+        return Ok(DurableState {
+            promised_term: state.promised_term,
+            is_backup: state.is_backup && is_restored,
+            restored_until,
+            known_commit,
+            ..initial
+        });
+    }
+    // A voter of a group stays one until its leader says otherwise, whatever the flags.
+    let is_new = last_header.is_none() && state.known_commit.is_none();
+    if has_new_flags && !state.is_fenced && (!state.is_voter || was_lone_primary || is_new) {
+        state.is_voter = initial.is_voter;
+    }
+    state.configured_voters = initial.configured_voters;
+    Ok(state)
+}
+
+/// Returns a substitute for a damaged or missing state. Recovery treats it like an old disk's.
+fn recreate_state(
+    mut state: DurableState,
+    directory: &Path,
+    last_header: Option<&Header>,
+) -> Result<DurableState, StartError> {
+    let voters = last_header.map_or_else(Addresses::new, |header| state.list_voters(Some(header)));
+    // Only the log can show that this is not a read replica whose flags were dropped.
+    let is_named = voters.contains(&state.address);
+    if state.configured_voters.len() == 1 && !is_named {
+        let path = directory.join(STATE_FILE_NAME);
+        return Err(StartError::DamagedState { path });
+    }
+    // A former lone primary may have been demoted, and nothing would contradict it.
+    state.is_voter |= is_named && voters.len() > 1;
+    Ok(state)
+}
+
+/// Fails if the state of a voter and the entries that its log has committed name two clusters.
+pub fn check_cluster_id(
+    state: &DurableState,
+    config: &ConsensusConfig,
+    commit_header: Option<&Header>,
+) -> Result<(), StartError> {
+    let commit_header = commit_header.filter(|header| state.is_voter && !state.is_restored(header));
+    let is_foreign = |(known, header): (&KnownCommit, &Header)| {
+        known.history.cluster_id != header.history.cluster_id
+    };
+    match (state.known_commit.as_ref().zip(commit_header)).is_some_and(is_foreign) {
+        true => Err(StartError::MixedBackup {
+            directory: config.directory.clone().unwrap_or_default(),
+        }),
+        false => Ok(()),
+    }
+}
+
+fn validate_voters(config: &ConsensusConfig) -> Result<Addresses, StartError> {
+    let voters: Addresses = config.voters.iter().cloned().collect();
+    if voters.len() < config.voters.len()
+        || !(voters.is_empty() || voters.contains(&config.address))
+    {
+        return Err(StartError::InvalidVoters {
+            address: config.address.clone(),
+            voters: config.voters.clone(),
+        });
+    }
+    if voters.len() > 1 && config.directory.is_none() {
+        return Err(StartError::MissingDirectory {
+            voters: config.voters.clone(),
+        });
+    }
+    Ok(voters)
+}

@@ -1,0 +1,41 @@
+//! Evidence that a cluster exists, which outlasts a node's log.
+
+use crate::entry::{Header, History, LogId, SessionId, create_log_id};
+use crate::membership::{Addresses, finish_change, list_addresses};
+use serde::{Deserialize, Serialize};
+use vecgraft_model::LogIndex;
+
+/// Orders the logs of one cluster: by the time of the forced failover, then by the last entry.
+pub type LogRank = (u64, Option<LogId>);
+
+/// An entry that is known to be committed. Its fields are plain, because the state file holds it.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct KnownCommit {
+    pub history: History,
+    leader: (u64, SessionId),
+    index: LogIndex,
+    /// The voters once the membership change at this entry, if any, has ended.
+    pub voters: Addresses,
+}
+
+impl KnownCommit {
+    pub fn from_header(header: &Header) -> Self {
+        let leader_id = header.log_id.leader_id;
+        Self {
+            history: header.history,
+            leader: (leader_id.term, leader_id.node_id),
+            index: header.log_id.index,
+            voters: list_addresses(&finish_change(header.membership.membership())),
+        }
+    }
+
+    pub fn get_rank(&self) -> LogRank {
+        let log_id = create_log_id(self.leader.0, self.leader.1, self.index);
+        (self.history.forced_at_unix_ms, Some(log_id))
+    }
+
+    /// True if `other` is a later entry of the same cluster.
+    pub fn precedes(&self, other: &Self) -> bool {
+        self.history.cluster_id == other.history.cluster_id && self.get_rank() < other.get_rank()
+    }
+}
