@@ -49,6 +49,18 @@ impl DiskImage {
             .for_each(|bytes| bytes.truncate(3));
     }
 
+    pub fn remove_state_file(&mut self) {
+        self.state_bytes = None;
+    }
+
+    /// What remains after a damaged log was moved aside.
+    pub fn remove_log(&mut self) {
+        *self = Self {
+            state_bytes: self.state_bytes.take(),
+            ..Self::default()
+        };
+    }
+
     pub fn get_history(&self) -> u64 {
         self.entries
             .back()

@@ -13,6 +13,7 @@ mod applier;
 mod checker;
 mod disk;
 mod follower;
+mod formation_scenarios;
 mod host;
 mod lifecycle_scenarios;
 mod majority;

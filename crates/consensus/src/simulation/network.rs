@@ -142,6 +142,25 @@ impl SimulatedChannel {
     }
 }
 
+/// Plants the defects that disregard what a node says about itself.
+fn falsify_response(world: &World, mut response: Response) -> Response {
+    if let (Some(defect), Response::State(state)) = (world.settings.defect, &mut response) {
+        match defect {
+            Defect::TrustEmptyNodes => state.witnessed_cluster_id = world.checker.lock().cluster_id,
+            Defect::IgnoreKnownCommits => state.known_commit = None,
+            Defect::BootstrapWithReplicas if state.voters.is_empty() => {
+                state.is_voter = true;
+                state.voters = world.addresses[..world.settings.voter_count]
+                    .iter()
+                    .cloned()
+                    .collect();
+            }
+            _ => {}
+        }
+    }
+    response
+}
+
 async fn run_channel(source: Endpoint, target: usize, mut calls: mpsc::UnboundedReceiver<Call>) {
     while let Some(first_call) = calls.recv().await {
         exchange_calls(&source, target, first_call, &mut calls)
@@ -173,6 +192,7 @@ async fn exchange_calls(
         .ok_or(())?;
     let (request_sender, requests) = Pipe::open(world, (source.node, target));
     let (response_sender, mut responses) = Pipe::open(world, (target, source.node));
+    let server_world = world.clone();
     spawn_in(process_id, async move {
         let requests = stream::unfold(requests, async |mut pipe| {
             Some((pipe.receive_message().await?, pipe))
@@ -183,6 +203,7 @@ async fn exchange_calls(
                 .buffered(64)
         );
         while let Some(response) = responses.next().await {
+            let response = falsify_response(&server_world, response);
             drop(response_sender.send((Instant::now(), response)));
         }
     });

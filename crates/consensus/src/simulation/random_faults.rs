@@ -17,9 +17,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use vecgraft_model::LogIndex;
 
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const FAULT_COUNT: usize = 40;
 const DEFAULT_SEEDS: Range<u64> = 0..64;
 
@@ -99,7 +100,12 @@ impl FaultInjector {
             21..=25 => world.end_faults(),
             26 if world.faults.lock().stopped_nodes.is_empty() => world.stop_node(other),
             26 | 27 => self.check_majority().await,
-            28..=31 => self.replace_voter().await.unwrap_or_default(),
+            // The leader may be paused.
+            28..=31 => timeout(REPLACEMENT_TIMEOUT, self.replace_voter())
+                .await
+                .ok()
+                .flatten()
+                .unwrap_or_default(),
             32 | 33 => {
                 self.lose_data(node);
                 world.list_nodes().for_each(|node| self.restart_node(node));
@@ -188,14 +194,18 @@ impl FaultInjector {
         self.unrecovered_nodes
             .insert(node, world.get_commit_index());
         let images = &self.old_images[node];
-        match draw_number(0..7) {
+        match draw_number(0..8) {
             0 => return self.damage_store(node, Damage::Data),
             1 | 2 if !images.is_empty() && self.profile != Profile::Replacement => {
                 world.replace_disk(node, images[draw_number(0..images.len())].clone())
             }
-            5 => {
+            5 | 6 => {
                 let mut image = world.copy_disk(node);
-                image.damage_state_file();
+                match draw_number(0..3) {
+                    0 => image.damage_state_file(),
+                    1 => image.remove_state_file(),
+                    _ => image.remove_log(),
+                }
                 world.replace_disk(node, image);
             }
             _ => world.replace_disk(node, DiskImage::default()),

@@ -62,7 +62,7 @@ fn get_longest_write_gap(world: &World) -> Duration {
         .unwrap()
 }
 
-async fn expect_no_writes(world: &World, duration: Duration) {
+pub async fn expect_no_writes(world: &World, duration: Duration) {
     sleep(Duration::from_millis(100)).await;
     let acknowledged_count = world.count_acknowledged();
     sleep(duration).await;

@@ -35,6 +35,11 @@ pub enum Defect {
     ServeUnconfirmed,
     ServeBelowShownPosition,
     VoteBeforeRecoverable,
+    /// A node without a log counts as a witness.
+    TrustEmptyNodes,
+    IgnoreKnownCommits,
+    /// Empty read replicas count as the voters of a new cluster.
+    BootstrapWithReplicas,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -1,0 +1,180 @@
+//! Scripted restarts in which too few voters remember the cluster, each with its planted defect.
+
+use super::disk::DiskImage;
+use super::scenarios::{create_settings, expect_no_writes, run_scenario, try_scenario};
+use super::scheduler::{draw_duration, run_simulation};
+use super::world::{Defect, Settings, World};
+use crate::storage::EntryLog;
+use futures_util::FutureExt;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const OBSERVATION_PERIOD: Duration = Duration::from_secs(10);
+
+pub async fn add_voter(world: &World, node: usize) {
+    world.wait_for_writes(1).await;
+    let (leader, address) = (world.list_leaders()[0].node, world.addresses[node].clone());
+    let result = world.call_node(leader, |consensus| consensus.add_voter(address).boxed());
+    assert_eq!(result.await, Some(Ok(())));
+}
+
+/// Adds `added` as a voter, and gives the address of the voter `removed` to an empty read replica.
+async fn replace_voter(world: &Arc<World>, removed: usize, added: usize) {
+    add_voter(world, added).await;
+    let (leader, address) = (
+        world.list_leaders()[0].node,
+        world.addresses[removed].clone(),
+    );
+    let result = world.call_node(leader, |consensus| consensus.remove_voter(address).boxed());
+    assert_eq!(result.await, Some(Ok(())));
+    world.wait_for_writes(20).await;
+    world.replace_with_replica(removed);
+}
+
+/// Restarts the first three nodes, of which `emptied_nodes` lose their disks, without the others.
+async fn restart_first_voters(world: &Arc<World>, emptied_nodes: &[usize]) {
+    world.list_nodes().for_each(|node| world.crash_node(node));
+    for node in emptied_nodes {
+        world.replace_disk(*node, DiskImage::default());
+    }
+    (0..3).for_each(|node| world.start_node(node));
+    expect_no_writes(world, OBSERVATION_PERIOD).await;
+}
+
+pub fn expect_safety_failure<F>(
+    settings: Settings,
+    defect: Defect,
+    scenario: fn(Arc<World>, usize) -> F,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
+    let defect = Some(defect);
+    let failure = try_scenario(Settings { defect, ..settings }, scenario).unwrap_err();
+    assert!(failure.contains("safety: "), "{defect:?}: {failure}");
+}
+
+async fn restart_a_stale_voter_with_one_empty_disk(world: Arc<World>, leader: usize) {
+    let (removed, stale) = ((leader + 1) % 3, (leader + 2) % 3);
+    world.crash_node(stale);
+    replace_voter(&world, removed, 3).await;
+    restart_first_voters(&world, &[leader, removed]).await;
+}
+
+async fn restart_a_stale_voter_whose_peers_were_replaced(world: Arc<World>, leader: usize) {
+    let (removed, stale) = ((leader + 1) % 3, (leader + 2) % 3);
+    world.crash_node(stale);
+    replace_voter(&world, removed, 3).await;
+    replace_voter(&world, leader, 4).await;
+    restart_first_voters(&world, &[leader, removed]).await;
+}
+
+#[test]
+fn form_no_group_on_a_stale_log_beside_one_empty_disk() {
+    let (settings, scenario) = (
+        create_settings(3, 1),
+        restart_a_stale_voter_with_one_empty_disk,
+    );
+    run_scenario(settings, scenario);
+    expect_safety_failure(settings, Defect::TrustEmptyNodes, scenario);
+}
+
+#[test]
+fn form_no_group_on_a_stale_log_beside_read_replicas() {
+    let scenario = restart_a_stale_voter_whose_peers_were_replaced;
+    run_scenario(create_settings(3, 2), scenario);
+    expect_safety_failure(create_settings(3, 2), Defect::TrustEmptyNodes, scenario);
+}
+
+async fn restart_an_empty_founder_whose_peers_were_replaced(world: Arc<World>, _: usize) {
+    replace_voter(&world, 1, 3).await;
+    replace_voter(&world, 2, 4).await;
+    restart_first_voters(&world, &[0, 1, 2]).await;
+}
+
+#[test]
+fn start_no_new_cluster_with_read_replicas() {
+    let scenario = restart_an_empty_founder_whose_peers_were_replaced;
+    run_scenario(create_settings(3, 2), scenario);
+    expect_safety_failure(
+        create_settings(3, 2),
+        Defect::BootstrapWithReplicas,
+        scenario,
+    );
+}
+
+async fn restart_the_first_node_from_before_the_growth(world: Arc<World>, _: usize) {
+    let image = world.copy_disk(0);
+    add_voter(&world, 1).await;
+    add_voter(&world, 2).await;
+    world.check_recovery(0).await;
+    world.faults.lock().changed_flags.insert(0, vec![0, 1, 2]);
+    world.list_nodes().for_each(|node| world.crash_node(node));
+    world.start_node(1);
+    sleep(Duration::from_secs(1)).await;
+    world.replace_disk(0, image);
+    world.start_node(0);
+    expect_no_writes(&world, OBSERVATION_PERIOD).await;
+}
+
+#[test]
+fn form_no_group_while_a_node_in_the_flags_knows_a_later_commit() {
+    let (settings, scenario) = (
+        create_settings(1, 2),
+        restart_the_first_node_from_before_the_growth,
+    );
+    run_scenario(settings, scenario);
+    expect_safety_failure(settings, Defect::IgnoreKnownCommits, scenario);
+}
+
+#[test]
+fn restart_with_the_latest_log_on_an_added_voter_without_its_state() {
+    run_scenario(create_settings(1, 2), |world, _| async move {
+        add_voter(&world, 1).await;
+        add_voter(&world, 2).await;
+        for damage_state in [DiskImage::damage_state_file, DiskImage::remove_state_file] {
+            if world.check_recovery(0).await != 1 {
+                let (leader, target) = (world.list_leaders()[0].node, Some("node1".to_owned()));
+                let result = world.call_node(leader, |c| c.transfer_leadership(target).boxed());
+                result.await.unwrap().unwrap();
+            }
+            world.wait_for_writes(3).await;
+            world.isolate_node(1);
+            sleep(Duration::from_millis(200)).await;
+            world.list_nodes().for_each(|node| world.crash_node(node));
+            damage_state(&mut world.disks[1].image.lock());
+            world.end_faults();
+        }
+    });
+}
+
+#[test]
+fn start_no_empty_cluster_on_a_lone_primary_without_its_log() {
+    run_scenario(create_settings(1, 0), |world, _| async move {
+        world.crash_node(0);
+        let image = world.copy_disk(0);
+        world.disks[0].image.lock().remove_log();
+        world.start_node(0);
+        expect_no_writes(&world, OBSERVATION_PERIOD).await;
+        assert_eq!(world.disks[0].get_bounds().last_index, 0);
+        world.replace_disk(0, image);
+    });
+}
+
+/// One voter crashes during the first formation, and then any one loses its disk.
+#[test]
+fn start_a_new_cluster_after_an_interrupted_first_formation() {
+    for seed in 0..200 {
+        let scenario = async move {
+            let world = World::start(create_settings(2 + seed % 2, 0));
+            sleep(draw_duration(0..150)).await;
+            world.crash_node(1);
+            sleep(draw_duration(0..100)).await;
+            world.list_nodes().for_each(|node| world.crash_node(node));
+            world.replace_disk(seed / 2 % 2, DiskImage::default());
+            world.end_faults();
+            world.check_recovery(0).await;
+        };
+        run_simulation(seed as u64, scenario).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}

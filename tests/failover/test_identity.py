@@ -1,0 +1,131 @@
+"""Which cluster a data directory belongs to, after a restore, a copy or the loss of its state."""
+
+import shutil
+
+import pytest
+from failover_load import try_write, wait_for_voters
+
+from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness.products import load_products
+
+PRODUCT_COUNT = 20
+
+
+def copy_backup(source: Node, target: Node, has_state: bool = True) -> None:
+    """Earlier releases wrote backups without a consensus state."""
+    ignore = None if has_state else shutil.ignore_patterns("consensus.state")
+    backup_directory = source.data_directory / "backups" / "nightly"
+    shutil.copytree(backup_directory, target.data_directory, ignore=ignore, dirs_exist_ok=True)
+
+
+def grow_cluster(cluster: Cluster, first_node: Node) -> list[Node]:
+    added = [cluster.start_replica(first_node) for _ in range(2)]
+    for node in added:
+        first_node.execute("VOTER", "ADD", "127.0.0.1", node.port)
+    load_products(first_node)
+    wait_for_convergence(cluster.nodes)
+    return added
+
+
+def test_start_a_new_cluster_from_a_backup_in_a_used_directory(cluster: Cluster) -> None:
+    original = cluster.start_voters()[0]
+    load_products(original)
+    original.execute("BACKUP", "nightly")
+    original.execute("FLUSHALL")
+    restored = cluster.start_primary()
+    restored.kill()
+    copy_backup(original, restored)
+
+    assert cluster.wait_for_primary([restored.start()]).execute("DBSIZE") == PRODUCT_COUNT
+    assert original.execute("DBSIZE") == 0
+
+
+def test_refuse_a_backup_without_a_state_in_a_used_directory(cluster: Cluster) -> None:
+    original, restored = cluster.start_primary(), cluster.start_primary()
+    load_products(original)
+    original.execute("BACKUP", "nightly")
+    restored.kill()
+    copy_backup(original, restored, has_state=False)
+
+    assert restored.spawn().wait_for_exit() != 0
+    assert "copy it into an empty directory" in restored.read_log()
+
+
+def test_refuse_a_backup_whose_log_another_has_replaced(cluster: Cluster, primary: Node) -> None:
+    load_products(primary)
+    primary.execute("BACKUP", "nightly")
+    primary.execute("FLUSHALL")
+    primary.kill()
+    restored = cluster.create_node()
+    copy_backup(primary, restored)
+    shutil.rmtree(restored.data_directory / "log")
+    shutil.copytree(primary.data_directory / "log", restored.data_directory / "log")
+
+    assert restored.spawn().wait_for_exit() != 0
+    assert "copy it into an empty directory" in restored.read_log()
+
+
+@pytest.mark.parametrize("has_state", [True, False])
+def test_keep_a_replica_of_the_original_from_a_restored_cluster(
+    cluster: Cluster, primary: Node, has_state: bool
+) -> None:
+    load_products(primary)
+    replica = cluster.start_replica(primary)
+    wait_for_convergence([primary, replica])
+    primary.execute("BACKUP", "nightly")
+    restored = cluster.create_node()
+    copy_backup(primary, restored, has_state)
+    primary.kill()
+    shutil.rmtree(primary.data_directory)
+    restored.data_directory.rename(primary.data_directory)
+    cluster.wait_for_primary([primary.start()]).execute("HSET", "restored", "field", "value")
+
+    wait_until(lambda: "another cluster" in replica.get_info()["detail"], "the refusal")
+    assert replica.execute("DBSIZE") == PRODUCT_COUNT
+    new_replica = cluster.start_replica(primary).wait_until_serving()
+    cluster.wait_for_primary([primary.restart()]).execute("HSET", "restarted", "field", "value")
+    wait_for_convergence([primary, new_replica])
+
+
+def test_keep_the_replicas_of_a_primary_that_has_moved(cluster: Cluster, primary: Node) -> None:
+    load_products(primary)
+    moved = cluster.create_node()
+    replica = cluster.start_replica(primary, moved)
+    wait_for_convergence([primary, replica])
+    primary.kill()
+    primary.data_directory.rename(moved.data_directory)
+
+    cluster.wait_for_primary([moved.start()]).execute("HSET", "moved", "field", "value")
+    wait_for_convergence([moved, replica])
+
+
+def test_start_a_copy_of_a_promoted_primary_as_a_replica(cluster: Cluster, primary: Node) -> None:
+    load_products(primary)
+    promoted = cluster.start_replica(primary).wait_until_serving().wait_for_all_vectors()
+    promoted.execute("SAVE")
+    primary.kill()
+    wait_until(lambda: "no primary" in promoted.get_info()["detail"], "the loss of the primary")
+    promoted.execute("FAILOVER", "FORCE")
+    cluster.wait_for_primary([promoted]).kill()
+    copy = cluster.create_node(replica_of=promoted.address)
+    shutil.copytree(promoted.data_directory, copy.data_directory)
+    cluster.wait_for_primary([promoted.start()])
+
+    assert try_write(copy.start().wait_until_serving()) == "READONLY"
+
+
+@pytest.mark.parametrize("fault", ["missing_state", "damaged_log"])
+def test_rejoin_as_the_first_node_of_a_grown_cluster(
+    cluster: Cluster, primary: Node, fault: str
+) -> None:
+    added = grow_cluster(cluster, primary)
+    primary.terminate()
+    if fault == "missing_state":
+        (primary.data_directory / "consensus.state").unlink()
+    else:
+        with max(primary.data_directory.glob("log/*.segment")).open("r+b") as file:
+            file.write(b"damaged")
+    cluster.wait_for_primary(added).execute("HSET", "later", "field", "value")
+
+    wait_for_voters([primary.start()])
+    assert primary.execute("DBSIZE") == PRODUCT_COUNT + 1
