@@ -1,0 +1,25 @@
+# Bug 7: a backup in a used directory passed for the original cluster
+
+**Found by** an independent tester (a model), operator part.
+
+**How it showed.** A backup was copied into a directory on which a node had been started once. That node joined the
+original cluster and replayed the `FLUSHALL` that the restore was to undo. After `FAILOVER FORCE` it overwrote the original.
+
+**Cause**, shared with bugs 8, 11 and 60. A directory's identity came from its flags and from which files existed: "no
+`consensus.state`" meant "backup", and the state named no cluster and no voters.
+
+**Fix** (`identity.rs`). Version 2 of the state stores a committed entry with its cluster id and voters, and the log's origin.
+
+- `BACKUP` writes a state that says "backup" and names the last entry. A copy over a used directory replaces the old state
+  with it. If the directory's old log wins over the copied one, the last entry differs and the node exits.
+- A released backup has no state. It also has no `lock`, which every started directory has, and gets its state before
+  that file is created, so that a first start that fails does not change what it is.
+- A voter whose state and log name different clusters exits.
+
+Rejected: treating a mismatch as a backup. The directory may then hold files of both clusters.
+
+**Not covered.** A released backup that is copied over a directory of the same cluster looks like an old disk.
+
+**Cost.** The state's format is version 2, which earlier releases refuse.
+
+**Test.** `tests/failover/test_identity.py`.
