@@ -92,6 +92,30 @@ impl CompiledFilter {
         })
     }
 
+    /// Bounds the memory that `compile_filter` needs for text terms. Only they can take many times
+    /// their size in the request: each word is stored apart, once for each field that it searches.
+    pub fn estimate_bytes(filter: &Filter, definition: &IndexDefinition) -> usize {
+        /// A `Term` in a growing list, its allocation, and its copy in the tokenizer.
+        const WORD_BYTES: usize = 4 * size_of::<Term>();
+        let estimate = |operand| Self::estimate_bytes(operand, definition);
+        match filter {
+            Filter::And(operands) | Filter::Or(operands) => operands.iter().map(estimate).sum(),
+            Filter::Not(operand) => estimate(operand),
+            Filter::Text { attribute, phrase } => {
+                let text_fields = (definition.fields.iter()).filter(|f| f.kind == FieldKind::Text);
+                let field_count = attribute
+                    .as_ref()
+                    .map_or_else(|| text_fields.count(), |_| 1);
+                let may_end_word =
+                    |byte: &&u8| !byte.is_ascii_alphanumeric() && !(0x80..0xc0).contains(*byte);
+                let word_count = 1 + 2 * phrase.iter().filter(may_end_word).count();
+                let word_count = word_count.min(phrase.len().div_ceil(2));
+                field_count * (size_of::<Predicate>() + phrase.len() + word_count * WORD_BYTES)
+            }
+            _ => 0,
+        }
+    }
+
     /// Excludes the documents that expire at or before `unix_ms`.
     pub fn exclude_expired(&mut self, definition: &IndexDefinition, unix_ms: u64) {
         let (field_index, keys) = (definition.fields.len(), encode_expired_keys(unix_ms));

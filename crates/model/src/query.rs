@@ -193,6 +193,15 @@ impl SearchResponse {
         self.buffer.len()
     }
 
+    pub fn get_string_count(&self) -> usize {
+        self.string_ends.len()
+    }
+
+    /// Makes room for `byte_count` bytes of keys, names and values in all.
+    pub fn reserve_bytes(&mut self, byte_count: usize) {
+        (self.buffer).reserve_exact(byte_count.saturating_sub(self.buffer.len()));
+    }
+
     pub fn get_hit_count(&self) -> usize {
         self.hit_starts.len()
     }

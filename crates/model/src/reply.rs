@@ -18,6 +18,21 @@ pub enum Reply {
 
 impl Reply {
     pub const OK: Reply = Reply::Status("OK");
+
+    /// Returns about the larger of the reply's memory and its encoded size.
+    pub fn count_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Nil | Self::Status(_) | Self::Integer(_) | Self::Error(_) => 0,
+                Self::Bulk(bytes) => bytes.len(),
+                Self::Array(replies) => replies.iter().map(Self::count_bytes).sum(),
+                Self::Map(pairs) => (pairs.iter())
+                    .map(|(key, value)| key.count_bytes() + value.count_bytes())
+                    .sum(),
+                Self::Search(response) => response.get_byte_count(),
+                Self::IndexInfo(info) => info.count_bytes(),
+            }
+    }
 }
 
 /// One reply for each command of a transaction, and the position that they reflect.
@@ -37,6 +52,20 @@ pub struct IndexInfo {
     /// Keys that existed before the index and were left out because a field is invalid.
     pub indexing_failure_count: u64,
     pub vector_fields: Vec<VectorFieldInfo>,
+}
+
+impl IndexInfo {
+    fn count_bytes(&self) -> usize {
+        /// The labels and options of an index or a field, when encoded.
+        const ENTRY_BYTES: usize = 512;
+        let definition = &self.definition;
+        let field_names = (definition.fields.iter()).flat_map(|f| [&f.identifier, &f.attribute]);
+        let names = (definition.prefixes.iter().chain([&definition.name]))
+            .chain(definition.options.stop_words.iter().flatten())
+            .chain(field_names);
+        let name_bytes: usize = names.map(|name| size_of::<Bytes>() + name.len()).sum();
+        name_bytes + (1 + definition.fields.len()) * ENTRY_BYTES
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

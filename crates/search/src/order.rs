@@ -10,6 +10,7 @@ use vecgraft_filter::{IndexReader, parse_numeric_key};
 use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::document::Document;
 use vecgraft_state::pin::ReadError;
+use vecgraft_state::reply_budget::ReplyCharge;
 
 #[derive(Clone, Copy)]
 pub(crate) enum SortColumn {
@@ -92,6 +93,15 @@ pub(crate) struct SortKey<'a> {
 }
 
 impl SortKey<'_> {
+    /// Returns the memory of an owned copy, and of the hit beside it.
+    pub fn count_bytes(&self) -> usize {
+        let value_bytes = match &self.value {
+            SortValue::Text(text) => text.bytes.len(),
+            SortValue::Integer(_) | SortValue::Missing => 0,
+        };
+        size_of::<(Self, Hit)>() + self.key.len() + value_bytes
+    }
+
     pub fn into_owned(self) -> SortKey<'static> {
         let value = match self.value {
             SortValue::Integer(integer) => SortValue::Integer(integer),
@@ -201,10 +211,13 @@ impl Search<'_> {
     pub(crate) fn sort_by_plan(&mut self, hit_count: usize) -> Result<(), ReadError> {
         let (hits, sort_plan) = (&mut self.context.hits[..hit_count], self.plan.sort_plan);
         let mut ranked_hits = Vec::with_capacity(hits.len());
+        let (mut charge, mut byte_count) = (ReplyCharge::default(), 0);
         let get_id = |hit: &Hit| hit.document_id;
         (self.undo).visit_documents(self.store, hits, get_id, |index, document, _| {
             let document = document.expect("a hit's document must exist");
             let key = compute_sort_key(sort_plan, self.index, hits[index], &self.ranges, document);
+            byte_count += key.count_bytes();
+            charge.grow_to(byte_count)?;
             ranked_hits.push((key.into_owned(), hits[index]));
             Ok(())
         })?;
@@ -240,12 +253,13 @@ impl Search<'_> {
         );
         keys.clear();
         keyed_hits.clear();
+        let mut charge = ReplyCharge::default();
         let get_id = |hit: &Hit| hit.document_id;
         (self.undo).visit_documents(self.store, hits, get_id, |index, document, _| {
             let start = keys.len();
             keys.extend_from_slice(document.expect("a hit's document must exist").get_key());
             keyed_hits.push((start..keys.len(), hits[index]));
-            Ok(())
+            Ok(charge.grow_to(keys.len() + size_of_val(&keyed_hits[..]))?)
         })?;
         keyed_hits.sort_unstable_by_key(|(key_bytes, _)| &keys[key_bytes.clone()]);
         (hits.iter_mut().zip(keyed_hits)).for_each(|(hit, (_, keyed_hit))| *hit = *keyed_hit);

@@ -10,6 +10,7 @@ use vecgraft_model::*;
 use vecgraft_state::catalog::{Catalog, IndexEntry, IndexId};
 use vecgraft_state::effort::EffortModel;
 use vecgraft_state::pin::{ReadError, UndoReader};
+use vecgraft_state::reply_budget::ReplyCharge;
 use vecgraft_state::store::{State, Store};
 use vecgraft_state::table::Table;
 use vecgraft_state::value_check::check_vector;
@@ -32,6 +33,8 @@ pub(crate) struct SearchPlan {
     /// The `VECTOR_RANGE` terms by `range_index`, then the KNN clause if there is one.
     pub clauses: SmallVec<[VectorClause; 1]>,
     pub sort_plan: Option<SortPlan>,
+    /// For `filter`.
+    _charge: ReplyCharge,
 }
 
 impl SearchPlan {
@@ -44,6 +47,8 @@ impl SearchPlan {
         request: &SearchRequest,
     ) -> Result<Self, ReadError> {
         let definition = &*index.definition;
+        let mut charge = ReplyCharge::default();
+        charge.grow_to(CompiledFilter::estimate_bytes(&request.filter, definition))?;
         let mut filter = CompiledFilter::compile_filter(&request.filter, definition)?;
         let state = undo.lock_state(store)?;
         if !catalog.is_index_ready(index) {
@@ -91,6 +96,7 @@ impl SearchPlan {
             filter,
             clauses,
             sort_plan: None,
+            _charge: charge,
         };
         plan.check_score_aliases(definition)?;
         plan.sort_plan = plan.bind_sort_order(request, definition)?;

@@ -16,6 +16,9 @@ use vecgraft_state::store::State;
 use vecgraft_state::table::Table;
 
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
+/// From this size on, the whole page's size is extrapolated and reserved. A buffer that doubles
+/// leaves as much garbage, which the allocator keeps resident for a second and no budget counts.
+const SAMPLE_BYTES: usize = 256 << 10;
 
 /// Vectors of one table, which are read into the response after the publish lock is released.
 struct DeferredReads {
@@ -62,6 +65,7 @@ impl Search<'_> {
             deferred_reads: SmallVec::new(),
             charge: ReplyCharge::default(),
         };
+        let mut has_reserved = false;
         let (hits, get_id) = (&context.hits[page], |hit: &Hit| hit.document_id);
         (self.undo).visit_documents(self.store, hits, get_id, |index, document, state| {
             let (hit, document) = (hits[index], document.expect("a hit's document must exist"));
@@ -88,6 +92,11 @@ impl Search<'_> {
                         writer.write_field(state, name, value)?;
                     }
                 }
+            }
+            let byte_count = writer.response.get_byte_count();
+            if byte_count > SAMPLE_BYTES && !std::mem::replace(&mut has_reserved, true) {
+                let expected_bytes = byte_count / (index + 1) * hits.len() / 8 * 9;
+                (writer.response).reserve_bytes(expected_bytes.min(MAX_RESPONSE_BYTES));
             }
             Ok(writer.check_byte_count()?)
         })?;

@@ -10,6 +10,7 @@ use std::collections::BinaryHeap;
 use std::ops::{ControlFlow, RangeInclusive};
 use vecgraft_filter::IndexReader;
 use vecgraft_state::keyspace::{DocumentId, PREFETCH_GROUP_SIZE};
+use vecgraft_state::reply_budget::ReplyCharge;
 
 /// Which matches `context.hits` holds.
 pub(crate) enum Shortlist {
@@ -125,6 +126,7 @@ impl Search<'_> {
         hit_count: usize,
     ) -> Result<Shortlist, Interruption> {
         let mut first_matches: BinaryHeap<(SortKey, DocumentId)> = BinaryHeap::new();
+        let (mut charge, mut byte_count) = (ReplyCharge::default(), 0);
         let mut reader = PartitionReader::open_reader(self.store, self.plan, &[])?;
         for (partition_index, rows) in matches.iter().enumerate() {
             reader.partition_index = partition_index;
@@ -164,8 +166,10 @@ impl Search<'_> {
                         {
                             continue;
                         }
-                        first_matches.pop();
+                        byte_count -= first_matches.pop().map_or(0, |(key, _)| key.count_bytes());
                     }
+                    byte_count += key.count_bytes();
+                    charge.grow_to(byte_count)?;
                     first_matches.push((key.into_owned(), document_id));
                 }
             }

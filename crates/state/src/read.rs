@@ -248,15 +248,14 @@ impl Reader {
             }
             ReadCommand::DatabaseSize => Reply::Integer(source.count_keys() as i64),
             ReadCommand::IndexInfo { index_name } => {
-                Reply::IndexInfo(Box::new(source.describe_index(index_name)?))
+                self.count_reply_bytes(0)?;
+                let reply = Reply::IndexInfo(Box::new(source.describe_index(index_name)?));
+                self.count_reply_bytes(reply.count_bytes())?;
+                reply
             }
             ReadCommand::ListIndexes => {
                 let indexes = source.get_catalog().indexes.iter();
-                Reply::Array(
-                    indexes
-                        .map(|index| Reply::Bulk(index.definition.name.clone()))
-                        .collect(),
-                )
+                collect_array(indexes.map(|index| self.copy_bytes(&index.definition.name)))?
             }
             ReadCommand::Search(_) | ReadCommand::Digest => {
                 return Err(ReadError::Failure(CommandError::Invalid(

@@ -1,6 +1,6 @@
-//! Bounds the replies that all threads of the process are building at one time.
+//! Bounds what the reads of all threads allocate at one time: compiled queries, sort keys and replies.
 //!
-//! A finished reply is charged to its connection. Until then only its own size limit would apply,
+//! An encoded reply is charged to its connection. Until then only its own size limit would apply,
 //! once for each thread.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -24,6 +24,14 @@ pub struct ReplyCharge {
 }
 
 impl ReplyCharge {
+    /// Charges a finished reply and its encoded copy. One that fits the budget only once takes all of it.
+    pub fn for_encoding(reply_bytes: usize) -> Result<Self, CommandError> {
+        let mut charge = Self::default();
+        let limit_bytes = LIMIT_BYTES.load(Relaxed).max(reply_bytes);
+        charge.grow_to((2 * reply_bytes).min(limit_bytes))?;
+        Ok(charge)
+    }
+
     /// Fails, and charges nothing more, if the budget has no room for a reply of `byte_count` bytes.
     #[inline]
     pub fn grow_to(&mut self, byte_count: usize) -> Result<(), CommandError> {
@@ -36,7 +44,7 @@ impl ReplyCharge {
             |used_bytes| Some(used_bytes + added_bytes).filter(|sum| *sum <= limit_bytes);
         USED_BYTES.fetch_update(Relaxed, Relaxed, add_charge).map_err(|_| {
             CommandError::OutOfMemory(format!(
-                "a reply of at least {byte_count} bytes and the others in progress exceed --max-client-memory {limit_bytes}"
+                "a read that needs at least {byte_count} bytes and the others in progress exceed --max-client-memory {limit_bytes}"
             ))
         })?;
         self.charged_bytes += added_bytes;

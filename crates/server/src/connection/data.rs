@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use vecgraft_model::{
     DataCommand, Position, ReadCommand, Reply, SearchResponse, Transaction, TransactionResult,
 };
-use vecgraft_store::{ExecuteReads, SearchContext, Store};
+use vecgraft_store::{ExecuteReads, ReplyCharge, SearchContext, Store};
 
 /// Longest wait for `WITHPOSITION MIN`. It is below the 5 s socket timeout of redis-py.
 const POSITION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -116,6 +116,8 @@ impl Connection {
         let kind = reads.first().map_or(CommandKind::Read, classify_read);
         let search = try_suspended_search(&self.server.node, &reads);
         let early_result = self.channel.wait_for(search).await?;
+        // The reply stays charged while it waits for this event loop, and until it is encoded.
+        let mut _charge = ReplyCharge::default();
         let result = loop {
             if let Some(result) = early_result {
                 break Ok(result);
@@ -124,10 +126,13 @@ impl Connection {
             // Reads that their clients have abandoned must not keep the pool from the others.
             let permits = self.channel.wait_while_open(permits).await?;
             let job = (self.server).read_on_pool(permits, move |store| {
-                (read_with_scratch(store, &reads), reads)
+                let result = read_with_scratch(store, &reads);
+                let charge =
+                    ReplyCharge::for_encoding(result.replies.iter().map(Reply::count_bytes).sum())?;
+                Ok((result, charge, reads))
             });
             let result;
-            (result, reads) = match self.channel.wait_for(job).await? {
+            (result, _charge, reads) = match self.channel.wait_for(job).await?.flatten() {
                 Ok(output) => output,
                 Err(error) => break Err(error),
             };

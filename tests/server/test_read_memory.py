@@ -1,0 +1,45 @@
+"""A read that would allocate more than the budget gets `OOM`."""
+
+import pytest
+
+from harness import Cluster, Node
+from harness.raw_client import ErrorReply, RawClient, encode_request
+from harness.search import execute_commands
+
+
+@pytest.fixture
+def node(cluster: Cluster) -> Node:
+    node = cluster.start_primary(max_client_memory="16mb")
+    fields = [word for number in range(12) for word in (f"text{number}", "TEXT")]
+    node.execute("FT.CREATE", "texts", "SCHEMA", *fields)
+    return node
+
+
+def is_out_of_memory(reply: object) -> bool:
+    return isinstance(reply, ErrorReply) and reply.message.startswith("OOM")
+
+
+def test_charge_sort_keys_before_a_deep_page(node: Node) -> None:
+    texts = (b"%05d " % number + b"x" * 10_000 for number in range(2000))
+    execute_commands(node, (("HSET", text[:5], "text0", text) for text in texts))
+    search = ("FT.SEARCH", "texts", "*", "SORTBY", "text0", "NOCONTENT", "LIMIT")
+    with RawClient(node.port) as client:
+        assert is_out_of_memory(client.execute(*search, 1999, 1))
+        assert client.execute(*search, 500, 1) == [2000, b"00500"]
+
+
+def test_charge_the_words_of_a_text_query_for_each_field(node: Node) -> None:
+    with RawClient(node.port) as client:
+        search = ("FT.SEARCH", "texts", "$text", "PARAMS", 2, "text")
+        assert is_out_of_memory(client.execute(*search, b"a " * 100_000))
+        assert client.execute(*search, b"a " * 1000) == [0]
+
+
+@pytest.mark.parametrize("command", [("FT._LIST",), ("FT.INFO", "texts")])
+def test_charge_index_replies_of_a_transaction(node: Node, command: tuple[str, ...]) -> None:
+    for number in range(10):
+        node.execute("FT.CREATE", str(number) * 1000, "SCHEMA", "tag", "TAG")
+    with RawClient(node.port) as client:
+        client.send_bytes(b"MULTI\n" + encode_request(*command) * 5000 + b"EXEC\n")
+        *_, reply = [client.read_reply() for _ in range(5002)]
+    assert is_out_of_memory(reply[-1] if isinstance(reply, list) else reply)
