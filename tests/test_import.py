@@ -2,6 +2,8 @@
 
 import numpy as np
 
+from harness import wait_until
+from harness.certificate import create_certificate
 from test_command_line import run_vecgraft
 
 
@@ -54,3 +56,11 @@ def test_refuse_integer_matrices_as_vectors(primary, tmp_path):
             assert result.returncode == 1
             assert "not a valid .fbin" in result.stderr
     assert primary.execute("DBSIZE") == 0
+
+
+def test_name_tls_as_the_reason_for_a_failed_connection(cluster, tmp_path):
+    node = cluster.create_node(**create_certificate(tmp_path / "tls")).spawn()
+    path = write_matrix(tmp_path / "a.fbin", np.ones((3, 4), "<f4"))
+    wait_until(lambda: "listening" in node.read_log(), "the listener")
+    result = run_vecgraft(f"import {path} --address {node.address}", tmp_path)
+    assert "requires TLS" in result.stderr

@@ -88,3 +88,12 @@ def test_show_live_cluster_in_browser(
         primary.kill()
         expect(page.locator("#connection")).to_contain_text("No answer")
         assert errors == []
+
+
+def test_give_index_names_that_are_not_utf_8_their_own_series(cluster: Cluster) -> None:
+    primary = cluster.start_primary(http_port=allocate_port())
+    schema = "SCHEMA v VECTOR FLAT 6 TYPE FLOAT32 DIM 2 DISTANCE_METRIC L2"
+    for name in (b"\xfe", b"\xff", "\ufffd", "\ufffdff"):
+        primary.execute("FT.CREATE", name, *schema.split())
+    lines = [line for line in fetch_path(primary, "/metrics")[1].splitlines() if "index=" in line]
+    assert len(set(lines)) == len(lines) >= 4

@@ -48,6 +48,11 @@ impl BlockFile {
         self.sector_bytes
     }
 
+    /// Makes all further I/O go through the page cache.
+    pub(crate) fn close_direct_descriptor(&mut self) {
+        self.direct = None;
+    }
+
     pub fn get_path(&self) -> &Path {
         self.buffered.path()
     }

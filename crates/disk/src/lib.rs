@@ -2,12 +2,14 @@
 
 mod aligned_buffer;
 mod block_file;
+mod descriptor_budget;
 mod directory;
 mod page_cache;
 mod step_hook;
 
 pub use aligned_buffer::AlignedBuffer;
 pub use block_file::{BLOCK_BYTES, BlockFile};
+pub use descriptor_budget::BudgetedFile;
 pub use directory::{remove_file_gradually, sync_directory};
 pub use page_cache::CachedPages;
 pub use step_hook::StepHook;

@@ -14,16 +14,16 @@ pub enum GlobPattern {
 
 impl GlobPattern {
     pub fn compile_pattern(pattern: &[u8]) -> Result<Self, CommandError> {
-        if let Some(prefix) = pattern.strip_suffix(b"*")
-            && !prefix.iter().any(|byte| b"*?[\\".contains(byte))
-        {
-            return Ok(Self::Prefix(prefix.to_vec()));
-        }
         if pattern.len() > MAX_PATTERN_BYTES {
             return Err(CommandError::Invalid(format!(
                 "pattern has {} bytes: expected at most {MAX_PATTERN_BYTES}",
                 pattern.len()
             )));
+        }
+        if let Some(prefix) = pattern.strip_suffix(b"*")
+            && !prefix.iter().any(|byte| b"*?[\\".contains(byte))
+        {
+            return Ok(Self::Prefix(prefix.to_vec()));
         }
         RegexBuilder::new(&translate_pattern(pattern))
             .unicode(false)
@@ -128,5 +128,12 @@ mod tests {
                 pattern.escape_ascii()
             );
         }
+    }
+
+    #[test]
+    fn limit_the_length_of_a_prefix_pattern() {
+        let pattern = [&[b'a'; MAX_PATTERN_BYTES][..], b"*"].concat();
+        assert!(GlobPattern::compile_pattern(&pattern).is_err());
+        assert!(GlobPattern::compile_pattern(&pattern[1..]).is_ok());
     }
 }

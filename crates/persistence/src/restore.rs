@@ -7,7 +7,7 @@ use crate::PersistenceError;
 use crate::manifest_file::CheckpointManifest;
 use crate::section_file::{ChunkLocation, Section};
 use std::collections::HashMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -23,7 +23,8 @@ const PROGRESS_CHUNK_INTERVAL: usize = 64;
 
 enum ChunkSource<'a> {
     Section(&'a BlockFile, ChunkLocation),
-    Vectors(&'a BlockFile),
+    /// Opened for each chunk, because there can be more files than descriptors.
+    Vectors(&'a Path),
     DroppedTable,
 }
 
@@ -109,7 +110,7 @@ fn adopt_vector_files(
     directory: &Path,
     manifest: &CheckpointManifest,
     loader: &Loader,
-) -> Result<HashMap<TableId, BlockFile>, PersistenceError> {
+) -> Result<HashMap<TableId, PathBuf>, PersistenceError> {
     let mut files = HashMap::new();
     for file in &manifest.vector_files {
         let path = directory.join(file.get_name());
@@ -120,10 +121,8 @@ fn adopt_vector_files(
                     path: path.clone(),
                     reason: format!("table_id {} is not in the catalog", file.table_id.0),
                 })?;
-        files.insert(
-            file.table_id,
-            table.adopt_file(&path, file.file_id, file.slot_count)?,
-        );
+        table.adopt_file(&path, file.file_id, file.slot_count)?;
+        files.insert(file.table_id, path);
     }
     Ok(files)
 }
@@ -133,7 +132,7 @@ fn adopt_vector_files(
 fn list_chunks<'a>(
     manifest: &CheckpointManifest,
     section_files: &'a [(Section, BlockFile)],
-    vector_files: &'a HashMap<TableId, BlockFile>,
+    vector_files: &'a HashMap<TableId, PathBuf>,
 ) -> Vec<(ChunkId, ChunkSource<'a>)> {
     let mut sections: Vec<Vec<_>> = Vec::new();
     for (section, file) in section_files {
@@ -159,7 +158,7 @@ fn list_chunks<'a>(
                 chunk_id,
                 vector_files
                     .get(&table_id)
-                    .map_or(ChunkSource::DroppedTable, ChunkSource::Vectors),
+                    .map_or(ChunkSource::DroppedTable, |path| ChunkSource::Vectors(path)),
             ))
         });
     sections.push(vector_chunks.collect());
@@ -189,9 +188,12 @@ fn load_chunk(
         ChunkSource::Section(file, location) => {
             loader.load_chunk(chunk_id, upper_bound, location.read_chunk(file, buffer)?)
         }
-        ChunkSource::Vectors(file) => loader.load_vectors(chunk_id, upper_bound, |import| {
-            import.read_saved_bytes(file)
-        }),
+        ChunkSource::Vectors(path) => {
+            let file = BlockFile::open(path)?;
+            loader.load_vectors(chunk_id, upper_bound, |import| {
+                import.read_saved_bytes(&file)
+            })
+        }
         ChunkSource::DroppedTable => loader.load_chunk(chunk_id, upper_bound, &[]),
     }?;
     Ok(())

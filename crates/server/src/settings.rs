@@ -15,6 +15,8 @@ use vecgraft_transport::{TlsConfig, Transport};
 
 /// File descriptors kept for other nodes, HTTP, the log and checkpoints.
 const RESERVED_FILE_COUNT: u64 = 2048;
+/// The same for disk mode's vector files: two for each of 2,048 `VECTOR` fields.
+const VECTOR_FILE_COUNT: u64 = 4096;
 /// Clients get at least the open file limit divided by this, so that a low limit admits some.
 const MIN_CLIENT_FILE_DIVISOR: u64 = 4;
 
@@ -57,7 +59,7 @@ impl Settings {
             thread_count,
             pool_thread_count: thread_count.max(2) * BLOCKING_READS_PER_CORE,
             max_memory_bytes: memory_limits.data_bytes,
-            max_client_count: fit_client_count(options.max_clients.into()),
+            max_client_count: fit_client_count(options),
             max_client_memory_bytes: memory_limits.client_bytes as usize,
             client_output_timeout: Duration::from_millis(options.client_output_timeout_ms),
             ready_max_lag_ms: options.ready_max_lag_ms,
@@ -119,10 +121,12 @@ fn load_tls(options: &ServerOptions) -> anyhow::Result<Option<TlsConfig>> {
 }
 
 /// Reduces `--max-clients` so that clients cannot take the descriptors that the log needs.
-fn fit_client_count(max_clients: u64) -> usize {
+fn fit_client_count(options: &ServerOptions) -> usize {
+    let max_clients = u64::from(options.max_clients);
+    let has_vector_files = matches!(options.vector_storage, VectorStorage::Disk);
     let open_file_limit = machine::raise_open_file_limit();
     let available_count = open_file_limit
-        .saturating_sub(RESERVED_FILE_COUNT)
+        .saturating_sub(RESERVED_FILE_COUNT + u64::from(has_vector_files) * VECTOR_FILE_COUNT)
         .max(open_file_limit / MIN_CLIENT_FILE_DIVISOR);
     if available_count < max_clients {
         tracing::warn!(

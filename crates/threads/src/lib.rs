@@ -15,6 +15,7 @@ use std::ffi::CString;
 use std::io;
 use std::sync::LazyLock;
 use std::thread::{self, JoinHandle, Scope, ScopedJoinHandle};
+use std::time::Duration;
 use tokio::runtime::{self, Handle, Runtime};
 
 /// Started before the first thread becomes `Background`.
@@ -72,14 +73,14 @@ impl ThreadRole {
     pub fn start_runtime(self) -> io::Result<Handle> {
         let mut builder = runtime::Builder::new_multi_thread();
         builder.worker_threads(self.get_thread_count());
-        let runtime = self.create_threads(|| self.build_runtime(&mut builder))?;
+        let runtime = self.create_threads(|| self.build_blocking_runtime(&mut builder))?;
         Ok(Box::leak(Box::new(runtime)).handle().clone())
     }
 
     /// Creates a runtime for the calling thread, whose blocking threads have this role.
     pub fn create_blocking_runtime(self, max_thread_count: usize) -> io::Result<Runtime> {
         let mut builder = runtime::Builder::new_current_thread();
-        self.build_runtime(builder.max_blocking_threads(max_thread_count))
+        self.build_blocking_runtime(builder.max_blocking_threads(max_thread_count))
     }
 
     pub fn create_pool(self) -> io::Result<ThreadPool> {
@@ -124,6 +125,14 @@ impl ThreadRole {
     fn configure_pool(self) -> ThreadPoolBuilder {
         let builder = ThreadPoolBuilder::new().thread_name(move |_| self.0.into());
         builder.start_handler(move |_| self.assign_to_current_thread())
+    }
+
+    /// `spawn_blocking` panics if it has no thread and can start none, but queues its task if it has
+    /// one. So one is started now, and none ends.
+    fn build_blocking_runtime(self, builder: &mut runtime::Builder) -> io::Result<Runtime> {
+        let runtime = self.build_runtime(builder.thread_keep_alive(Duration::MAX))?;
+        runtime.spawn_blocking(|| {});
+        Ok(runtime)
     }
 
     fn build_runtime(self, builder: &mut runtime::Builder) -> io::Result<Runtime> {

@@ -9,12 +9,12 @@ use parking_lot::Mutex;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use vecgraft_disk::BlockFile;
+use vecgraft_disk::{BlockFile, BudgetedFile};
 
 pub(crate) struct LazyFile {
     layout: FileLayout,
     pub path: PathBuf,
-    file: OnceLock<BlockFile>,
+    file: OnceLock<BudgetedFile>,
     /// The lock serializes the creation, extension and removal of the file.
     is_removed: Mutex<bool>,
 }
@@ -32,7 +32,7 @@ impl LazyFile {
 
     /// Returns `None` as long as no vector has left the buffer.
     pub fn get_file(&self) -> Option<&BlockFile> {
-        self.file.get()
+        self.file.get().map(|file| &**file)
     }
 
     pub fn get_or_create_file(&self) -> Result<&BlockFile, VectorError> {
@@ -81,7 +81,7 @@ impl LazyFile {
         }
         // An earlier attempt may have failed after it created the file.
         let _ = fs_err::remove_file(&self.path);
-        let file = open_file()?;
+        let file = BudgetedFile::open(open_file)?;
         Ok(self.file.get_or_init(|| file))
     }
 }

@@ -245,9 +245,20 @@ fn list_indexes(server: &Server) -> Vec<IndexInfo> {
     names.into_iter().filter_map(read_info).collect()
 }
 
+/// A byte that is not UTF-8 becomes U+FFFD and two hexadecimal digits, and U+FFFD itself is doubled,
+/// so that different names never share a series.
 fn escape_label(value: &[u8]) -> String {
-    String::from_utf8_lossy(value)
-        .replace('\\', "\\\\")
+    let mut text = String::new();
+    for chunk in value.utf8_chunks() {
+        text += &chunk.valid().replace('\u{fffd}', "\u{fffd}\u{fffd}");
+        text.extend(
+            chunk
+                .invalid()
+                .iter()
+                .map(|byte| format!("\u{fffd}{byte:02x}")),
+        );
+    }
+    text.replace('\\', "\\\\")
         .replace('"', "\\\"")
         .replace('\n', "\\n")
 }

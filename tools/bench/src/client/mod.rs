@@ -125,12 +125,21 @@ impl Cluster {
 
     /// Asks each node for its role, and remembers the primary.
     pub fn find_primary(&self) -> Result<usize> {
-        let is_primary = |node: &usize| self.fetch_info(*node).is_ok_and(|info| info.is_primary());
-        let Some(primary) = (0..self.addresses.len()).find(is_primary) else {
-            bail!("none of {} has role:master", self.addresses.join(", "));
-        };
-        self.set_primary(primary);
-        Ok(primary)
+        let mut errors = String::new();
+        for (node, address) in self.addresses.iter().enumerate() {
+            match self.fetch_info(node) {
+                Ok(info) if info.is_primary() => {
+                    self.set_primary(node);
+                    return Ok(node);
+                }
+                Ok(_) => {}
+                Err(error) => errors += &format!("; {address}: {error:#}"),
+            }
+        }
+        bail!(
+            "none of {} has role:master{errors}",
+            self.addresses.join(", ")
+        )
     }
 
     fn discover_primary(&mut self) -> Result<usize> {

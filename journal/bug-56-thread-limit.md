@@ -1,0 +1,13 @@
+# Bug 56: `SAVE` aborted the process at a thread limit
+
+Found by an independent tester (a model): stress and guards.
+
+**How it showed.** With `pids.max` at the node's thread count, `SAVE` panicked.
+
+**Cause.** tokio's `spawn_blocking` panics if it has no blocking thread and cannot start one. Idle ones ended after 10 s. Every use of it had the fault.
+
+**Fix.** Each runtime starts one blocking thread when it is created and ends none, so a task waits in the queue instead. A node's first request to or from a holder still starts that runtime, and tokio panics if its workers cannot start.
+
+**Cost.** Idle blocking threads keep their stacks.
+
+**Test.** `tests/server/test_process_limits.py`.

@@ -1,0 +1,60 @@
+"""A node at the operating system's limits on descriptors and threads."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, Node, encode_vector, wait_until
+from harness.raw_client import RawClient
+from harness.search import execute_commands
+from harness.support import require_program
+
+INDEX_COUNT = 600
+
+
+def start_node_with_many_indexes(cluster: Cluster, **flags: object) -> Node:
+    node = cluster.create_node(**flags)
+    node.command_prefix = [require_program("prlimit"), "--nofile=1024:1024"]
+    cluster.wait_for_primary([node.start()])
+    schema = "SCHEMA v VECTOR HNSW 6 TYPE FLOAT32 DIM 64 DISTANCE_METRIC L2"
+    numbers = range(INDEX_COUNT)
+    execute_commands(node, (f"FT.CREATE i{n} PREFIX 1 {n}: {schema}".split() for n in numbers))
+    # One transaction, because a node that cannot create a file refuses further writes.
+    with node.connect().pipeline() as transaction:
+        for number in numbers:
+            transaction.hset(f"{number}:1", "v", encode_vector([number] * 64))
+        transaction.execute()
+    return node
+
+
+def test_load_checkpoint_with_more_vector_files_than_can_be_open(cluster: Cluster) -> None:
+    node = start_node_with_many_indexes(cluster)
+    node.execute("SAVE")
+    assert node.restart().wait_until_serving().execute("DBSIZE") == INDEX_COUNT
+    assert "checkpoint loaded" in node.read_log()
+
+
+def test_keep_descriptors_for_clients_in_disk_mode(cluster: Cluster) -> None:
+    node = start_node_with_many_indexes(cluster, vector_storage="disk")
+    wait_until(lambda: "open files" in node.get_info().get("detail", ""), "the stated cause")
+    with RawClient(node.port) as client:
+        assert client.execute("DEL", "0:1") == 1
+
+
+def test_write_checkpoint_when_no_thread_can_start(primary: Node) -> None:
+    assert primary.process
+    lines = Path("/proc/self/cgroup").read_text().splitlines()
+    own_paths = [line.split(":")[2] for line in lines if line.split(":")[1] == "pids"]
+    if not own_paths or not os.access(f"/sys/fs/cgroup/pids{own_paths[0]}", os.W_OK):
+        pytest.skip("no writable cgroup v1 pids controller")
+    cgroup = Path(f"/sys/fs/cgroup/pids{own_paths[0]}/vecgraft-test-{primary.process.pid}")
+    cgroup.mkdir()
+    try:
+        primary.execute("HSET", "k", "f", 1)
+        (cgroup / "cgroup.procs").write_text(str(primary.process.pid))
+        (cgroup / "pids.max").write_text("1")
+        assert primary.execute("SAVE") == b"OK"
+    finally:
+        primary.kill()
+        cgroup.rmdir()
