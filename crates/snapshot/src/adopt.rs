@@ -35,7 +35,7 @@ fn create_failure(reason: impl ToString) -> SnapshotError {
 }
 
 impl LinkLoader {
-    pub fn new(manifest: Manifest) -> Result<Self, SnapshotError> {
+    pub fn new(mut manifest: Manifest) -> Result<Self, SnapshotError> {
         let mut graphs = HashMap::new();
         for (entry, table) in manifest.0.catalog.tables.iter().zip(&manifest.0.tables) {
             if let Some(layout) = &table.graph {
@@ -43,6 +43,7 @@ impl LinkLoader {
                 graphs.insert(entry.id, graph.map_err(create_failure)?);
             }
         }
+        manifest.take_graph_headers();
         let cursor = manifest.get_cursor();
         Ok(Self {
             ledger: ChunkLedger::new(&manifest),
@@ -64,7 +65,7 @@ impl LinkLoader {
         let ChunkId::Links { table_id, .. } = chunk_id else {
             return Err(SnapshotError::UnknownChunk(chunk_id));
         };
-        self.ledger.load_once(chunk_id, upper_bound, || {
+        self.ledger.load_once(chunk_id, 0, upper_bound, || {
             if bytes.is_empty() {
                 return Ok(ChunkState::Dropped);
             }

@@ -1,9 +1,12 @@
 //! Names the chunks of a snapshot, and divides a section's rows into them.
 
+use crate::SnapshotError;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use vecgraft_memory::CONTIGUOUS_ROW_COUNT;
 use vecgraft_model::TableId;
+use vecgraft_state::document::Document;
+use vecgraft_state::varint::push_string;
 
 /// Checkpoints store the variants' indexes.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -75,13 +78,50 @@ impl ChunkId {
     }
 }
 
+/// Selects the longest run of slots of a documents chunk that has at most `max_bytes` of documents.
+/// Any other chunk is small, and always read whole.
+#[derive(Clone, Copy, Debug)]
+pub struct ChunkPart {
+    /// Counted from the chunk's first slot.
+    pub first_offset: u32,
+    pub max_bytes: usize,
+}
+
+impl ChunkPart {
+    pub const WHOLE: Self = Self {
+        first_offset: 0,
+        max_bytes: usize::MAX,
+    };
+
+    pub(crate) fn select_slots(self, slots: Range<u32>) -> Range<u32> {
+        slots.start.saturating_add(self.first_offset)..slots.end
+    }
+
+    /// Appends the entry of one slot to the part in `output`. Returns false if the part is full.
+    pub(crate) fn push_document(
+        self,
+        output: &mut Vec<u8>,
+        document: Option<Document>,
+    ) -> Result<bool, SnapshotError> {
+        let bytes = document.map_or(&[][..], Document::get_bytes);
+        let byte_count = bytes.len();
+        let is_fitting = output.len() + byte_count <= self.max_bytes;
+        match is_fitting {
+            true => push_string(output, bytes),
+            false if output.is_empty() => return Err(SnapshotError::LargeDocument { byte_count }),
+            false => {}
+        }
+        Ok(is_fitting)
+    }
+}
+
 /// A run of rows, cut into chunks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Extent {
     pub row_count: u32,
     /// A power of two, at most [`CONTIGUOUS_ROW_COUNT`].
     pub rows_per_chunk: u32,
-    /// An average for documents.
+    /// For documents, the mean over all slots, rounded up.
     pub row_bytes: u32,
 }
 

@@ -17,6 +17,8 @@ pub enum SnapshotError {
     MalformedChunk { chunk_id: ChunkId, reason: String },
     #[error("chunk {0:?} has not been loaded")]
     MissingChunk(ChunkId),
+    #[error("the next document has {byte_count} bytes, which is more than max_bytes")]
+    LargeDocument { byte_count: usize },
     #[error("applied_index is {applied_index}: the snapshot needs at least {required_index}")]
     Behind {
         applied_index: LogIndex,

@@ -6,16 +6,15 @@
 use crate::chunk::Extent;
 use crate::manifest::{DocumentLayout, GraphLayout, ManifestData, Scope, TableLayout};
 use crate::sections::{LABEL_BYTES, export_table_chunk};
-use crate::{ChunkId, Manifest, SnapshotError};
+use crate::{ChunkId, ChunkPart, Manifest, SnapshotError};
+use bytes::Bytes;
 use parking_lot::RwLockReadGuard;
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 use std::time::Duration;
 use vecgraft_model::{HistoryRelation, LogIndex, TableId};
-use vecgraft_state::document::Document;
 use vecgraft_state::store::{State, Store};
 use vecgraft_state::table::Table;
-use vecgraft_state::varint::push_string;
 use vecgraft_vectors::VectorTable;
 
 /// Enough chunks that 32 relaying nodes spend little of the transfer waiting for their first ones.
@@ -23,8 +22,6 @@ const TARGET_CHUNK_COUNT: u64 = 2048;
 const MIN_CHUNK_BYTES: u64 = 128 << 10;
 /// One huge page. Larger chunks would only cost memory per connection.
 const MAX_CHUNK_BYTES: u64 = 2 << 20;
-/// Documents per stripe whose sizes determine its chunk length.
-const SIZE_SAMPLE_COUNT: u32 = 32;
 /// Documents are copied in runs of this size, each under one acquisition of the publish lock.
 const MAX_LOCKED_COPY_BYTES: usize = 16 << 10;
 const PREFETCH_SLOT_DISTANCE: u32 = 8;
@@ -49,6 +46,10 @@ pub trait ExportSnapshot {
     /// Like [`Self::begin_snapshot`], with chunks of at most about `chunk_bytes`.
     fn begin_snapshot_with(&self, chunk_bytes: u32) -> Manifest;
 
+    /// Like [`Self::begin_snapshot`], without the graph headers, which hold the quantizers and can
+    /// be large. An outline gives sizes and reads chunks, but no graph can be loaded with it.
+    fn outline_snapshot(&self) -> Manifest;
+
     /// Returns a manifest with the same cursor, vector chunks and link chunks as `manifest`, whose
     /// documents and labels are to come from this store.
     fn reissue_manifest(&self, manifest: &Manifest) -> Result<Manifest, SnapshotError>;
@@ -67,6 +68,18 @@ pub trait ExportSnapshot {
         manifest: &Manifest,
         chunk_id: ChunkId,
         output: &mut Vec<u8>,
+    ) -> Result<LogIndex, SnapshotError> {
+        self.read_chunk_part(manifest, chunk_id, ChunkPart::WHOLE, output)
+    }
+
+    /// Like [`Self::read_chunk`]. Fails with [`SnapshotError::LargeDocument`] if not even the first
+    /// document fits in `part`.
+    fn read_chunk_part(
+        &self,
+        manifest: &Manifest,
+        chunk_id: ChunkId,
+        part: ChunkPart,
+        output: &mut Vec<u8>,
     ) -> Result<LogIndex, SnapshotError>;
 
     fn get_vector_table(&self, table_id: TableId) -> Option<VectorTableHandle>;
@@ -74,49 +87,15 @@ pub trait ExportSnapshot {
 
 impl ExportSnapshot for Store {
     fn begin_snapshot(&self) -> Manifest {
-        let tables = self.state.read().tables.clone();
-        let total_bytes: u64 = (tables.iter())
-            .map(|table| {
-                u64::from(table.get_slot_count()) * (table.vectors.get_vector_bytes() as u64 + 128)
-            })
-            .sum();
-        let chunk_bytes = (total_bytes / TARGET_CHUNK_COUNT).next_power_of_two();
-        self.begin_snapshot_with(chunk_bytes.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) as u32)
+        self.begin_snapshot_with(choose_chunk_bytes(self))
     }
 
     fn begin_snapshot_with(&self, chunk_bytes: u32) -> Manifest {
-        let _gate = self.apply_gate.read();
-        let state = self.state.read();
-        let has_shared_graph = state.holds_shared_graph();
-        let tables: Vec<_> = (state.tables.iter())
-            .map(|table| describe_table(table, has_shared_graph, chunk_bytes as usize))
-            .collect();
-        let resident_vector_bytes: u64 = (state.tables.iter().zip(&tables))
-            .filter(|(table, _)| table.vectors.is_resident())
-            .map(|(table, layout)| {
-                layout.vectors.get_byte_count() - table.vectors.get_released_bytes()
-            })
-            .sum();
-        Manifest(Arc::new(ManifestData {
-            cursor: state.cursor,
-            catalog: state.catalog.clone(),
-            sweep_percent: state.sweep_percent,
-            has_shared_graph,
-            scope: Scope::Complete,
-            index_memory_bytes: state
-                .get_memory_bytes()
-                .saturating_sub(resident_vector_bytes),
-            chunk_bytes,
-            documents: describe_documents(&state, chunk_bytes as usize),
-            tables,
-            released_slot_counts: (state.tables.iter())
-                .map(|table| table.vectors.get_released_slot_count())
-                .collect(),
-            code_sections: (state.tables.iter())
-                .map(|table| table.graph.load_full().filter(|_| has_shared_graph))
-                .map(|graph| graph.map_or([None; 2], |graph| graph.list_code_sections()))
-                .collect(),
-        }))
+        describe_store(self, chunk_bytes, true)
+    }
+
+    fn outline_snapshot(&self) -> Manifest {
+        describe_store(self, choose_chunk_bytes(self), false)
     }
 
     fn reissue_manifest(&self, manifest: &Manifest) -> Result<Manifest, SnapshotError> {
@@ -139,10 +118,11 @@ impl ExportSnapshot for Store {
         }
     }
 
-    fn read_chunk(
+    fn read_chunk_part(
         &self,
         manifest: &Manifest,
         chunk_id: ChunkId,
+        part: ChunkPart,
         output: &mut Vec<u8>,
     ) -> Result<LogIndex, SnapshotError> {
         self.check_memory_damage()?;
@@ -150,8 +130,10 @@ impl ExportSnapshot for Store {
         let slots = manifest.get_slots(chunk_id)?;
         match chunk_id {
             ChunkId::Documents { stripe_index, .. } => {
-                (export_documents(self, stripe_index, slots, output))
-                    .ok_or(SnapshotError::UnknownChunk(chunk_id))?;
+                if stripe_index as usize >= read_state_unqueued(self).keyspace.stripes.len() {
+                    return Err(SnapshotError::UnknownChunk(chunk_id));
+                }
+                export_documents(self, stripe_index, part.select_slots(slots), part, output)?;
             }
             _ => export_table(self, manifest, chunk_id, slots, output)?,
         }
@@ -164,6 +146,50 @@ impl ExportSnapshot for Store {
             .cloned()
             .map(VectorTableHandle)
     }
+}
+
+fn choose_chunk_bytes(store: &Store) -> u32 {
+    let tables = store.state.read().tables.clone();
+    let total_bytes: u64 = (tables.iter())
+        .map(|table| {
+            u64::from(table.get_slot_count()) * (table.vectors.get_vector_bytes() as u64 + 128)
+        })
+        .sum();
+    let chunk_bytes = (total_bytes / TARGET_CHUNK_COUNT).next_power_of_two();
+    chunk_bytes.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) as u32
+}
+
+fn describe_store(store: &Store, chunk_bytes: u32, has_headers: bool) -> Manifest {
+    let _gate = store.apply_gate.read();
+    let state = store.state.read();
+    let has_shared_graph = state.holds_shared_graph();
+    let tables: Vec<_> = (state.tables.iter())
+        .map(|table| describe_table(table, has_shared_graph, has_headers, chunk_bytes as usize))
+        .collect();
+    let resident_vector_bytes: u64 = (state.tables.iter().zip(&tables))
+        .filter(|(table, _)| table.vectors.is_resident())
+        .map(|(table, layout)| layout.vectors.get_byte_count() - table.vectors.get_released_bytes())
+        .sum();
+    Manifest(Arc::new(ManifestData {
+        cursor: state.cursor,
+        catalog: state.catalog.clone(),
+        sweep_percent: state.sweep_percent,
+        has_shared_graph,
+        scope: Scope::Complete,
+        index_memory_bytes: state
+            .get_memory_bytes()
+            .saturating_sub(resident_vector_bytes),
+        chunk_bytes,
+        documents: describe_documents(&state, chunk_bytes as usize),
+        tables,
+        released_slot_counts: (state.tables.iter())
+            .map(|table| table.vectors.get_released_slot_count())
+            .collect(),
+        code_sections: (state.tables.iter())
+            .map(|table| table.graph.load_full().filter(|_| has_shared_graph))
+            .map(|graph| graph.map_or([None; 2], |graph| graph.list_code_sections()))
+            .collect(),
+    }))
 }
 
 fn export_table(
@@ -199,25 +225,24 @@ fn export_documents(
     store: &Store,
     stripe_index: u32,
     mut slots: Range<u32>,
+    part: ChunkPart,
     output: &mut Vec<u8>,
-) -> Option<()> {
+) -> Result<(), SnapshotError> {
     while !slots.is_empty() {
         output.reserve(2 * MAX_LOCKED_COPY_BYTES);
         let end_offset = output.len() + MAX_LOCKED_COPY_BYTES;
         let state = read_state_unqueued(store);
-        let documents = state
-            .keyspace
-            .stripes
-            .get(stripe_index as usize)?
-            .get_documents();
+        let documents = state.keyspace.stripes[stripe_index as usize].get_documents();
         while output.len() < end_offset
             && let Some(slot_index) = slots.next()
         {
             documents.prefetch_document(slot_index.saturating_add(PREFETCH_SLOT_DISTANCE));
-            push_document(output, documents.get_document(slot_index));
+            if !part.push_document(output, documents.get_document(slot_index))? {
+                return Ok(());
+            }
         }
     }
-    Some(())
+    Ok(())
 }
 
 /// Takes the publish lock without queueing for it. A queued thread is handed the lock while it
@@ -258,11 +283,12 @@ fn check_graph(state: &State, manifest: &Manifest) -> Result<(), SnapshotError> 
     Ok(())
 }
 
-pub(crate) fn push_document(output: &mut Vec<u8>, document: Option<Document>) {
-    push_string(output, document.map_or(&[], Document::get_bytes));
-}
-
-fn describe_table(table: &Table, has_shared_graph: bool, chunk_bytes: usize) -> TableLayout {
+fn describe_table(
+    table: &Table,
+    has_shared_graph: bool,
+    has_header: bool,
+    chunk_bytes: usize,
+) -> TableLayout {
     let slot_count = table.get_slot_count();
     let graph = table
         .graph
@@ -272,7 +298,10 @@ fn describe_table(table: &Table, has_shared_graph: bool, chunk_bytes: usize) -> 
             let row_count = graph.get_counts().slot_count;
             let links = Extent::new(row_count, graph.get_row_bytes(), chunk_bytes);
             GraphLayout {
-                header: graph.export_header(),
+                header: match has_header {
+                    true => graph.export_header().into_boxed_slice().into(),
+                    false => Bytes::new(),
+                },
                 links,
             }
         });
@@ -287,12 +316,14 @@ fn describe_documents(state: &State, chunk_bytes: usize) -> DocumentLayout {
     let stripes = state.keyspace.stripes.iter().map(|stripe| {
         let documents = stripe.get_documents();
         let slot_count = documents.get_slot_count();
-        let sampled_sizes: Vec<usize> = (0..slot_count)
-            .step_by(slot_count.div_ceil(SIZE_SAMPLE_COUNT).max(1) as usize)
-            .filter_map(|slot_index| Some(documents.get_document(slot_index)?.get_bytes().len()))
-            .collect();
-        let document_bytes = sampled_sizes.iter().sum::<usize>() / sampled_sizes.len().max(1);
-        Extent::new(slot_count, 1 + document_bytes, chunk_bytes)
+        let mean_bytes = (documents.get_document_bytes()).div_ceil(slot_count.max(1).into());
+        // The length prefix is a varint, with 7 bits in each byte.
+        let prefix_bytes = 1 + mean_bytes.max(1).ilog2() / 7;
+        Extent::new(
+            slot_count,
+            mean_bytes as usize + prefix_bytes as usize,
+            chunk_bytes,
+        )
     });
     DocumentLayout {
         shard_count: state.keyspace.layout.get_shard_count(),

@@ -11,12 +11,25 @@ use vecgraft_model::LogIndex;
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum ChunkState {
-    Missing,
+    /// The first `loaded_slot_count` slots of a documents chunk have been loaded.
+    Missing {
+        loaded_slot_count: u32,
+    },
     Loaded,
     /// The table or its graph no longer existed at the source.
     Dropped,
     /// Labels or links that arrived intact but are invalid.
     Damaged,
+}
+
+impl ChunkState {
+    const UNTOUCHED: Self = Self::Missing {
+        loaded_slot_count: 0,
+    };
+
+    pub fn is_missing(self) -> bool {
+        matches!(self, Self::Missing { .. })
+    }
 }
 
 /// The state of each chunk of a manifest, and the highest of their upper bounds.
@@ -30,16 +43,18 @@ impl ChunkLedger {
         let chunk_ids = manifest.list_chunks().into_iter();
         Self {
             states: chunk_ids
-                .map(|id| (id, Mutex::new(ChunkState::Missing)))
+                .map(|id| (id, Mutex::new(ChunkState::UNTOUCHED)))
                 .collect(),
             upper_bound: AtomicU64::new(manifest.get_cursor().log_index),
         }
     }
 
-    /// Runs `load` and returns true if the chunk is still missing.
+    /// Runs `load` if exactly the slots before `first_offset` have been loaded. Returns true if
+    /// that completed the chunk.
     pub fn load_once(
         &self,
         chunk_id: ChunkId,
+        first_offset: u32,
         upper_bound: LogIndex,
         load: impl FnOnce() -> Result<ChunkState, SnapshotError>,
     ) -> Result<bool, SnapshotError> {
@@ -48,13 +63,17 @@ impl ChunkLedger {
             .get(&chunk_id)
             .ok_or(SnapshotError::UnknownChunk(chunk_id))?
             .lock();
-        if *state != ChunkState::Missing {
+        if *state
+            != (ChunkState::Missing {
+                loaded_slot_count: first_offset,
+            })
+        {
             return Ok(false);
         }
         // The bound is raised first, so that it covers whatever a concurrent relay can read.
         self.upper_bound.fetch_max(upper_bound, Ordering::SeqCst);
         *state = load()?;
-        Ok(true)
+        Ok(!state.is_missing())
     }
 
     /// Returns a ledger for the reissued `manifest`, which keeps the chunks that any donor can send.
@@ -72,7 +91,7 @@ impl ChunkLedger {
     pub fn get_state(&self, chunk_id: ChunkId) -> ChunkState {
         self.states
             .get(&chunk_id)
-            .map_or(ChunkState::Missing, |state| *state.lock())
+            .map_or(ChunkState::UNTOUCHED, |state| *state.lock())
     }
 
     pub fn get_upper_bound(&self) -> LogIndex {
@@ -82,7 +101,7 @@ impl ChunkLedger {
     pub fn iterate_missing_chunks(&self) -> impl Iterator<Item = ChunkId> {
         let states = self.states.iter();
         states
-            .filter(|(_, state)| *state.lock() == ChunkState::Missing)
+            .filter(|(_, state)| state.lock().is_missing())
             .map(|(id, _)| *id)
     }
 }

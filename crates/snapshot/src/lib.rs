@@ -18,7 +18,8 @@
 //! ```
 //!
 //! A document contains its key and its offset in the chunk gives its id, so a documents chunk is
-//! also the key-to-document-id map. An empty chunk of a table means that it, or the
+//! also the key-to-document-id map. Its size has no bound, so a sync moves it in [`ChunkPart`]s.
+//! An empty chunk of a table means that it, or the
 //! quantizer of a codes chunk, was dropped after S.
 
 mod adopt;
@@ -35,7 +36,7 @@ mod renumber;
 mod sections;
 
 pub use adopt::{AdoptGraph, LinkLoader};
-pub use chunk::ChunkId;
+pub use chunk::{ChunkId, ChunkPart};
 pub use document_packing::{pack_documents, unpack_documents};
 pub use error::SnapshotError;
 pub use export::{ExportSnapshot, VectorTableHandle};

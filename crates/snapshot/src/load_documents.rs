@@ -1,14 +1,13 @@
 //! Rehashes documents chunks into this store's stripes, and reproduces them for relaying.
 //!
-//! Invariant: a chunk is parsed completely before any stripe changes.
+//! Invariant: a chunk, or a part of one, is parsed completely before any stripe changes.
 //!
 //! A chunk only appends to the stripes. Key tables and filter indexes are built once the last chunk
 //! has been loaded, in the background while the other sections arrive.
 
-use crate::Manifest;
 use crate::build_indexes::IndexBuilder;
-use crate::export::push_document;
 use crate::renumber::{IdMap, OriginSlotAddress};
+use crate::{ChunkPart, Manifest, SnapshotError};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use std::ops::Range;
@@ -49,15 +48,17 @@ impl DocumentLoader {
         }
     }
 
-    /// Must succeed at most once for each chunk.
-    pub fn load_chunk(
+    /// Loads `slots`, or at least the first of them if `is_part`, and returns the end of those that
+    /// it loaded. It must load each slot at most once.
+    pub fn load_slots(
         &self,
         origin_stripe_index: u32,
         slots: Range<u32>,
+        is_part: bool,
         bytes: &[u8],
-    ) -> Result<(), String> {
-        let slot_count = slots.len();
-        let documents = self.parse_chunk(slots, bytes)?;
+    ) -> Result<u32, String> {
+        let (documents, end) = self.parse_chunk(slots.clone(), is_part, bytes)?;
+        let slot_count = (slots.start..end).len();
         for (stripe_index, documents) in (0..).zip(&documents) {
             for batch in documents.chunks(LOCKED_DOCUMENT_COUNT) {
                 self.append_documents(origin_stripe_index, stripe_index, batch);
@@ -70,7 +71,7 @@ impl DocumentLoader {
         {
             self.start_index_threads();
         }
-        Ok(())
+        Ok(end)
     }
 
     /// `finish` does the work of a thread that cannot start.
@@ -85,14 +86,19 @@ impl DocumentLoader {
 
     /// Returns the documents of each stripe in the origin's order, which is close to the order of
     /// the nodes. Stripes are ranges of the key hash, so one chunk touches few of them.
+    /// The second result is the end of the slots that `bytes` covers.
     fn parse_chunk<'a>(
         &self,
         slots: Range<u32>,
+        is_part: bool,
         mut bytes: &'a [u8],
-    ) -> Result<Vec<Vec<ParsedDocument<'a>>>, String> {
+    ) -> Result<(Vec<Vec<ParsedDocument<'a>>>, u32), String> {
         let mut documents = Vec::new();
         documents.resize_with(self.shared.stripes.len(), Vec::new);
-        for origin_slot_index in slots {
+        for origin_slot_index in slots.clone() {
+            if is_part && bytes.is_empty() && origin_slot_index > slots.start {
+                return Ok((documents, origin_slot_index));
+            }
             let malformed = || format!("slot {origin_slot_index} does not hold a valid document");
             let document_bytes = take_string(&mut bytes).ok_or_else(malformed)?;
             if document_bytes.is_empty() {
@@ -110,7 +116,7 @@ impl DocumentLoader {
             }
         }
         match bytes.len() {
-            0 => Ok(documents),
+            0 => Ok((documents, slots.end)),
             byte_count => Err(format!("{byte_count} bytes follow the last document")),
         }
     }
@@ -139,8 +145,14 @@ impl DocumentLoader {
         }
     }
 
-    /// Appends a loaded chunk. Of the slots of a key that arrived twice, one may be empty.
-    pub fn export_chunk(&self, stripe_index: u32, slots: Range<u32>, output: &mut Vec<u8>) {
+    /// Appends a part of a loaded chunk. Of the slots of a key that arrived twice, one may be empty.
+    pub fn export_part(
+        &self,
+        stripe_index: u32,
+        slots: Range<u32>,
+        part: ChunkPart,
+        output: &mut Vec<u8>,
+    ) -> Result<(), SnapshotError> {
         let addresses: Vec<Option<SlotAddress>> = slots
             .map(|slot_index| {
                 OriginSlotAddress(SlotAddress {
@@ -168,9 +180,12 @@ impl DocumentLoader {
                     let stripe = &stripes[indexes.binary_search(&address.stripe_index).ok()?];
                     stripe.get_documents().get_document(address.slot_index)
                 });
-                push_document(output, document);
+                if !part.push_document(output, document)? {
+                    return Ok(());
+                }
             }
         }
+        Ok(())
     }
 
     pub fn finish(self) -> (Keyspace, IdMap) {

@@ -8,7 +8,7 @@ use crate::sections::{
     check_byte_count, export_table_chunk, import_checksums, import_labels, import_vector_bytes,
     import_vectors,
 };
-use crate::{ChunkId, Manifest, SnapshotError, VectorTableHandle};
+use crate::{ChunkId, ChunkPart, Manifest, SnapshotError, VectorTableHandle};
 use std::sync::{Arc, OnceLock};
 use vecgraft_graph::{Graph, GraphError};
 use vecgraft_model::{LogIndex, TableId};
@@ -94,7 +94,7 @@ impl Loader {
     pub fn new(
         store_options: StoreOptions,
         options: LoaderOptions,
-        manifest: Manifest,
+        mut manifest: Manifest,
     ) -> Result<Self, SnapshotError> {
         let shard_count = store_options.shard_count;
         let layout = ShardLayout::new(shard_count).ok_or(CreateError { shard_count })?;
@@ -119,6 +119,7 @@ impl Loader {
             }
             tables.push(Arc::new(table));
         }
+        manifest.take_graph_headers();
         Ok(Self {
             store_options,
             options,
@@ -132,7 +133,15 @@ impl Loader {
     }
 
     pub fn is_chunk_loaded(&self, chunk_id: ChunkId) -> bool {
-        self.ledger.get_state(chunk_id) != ChunkState::Missing
+        !self.ledger.get_state(chunk_id).is_missing()
+    }
+
+    /// Returns the `first_offset` of the chunk's next part, or `None` if the chunk is loaded.
+    pub fn find_next_offset(&self, chunk_id: ChunkId) -> Option<u32> {
+        match self.ledger.get_state(chunk_id) {
+            ChunkState::Missing { loaded_slot_count } => Some(loaded_slot_count),
+            _ => None,
+        }
     }
 
     pub fn get_vector_table(&self, table_id: TableId) -> Option<VectorTableHandle> {
@@ -149,49 +158,86 @@ impl Loader {
         upper_bound: LogIndex,
         bytes: &[u8],
     ) -> Result<bool, SnapshotError> {
+        self.load_bytes(chunk_id, None, upper_bound, bytes)
+    }
+
+    /// Loads the output of `read_chunk_part` if it is the chunk's next part. Returns true if that
+    /// completed the chunk.
+    pub fn load_chunk_part(
+        &self,
+        chunk_id: ChunkId,
+        first_offset: u32,
+        upper_bound: LogIndex,
+        bytes: &[u8],
+    ) -> Result<bool, SnapshotError> {
+        self.load_bytes(chunk_id, Some(first_offset), upper_bound, bytes)
+    }
+
+    /// Without a `part_offset`, `bytes` must be the whole chunk.
+    fn load_bytes(
+        &self,
+        chunk_id: ChunkId,
+        part_offset: Option<u32>,
+        upper_bound: LogIndex,
+        bytes: &[u8],
+    ) -> Result<bool, SnapshotError> {
         let slots = self.manifest.get_slots(chunk_id)?;
+        let first_offset = part_offset.unwrap_or(0);
         let malformed = |reason| SnapshotError::MalformedChunk { chunk_id, reason };
-        self.ledger.load_once(chunk_id, upper_bound, || {
-            let graph_result = match chunk_id {
-                ChunkId::Documents { stripe_index, .. } => {
-                    self.documents
-                        .load_chunk(stripe_index, slots, bytes)
-                        .map_err(malformed)?;
+        self.ledger
+            .load_once(chunk_id, first_offset, upper_bound, || {
+                let graph_result = match chunk_id {
+                    ChunkId::Documents { stripe_index, .. } => {
+                        let missing_slots = slots.start + first_offset..slots.end;
+                        let end = (self.documents)
+                            .load_slots(stripe_index, missing_slots, part_offset.is_some(), bytes)
+                            .map_err(malformed)?;
+                        return Ok(match end == slots.end {
+                            true => ChunkState::Loaded,
+                            false => ChunkState::Missing {
+                                loaded_slot_count: end - slots.start,
+                            },
+                        });
+                    }
+                    _ if bytes.is_empty() => return Ok(ChunkState::Dropped),
+                    ChunkId::Vectors { table_id, .. } => {
+                        let table = self.get_table(table_id);
+                        check_byte_count(bytes, slots.len() * table.vectors.get_vector_bytes())
+                            .map_err(malformed)?;
+                        import_vector_bytes(
+                            table,
+                            self.get_graph(table_id).as_deref(),
+                            slots,
+                            bytes,
+                        )?;
+                        return Ok(ChunkState::Loaded);
+                    }
+                    ChunkId::Checksums { table_id, .. } => {
+                        import_checksums(self.get_table(table_id), slots, bytes)
+                            .map_err(malformed)?;
+                        return Ok(ChunkState::Loaded);
+                    }
+                    ChunkId::Labels { table_id, .. } => {
+                        import_labels(self.get_table(table_id), slots, bytes)
+                    }
+                    ChunkId::Links { table_id, .. } => {
+                        self.import_to_graph(table_id, |graph| graph.import_rows(slots, bytes))
+                    }
+                    ChunkId::Codes {
+                        table_id,
+                        is_replacement,
+                        ..
+                    } => self.import_to_graph(table_id, |graph| {
+                        graph.import_codes(is_replacement, slots, bytes)
+                    }),
+                };
+                let Err(reason) = graph_result else {
                     return Ok(ChunkState::Loaded);
-                }
-                _ if bytes.is_empty() => return Ok(ChunkState::Dropped),
-                ChunkId::Vectors { table_id, .. } => {
-                    let table = self.get_table(table_id);
-                    check_byte_count(bytes, slots.len() * table.vectors.get_vector_bytes())
-                        .map_err(malformed)?;
-                    import_vector_bytes(table, self.get_graph(table_id).as_deref(), slots, bytes)?;
-                    return Ok(ChunkState::Loaded);
-                }
-                ChunkId::Checksums { table_id, .. } => {
-                    import_checksums(self.get_table(table_id), slots, bytes).map_err(malformed)?;
-                    return Ok(ChunkState::Loaded);
-                }
-                ChunkId::Labels { table_id, .. } => {
-                    import_labels(self.get_table(table_id), slots, bytes)
-                }
-                ChunkId::Links { table_id, .. } => {
-                    self.import_to_graph(table_id, |graph| graph.import_rows(slots, bytes))
-                }
-                ChunkId::Codes {
-                    table_id,
-                    is_replacement,
-                    ..
-                } => self.import_to_graph(table_id, |graph| {
-                    graph.import_codes(is_replacement, slots, bytes)
-                }),
-            };
-            let Err(reason) = graph_result else {
-                return Ok(ChunkState::Loaded);
-            };
-            self.graph_damage
-                .get_or_init(|| malformed(reason).to_string());
-            Ok(ChunkState::Damaged)
-        })
+                };
+                self.graph_damage
+                    .get_or_init(|| malformed(reason).to_string());
+                Ok(ChunkState::Damaged)
+            })
     }
 
     /// Loads a vectors chunk whose bytes `fill` reads straight into their final memory.
@@ -205,7 +251,7 @@ impl Loader {
         let ChunkId::Vectors { table_id, .. } = chunk_id else {
             return Err(SnapshotError::UnknownChunk(chunk_id));
         };
-        self.ledger.load_once(chunk_id, upper_bound, || {
+        self.ledger.load_once(chunk_id, 0, upper_bound, || {
             let graph = self.get_graph(table_id);
             import_vectors(self.get_table(table_id), graph.as_deref(), slots, fill)?;
             Ok(ChunkState::Loaded)
@@ -218,15 +264,26 @@ impl Loader {
         chunk_id: ChunkId,
         output: &mut Vec<u8>,
     ) -> Result<LogIndex, SnapshotError> {
+        self.read_chunk_part(chunk_id, ChunkPart::WHOLE, output)
+    }
+
+    /// The counterpart of [`crate::ExportSnapshot::read_chunk_part`].
+    pub fn read_chunk_part(
+        &self,
+        chunk_id: ChunkId,
+        part: ChunkPart,
+        output: &mut Vec<u8>,
+    ) -> Result<LogIndex, SnapshotError> {
         output.clear();
         let slots = self.manifest.get_slots(chunk_id)?;
         match (self.ledger.get_state(chunk_id), chunk_id) {
-            (ChunkState::Missing | ChunkState::Damaged, _) => {
+            (ChunkState::Missing { .. } | ChunkState::Damaged, _) => {
                 return Err(SnapshotError::MissingChunk(chunk_id));
             }
             (ChunkState::Dropped, _) => {}
             (_, ChunkId::Documents { stripe_index, .. }) => {
-                self.documents.export_chunk(stripe_index, slots, output);
+                self.documents
+                    .export_part(stripe_index, part.select_slots(slots), part, output)?;
             }
             (
                 _,

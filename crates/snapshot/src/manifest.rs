@@ -9,6 +9,7 @@
 use crate::chunk::Extent;
 use crate::sections::CHECKSUM_BYTES;
 use crate::{ChunkId, SnapshotError};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
@@ -40,7 +41,8 @@ pub(crate) struct TableLayout {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct GraphLayout {
-    pub header: Vec<u8>,
+    /// Empty in an outline.
+    pub header: Bytes,
     pub links: Extent,
 }
 
@@ -136,7 +138,7 @@ impl Manifest {
             .1)
     }
 
-    /// Exact except for documents. The estimates of all chunks add up to [`Self::get_total_bytes`].
+    /// Exact except for documents, which count with the mean size in their stripe. The estimates of all chunks add up to [`Self::get_total_bytes`].
     pub fn estimate_chunk_bytes(&self, chunk_id: ChunkId) -> u64 {
         self.locate_chunk(chunk_id).map_or(0, |(extent, rows)| {
             rows.len() as u64 * u64::from(extent.row_bytes)
@@ -165,6 +167,23 @@ impl Manifest {
     pub fn into_vectors_only(mut self) -> Self {
         Arc::make_mut(&mut self.0).scope = Scope::VectorsOnly;
         self
+    }
+
+    /// Turns the manifest into an outline, and returns the header of each of its graphs.
+    pub fn take_graph_headers(&mut self) -> Vec<Bytes> {
+        self.iterate_graph_headers().map(std::mem::take).collect()
+    }
+
+    /// Reverses [`Self::take_graph_headers`]. A graph without a header counts as damaged.
+    pub fn put_graph_headers(&mut self, headers: Vec<Bytes>) {
+        for (target, header) in self.iterate_graph_headers().zip(headers) {
+            *target = header;
+        }
+    }
+
+    fn iterate_graph_headers(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        let tables = Arc::make_mut(&mut self.0).tables.iter_mut();
+        tables.filter_map(|table| Some(&mut table.graph.as_mut()?.header))
     }
 
     pub fn is_vectors_only(&self) -> bool {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use vecgraft_store::{AdoptGraph, LinkLoader, Store};
 
-/// How long a rebuilt store may take to apply the entries that the fetched links reflect.
+/// How long a rebuilt store may apply nothing while it lacks entries that the fetched links reflect.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
 /// The most that polling adds to that wait.
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -32,20 +32,25 @@ impl Transfer {
         self: &Arc<Self>,
         store: Arc<Store>,
     ) -> Result<(), TransferError> {
-        let swarm = self.join_swarm(JoinRequest::Links, None).await?;
+        let mut swarm = self.join_swarm(JoinRequest::Links, None).await?;
         // The manifest's cursor is before or after the store's, depending on which node lags.
         let manifest_index = swarm.grant.manifest.get_cursor().log_index;
         let _lease = self
             .log
             .acquire_lease(manifest_index.min(store.get_cursor().log_index).max(1));
-        let loader = LinkLoader::new(swarm.grant.manifest.clone())?;
+        let loader = LinkLoader::new(swarm.receive_manifest().await?)?;
         let fetch = Fetch::new(self.clone(), swarm, ChunkSink::Links(Box::new(loader)));
         let ChunkSink::Links(loader) = fetch.fill_sink().await? else {
             unreachable!("the fetch was created with a link loader");
         };
-        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
-        while store.get_cursor().log_index < loader.get_redo_until() && Instant::now() < deadline {
+        let (mut applied_index, mut progress_time) = (store.get_cursor().log_index, Instant::now());
+        while applied_index < loader.get_redo_until() && progress_time.elapsed() < CATCH_UP_TIMEOUT
+        {
             tokio::time::sleep(CATCH_UP_POLL_INTERVAL).await;
+            if std::mem::replace(&mut applied_index, store.get_cursor().log_index) != applied_index
+            {
+                progress_time = Instant::now();
+            }
         }
         let log = self.log.clone();
         let read_entries = move |first_index, last_index| {

@@ -13,8 +13,8 @@ pub enum TransferError {
     #[error("{absent_bytes} bytes of a donor's vectors do not match their checksums")]
     VectorMismatch { absent_bytes: u64 },
     #[error("the node refused to send a snapshot: {0}")]
-    Refused(Refusal),
-    #[error("no node sent a chunk for {timeout_ms} ms; last error: {last_error}")]
+    Refused(#[from] Refusal),
+    #[error("no node sent data for {timeout_ms} ms; last error: {last_error}")]
     Stalled {
         timeout_ms: u128,
         last_error: String,

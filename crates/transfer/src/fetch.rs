@@ -65,6 +65,7 @@ impl Fetch {
         fetch
     }
 
+    /// Returns an outline.
     pub fn get_manifest(&self) -> &Manifest {
         &self.round.manifest
     }
@@ -84,7 +85,7 @@ impl Fetch {
     }
 
     pub(crate) async fn fill_sink(mut self) -> Result<ChunkSink, TransferError> {
-        let (mut last_loaded_bytes, mut stall_duration) = (0, Duration::ZERO);
+        let mut stall_duration = Duration::ZERO;
         let mut budget = ConnectionBudget::new(vecgraft_threads::get_core_count());
         let mut last_log_time = Instant::now();
         while !self.round.schedule.lock().is_complete() {
@@ -92,7 +93,7 @@ impl Fetch {
                 return Err(error);
             }
             let loaded_bytes = self.round.loaded_bytes.load(Relaxed);
-            if std::mem::replace(&mut last_loaded_bytes, loaded_bytes) != loaded_bytes {
+            if self.round.has_progress.swap(false, Relaxed) {
                 stall_duration = Duration::ZERO;
             } else if stall_duration > STALL_TIMEOUT {
                 let last_error = self.round.last_error.lock().clone();

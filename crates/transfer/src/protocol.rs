@@ -1,17 +1,24 @@
 //! Messages of the transfer service. The transport's wire version covers them.
 //!
 //! ```text
-//! join connection:        Hello::Join -> JoinReply, then silence until the member is finished
-//! chunk connection:       Hello::Read -> ReadReply, then repeatedly
+//! join connection:        Hello::Join -> JoinReply, followed by the graph headers of a grant,
+//!                         then silence until the member is finished
+//! chunk connection:       Hello::Read -> ReadReply, after `NeedsManifest`: Manifest -> ReadReply,
+//!                         then repeatedly
 //!                         ChunkRequest -> ChunkReply, followed by the chunk's bytes if it has any
 //! scrub connection:       Hello::Scrub -> ScrubReply
 //! probe connection:       Hello::Probe, then repeatedly the receiver's rate: u64 -> ()
 //! ```
+//!
+//! Every manifest in a message is an outline. A `JoinReply` and a `ChunkReply` are sent as `Some`,
+//! after a `None` for each `HEARTBEAT_INTERVAL` for which the sender is busy with the request.
 
 use crate::TransferError;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::future::Future;
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use vecgraft_model::{LogIndex, NodeAddress};
@@ -22,6 +29,7 @@ use vecgraft_transport::{PeerConnection, TransportError};
 pub const RECEIVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A sender frees the thread and buffer of a receiver that has been unresponsive for this long.
 pub const SEND_TIMEOUT: Duration = Duration::from_secs(15);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The receive buffer grows by at most this much ahead of the bytes that have arrived.
 const MAX_BUFFER_GROWTH_BYTES: usize = 4 << 20;
 
@@ -36,7 +44,6 @@ pub enum Hello {
     Read {
         address: NodeAddress,
         swarm_id: SwarmId,
-        manifest: Manifest,
     },
     /// The sender loaded a snapshot that was damaged although every chunk passed its checksum.
     Scrub,
@@ -60,13 +67,22 @@ pub enum JoinRequest {
 pub struct JoinGrant {
     pub swarm_id: SwarmId,
     pub manifest: Manifest,
+    /// Describes the graph headers that follow. There are none unless the member loads graphs anew.
+    pub graph_headers: Vec<Payload>,
     /// The members that joined earlier. Later ones introduce themselves with [`Hello::Read`].
     pub members: Vec<NodeAddress>,
 }
 
 pub type JoinReply = Result<JoinGrant, Refusal>;
-pub type ReadReply = Result<SourceRole, Refusal>;
 pub type ScrubReply = Result<(), Refusal>;
+
+#[derive(Serialize, Deserialize)]
+pub enum ReadReply {
+    Accepted(SourceRole),
+    /// The node is neither the origin nor a member of the swarm, and serves no other connection of it.
+    NeedsManifest,
+    Refused(Refusal),
+}
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub enum SourceRole {
@@ -96,6 +112,8 @@ impl From<SnapshotError> for Refusal {
 pub struct ChunkRequest {
     /// `None` only asks what a relay has acquired, and keeps the connection open.
     pub chunk_id: Option<ChunkId>,
+    /// The slots of a documents chunk that the receiver has already.
+    pub first_offset: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -109,17 +127,55 @@ pub struct ChunkReply {
 pub struct ChunkHeader {
     /// The chunk holds no effect of a later log entry.
     pub upper_bound: LogIndex,
+    /// The bytes are documents in the form of `pack_documents`.
+    pub has_packed_documents: bool,
+    pub payload: Payload,
+}
+
+/// Describes raw bytes that follow a message.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Payload {
     pub byte_count: u64,
-    /// CRC-32C of the chunk's bytes.
+    /// CRC-32C of the bytes.
     pub checksum: u32,
 }
 
-impl ChunkHeader {
-    pub fn describe_chunk(upper_bound: LogIndex, bytes: &[u8]) -> Self {
+impl Payload {
+    pub fn describe_bytes(bytes: &[u8]) -> Self {
         Self {
-            upper_bound,
             byte_count: bytes.len() as u64,
             checksum: crc_fast::crc32_iscsi(bytes),
+        }
+    }
+}
+
+/// Runs `work`, and meanwhile keeps the receiver from taking the delay for a failure.
+pub async fn run_with_heartbeats<Output>(
+    connection: &mut PeerConnection,
+    work: impl Future<Output = Output>,
+) -> Result<Output, TransferError> {
+    let mut work = pin!(work);
+    loop {
+        match tokio::time::timeout(HEARTBEAT_INTERVAL, &mut work).await {
+            Ok(output) => return Ok(output),
+            Err(_) => {
+                connection
+                    .send_unless_idle(&None::<()>, SEND_TIMEOUT)
+                    .await?
+            }
+        }
+    }
+}
+
+/// Receives a reply that heartbeats may precede.
+pub async fn receive_after_heartbeats<Reply: DeserializeOwned>(
+    connection: &mut PeerConnection,
+    record_progress: impl Fn(),
+) -> Result<Reply, TransferError> {
+    loop {
+        match connection.receive_unless_idle(RECEIVE_TIMEOUT).await? {
+            Some(reply) => return Ok(reply),
+            None => record_progress(),
         }
     }
 }
@@ -147,13 +203,14 @@ pub async fn send_chunk_bytes(
     limit_duration(SEND_TIMEOUT, connection.flush()).await
 }
 
-/// Reads and checks the bytes that follow `header`. `buffer` never shrinks, so it is zeroed once.
+/// Reads and checks the bytes that `payload` describes. `buffer` never shrinks, so it is zeroed once.
 pub async fn receive_chunk_bytes<'buffer>(
     connection: &mut PeerConnection,
-    header: ChunkHeader,
+    payload: Payload,
     buffer: &'buffer mut Vec<u8>,
+    record_progress: impl Fn(),
 ) -> Result<&'buffer [u8], TransferError> {
-    let byte_count = header.byte_count as usize;
+    let byte_count = payload.byte_count as usize;
     let mut offset = 0;
     while offset < byte_count {
         let end = byte_count.min(offset + MAX_BUFFER_GROWTH_BYTES);
@@ -164,16 +221,17 @@ pub async fn receive_chunk_bytes<'buffer>(
             0 => return Err(TransportError::Closed.into()),
             read_bytes => offset += read_bytes,
         }
+        record_progress();
     }
     let bytes = &buffer[..byte_count];
-    let (expected, actual) = (header.checksum, crc_fast::crc32_iscsi(bytes));
+    let (expected, actual) = (payload.checksum, crc_fast::crc32_iscsi(bytes));
     if actual != expected {
         return Err(TransportError::ChecksumMismatch { expected, actual }.into());
     }
     Ok(bytes)
 }
 
-pub async fn limit_duration<Value, Error: Into<TransferError>>(
+async fn limit_duration<Value, Error: Into<TransferError>>(
     timeout: Duration,
     operation: impl Future<Output = Result<Value, Error>>,
 ) -> Result<Value, TransferError> {

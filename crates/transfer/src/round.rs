@@ -12,12 +12,12 @@ use crate::second_stage::VectorInstaller;
 use crate::unfair_mutex::UnfairMutex;
 use parking_lot::RwLock;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use vecgraft_model::{LogIndex, NodeAddress};
-use vecgraft_store::{ChunkId, LinkLoader, Loader, Manifest};
+use vecgraft_store::{ChunkId, ChunkPart, LinkLoader, Loader, Manifest};
 
 /// Documents and labels arrive with this leading fraction of the other chunks. Building the filter
 /// indexes then overlaps the wire time of links and codes, and losing the origin later costs nothing.
@@ -78,6 +78,7 @@ impl Source {
 pub struct Round {
     pub own_address: NodeAddress,
     pub swarm_id: SwarmId,
+    /// An outline.
     pub manifest: Manifest,
     /// All members derive the same order from the manifest.
     pub chunk_ids: Vec<ChunkId>,
@@ -85,6 +86,8 @@ pub struct Round {
     /// Never shrinks. The first entry is the origin.
     pub sources: UnfairMutex<Vec<Source>>,
     pub loaded_bytes: AtomicU64,
+    /// Set by each read of a chunk's bytes and by each heartbeat, and cleared at each tick.
+    pub has_progress: AtomicBool,
     /// Time that connections spent on chunks other than receiving them, since the last tick.
     pub busy_duration: UnfairMutex<Duration>,
     pub last_error: UnfairMutex<String>,
@@ -126,6 +129,7 @@ impl Round {
             schedule: UnfairMutex::new(schedule),
             sources: UnfairMutex::default(),
             loaded_bytes: AtomicU64::new(loaded_bytes),
+            has_progress: AtomicBool::new(false),
             busy_duration: UnfairMutex::default(),
             last_error: UnfairMutex::new("none".to_owned()),
             load_error: UnfairMutex::default(),
@@ -232,15 +236,26 @@ impl Round {
         self.schedule.lock().set_share(rank, members.count() + 1);
     }
 
+    /// Returns the slots at the start of an incomplete documents chunk that have been loaded.
+    pub fn find_next_offset(&self, chunk_id: ChunkId) -> Option<u32> {
+        match (&*self.sink.read(), chunk_id) {
+            (ChunkSink::Snapshot(loader), ChunkId::Documents { .. }) if !self.has_ended() => {
+                loader.find_next_offset(chunk_id)
+            }
+            _ => None,
+        }
+    }
+
     pub fn load_chunk(
         &self,
         chunk_id: ChunkId,
+        first_offset: u32,
         upper_bound: LogIndex,
         bytes: &[u8],
     ) -> Result<(), TransferError> {
         let is_new = match &*self.sink.read() {
             ChunkSink::Snapshot(loader) if !self.has_ended() => {
-                loader.load_chunk(chunk_id, upper_bound, bytes)?
+                loader.load_chunk_part(chunk_id, first_offset, upper_bound, bytes)?
             }
             ChunkSink::Links(loader) if !self.has_ended() => {
                 loader.load_chunk(chunk_id, upper_bound, bytes)?
@@ -257,15 +272,20 @@ impl Round {
         Ok(())
     }
 
-    pub fn read_chunk(&self, chunk_id: ChunkId, buffer: &mut Vec<u8>) -> Result<LogIndex, Refusal> {
+    pub fn read_chunk(
+        &self,
+        chunk_id: ChunkId,
+        part: ChunkPart,
+        buffer: &mut Vec<u8>,
+    ) -> Result<LogIndex, TransferError> {
         match &*self.sink.read() {
             ChunkSink::Snapshot(loader) if !self.has_ended() => {
-                Ok(loader.read_chunk(chunk_id, buffer)?)
+                Ok(loader.read_chunk_part(chunk_id, part, buffer)?)
             }
             ChunkSink::Vectors(installer) if !self.has_ended() => {
                 Ok(installer.read_chunk(chunk_id, buffer)?)
             }
-            _ => Err(Refusal::NotServing),
+            _ => Err(Refusal::NotServing.into()),
         }
     }
 }

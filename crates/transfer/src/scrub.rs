@@ -3,7 +3,7 @@
 //! The receiver's digests cannot tell which chunk was wrong, so it asks every donor to check its
 //! own memory. A damaged one then refuses to send chunks. See `journal/damaged-donors.md`.
 
-use crate::protocol::{Hello, RECEIVE_TIMEOUT, Refusal, ScrubReply, limit_duration};
+use crate::protocol::{Hello, RECEIVE_TIMEOUT, Refusal, ScrubReply};
 use crate::{Transfer, TransferError};
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,7 +31,9 @@ impl Transfer {
 
     async fn request_scrub(&self, address: &str) -> Result<(), TransferError> {
         let mut connection = self.transport.connect(address, Service::Transfer).await?;
-        limit_duration(RECEIVE_TIMEOUT, connection.send(&Hello::Scrub)).await?;
+        connection
+            .send_unless_idle(&Hello::Scrub, RECEIVE_TIMEOUT)
+            .await?;
         let reply: ScrubReply = connection.receive_unless_idle(SCRUB_TIMEOUT).await?;
         reply.map_err(TransferError::Refused)
     }

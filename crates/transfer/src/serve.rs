@@ -3,26 +3,33 @@
 //! Invariant: no lock and no reference to a store is held while bytes are sent, so a stalled
 //! receiver costs one thread and one chunk buffer, and only until the send timeout.
 
+use crate::buffer_pool::{MAX_PART_BYTES, release_large_buffer};
 use crate::delay_probe::answer_probes;
 use crate::packing::{is_packable, pack_chunk};
 use crate::protocol::{
-    ChunkHeader, ChunkReply, ChunkRequest, Hello, JoinReply, JoinRequest, ReadReply, Refusal,
-    SEND_TIMEOUT, SourceRole, SwarmId, describe_content, limit_duration, send_chunk_bytes,
+    ChunkHeader, ChunkReply, ChunkRequest, Hello, JoinReply, JoinRequest, Payload, ReadReply,
+    Refusal, SEND_TIMEOUT, SourceRole, SwarmId, describe_content, run_with_heartbeats,
+    send_chunk_bytes,
 };
 use crate::round::Round;
-use crate::swarm::Swarm;
+use crate::swarm::{Membership, Swarm};
 use crate::{Transfer, TransferError};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit, oneshot};
 use vecgraft_log::Lease;
-use vecgraft_model::LogIndex;
-use vecgraft_store::{ChunkId, ExportSnapshot, Manifest, Store};
+use vecgraft_model::{LogIndex, NodeAddress};
+use vecgraft_store::{ChunkId, ChunkPart, ExportSnapshot, Manifest, SnapshotError, Store};
 use vecgraft_threads::roles;
 use vecgraft_transport::{IncomingPeer, PeerConnection};
 
 /// With 2 MiB chunks, this bounds a donor's buffers at 128 MiB.
 pub const MAX_DONOR_CONNECTION_COUNT: usize = 64;
+/// Connections that second stages leave to first stages, whose nodes do not serve yet.
+const FIRST_STAGE_CONNECTION_COUNT: usize = 16;
+/// For the copies of documents above `MAX_PART_BYTES`, on all connections. A document above this
+/// size takes all of it.
+pub const LARGE_DOCUMENT_BUDGET_BYTES: usize = 64 << 20;
 /// `TC_PRIO_BULK`, which `pfifo_fast`, `prio` and `fq` map to their lowest band.
 const BULK_SOCKET_PRIORITY: u32 = 2;
 /// The log stays pinned this long after a member has left, while it starts following the stream.
@@ -31,7 +38,7 @@ const LEASE_GRACE_PERIOD: Duration = Duration::from_secs(10);
 enum ChunkSource {
     Store {
         store: Weak<Store>,
-        manifest: Box<Manifest>,
+        manifest: Arc<Manifest>,
         /// Present on the origin.
         swarm: Option<Arc<Swarm>>,
         _lease: Option<Lease>,
@@ -43,51 +50,52 @@ enum ChunkSource {
     },
 }
 
-pub async fn serve_peer(transfer: &Transfer, peer: IncomingPeer) -> Result<(), TransferError> {
+pub async fn serve_peer(transfer: &Arc<Transfer>, peer: IncomingPeer) -> Result<(), TransferError> {
     let mut connection = transfer.transport.accept(peer).await?;
     match connection.receive_unless_idle(SEND_TIMEOUT).await? {
         Hello::Join { address, request } => {
-            serve_member(transfer, connection, &address, &request).await
+            serve_member(transfer, connection, address, request).await
         }
         Hello::Scrub => Ok(connection.send(&transfer.scrub_store()).await?),
         Hello::Probe => answer_probes(connection, &transfer.pacer.donor_share_sum).await,
-        Hello::Read {
-            address,
-            swarm_id,
-            manifest,
-        } => {
-            let source = open_source(transfer, &address, swarm_id, manifest);
-            let reply: ReadReply = source
-                .as_ref()
-                .map(ChunkSource::get_role)
-                .map_err(Clone::clone);
-            connection.send(&reply).await?;
-            serve_chunks(
-                transfer,
-                connection,
-                &address,
-                source.map_err(TransferError::Refused)?,
-            )
-            .await
+        Hello::Read { address, swarm_id } => {
+            let source = match open_source(transfer, &mut connection, &address, swarm_id).await {
+                Err(TransferError::Refused(refusal)) => {
+                    connection
+                        .send(&ReadReply::Refused(refusal.clone()))
+                        .await?;
+                    return Err(TransferError::Refused(refusal));
+                }
+                source => source?,
+            };
+            connection
+                .send(&ReadReply::Accepted(source.get_role()))
+                .await?;
+            serve_chunks(transfer, connection, &address, source).await
         }
     }
 }
 
 async fn serve_member(
-    transfer: &Transfer,
+    transfer: &Arc<Transfer>,
     mut connection: PeerConnection,
-    address: &str,
-    request: &JoinRequest,
+    address: NodeAddress,
+    request: JoinRequest,
 ) -> Result<(), TransferError> {
-    let joined = (transfer.host.get_donor_store().ok_or(Refusal::NotServing)).and_then(|store| {
-        transfer
-            .swarms
-            .join_swarm(address, request, &store, &transfer.log)
+    // A manifest waits for an `apply` in progress, and takes time for each graph.
+    let (sender, receiver) = oneshot::channel();
+    let (origin, member) = (transfer.clone(), address.clone());
+    transfer.document_export_pool.spawn(move || {
+        let store = origin.host.get_donor_store().ok_or(Refusal::NotServing);
+        let join = |store| (origin.swarms).join_swarm(&member, &request, &store, &origin.log);
+        drop(sender.send(store.and_then(join)));
     });
-    let (swarm, grant) = match joined {
-        Ok(joined) => joined,
-        Err(refusal) => return Ok(connection.send(&JoinReply::Err(refusal)).await?),
+    let joined = run_with_heartbeats(&mut connection, receiver).await?;
+    let membership = match joined.map_err(std::io::Error::other)? {
+        Ok(membership) => membership,
+        Err(refusal) => return Ok(connection.send(&Some(JoinReply::Err(refusal))).await?),
     };
+    let (swarm, grant) = (membership.swarm.clone(), &membership.grant);
     tracing::info!(
         member = address,
         position = %grant.manifest.get_cursor().position,
@@ -95,25 +103,37 @@ async fn serve_member(
         member_count = grant.members.len() + 1,
         "sending {}", describe_content(&grant.manifest)
     );
-    let pins_log = !grant.manifest.is_vectors_only();
-    let result = limit_duration(SEND_TIMEOUT, connection.send(&JoinReply::Ok(grant))).await;
+    let result = send_grant(&mut connection, &membership).await;
     if result.is_ok() {
         // The member sends nothing more, so this returns when the connection ends.
         let _ = connection.receive::<()>().await;
     }
-    swarm.remove_member(address);
-    if pins_log {
+    drop((membership, connection));
+    if !swarm.manifest.is_vectors_only() {
         tokio::time::sleep(LEASE_GRACE_PERIOD).await;
     }
     result
 }
 
-fn open_source(
+async fn send_grant(
+    connection: &mut PeerConnection,
+    membership: &Membership,
+) -> Result<(), TransferError> {
+    let reply = Some(Ok::<_, Refusal>(&membership.grant));
+    connection.send_unless_idle(&reply, SEND_TIMEOUT).await?;
+    for header in &membership.graph_headers {
+        send_chunk_bytes(connection, header, usize::MAX).await?;
+        membership.swarm.record_activity();
+    }
+    Ok(())
+}
+
+async fn open_source(
     transfer: &Transfer,
+    connection: &mut PeerConnection,
     address: &str,
     swarm_id: SwarmId,
-    manifest: Manifest,
-) -> Result<ChunkSource, Refusal> {
+) -> Result<ChunkSource, TransferError> {
     if let Some(round) = transfer
         .get_round()
         .filter(|round| round.swarm_id == swarm_id)
@@ -124,22 +144,43 @@ fn open_source(
             announced_count: 0,
         });
     }
-    let store = transfer.host.get_donor_store().ok_or(Refusal::NotServing)?;
-    store.check_manifest(&manifest)?;
+    let get_store = || (transfer.host.get_donor_store()).ok_or(Refusal::NotServing);
+    let swarm = transfer.swarms.find_swarm(swarm_id, &get_store()?);
     let permit = transfer.connection_permits.clone().try_acquire_owned();
-    let busy = Refusal::Busy {
+    let permit = permit.map_err(|_| Refusal::Busy {
         max_connection_count: MAX_DONOR_CONNECTION_COUNT,
+    })?;
+    let known_manifest = (swarm.as_ref().map(|swarm| Arc::new(swarm.manifest.clone())))
+        .or_else(|| transfer.swarms.find_foreign_manifest(swarm_id));
+    let manifest = match known_manifest {
+        Some(manifest) => manifest,
+        None => {
+            connection.send(&ReadReply::NeedsManifest).await?;
+            let manifest = connection.receive_unless_idle(SEND_TIMEOUT).await?;
+            transfer.swarms.add_foreign_manifest(swarm_id, manifest)
+        }
     };
+    if manifest.is_vectors_only()
+        && transfer.connection_permits.available_permits() < FIRST_STAGE_CONNECTION_COUNT
+    {
+        let max_connection_count = MAX_DONOR_CONNECTION_COUNT - FIRST_STAGE_CONNECTION_COUNT;
+        return Err(Refusal::Busy {
+            max_connection_count,
+        }
+        .into());
+    }
+    let store = get_store()?;
+    store.check_manifest(&manifest).map_err(Refusal::from)?;
     roles::TRANSFER_DONOR.assign_to_current_thread();
     Ok(ChunkSource::Store {
-        _permit: permit.map_err(|_| busy)?,
+        _permit: permit,
         _lease: match manifest.is_vectors_only() {
             true => None,
             false => (transfer.log).acquire_lease(manifest.get_cursor().log_index.max(1)),
         },
-        swarm: transfer.swarms.find_swarm(swarm_id, &store),
+        swarm: swarm.filter(|swarm| swarm.is_for_store(&store)),
         store: Arc::downgrade(&store),
-        manifest: Box::new(manifest),
+        manifest,
     })
 }
 
@@ -162,36 +203,85 @@ async fn serve_chunks(
             transfer.pacer.pace_relay(&control);
             buffer = round.relay_buffers.take_buffer();
         }
-        let chunk = source.check_availability().and_then(|()| {
-            let Some(chunk_id) = request.chunk_id else {
-                return Ok(None);
+        let read = read_requested_part(transfer, &source, &request, &mut buffer);
+        let (chunk, large_document_permit) =
+            match run_with_heartbeats(&mut connection, read).await? {
+                Ok(Some((header, permit))) => (Ok(Some(header)), permit),
+                Ok(None) => (Ok(None), None),
+                Err(refusal) => (Err(refusal), None),
             };
-            let upper_bound = source.read_chunk(transfer, chunk_id, &mut buffer)?;
-            if is_packable(chunk_id) {
-                pack_chunk(&mut buffer);
-            } else if matches!(chunk_id, ChunkId::Documents { .. }) {
-                let mut packed = Vec::with_capacity(buffer.capacity());
-                vecgraft_store::pack_documents(&buffer, &mut packed);
-                buffer = packed;
-            }
-            Ok(Some(ChunkHeader::describe_chunk(upper_bound, &buffer)))
-        });
         let reply = ChunkReply {
             acquired_indexes: source.take_acquired_indexes(),
             chunk,
         };
-        limit_duration(SEND_TIMEOUT, connection.send(&reply)).await?;
-        if reply.chunk.map_err(TransferError::Refused)?.is_some() {
+        connection
+            .send_unless_idle(&Some(&reply), SEND_TIMEOUT)
+            .await?;
+        if reply.chunk?.is_some() {
             let max_burst_bytes = match is_paced_donor {
                 true => transfer.pacer.get_max_burst_bytes(),
                 false => usize::MAX,
             };
             send_chunk_bytes(&mut connection, &buffer, max_burst_bytes).await?;
+            release_large_buffer(&mut buffer);
+            drop(large_document_permit);
             if let ChunkSource::Relay { round, .. } = &source {
                 (round.relay_buffers).return_buffer(std::mem::take(&mut buffer));
             }
         }
     }
+}
+
+/// Fills `buffer` with the bytes to send. For a large document it waits for a share of the budget,
+/// and returns that too.
+async fn read_requested_part<'transfer>(
+    transfer: &'transfer Transfer,
+    source: &ChunkSource,
+    request: &ChunkRequest,
+    buffer: &mut Vec<u8>,
+) -> Result<Option<(ChunkHeader, Option<SemaphorePermit<'transfer>>)>, Refusal> {
+    source.check_availability()?;
+    let Some(chunk_id) = request.chunk_id else {
+        return Ok(None);
+    };
+    let mut part = ChunkPart {
+        first_offset: request.first_offset,
+        max_bytes: MAX_PART_BYTES,
+    };
+    let mut permit = None;
+    let upper_bound = loop {
+        match source.read_chunk(transfer, chunk_id, part, buffer) {
+            Ok(upper_bound) => break upper_bound,
+            Err(TransferError::Snapshot(SnapshotError::LargeDocument { byte_count })) => {
+                // The document can grow again meanwhile. No share is held while another is awaited.
+                drop(permit.take());
+                let share = byte_count.min(LARGE_DOCUMENT_BUDGET_BYTES) as u32;
+                permit = transfer
+                    .large_document_budget
+                    .acquire_many(share)
+                    .await
+                    .ok();
+                part.max_bytes = byte_count;
+            }
+            Err(TransferError::Refused(refusal)) => return Err(refusal),
+            Err(error) => return Err(Refusal::Unavailable(error.to_string())),
+        }
+    };
+    // Packing gains nothing for a single document, and would copy it.
+    let has_packed_documents = matches!(chunk_id, ChunkId::Documents { .. }) && permit.is_none();
+    if is_packable(chunk_id) {
+        pack_chunk(buffer);
+    } else if has_packed_documents {
+        let mut packed = Vec::with_capacity(buffer.len());
+        vecgraft_store::pack_documents(buffer, &mut packed);
+        *buffer = packed;
+    }
+    let header = ChunkHeader {
+        upper_bound,
+        has_packed_documents,
+        payload: Payload::describe_bytes(buffer),
+    };
+    Ok(Some((header, permit)))
 }
 
 /// Puts the connection's packets behind all others in this host's send queue.
@@ -221,10 +311,11 @@ impl ChunkSource {
         &self,
         transfer: &Transfer,
         chunk_id: ChunkId,
+        part: ChunkPart,
         buffer: &mut Vec<u8>,
-    ) -> Result<LogIndex, Refusal> {
+    ) -> Result<LogIndex, TransferError> {
         let (store, manifest, swarm) = match self {
-            Self::Relay { round, .. } => return round.read_chunk(chunk_id, buffer),
+            Self::Relay { round, .. } => return round.read_chunk(chunk_id, part, buffer),
             Self::Store {
                 store,
                 manifest,
@@ -240,11 +331,11 @@ impl ChunkSource {
             Some(swarm) => swarm.record_activity(),
             None if chunk_id.is_origin_specific() => {
                 let reason = format!("only the origin can send {chunk_id:?}");
-                return Err(Refusal::Unavailable(reason));
+                return Err(Refusal::Unavailable(reason).into());
             }
             None => {}
         }
-        let mut read_chunk = || store.read_chunk(manifest, chunk_id, buffer);
+        let mut read_chunk = || store.read_chunk_part(manifest, chunk_id, part, buffer);
         // Documents are copied under a lock that the applier needs. A low-priority thread that is
         // preempted while it holds that lock would stall every write.
         Ok(match chunk_id {

@@ -1,9 +1,12 @@
 //! A node's entry point for sending and fetching snapshots.
 
 use crate::pacer::Pacer;
-use crate::protocol::{Hello, JoinGrant, JoinReply, JoinRequest, RECEIVE_TIMEOUT, limit_duration};
+use crate::protocol::{
+    Hello, JoinGrant, JoinReply, JoinRequest, RECEIVE_TIMEOUT, receive_after_heartbeats,
+    receive_chunk_bytes,
+};
 use crate::round::{ChunkSink, Round};
-use crate::serve::{MAX_DONOR_CONNECTION_COUNT, serve_peer};
+use crate::serve::{LARGE_DOCUMENT_BUDGET_BYTES, MAX_DONOR_CONNECTION_COUNT, serve_peer};
 use crate::swarm::SwarmRegistry;
 use crate::{Fetch, TransferError};
 use parking_lot::Mutex;
@@ -13,7 +16,7 @@ use std::time::Instant;
 use tokio::sync::Semaphore;
 use vecgraft_log::Log;
 use vecgraft_model::{NodeAddress, NodeRole, NodeStatus, ServingState, SyncProgress};
-use vecgraft_store::{Loader, LoaderOptions, Store, StoreOptions};
+use vecgraft_store::{Loader, LoaderOptions, Manifest, Store, StoreOptions};
 use vecgraft_threads::roles;
 use vecgraft_transport::{IncomingPeer, PeerConnection, Service, Transport};
 
@@ -34,6 +37,8 @@ pub struct Transfer {
     pub(crate) host: Arc<dyn TransferHost>,
     pub(crate) swarms: SwarmRegistry,
     pub(crate) connection_permits: Arc<Semaphore>,
+    /// One permit for each byte.
+    pub(crate) large_document_budget: Semaphore,
     pub(crate) document_export_pool: rayon::ThreadPool,
     pub(crate) pacer: Pacer,
     pub(crate) scrub_lock: Mutex<()>,
@@ -45,6 +50,21 @@ pub(crate) struct JoinedSwarm {
     pub origin_address: NodeAddress,
     pub grant: JoinGrant,
     pub connection: PeerConnection,
+}
+
+impl JoinedSwarm {
+    /// Receives the graph headers that follow the grant, and returns its manifest with them.
+    pub async fn receive_manifest(&mut self) -> Result<Manifest, TransferError> {
+        let mut headers = Vec::new();
+        for payload in std::mem::take(&mut self.grant.graph_headers) {
+            let mut header = Vec::new();
+            receive_chunk_bytes(&mut self.connection, payload, &mut header, || {}).await?;
+            headers.push(header.into());
+        }
+        let mut manifest = self.grant.manifest.clone();
+        manifest.put_graph_headers(headers);
+        Ok(manifest)
+    }
 }
 
 impl Transfer {
@@ -64,6 +84,7 @@ impl Transfer {
             host,
             swarms: SwarmRegistry::default(),
             connection_permits: Arc::new(Semaphore::new(MAX_DONOR_CONNECTION_COUNT)),
+            large_document_budget: Semaphore::new(LARGE_DOCUMENT_BUDGET_BYTES),
             document_export_pool: export_pool.expect("cannot start the document export threads"),
             scrub_lock: Mutex::default(),
             round: Mutex::new((Weak::new(), Instant::now())),
@@ -90,9 +111,9 @@ impl Transfer {
         store_options: StoreOptions,
         loader_options: LoaderOptions,
     ) -> Result<Fetch, TransferError> {
-        let swarm = self.join_swarm(JoinRequest::Snapshot, None).await?;
-        let manifest = swarm.grant.manifest.clone();
-        manifest.check_memory_limit(&store_options)?;
+        let mut swarm = self.join_swarm(JoinRequest::Snapshot, None).await?;
+        swarm.grant.manifest.check_memory_limit(&store_options)?;
+        let manifest = swarm.receive_manifest().await?;
         let loader = Loader::new(store_options, loader_options, manifest)?;
         Ok(Fetch::new(
             self.clone(),
@@ -181,11 +202,11 @@ impl Transfer {
         hello: &Hello,
     ) -> Result<JoinedSwarm, TransferError> {
         let mut connection = self.transport.connect(address, Service::Transfer).await?;
-        limit_duration(RECEIVE_TIMEOUT, connection.send(hello)).await?;
-        let reply: JoinReply = connection.receive_unless_idle(RECEIVE_TIMEOUT).await?;
+        connection.send_unless_idle(hello, RECEIVE_TIMEOUT).await?;
+        let reply: JoinReply = receive_after_heartbeats(&mut connection, || {}).await?;
         Ok(JoinedSwarm {
             origin_address: address.to_owned(),
-            grant: reply.map_err(TransferError::Refused)?,
+            grant: reply?,
             connection,
         })
     }

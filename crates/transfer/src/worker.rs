@@ -4,14 +4,16 @@
 //! connection goes to another one.
 
 use crate::TransferError;
+use crate::buffer_pool::release_large_buffer;
 use crate::packing::{is_packable, unpack_chunk};
 use crate::protocol::{
-    ChunkReply, ChunkRequest, Hello, RECEIVE_TIMEOUT, ReadReply, SourceRole, limit_duration,
-    receive_chunk_bytes,
+    ChunkReply, ChunkRequest, Hello, RECEIVE_TIMEOUT, ReadReply, SourceRole,
+    receive_after_heartbeats, receive_chunk_bytes,
 };
 use crate::round::Round;
 use crate::schedule::SourceIndex;
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use vecgraft_transport::{PeerConnection, Service, Transport};
 
@@ -24,14 +26,21 @@ const MIN_OVERDUE_DELAY: Duration = Duration::from_millis(50);
 /// The source copies the next chunk, and the link carries it, while this node loads the last one.
 const MAX_PENDING_REQUEST_COUNT: usize = 2;
 
+#[derive(Clone, Copy)]
+struct PendingRequest {
+    chunk_index: u32,
+    first_offset: u32,
+    start_time: Instant,
+}
+
 struct Worker<'round> {
     round: &'round Round,
     source_index: SourceIndex,
     role: SourceRole,
     connection: PeerConnection,
     buffer: Vec<u8>,
-    /// The chunk index and start time of each request without a reply, oldest first.
-    pending_requests: VecDeque<(u32, Instant)>,
+    /// The requests without a reply, oldest first.
+    pending_requests: VecDeque<PendingRequest>,
     last_request_duration: Duration,
 }
 
@@ -65,11 +74,17 @@ impl<'round> Worker<'round> {
         let hello = Hello::Read {
             address: round.own_address.clone(),
             swarm_id: round.swarm_id,
-            manifest: round.manifest.clone(),
         };
-        limit_duration(RECEIVE_TIMEOUT, connection.send(&hello)).await?;
-        let reply: ReadReply = connection.receive_unless_idle(RECEIVE_TIMEOUT).await?;
-        let role = reply.map_err(TransferError::Refused)?;
+        connection.send_unless_idle(&hello, RECEIVE_TIMEOUT).await?;
+        let role = loop {
+            match connection.receive_unless_idle(RECEIVE_TIMEOUT).await? {
+                ReadReply::Accepted(role) => break role,
+                ReadReply::Refused(refusal) => return Err(refusal.into()),
+                ReadReply::NeedsManifest => {
+                    (connection.send_unless_idle(&round.manifest, RECEIVE_TIMEOUT)).await?;
+                }
+            }
+        };
         round.record_connection(source_index, role);
         Ok(Self {
             round,
@@ -87,10 +102,15 @@ impl<'round> Worker<'round> {
         let mut has_polled = false;
         loop {
             self.send_requests().await?;
-            if let Some(&(chunk_index, start_time)) = self.pending_requests.front() {
-                self.receive_reply(Some(chunk_index)).await?;
+            if let Some(&request) = self.pending_requests.front() {
+                self.receive_reply(Some(request)).await?;
                 self.pending_requests.pop_front();
-                self.last_request_duration = start_time.elapsed();
+                self.last_request_duration = request.start_time.elapsed();
+                let chunk_index = request.chunk_index;
+                if (round.find_next_offset(round.chunk_ids[chunk_index as usize])).is_some() {
+                    self.send_request(chunk_index).await?;
+                    continue;
+                }
                 let mut schedule = round.schedule.lock();
                 schedule.end_request(self.source_index, chunk_index, true);
                 if schedule.is_complete() {
@@ -104,7 +124,10 @@ impl<'round> Worker<'round> {
                     tokio::time::sleep(POLL_INTERVAL_PER_SOURCE * source_count as u32).await;
                 }
                 self.connection
-                    .send(&ChunkRequest { chunk_id: None })
+                    .send(&ChunkRequest {
+                        chunk_id: None,
+                        first_offset: 0,
+                    })
                     .await?;
                 self.receive_reply(None).await?;
             }
@@ -138,25 +161,47 @@ impl<'round> Worker<'round> {
             let Some(chunk_index) = chunk_index else {
                 break;
             };
-            self.pending_requests.push_back((chunk_index, now));
-            let chunk_id = Some(round.chunk_ids[chunk_index as usize]);
-            self.connection.send(&ChunkRequest { chunk_id }).await?;
+            self.send_request(chunk_index).await?;
         }
         Ok(())
     }
 
-    async fn receive_reply(&mut self, chunk_index: Option<u32>) -> Result<(), TransferError> {
+    /// Requests the next part of a chunk that the schedule has handed out.
+    async fn send_request(&mut self, chunk_index: u32) -> Result<(), TransferError> {
+        let chunk_id = self.round.chunk_ids[chunk_index as usize];
+        let first_offset = self.round.find_next_offset(chunk_id).unwrap_or(0);
+        self.pending_requests.push_back(PendingRequest {
+            chunk_index,
+            first_offset,
+            start_time: Instant::now(),
+        });
+        let chunk_id = Some(chunk_id);
+        Ok((self.connection)
+            .send(&ChunkRequest {
+                chunk_id,
+                first_offset,
+            })
+            .await?)
+    }
+
+    async fn receive_reply(
+        &mut self,
+        request: Option<PendingRequest>,
+    ) -> Result<(), TransferError> {
         let round = self.round;
-        let chunk_id = chunk_index.map(|index| round.chunk_ids[index as usize]);
+        let chunk_id = request.map(|request| round.chunk_ids[request.chunk_index as usize]);
+        let first_offset = request.map_or(0, |request| request.first_offset);
+        let record_progress = || round.has_progress.store(true, Relaxed);
         let wait_time = Instant::now();
-        let reply: ChunkReply = self.connection.receive_unless_idle(RECEIVE_TIMEOUT).await?;
+        let reply: ChunkReply =
+            receive_after_heartbeats(&mut self.connection, record_progress).await?;
         if !reply.acquired_indexes.is_empty() {
             round
                 .schedule
                 .lock()
                 .add_relay_chunks(self.source_index, &reply.acquired_indexes);
         }
-        let (chunk_id, header) = match (chunk_id, reply.chunk.map_err(TransferError::Refused)?) {
+        let (chunk_id, header) = match (chunk_id, reply.chunk?) {
             (Some(chunk_id), Some(header)) => (chunk_id, header),
             (None, None) => return Ok(()),
             _ => {
@@ -165,10 +210,17 @@ impl<'round> Worker<'round> {
             }
         };
         let header_delay = wait_time.elapsed();
+        record_progress();
         if self.role == SourceRole::Relay {
             self.buffer = round.relay_buffers.take_buffer();
         }
-        let bytes = receive_chunk_bytes(&mut self.connection, header, &mut self.buffer).await?;
+        let bytes = receive_chunk_bytes(
+            &mut self.connection,
+            header.payload,
+            &mut self.buffer,
+            record_progress,
+        )
+        .await?;
         let load_time = Instant::now();
         let byte_count = round.manifest.estimate_chunk_bytes(chunk_id) as usize;
         if is_packable(chunk_id) && (1..byte_count).contains(&bytes.len()) {
@@ -178,24 +230,26 @@ impl<'round> Worker<'round> {
                     "{chunk_id:?} does not unpack to {byte_count} bytes"
                 ))
             })?;
-            round.load_chunk(chunk_id, header.upper_bound, bytes)?;
+            round.load_chunk(chunk_id, first_offset, header.upper_bound, bytes)?;
             round.unpacking_buffers.return_buffer(words);
-        } else if matches!(chunk_id, vecgraft_store::ChunkId::Documents { .. }) {
+        } else if header.has_packed_documents {
             let mut documents = round.relay_buffers.take_buffer();
             documents.clear();
             vecgraft_store::unpack_documents(bytes, &mut documents)
                 .ok_or_else(|| TransferError::Protocol(format!("{chunk_id:?} does not unpack")))?;
-            round.load_chunk(chunk_id, header.upper_bound, &documents)?;
+            round.load_chunk(chunk_id, first_offset, header.upper_bound, &documents)?;
             round.relay_buffers.return_buffer(documents);
         } else {
-            round.load_chunk(chunk_id, header.upper_bound, bytes)?;
+            round.load_chunk(chunk_id, first_offset, header.upper_bound, bytes)?;
         }
+        release_large_buffer(&mut self.buffer);
         if self.role == SourceRole::Relay {
             (round.relay_buffers).return_buffer(std::mem::take(&mut self.buffer));
         }
         *round.busy_duration.lock() += header_delay + load_time.elapsed();
+        let is_last_part = round.find_next_offset(chunk_id).is_none();
         let source = &mut round.sources.lock()[self.source_index];
-        source.received_bytes += byte_count as u64;
+        source.received_bytes += u64::from(is_last_part) * byte_count as u64;
         source.failure_time = None;
         Ok(())
     }
@@ -204,8 +258,8 @@ impl<'round> Worker<'round> {
 impl Drop for Worker<'_> {
     fn drop(&mut self) {
         let mut schedule = self.round.schedule.lock();
-        for &(chunk_index, _) in &self.pending_requests {
-            schedule.end_request(self.source_index, chunk_index, false);
+        for request in &self.pending_requests {
+            schedule.end_request(self.source_index, request.chunk_index, false);
         }
     }
 }

@@ -15,6 +15,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
@@ -93,6 +94,31 @@ impl PeerConnection {
 impl<Stream: AsyncWrite + Unpin> Framed<Stream> {
     /// Writes and flushes one message. If the future is dropped early, drop the connection too.
     pub async fn send(&mut self, message: &impl Serialize) -> Result<(), TransportError> {
+        self.encode_frame(message)?;
+        self.stream.write_all(&self.output).await?;
+        Ok(self.stream.flush().await?)
+    }
+
+    /// Like [`Self::send`], but fails once the peer has accepted no byte for `idle_timeout`.
+    pub async fn send_unless_idle(
+        &mut self,
+        message: &impl Serialize,
+        idle_timeout: Duration,
+    ) -> Result<(), TransportError> {
+        self.encode_frame(message)?;
+        let timeout_ms = idle_timeout.as_millis();
+        let create_error = |_| TransportError::Idle { timeout_ms };
+        let mut bytes = &self.output[..];
+        while !bytes.is_empty() {
+            let write = timeout(idle_timeout, self.stream.write_buf(&mut bytes));
+            if write.await.map_err(create_error)?? == 0 {
+                return Err(TransportError::Closed);
+            }
+        }
+        Ok((timeout(idle_timeout, self.stream.flush()).await).map_err(create_error)??)
+    }
+
+    fn encode_frame(&mut self, message: &impl Serialize) -> Result<(), TransportError> {
         self.output.clear();
         self.output.resize(HEADER_BYTES, 0);
         postcard::to_io(message, &mut self.output)?;
@@ -100,8 +126,7 @@ impl<Stream: AsyncWrite + Unpin> Framed<Stream> {
         check_message_size(body.len())?;
         header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
         header[4..].copy_from_slice(&crc_fast::crc32_iscsi(body).to_le_bytes());
-        self.stream.write_all(&self.output).await?;
-        Ok(self.stream.flush().await?)
+        Ok(())
     }
 }
 

@@ -31,6 +31,7 @@ pub struct DocumentTable {
     arena: Arena,
     first_free_index: u32,
     document_count: u32,
+    document_bytes: u64,
 }
 
 impl Default for DocumentTable {
@@ -43,6 +44,7 @@ impl Default for DocumentTable {
             arena: Arena::default(),
             first_free_index: NO_SLOT,
             document_count: 0,
+            document_bytes: 0,
         }
     }
 }
@@ -50,6 +52,11 @@ impl Default for DocumentTable {
 impl DocumentTable {
     pub fn get_document_count(&self) -> u32 {
         self.document_count
+    }
+
+    /// Returns the sum of the encoded sizes of all documents.
+    pub fn get_document_bytes(&self) -> u64 {
+        self.document_bytes
     }
 
     /// Returns one more than the highest slot index that was ever used.
@@ -74,6 +81,7 @@ impl DocumentTable {
             next_index: NO_SLOT,
         });
         self.document_count += 1;
+        self.document_bytes += document.get_bytes().len() as u64;
         slot_index
     }
 
@@ -164,12 +172,15 @@ impl DocumentTable {
             next_index: std::mem::replace(&mut self.buckets[bucket_index], slot_index),
         };
         self.document_count += 1;
+        self.document_bytes += document.get_bytes().len() as u64;
         slot_index
     }
 
     /// Replaces the document in an occupied slot by one with the same key.
     pub(crate) fn replace_document(&mut self, slot_index: u32, document: Document) {
         let cell = &mut self.slots[slot_index as usize].cell;
+        self.document_bytes += document.get_bytes().len() as u64;
+        self.document_bytes -= u64::from(cell.byte_count);
         if !self.arena.overwrite_cell(cell, document.get_bytes()) {
             self.free_cell(slot_index);
             self.slots[slot_index as usize].cell =
@@ -192,6 +203,7 @@ impl DocumentTable {
         self.slots[slot_index as usize].next_index = self.first_free_index;
         self.first_free_index = slot_index;
         self.document_count -= 1;
+        self.document_bytes -= u64::from(slot.cell.byte_count);
     }
 
     /// Visits the documents from `stripe_hash` to the end of its bucket, and returns the stripe

@@ -1,5 +1,6 @@
 //! Transfers between nodes in one process, with failing donors and relays.
 
+mod large_data;
 mod node;
 mod second_stage;
 #[path = "../../../store/tests/snapshot/source.rs"]
@@ -178,6 +179,32 @@ async fn share_one_manifest_and_survive_a_failing_relay() {
             "relayed_bytes {relayed_bytes}"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn share_the_manifest_of_an_idle_member_only_while_the_redo_is_short() {
+    let mut cluster = Cluster::start(1).await;
+    let begin_fetch = async |cluster: &mut Cluster| {
+        cluster.write_documents();
+        let member = cluster.network.start_node(None).await;
+        let fetch = member.begin_fetch(7).await.unwrap();
+        // Longer than the time for which a member counts as advancing.
+        tokio::time::sleep(Duration::from_millis(2100)).await;
+        (fetch.get_manifest().get_cursor(), fetch)
+    };
+    let (first_cursor, _first_fetch) = begin_fetch(&mut cluster).await;
+    let (cursor, _fetch) = begin_fetch(&mut cluster).await;
+    assert_eq!(cursor, first_cursor);
+
+    let entries = (1..=2 * first_cursor.log_index).map(|index| LogEntry {
+        index,
+        header: Default::default(),
+        record: vec![0; (cluster.total_bytes / first_cursor.log_index) as usize].into(),
+    });
+    let log = &cluster.donors[0].log;
+    log.append(entries.collect()).unwrap();
+    log.sync_entries().unwrap();
+    assert_ne!(begin_fetch(&mut cluster).await.0, first_cursor);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,8 +5,11 @@ use crate::source::create_options;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
+use tokio_util::io::InspectReader;
 use vecgraft_log::{Log, LogOptions};
 use vecgraft_model::{NodeRole, NodeStatus, ServingState};
 use vecgraft_store::{LoaderOptions, Store};
@@ -28,12 +31,15 @@ pub enum Fault {
     Corruption,
     /// Closes every chunk connection, as a node at its connection limit does, and no other.
     ChunkRefusal,
+    /// Limits the rate of each connection.
+    Throttling { bytes_per_second: u32 },
 }
 
 #[derive(Default)]
 struct Link {
     sent_bytes: AtomicU64,
     join_count: AtomicU64,
+    received_bytes: AtomicU64,
     /// A fault, and the value of `sent_bytes` from which it applies.
     fault: Mutex<Option<(Fault, u64)>>,
 }
@@ -123,6 +129,10 @@ impl Node {
         self.link.sent_bytes.load(SeqCst)
     }
 
+    pub fn get_received_bytes(&self) -> u64 {
+        self.link.received_bytes.load(SeqCst)
+    }
+
     pub fn get_join_count(&self) -> u64 {
         self.link.join_count.load(SeqCst)
     }
@@ -174,6 +184,9 @@ async fn forward_bytes(
                     *link.fault.lock() = None;
                     buffer[byte_count / 2] ^= 1;
                 }
+                Some(Fault::Throttling { bytes_per_second }) => {
+                    sleep(Duration::from_secs(byte_count as u64) / bytes_per_second).await;
+                }
                 _ => {}
             }
             link.sent_bytes.fetch_add(byte_count as u64, SeqCst);
@@ -189,7 +202,13 @@ async fn forward_bytes(
             return Ok(0);
         }
         server_writer.write_u8(tag).await?;
-        tokio::io::copy(&mut client_reader, &mut server_writer).await
+        let count_bytes =
+            |bytes: &[u8]| _ = link.received_bytes.fetch_add(bytes.len() as u64, SeqCst);
+        tokio::io::copy(
+            &mut InspectReader::new(client_reader, count_bytes),
+            &mut server_writer,
+        )
+        .await
     };
     tokio::select! {
         result = forward_replies => result,

@@ -2,7 +2,7 @@
 
 use crate::Cluster;
 use crate::node::{Fault, Node};
-use crate::source::Source;
+use crate::source::{Source, create_options};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinHandle;
@@ -64,6 +64,28 @@ async fn finish_from_another_donor_when_the_origin_dies_or_stalls() {
         let origin = &cluster.donors[0];
         origin.plan_fault(fault, origin.get_sent_bytes() + VECTOR_BYTES / 20);
         spawn_second_stage(&replica).await.unwrap();
+        cluster.source.assert_equal_state(&replica.1);
+    }
+}
+
+/// A second donor that exists from the start may send nearly everything before the fault.
+#[tokio::test(flavor = "multi_thread")]
+async fn finish_from_a_donor_that_appears_after_the_origin_has_failed() {
+    for fault in [Fault::Death, Fault::Stall] {
+        let mut cluster = start_cluster(1).await;
+        let replica = load_first_stage(&cluster).await;
+        let store = Arc::new(Store::create(create_options(9)).unwrap());
+        cluster.source.update_replica(&store);
+        let origin = &cluster.donors[0];
+        let fault_bytes = origin.get_sent_bytes() + VECTOR_BYTES / 20;
+        origin.plan_fault(fault, fault_bytes);
+        let stage = spawn_second_stage(&replica);
+        while origin.get_sent_bytes() < fault_bytes {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        let donor = cluster.network.start_node(Some(store)).await;
+        stage.await.unwrap();
+        assert!(donor.get_sent_bytes() > VECTOR_BYTES * 3 / 4);
         cluster.source.assert_equal_state(&replica.1);
     }
 }

@@ -1,0 +1,152 @@
+//! Documents and manifests that are far larger than a chunk.
+
+use crate::Cluster;
+use crate::node::Fault;
+use crate::source::{Source, create_options};
+use vecgraft_model::WriteCommand;
+use vecgraft_store::{
+    ChunkId, ChunkPart, ExportSnapshot, Loader, LoaderOptions, Manifest, SnapshotError,
+};
+
+const MIB: usize = 1 << 20;
+
+fn write_value(source: &mut Source, key: &str, byte_count: usize) {
+    let command = WriteCommand::HashSet {
+        key: key.to_owned().into(),
+        fields: vec![("body".into(), vec![7; byte_count].into())],
+        replies_ok: false,
+    };
+    source.commit_batch(vec![command], &[]);
+}
+
+fn sum_chunk_bytes(source: &Source, manifest: &Manifest) -> u64 {
+    let mut bytes = Vec::new();
+    let chunk_sizes = manifest.list_chunks().into_iter().map(|chunk_id| {
+        (source.store.read_chunk(manifest, chunk_id, &mut bytes)).unwrap();
+        bytes.len() as u64
+    });
+    chunk_sizes.sum()
+}
+
+#[test]
+fn size_a_snapshot_by_counted_bytes_whatever_the_order_of_the_documents() {
+    let mut source = Source::new(1, 4, 0);
+    write_value(&mut source, "first", 4 * MIB);
+    source.insert_keys(0..10_000);
+    write_value(&mut source, "last", 8 * MIB);
+    source.delete_keys(0..5000);
+    for byte_count in [MIB, 2 * MIB] {
+        write_value(&mut source, "replaced", byte_count);
+    }
+    let manifest = source.store.begin_snapshot();
+    let (estimate, actual) = (
+        manifest.get_total_bytes(),
+        sum_chunk_bytes(&source, &manifest),
+    );
+    assert!(
+        estimate.abs_diff(actual) < actual / 100,
+        "estimate {estimate}, actual {actual}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn load_each_part_of_a_documents_chunk_once() {
+    const MAX_BYTES: usize = 300;
+    let mut source = Source::new(1, 4, 2000);
+    write_value(&mut source, "large", 10 * MAX_BYTES);
+    let manifest = source.store.begin_snapshot();
+    let loader = Loader::new(
+        create_options(7),
+        LoaderOptions::default(),
+        manifest.clone(),
+    )
+    .unwrap();
+    let (mut bytes, mut large_count) = (Vec::new(), 0);
+    for chunk_id in manifest.list_chunks() {
+        while let Some(first_offset) = loader.find_next_offset(chunk_id) {
+            let mut read_part = |max_bytes| {
+                let part = ChunkPart {
+                    first_offset,
+                    max_bytes,
+                };
+                let upper_bound = source
+                    .store
+                    .read_chunk_part(&manifest, chunk_id, part, &mut bytes)?;
+                // The length prefix of the last document is not counted.
+                assert!(
+                    bytes.len() <= max_bytes + 2 || !matches!(chunk_id, ChunkId::Documents { .. })
+                );
+                Ok(upper_bound)
+            };
+            let upper_bound = match read_part(MAX_BYTES) {
+                Err(SnapshotError::LargeDocument { byte_count }) => {
+                    large_count += 1;
+                    read_part(byte_count).unwrap()
+                }
+                result => result.unwrap(),
+            };
+            let load_part = || loader.load_chunk_part(chunk_id, first_offset, upper_bound, &bytes);
+            assert_eq!(load_part().unwrap(), loader.is_chunk_loaded(chunk_id));
+            assert!(!load_part().unwrap());
+        }
+    }
+    assert_eq!(large_count, 1);
+    let mut cluster = Cluster::start_with(source, 1).await;
+    cluster.assert_exact_copy(loader.finish().unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relay_documents_that_grow_after_the_manifest() {
+    let mut source = Source::new(1, 4, 2000);
+    (0..6).for_each(|index| write_value(&mut source, &index.to_string(), 1));
+    let mut cluster = Cluster::start_with(source, 1).await;
+    let mut members = Vec::new();
+    for shard_count in [1, 7, 24] {
+        let member = cluster.network.start_node(None).await;
+        members.push((member.begin_fetch(shard_count).await.unwrap(), member));
+    }
+    (0..6).for_each(|index| write_value(&mut cluster.source, &index.to_string(), 3 * MIB));
+    let runs = members
+        .into_iter()
+        .map(|(fetch, node)| (tokio::spawn(fetch.run()), node));
+    for (run, _node) in Vec::from_iter(runs) {
+        cluster.assert_exact_copy(run.await.unwrap().unwrap());
+    }
+}
+
+/// The document takes longer than the time after which a fetch without progress fails.
+#[tokio::test(flavor = "multi_thread")]
+async fn count_the_bytes_of_an_incomplete_document_as_progress() {
+    let mut source = Source::new(1, 4, 0);
+    write_value(&mut source, "large", 4 * MIB);
+    let mut cluster = Cluster::start_with(source, 1).await;
+    cluster.donors[0].plan_fault(
+        Fault::Throttling {
+            bytes_per_second: 180_000,
+        },
+        0,
+    );
+    let replica = cluster.network.start_node(None).await;
+    let fetch = replica.begin_fetch(7).await.unwrap();
+    cluster.assert_exact_copy(fetch.run().await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn send_no_graph_header_to_a_donor() {
+    let mut source = Source::with_dimension(1, 4, 2000, 256);
+    source.finish_background_work();
+    let headers = source.store.begin_snapshot().take_graph_headers();
+    let header_bytes = headers[0].len() as u64;
+    assert!(header_bytes > 50_000, "header_bytes {header_bytes}");
+    let cluster = Cluster::start_with(source, 2).await;
+    // The other donor then also gets a request to reissue the manifest.
+    cluster.donors[0].plan_fault(Fault::ChunkRefusal, 0);
+    let replica = cluster.network.start_node(None).await;
+    let fetch = replica.begin_fetch(7).await.unwrap();
+    assert_eq!(fetch.run().await.unwrap().store.verify(), Ok(()));
+    let received_bytes = cluster.donors[1].get_received_bytes();
+    assert!(
+        received_bytes < header_bytes,
+        "received_bytes {received_bytes}"
+    );
+}
