@@ -12,16 +12,15 @@
 //! The acceptor sends its proof only after it has verified the dialer's.
 
 use crate::connection::Socket;
+use crate::handshake_limit::{HandshakeLimit, HandshakePermit};
 use crate::{Framed, PeerConnection, TlsConfig, TransportError};
 use ring::hmac;
 use ring::rand::{SecureRandom, SystemRandom};
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::either::Either;
 
@@ -29,7 +28,8 @@ use tokio_util::either::Either;
 pub const PEER_MARKER: u8 = 0;
 /// Covers this handshake and the messages of every service.
 const WIRE_VERSION: u8 = 3;
-/// Covers a few round trips and one retransmitted SYN, which takes 1 s.
+/// For each step of a handshake: the preambles, TLS and the proofs. A step has at most two round
+/// trips, and a retransmitted SYN takes 1 s.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Accepted connections that are not authenticated yet. Each can hold a thread and five file
 /// descriptors, and together they must not take those that the log needs.
@@ -88,7 +88,7 @@ pub struct IncomingPeer {
     socket: std::net::TcpStream,
     preamble: Preamble,
     /// Released when the handshake ends.
-    _permit: OwnedSemaphorePermit,
+    permit: HandshakePermit,
 }
 
 impl IncomingPeer {
@@ -102,7 +102,7 @@ pub struct Transport {
     password_key: hmac::Key,
     tls: Option<TlsConfig>,
     advertised_address: Option<String>,
-    handshake_permits: Arc<Semaphore>,
+    handshake_limit: HandshakeLimit,
 }
 
 impl Transport {
@@ -112,7 +112,7 @@ impl Transport {
             password_key,
             tls,
             advertised_address: None,
-            handshake_permits: Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT)),
+            handshake_limit: HandshakeLimit::new(MAX_HANDSHAKE_COUNT),
         }
     }
 
@@ -154,18 +154,23 @@ impl Transport {
         address: &str,
         service: Service,
     ) -> Result<(PeerConnection, Option<String>), TransportError> {
-        limit_handshake(async {
+        let socket = limit_handshake(async {
             let mut socket = TcpStream::connect(address).await?;
             self.start_connection(&mut socket, service).await?;
             self.check_preamble(Preamble::read_from(&mut socket).await?)?;
-            let socket = match &self.tls {
-                None => Either::Left(socket),
-                Some(tls) => {
-                    let host = split_address(address).0.to_owned();
-                    let name = ServerName::try_from(host).map_err(io::Error::other)?;
-                    Either::Right(Box::new(tls.connector.connect(name, socket).await?.into()))
-                }
-            };
+            Ok(socket)
+        })
+        .await?;
+        let socket = match &self.tls {
+            None => Either::Left(socket),
+            Some(tls) => {
+                let host = split_address(address).0.to_owned();
+                let name = ServerName::try_from(host).map_err(io::Error::other)?;
+                let stream = async { Ok(tls.connector.connect(name, socket).await?) };
+                Either::Right(Box::new(limit_handshake(stream).await?.into()))
+            }
+        };
+        limit_handshake(async {
             let mut connection = self.exchange_proofs(socket, true).await?;
             let advertised_address = connection.receive().await?;
             Ok((connection, advertised_address))
@@ -178,36 +183,42 @@ impl Transport {
         &self,
         socket: std::net::TcpStream,
     ) -> Result<IncomingPeer, TransportError> {
-        let permit = self.handshake_permits.clone().try_acquire_owned();
-        let permit = permit.map_err(|_| TransportError::TooManyHandshakes {
-            max_count: MAX_HANDSHAKE_COUNT,
-        })?;
-        socket.set_nonblocking(true)?;
-        let mut socket = TcpStream::from_std(socket)?;
-        let preamble = limit_handshake(Preamble::read_from(&mut socket)).await?;
-        Ok(IncomingPeer {
-            socket: socket.into_std()?,
-            preamble,
-            _permit: permit,
+        limit_handshake(async {
+            let permit = (self.handshake_limit.admit_host(socket.peer_addr()?.ip())).await?;
+            socket.set_nonblocking(true)?;
+            let mut socket = TcpStream::from_std(socket)?;
+            let preamble = (permit.run_unless_evicted(Preamble::read_from(&mut socket))).await?;
+            Ok(IncomingPeer {
+                socket: socket.into_std()?,
+                preamble,
+                permit,
+            })
         })
+        .await
     }
 
     /// Completes the handshake. The connection belongs to the calling runtime.
     pub async fn accept(&self, peer: IncomingPeer) -> Result<PeerConnection, TransportError> {
-        limit_handshake(async {
+        let start_encryption = async {
             let mut socket = TcpStream::from_std(peer.socket)?;
             self.start_connection(&mut socket, peer.preamble.service)
                 .await?;
             self.check_preamble(peer.preamble)?;
-            let socket = match &self.tls {
+            Ok(match &self.tls {
                 None => Either::Left(socket),
                 Some(tls) => Either::Right(Box::new(tls.acceptor.accept(socket).await?.into())),
-            };
+            })
+        };
+        let authenticate = async |socket| {
             let mut connection = self.exchange_proofs(socket, false).await?;
             connection.send(&self.advertised_address).await?;
             Ok(connection)
-        })
-        .await
+        };
+        let handshake = async {
+            let socket = limit_handshake(start_encryption).await?;
+            limit_handshake(authenticate(socket)).await
+        };
+        peer.permit.run_unless_evicted(handshake).await
     }
 
     async fn start_connection(&self, socket: &mut TcpStream, service: Service) -> io::Result<()> {
@@ -326,30 +337,35 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn count_a_connection_toward_the_limit_until_its_handshake_ends() {
+    async fn admit_a_node_although_unfinished_handshakes_have_reached_the_limit() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let transport = Transport {
-            handshake_permits: Arc::new(Semaphore::new(1)),
+            handshake_limit: HandshakeLimit::new(1),
             ..Transport::new(None, None)
         };
         let accept_socket = async || {
             let socket = listener.accept().await.unwrap().0.into_std().unwrap();
             transport.read_preamble(socket).await
         };
+        // A connection whose handshake has ended no longer counts.
         let mut connections = Vec::new();
-        for _ in 0..2 {
-            let (dialer, acceptor) =
-                tokio::join!(transport.connect(&address, Service::Transfer), async {
-                    let peer = accept_socket().await.unwrap();
-                    let _excess_socket = TcpStream::connect(&address).await.unwrap();
-                    let result = accept_socket().await;
-                    assert!(matches!(
-                        result,
-                        Err(TransportError::TooManyHandshakes { .. })
-                    ));
-                    transport.accept(peer).await
-                });
+        for _ in 0..3 {
+            let mut silent_socket = TcpStream::connect(&address).await.unwrap();
+            (transport
+                .start_connection(&mut silent_socket, Service::Stream)
+                .await)
+                .unwrap();
+            let silent_peer = accept_socket().await.unwrap();
+            let (silent_result, dialer, acceptor) = tokio::join!(
+                transport.accept(silent_peer),
+                transport.connect(&address, Service::Transfer),
+                async { transport.accept(accept_socket().await?).await }
+            );
+            assert!(matches!(
+                silent_result,
+                Err(TransportError::TooManyHandshakes { .. })
+            ));
             connections.push((dialer.unwrap(), acceptor.unwrap()));
         }
     }

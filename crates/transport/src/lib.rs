@@ -6,6 +6,7 @@ mod attachment;
 mod connection;
 mod error;
 mod handshake;
+mod handshake_limit;
 mod progress;
 mod socket_control;
 mod tls;

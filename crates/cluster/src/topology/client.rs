@@ -297,6 +297,7 @@ impl PrimaryLink {
             let mut lag = context.topology.lag.lock();
             lag.add_sample(send_time, reply.commit_index, applied_index);
         }
+        *context.topology.round_trip.lock() = self.round_trip;
         context.topology.upstream.set_address(reply.upstream);
         self.view = Some(view);
         self.nodes = reply.nodes;

@@ -40,6 +40,8 @@ pub(crate) struct Topology {
     directory: Mutex<Directory>,
     registry: Mutex<Registry>,
     lag: Mutex<LagTracker>,
+    /// The shortest time that a poll took on the latest connection to a primary.
+    round_trip: Mutex<Duration>,
     problem: Mutex<Option<String>>,
 }
 
@@ -51,6 +53,7 @@ impl Topology {
             upstream: UpstreamAssignment::default(),
             registry: Mutex::default(),
             lag: Mutex::new(LagTracker::new(Instant::now())),
+            round_trip: Mutex::default(),
             problem: Mutex::default(),
         }
     }
@@ -86,9 +89,11 @@ impl Topology {
         self.lag.lock().get_lag(Instant::now(), log_index)
     }
 
-    /// Returns the least log index whose lag is within `MAX_LAG`.
+    /// Returns the least log index whose lag is within `MAX_LAG` plus the round trip to the primary.
+    /// No sample is younger than that round trip, however current the node is.
     pub fn get_recent_index(&self) -> Option<LogIndex> {
-        self.lag.lock().find_recent_index(Instant::now())
+        let time = Instant::now().checked_sub(*self.round_trip.lock())?;
+        self.lag.lock().find_recent_index(time)
     }
 
     pub fn get_problem(&self) -> Option<String> {
