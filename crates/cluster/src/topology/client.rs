@@ -57,7 +57,7 @@ struct PrimaryLink {
     view: Option<PrimaryView>,
     nodes: Option<Vec<NodeStatus>>,
     voters: Vec<NodeAddress>,
-    /// The shortest time that a poll took.
+    /// The shortest time that a poll took, and at most `POLL_TIMEOUT`.
     round_trip: Duration,
 }
 
@@ -184,7 +184,7 @@ async fn probe_node(context: &Context, address: &str) -> Result<PrimaryLink, Pol
         view: None,
         nodes: None,
         voters: Vec::new(),
-        round_trip: Duration::MAX,
+        round_trip: POLL_TIMEOUT,
     };
     let poll = Poll {
         needs_nodes: true,
