@@ -94,10 +94,7 @@ impl FieldBuilder {
                 if let Some(value) = document.get_value(identifier) {
                     present.insert_offset(offset);
                     batch.begin_row(row);
-                    visit_terms(&definition.kind, value, |term| batch.push_term(term));
-                    if batch.is_full() {
-                        terms.insert_batch(std::mem::take(batch));
-                    }
+                    visit_terms(&definition.kind, value, |term| terms.push_term(batch, term));
                 }
             }
             Self::Numeric(numbers) => {

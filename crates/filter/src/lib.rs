@@ -10,6 +10,7 @@ mod column;
 mod document_match;
 mod estimate;
 mod evaluation;
+pub mod growth;
 mod index;
 mod numeric_index;
 mod postings;
@@ -19,6 +20,7 @@ mod row_check;
 mod segment;
 mod term_batch;
 mod term_index;
+mod term_table;
 mod tokenizer;
 
 pub use index::FilterIndex;

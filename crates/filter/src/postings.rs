@@ -5,6 +5,8 @@ use std::borrow::Cow;
 
 /// A longer list becomes a bitmap, which needs five allocations but only 2 bytes for each row.
 const MAX_LIST_LENGTH: usize = 256;
+/// A full list grows by at most this many rows, so that no write doubles all lists of its terms.
+pub(crate) const MAX_LIST_GROWTH: usize = 16;
 /// A shorter bitmap becomes a list. The gap keeps a term from changing its form with every write.
 const MIN_BITMAP_LENGTH: u64 = 64;
 /// Approximate heap bytes of a bitmap with four containers, without its values.
@@ -52,8 +54,15 @@ impl Postings {
 
     /// `new_rows` must be ascending and distinct.
     pub fn insert_rows(&mut self, new_rows: &[u32]) {
+        if let Self::List(rows) = self
+            && !rows.is_empty()
+            && (rows.capacity() + 1..=MAX_LIST_LENGTH).contains(&(rows.len() + new_rows.len()))
+        {
+            rows.reserve_exact(rows.len().min(MAX_LIST_GROWTH).max(new_rows.len()));
+        }
         match (&mut *self, new_rows) {
             (Self::List(rows), &[only_row]) if rows.is_empty() => *self = Self::Single(only_row),
+            (Self::Single(only_row), [row]) if row == only_row => {}
             (Self::Single(only_row), _) => {
                 let mut rows = Vec::with_capacity(new_rows.len() + 1);
                 rows.push(*only_row);
@@ -88,7 +97,12 @@ impl Postings {
             Self::Single(only_row) if *only_row != row => return false,
             Self::Single(_) => *self = Self::default(),
             Self::List(rows) => match rows.binary_search(&row) {
-                Ok(index) => _ = rows.remove(index),
+                Ok(index) => {
+                    rows.remove(index);
+                    if rows.capacity() > rows.len() + 2 * MAX_LIST_GROWTH {
+                        *rows = rows.to_vec();
+                    }
+                }
                 Err(_) => return false,
             },
             Self::Bitmap(rows) => {

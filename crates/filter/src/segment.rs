@@ -115,12 +115,9 @@ impl FieldIndex {
                             batch.begin_row(row);
                         }
                         visit_terms(&definition.kind, value, |term| match &mut batch {
-                            Some(batch) => batch.push_term(term),
+                            Some(batch) => terms.push_term(batch, term),
                             None => terms.insert_postings(term, &[row]),
                         });
-                    }
-                    if let Some(batch) = batch.as_mut().filter(|batch| batch.is_full()) {
-                        terms.insert_batch(std::mem::take(batch));
                     }
                 }
                 if let Some(batch) = batch {

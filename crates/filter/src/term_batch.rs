@@ -3,13 +3,21 @@
 //! Inserting a batch touches each term's posting list once. Inserting its documents in turn costs
 //! up to four dependent cache misses for each word.
 
-use crate::term_index::{TermBytes, hash_term};
+use crate::term_index::{TermBytes, count_heap_bytes, hash_term};
 use hashbrown::{DefaultHashBuilder, HashTable};
 use std::hash::BuildHasher;
-use vecgraft_memory::prefetch_cache_line;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use vecgraft_memory::{get_process_memory_limit, prefetch_cache_line};
 
-/// A batch is inserted once it has this many postings, which bounds its memory at about 35 MB.
+/// A batch is inserted once it has this many postings.
 const MAX_POSTING_COUNT: usize = 1 << 22;
+/// The peak bytes of a posting, and of a distinct term.
+const POSTING_BYTES: usize = 12;
+const TERM_BYTES: usize = 112;
+/// All batches together may take the memory of the process divided by this.
+const PROCESS_MEMORY_DIVISOR: u64 = 32;
+/// A batch updates `TOTAL_BYTES` each time that it has this many more postings.
+const CHARGE_POSTING_COUNT: usize = 1024;
 /// A term of up to this length is compared as one integer.
 const MAX_SHORT_TERM_BYTES: usize = 12;
 /// A short term's key has its bytes and length in the bits above these, which hold its number.
@@ -18,6 +26,29 @@ const NUMBER_MASK: u128 = (1 << NUMBER_BITS) - 1;
 const NO_KEY: u128 = 0;
 /// Short terms are prefetched one at a time, and looked up in groups of this many.
 const LOOKUP_GROUP_SIZE: usize = 128;
+
+/// The sum of all charges.
+static TOTAL_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// One batch's part of `TOTAL_BYTES`.
+#[derive(Default)]
+struct Charge(usize);
+
+impl Charge {
+    /// Returns whether all batches together are within their limit.
+    fn raise_to(&mut self, byte_count: usize) -> bool {
+        let added_bytes = byte_count.saturating_sub(self.0);
+        self.0 += added_bytes;
+        let total_bytes = TOTAL_BYTES.fetch_add(added_bytes, Ordering::Relaxed) + added_bytes;
+        total_bytes as u64 <= get_process_memory_limit() / PROCESS_MEMORY_DIVISOR
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        TOTAL_BYTES.fetch_sub(self.0, Ordering::Relaxed);
+    }
+}
 
 /// Terms are numbered from 0.
 #[derive(Default)]
@@ -36,6 +67,9 @@ pub(crate) struct TermBatch {
     pending_keys: Vec<(u128, usize, usize)>,
     /// Each row with the index of its first posting.
     rows: Vec<(u32, u32)>,
+    /// The heap bytes of `long_terms`.
+    heap_bytes: usize,
+    charge: Charge,
 }
 
 /// Returns the offsets of three 4-byte words that cover `length` bytes, for `length` from 4 to 12.
@@ -132,6 +166,7 @@ impl TermBatch {
         );
         let entry = entry.or_insert_with(|| {
             self.keys.push(NO_KEY);
+            self.heap_bytes += count_heap_bytes(term);
             (TermBytes::from_slice(term), self.keys.len() as u32 - 1)
         });
         self.postings.push(entry.get().1);
@@ -161,8 +196,23 @@ impl TermBatch {
         }
     }
 
-    pub fn is_full(&self) -> bool {
-        self.postings.len() >= MAX_POSTING_COUNT
+    /// Call it after each term.
+    #[inline]
+    pub fn is_full(&mut self) -> bool {
+        let posting_count = self.postings.len();
+        let byte_count = POSTING_BYTES * posting_count + TERM_BYTES * self.keys.len();
+        posting_count.is_multiple_of(CHARGE_POSTING_COUNT)
+            && !(self.charge.raise_to(byte_count + self.heap_bytes)
+                && posting_count < MAX_POSTING_COUNT)
+    }
+
+    /// Returns the content of this batch, which then continues its current row.
+    #[cold]
+    pub fn take_terms(&mut self) -> Self {
+        let batch = std::mem::take(self);
+        self.rows
+            .extend(batch.rows.last().map(|&(row, _)| (row, 0)));
+        batch
     }
 
     pub fn count_terms(&mut self) -> usize {

@@ -6,7 +6,7 @@ use crate::column::Column;
 use crate::postings::Postings;
 use crate::segment::SEGMENT_ROW_COUNT;
 use crate::term_batch::TermBatch;
-use hashbrown::HashTable;
+use crate::term_table::TermTable;
 use smallvec::SmallVec;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
@@ -18,7 +18,14 @@ const SEVERAL_TERMS: u8 = u8::MAX;
 /// Random per process, so that clients cannot choose colliding terms.
 static HASH_SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(0));
 
-pub(crate) type TermBytes = SmallVec<[u8; 16]>;
+const INLINE_TERM_BYTES: usize = 16;
+
+pub(crate) type TermBytes = SmallVec<[u8; INLINE_TERM_BYTES]>;
+
+/// Returns the memory of `term` outside its `TermBytes`, with the allocator's rounding.
+pub(crate) fn count_heap_bytes(term: &[u8]) -> usize {
+    usize::from(term.len() > INLINE_TERM_BYTES) * term.len().next_multiple_of(INLINE_TERM_BYTES)
+}
 
 #[inline]
 pub(crate) fn hash_term(term: &[u8]) -> u64 {
@@ -45,26 +52,20 @@ impl Term {
     }
 }
 
-struct TermEntry {
-    term: TermBytes,
-    postings: Postings,
-}
-
 #[derive(Default)]
 pub(crate) struct TermIndex {
     /// For each offset, the fingerprint of the document's only term, `NO_TERM` or `SEVERAL_TERMS`.
     /// It rejects most documents with one memory read, where a posting list takes about eight.
     fingerprints: Column<u8>,
-    entries: HashTable<TermEntry>,
-    /// The bytes of all terms and posting lists.
+    entries: TermTable,
+    /// The heap bytes of all terms and posting lists.
     entry_bytes: usize,
 }
 
 impl TermIndex {
     pub fn find_postings(&self, term: &Term) -> Option<&Postings> {
-        self.entries
-            .find(term.hash, |entry| *entry.term == *term.bytes)
-            .map(|entry| &entry.postings)
+        let number = self.entries.find_number(&term.bytes, term.hash)?;
+        Some(&self.entries.get_entry(number).postings)
     }
 
     #[inline]
@@ -80,10 +81,17 @@ impl TermIndex {
     }
 
     pub fn insert_batch(&mut self, mut batch: TermBatch) {
-        if self.entries.is_empty() {
-            (self.entries).reserve(batch.count_terms(), |entry| hash_term(&entry.term));
-        }
+        self.entries.reserve_terms(batch.count_terms());
         batch.visit_terms(|term, rows| self.insert_postings(term, rows));
+    }
+
+    /// Adds a term of the current row of `batch`, and inserts the batch if it is full.
+    #[inline]
+    pub fn push_term(&mut self, batch: &mut TermBatch, term: &[u8]) {
+        batch.push_term(term);
+        if batch.is_full() {
+            self.insert_batch(batch.take_terms());
+        }
     }
 
     /// `rows` must be ascending, distinct and not empty.
@@ -96,19 +104,11 @@ impl TermIndex {
                 _ => self.fingerprints.set_value(offset, SEVERAL_TERMS),
             }
         }
-        let entry = self.entries.entry(
-            hash,
-            |entry| *entry.term == *term,
-            |entry| hash_term(&entry.term),
-        );
-        let entry = entry.or_insert_with(|| {
-            self.entry_bytes += term.len();
-            TermEntry {
-                term: TermBytes::from_slice(term),
-                postings: Postings::default(),
-            }
+        let number = self.entries.find_number(term, hash).unwrap_or_else(|| {
+            self.entry_bytes += count_heap_bytes(term);
+            self.entries.insert_term(term, hash)
         });
-        let postings = &mut entry.into_mut().postings;
+        let postings = &mut self.entries.get_entry_mut(number).postings;
         self.entry_bytes -= postings.get_memory_bytes();
         postings.insert_rows(rows);
         self.entry_bytes += postings.get_memory_bytes();
@@ -116,13 +116,11 @@ impl TermIndex {
 
     /// Does nothing if the posting is absent. The caller removes all of a document's terms together.
     pub fn remove_posting(&mut self, term: &[u8], row: u32) {
-        let Ok(mut entry) = self
-            .entries
-            .find_entry(hash_term(term), |entry| *entry.term == *term)
-        else {
+        let hash = hash_term(term);
+        let Some(number) = self.entries.find_number(term, hash) else {
             return;
         };
-        let postings = &mut entry.get_mut().postings;
+        let postings = &mut self.entries.get_entry_mut(number).postings;
         self.entry_bytes -= postings.get_memory_bytes();
         if postings.remove_row(row) {
             self.fingerprints
@@ -131,13 +129,13 @@ impl TermIndex {
         if postings.get_document_count() > 0 {
             self.entry_bytes += postings.get_memory_bytes();
         } else {
-            self.entry_bytes -= term.len();
-            entry.remove();
+            self.entry_bytes -= count_heap_bytes(term);
+            self.entries.remove_term(number, hash);
         }
     }
 
     /// Returns an estimate, in constant time.
     pub fn get_memory_bytes(&self) -> usize {
-        self.entries.allocation_size() + self.fingerprints.get_memory_bytes() + self.entry_bytes
+        self.entries.get_memory_bytes() + self.fingerprints.get_memory_bytes() + self.entry_bytes
     }
 }

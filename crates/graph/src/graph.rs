@@ -138,7 +138,9 @@ impl Graph {
             .map(|codes| codes.get_code_bytes())
             .sum();
         let slot_bytes = self.config.row_width * size_of::<u32>() + size_of::<u8>() + code_bytes;
-        u64::from(view.header.counts.slot_count) * slot_bytes as u64
+        // A quantizer's matrix has a row of one byte for each element for each 4 bits of a code.
+        let matrix_bytes = 2 * code_bytes * self.config.format.dimension as usize;
+        u64::from(view.header.counts.slot_count) * slot_bytes as u64 + matrix_bytes as u64
     }
 
     /// Lists the slots to use for inserts: free ones, then new ones. Changes nothing.

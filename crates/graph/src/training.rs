@@ -67,7 +67,30 @@ pub struct TrainingOutcome {
     pub(crate) change: Option<QuantizerChange>,
 }
 
+impl TrainingOutcome {
+    /// Returns the length of a code in the code table that this outcome adds, or 0.
+    pub fn get_code_bytes(&self) -> usize {
+        match &self.change {
+            Some(QuantizerChange::Begin(quantizer)) => {
+                quantizer.get_line_count() * size_of::<CodeLine>()
+            }
+            _ => 0,
+        }
+    }
+}
+
 impl Graph {
+    /// Returns the peak memory of [`Self::run_training`]: four copies of the sample, the groups, and
+    /// the matrices of the longest code.
+    pub fn estimate_training_bytes(&self) -> u64 {
+        const MATRIX_ROW_COUNT: usize = 4 * 768;
+        let sample_count = self.get_counts().live_count.min(MAX_SAMPLE_COUNT) as usize;
+        let row_count =
+            4 * sample_count + GROUP_COUNT * (GROUP_NEIGHBOR_COUNT + 1) + MATRIX_ROW_COUNT;
+        let element_count = row_count * self.config.format.dimension as usize;
+        ((element_count + MATRIX_ROW_COUNT / 4 * sample_count) * size_of::<f32>()) as u64
+    }
+
     /// Returns whether the quantizer should be checked. It stays due until a delta holds the outcome.
     pub fn is_training_due(&self) -> bool {
         let view = self.view.load();

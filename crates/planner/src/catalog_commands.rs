@@ -27,7 +27,7 @@ impl BatchPlan<'_> {
         let catalog = &self.overlay.catalog;
         if !catalog.indexes.is_empty() || self.overlay.count_visible_keys() > 0 {
             self.overlay.flush_documents();
-            self.record_bytes = 0;
+            (self.entry_charges, self.charge) = Default::default();
             let catalog = self.edit_catalog();
             *catalog = Catalog {
                 version: catalog.version + 1,

@@ -15,6 +15,8 @@ use vecgraft_state::table::Table;
 
 /// A pass starts at one new free slot for this many used ones.
 const USED_SLOTS_PER_FREE_SLOT: u32 = 3;
+/// The same for the table of a dropped index, whose free slots no insert reuses.
+const DROPPED_SLOTS_PER_FREE_SLOT: u32 = 16;
 /// Slots are examined in windows of about one huge page. A window is cleared only if half of it
 /// can be, because that costs the table its huge pages. Less than one window starts no pass.
 const WINDOW_BYTES: usize = 2 << 20;
@@ -88,17 +90,20 @@ impl SlotClearer {
         if progress.next_slot.is_some() {
             return progress;
         }
-        let used_count = match &*table.graph.load() {
-            Some(graph) => graph.get_counts().live_count + graph.get_counts().dead_count,
-            None => state.keyspace.count_references(table.id),
+        let (used_count, min_count) = match &*table.graph.load() {
+            Some(graph) => {
+                let used_count = graph.get_counts().live_count + graph.get_counts().dead_count;
+                (used_count, used_count / USED_SLOTS_PER_FREE_SLOT)
+            }
+            None => {
+                let used_count = state.keyspace.count_references(table.id);
+                (used_count, used_count / DROPPED_SLOTS_PER_FREE_SLOT)
+            }
         };
         let free_count = (table.get_slot_count().saturating_sub(used_count))
             .saturating_sub(table.vectors.get_released_slot_count());
         let new_count = free_count.saturating_sub(progress.remaining_count);
-        let (window_length, min_count) = (
-            get_window_length(table),
-            used_count / USED_SLOTS_PER_FREE_SLOT,
-        );
+        let window_length = get_window_length(table);
         let has_shrunk = progress.used_count.saturating_sub(used_count) > min_count;
         if new_count >= window_length.max(min_count) || (has_shrunk && free_count >= window_length)
         {

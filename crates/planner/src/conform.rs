@@ -49,9 +49,11 @@ pub fn conform_document(
             });
         }
     }
+    document.recount_sizes();
 }
 
-/// Brings documents that were written before a catalog change of this batch up to date.
+/// Brings documents that were written before a catalog change of this batch up to date. Those that
+/// are stored are left to the backfill, which is bounded and waits at a limit.
 pub fn conform_entries(overlay: &mut Overlay) {
     let catalog = &overlay.catalog;
     for entry in overlay.entries.iter_mut().filter(|entry| entry.is_written) {
@@ -64,6 +66,7 @@ pub fn conform_entries(overlay: &mut Overlay) {
         };
         match document.compute_membership(catalog).is_deleted(catalog) {
             true => entry.current = None,
+            false if entry.stored.is_some() => {}
             false => conform_document(document, catalog, &overlay.state.tables, Writer::Sweep),
         }
     }

@@ -17,6 +17,9 @@ const BUSY_STEP_DIVISOR: usize = 4;
 const URGENT_STEP_FACTOR: usize = 16;
 /// Keys that a step deletes in addition for each `EXPIRE` of its batch, so that it outpaces any load.
 const KEYS_PER_EXPIRE_COMMAND: usize = 2;
+/// Due keys are deleted before the batch's transactions only up to these sizes, and hidden otherwise.
+const MAX_DUE_KEY_BYTES: usize = 256 << 10;
+const MAX_DUE_DOCUMENT_BYTES: usize = 2 << 20;
 
 pub fn has_expired_keys(state: &State, now_unix_ms: u64) -> bool {
     state.catalog.has_expired_documents() || list_documents(state, 1..=now_unix_ms).next().is_some()
@@ -32,7 +35,7 @@ fn list_documents(state: &State, times: RangeInclusive<u64>) -> impl Iterator<It
 
 /// The deletes that one batch may still make.
 #[derive(Clone, Copy)]
-struct StepBudget {
+pub(crate) struct StepBudget {
     /// Keys of any cost.
     key_count: usize,
     /// A key costs 1, and `NODE_COST` for each of its vectors.
@@ -54,8 +57,8 @@ impl StepBudget {
 }
 
 impl<'a> BatchPlan<'a> {
-    /// Makes all keys that are due absent, and deletes a bounded number of expired keys.
-    pub(crate) fn expire_keys(&mut self, transactions: &[Transaction]) {
+    /// Makes all keys that are due absent. Returns the budget for [`Self::delete_expired_keys`].
+    pub(crate) fn expire_keys(&mut self, transactions: &[Transaction]) -> StepBudget {
         let state = self.overlay.state;
         let old_unix_ms = state.catalog.expired_through_unix_ms;
         let due_times = old_unix_ms + 1..=self.now_unix_ms;
@@ -70,9 +73,14 @@ impl<'a> BatchPlan<'a> {
             key_count: KEYS_PER_EXPIRE_COMMAND * expire_commands.count(),
             cost: step_cost,
         };
-        let mut remaining_budget = budget;
-        if list_documents(state, due_times.clone()).all(|due| remaining_budget.charge_document(due))
-        {
+        let (mut remaining_budget, mut key_bytes, mut document_bytes) = (budget, 0, 0);
+        if list_documents(state, due_times.clone()).all(|due| {
+            key_bytes += due.get_key().len();
+            document_bytes += due.get_bytes().len();
+            remaining_budget.charge_document(due)
+                && key_bytes <= MAX_DUE_KEY_BYTES
+                && document_bytes <= MAX_DUE_DOCUMENT_BYTES
+        }) {
             list_documents(state, due_times).for_each(|due| self.remove_key(due.get_key()));
             budget = remaining_budget;
             if old_unix_ms > 0 && list_documents(state, 1..=old_unix_ms).next().is_none() {
@@ -89,10 +97,22 @@ impl<'a> BatchPlan<'a> {
             let last_unix_ms = last_entries.map(|(unix_ms, _)| unix_ms).fold(0, u64::max);
             self.edit_catalog().expired_through_unix_ms = last_unix_ms;
         }
-        list_documents(state, 1..=old_unix_ms)
-            .take_while(|&expired| budget.charge_document(expired))
-            .for_each(|expired| self.remove_key(expired.get_key()));
         self.take_position();
+        budget
+    }
+
+    /// Deletes keys that an earlier record has hidden, bounded in number and in bytes.
+    pub(crate) fn delete_expired_keys(&mut self, mut budget: StepBudget, has_clients: bool) {
+        let (state, step) = (self.overlay.state, self.begin_step(has_clients));
+        for expired in list_documents(state, 1..=state.catalog.expired_through_unix_ms) {
+            if self.overlay.is_flushed
+                || !self.has_step_bytes(&step)
+                || !budget.charge_document(expired)
+            {
+                return;
+            }
+            self.remove_hidden_document(expired);
+        }
     }
 
     pub(crate) fn set_expiry(
@@ -155,8 +175,7 @@ impl<'a> BatchPlan<'a> {
 
     /// Deletes a stored key, whether or not clients still see it.
     fn remove_key(&mut self, key: &'a [u8]) {
-        let entry_index = self.overlay.load_entry(key);
-        self.overlay.entries[entry_index].current = None;
+        let (entry_index, _) = self.overlay.clear_entry(key);
         self.mark_written(entry_index);
     }
 }

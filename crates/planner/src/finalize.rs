@@ -75,7 +75,8 @@ impl BatchPlan<'_> {
                 state.cursor.digests.links
             },
         };
-        let mut document_bytes = Vec::new();
+        // Growing by doubling would hold two copies.
+        let mut document_bytes = Vec::with_capacity(self.charge.record_bytes);
         let changes = encode_entries(
             &self.overlay,
             &mut plans,
@@ -176,15 +177,9 @@ fn encode_document<'a>(
     plans: &mut [TablePlan<'a>],
     output: &mut Vec<u8>,
 ) {
-    let is_excluded = |index_id| {
-        document
-            .exclusions
-            .iter()
-            .any(|exclusion| exclusion.index_id == index_id)
-    };
     let vector_fields: smallvec::SmallVec<[(&[u8], TableId); 2]> = (catalog
         .list_matching_indexes(document.key))
-    .filter(|index| !is_excluded(index.id))
+    .filter(|index| document.is_member(index.id))
     .flat_map(|index| index.definition.fields.iter().zip(&index.table_ids))
     .filter_map(|(definition, table_id)| Some((&definition.identifier[..], (*table_id)?)))
     .collect();

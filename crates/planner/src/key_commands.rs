@@ -7,7 +7,9 @@ use crate::conform::{Writer, conform_document};
 use bytes::Bytes;
 use std::borrow::Cow;
 use vecgraft_model::{CommandError, Reply};
-use vecgraft_state::decoded_document::{DecodedDocument, Field};
+use vecgraft_state::catalog::Catalog;
+use vecgraft_state::decoded_document::{DECODED_FIELD_BYTES, DecodedDocument, Field};
+use vecgraft_state::keyspace::PREFETCH_GROUP_SIZE;
 use vecgraft_state::value_check::check_written_field;
 
 /// A write ships its whole document, so this also bounds the cost of one write.
@@ -23,11 +25,12 @@ impl<'a> BatchPlan<'a> {
         for (name, value) in fields.clone() {
             check_written_field(&self.overlay.catalog, key, name, &value)?;
         }
-        let entry_index = self.overlay.load_entry(key);
-        let (tables, empty_document) = (&self.overlay.state.tables, DecodedDocument::new(key));
+        let entry_index = self.load_for_edit(key, fields.len());
+        let (tables, mut empty_document) = (&self.overlay.state.tables, DecodedDocument::new(key));
+        empty_document.catalog_version = self.overlay.catalog.version;
         let old_document = self.overlay.entries[entry_index]
             .current
-            .as_ref()
+            .as_deref()
             .unwrap_or(&empty_document);
         let field_indexes = old_document.number_fields(fields.clone().map(|(name, _)| name));
         let is_unchanged = |((_, value), index): ((_, Cow<[u8]>), &usize)| {
@@ -39,7 +42,9 @@ impl<'a> BatchPlan<'a> {
         let is_up_to_date = old_document.catalog_version == self.overlay.catalog.version
             && old_document.exclusions.is_empty();
         let changes_value = !fields.clone().zip(&field_indexes).all(is_unchanged);
-        if !changes_value && (is_up_to_date || !self.is_skipped_by_index(old_document)) {
+        if !changes_value
+            && (is_up_to_date || !is_skipped_by_index(old_document, &self.overlay.catalog))
+        {
             return Ok(0);
         }
         let byte_count = estimate_new_byte_count(old_document, fields.clone(), &field_indexes);
@@ -50,21 +55,17 @@ impl<'a> BatchPlan<'a> {
         }
         let document = self.overlay.entries[entry_index]
             .current
-            .get_or_insert_with(|| DecodedDocument {
-                catalog_version: self.overlay.catalog.version,
-                ..empty_document
-            });
+            .get_or_insert_with(|| empty_document.into());
         let old_field_count = document.fields.len();
         for ((name, value), index) in fields.zip(field_indexes) {
-            match document.fields.get_mut(index) {
-                // An identical vector keeps its node.
-                Some(field) if field.has_value(&value, tables) => {}
-                Some(field) => *field = Field::new(name, value),
-                None => document.fields.push(Field::new(name, value)),
+            // An identical vector keeps its node.
+            if !(document.fields.get(index)).is_some_and(|field| field.has_value(&value, tables)) {
+                document.set_field(index, Field::new(name, value));
             }
         }
         conform_document(document, &self.overlay.catalog, tables, Writer::Client);
         let added_count = document.fields.len() - old_field_count;
+        self.overlay.decoded_bytes += DECODED_FIELD_BYTES * added_count;
         self.mark_written(entry_index);
         Ok(added_count)
     }
@@ -75,7 +76,8 @@ impl<'a> BatchPlan<'a> {
         name: &'a [u8],
         value: &'a [u8],
     ) -> Result<usize, CommandError> {
-        match self.overlay.find_document(key) {
+        let entry_index = self.load_for_edit(key, 1);
+        match &self.overlay.entries[entry_index].current {
             Some(document) if document.find_field(name).is_some() => Ok(0),
             _ => self.set_fields(key, [(name, value.into())].into_iter()),
         }
@@ -83,31 +85,35 @@ impl<'a> BatchPlan<'a> {
 
     /// Returns the number of fields that existed. Deleting the last field deletes the key.
     pub(crate) fn delete_fields(&mut self, key: &'a [u8], names: &[Bytes]) -> usize {
-        let entry_index = self.overlay.load_entry(key);
-        let Some(mut document) = self.overlay.entries[entry_index].current.clone() else {
+        let entry_index = self.load_for_edit(key, names.len());
+        let Some(document) = &mut self.overlay.entries[entry_index].current else {
             return 0;
         };
-        let old_field_count = document.fields.len();
-        let mut is_kept = vec![true; old_field_count + names.len()];
-        for index in document.number_fields(names.iter().map(|name| &name[..])) {
-            is_kept[index] = false;
-        }
-        let mut is_kept = is_kept.into_iter();
-        document.fields.retain(|_| is_kept.next() == Some(true));
-        let deleted_count = old_field_count - document.fields.len();
+        let deleted_count = names
+            .iter()
+            .filter(|name| document.remove_field(name))
+            .count();
         if document.fields.is_empty() {
             self.delete_key(key);
         } else if deleted_count > 0 {
-            conform_document(
-                &mut document,
-                &self.overlay.catalog,
-                &self.overlay.state.tables,
-                Writer::Client,
-            );
-            self.overlay.entries[entry_index].current = Some(document);
+            let (catalog, tables) = (&self.overlay.catalog, &self.overlay.state.tables);
+            // An index that is being backfilled gets the document from the sweep.
+            if !document.exclusions.is_empty() || is_skipped_by_index(document, catalog) {
+                conform_document(document, catalog, tables, Writer::Client);
+            }
             self.mark_written(entry_index);
         }
         deleted_count
+    }
+
+    /// Returns the index of the entry of `key`, for a command with `name_count` field names.
+    fn load_for_edit(&mut self, key: &'a [u8], name_count: usize) -> usize {
+        let old_entry_count = self.overlay.entries.len();
+        let entry_index = self.overlay.load_entry(key);
+        if let Some(document) = &mut self.overlay.entries[entry_index].current {
+            document.prepare_edit(name_count, entry_index < old_entry_count);
+        }
+        entry_index
     }
 
     pub(crate) fn increment_integer(
@@ -154,10 +160,19 @@ impl<'a> BatchPlan<'a> {
         Ok(Reply::Bulk(text.into()))
     }
 
+    /// Returns the number of keys that existed.
+    pub(crate) fn delete_keys(&mut self, keys: &'a [Bytes]) -> usize {
+        self.overlay.reserve_entries(keys.len());
+        let delete_group = |keys: &'a [Bytes]| {
+            self.prefetch_keys(keys.iter().skip(1));
+            keys.iter().filter(|key| self.delete_key(key)).count()
+        };
+        keys.chunks(PREFETCH_GROUP_SIZE).map(delete_group).sum()
+    }
+
     /// Returns whether the key existed.
     pub(crate) fn delete_key(&mut self, key: &'a [u8]) -> bool {
-        let entry_index = self.overlay.load_entry(key);
-        let existed = self.overlay.entries[entry_index].current.take().is_some();
+        let (entry_index, existed) = self.overlay.clear_entry(key);
         if existed {
             self.mark_written(entry_index);
         }
@@ -166,13 +181,14 @@ impl<'a> BatchPlan<'a> {
 
     /// Returns zero for an absent field, and `None` if `parse` rejects the value.
     fn parse_field<Number: Default>(
-        &self,
-        key: &[u8],
+        &mut self,
+        key: &'a [u8],
         name: &[u8],
         parse: impl Fn(&str) -> Option<Number>,
     ) -> Option<Number> {
-        let document = self.overlay.find_document(key);
-        match document
+        let entry_index = self.load_for_edit(key, 1);
+        match self.overlay.entries[entry_index]
+            .current
             .as_ref()
             .and_then(|document| document.find_field(name))
         {
@@ -183,17 +199,16 @@ impl<'a> BatchPlan<'a> {
             None => Some(Number::default()),
         }
     }
+}
 
-    /// Returns whether `SKIPINITIALSCAN` keeps `document` out of an index. Any `HSET` adds it.
-    fn is_skipped_by_index(&self, document: &DecodedDocument) -> bool {
-        let catalog = &self.overlay.catalog;
-        let membership = document.compute_membership(catalog);
-        catalog.list_matching_indexes(document.key).any(|index| {
-            index.definition.skips_initial_scan
-                && !membership.contains_index(index.id)
-                && !membership.is_invalid_for(index.id)
-        })
-    }
+/// Returns whether `SKIPINITIALSCAN` keeps `document` out of an index. Any `HSET` adds it.
+fn is_skipped_by_index(document: &DecodedDocument, catalog: &Catalog) -> bool {
+    let membership = document.compute_membership(catalog);
+    catalog.list_matching_indexes(document.key).any(|index| {
+        index.definition.skips_initial_scan
+            && !membership.contains_index(index.id)
+            && !membership.is_invalid_for(index.id)
+    })
 }
 
 /// Returns an upper bound of the size of `document` once `fields` are set at `field_indexes`.
@@ -202,14 +217,17 @@ fn estimate_new_byte_count<'a>(
     fields: impl Iterator<Item = (&'a [u8], Cow<'a, [u8]>)>,
     field_indexes: &[usize],
 ) -> usize {
-    let mut field_bytes: smallvec::SmallVec<[usize; 8]> = document
-        .fields
-        .iter()
-        .map(Field::estimate_byte_count)
-        .collect();
-    for ((name, value), &index) in fields.zip(field_indexes) {
-        field_bytes.resize(field_bytes.len().max(index + 1), 0);
-        field_bytes[index] = name.len() + value.len();
-    }
-    document.key.len() + field_bytes.iter().sum::<usize>()
+    let mut new_sizes = smallvec::SmallVec::<[_; 8]>::from_iter(
+        (fields.zip(field_indexes))
+            .map(|((name, value), &index)| (index, name.len() + value.len())),
+    );
+    // The last value of a repeated name counts.
+    new_sizes.reverse();
+    new_sizes.sort_by_key(|&(index, _)| index);
+    new_sizes.dedup_by_key(|(index, _)| *index);
+    let old_byte_count = document.key.len() + document.get_sizes().total_bytes;
+    (new_sizes.into_iter()).fold(old_byte_count, |byte_count, (index, field_bytes)| {
+        let old_field = document.fields.get(index);
+        byte_count + field_bytes - old_field.map_or(0, |field| field.get_sizes().total_bytes)
+    })
 }

@@ -1,14 +1,16 @@
 //! Turns transactions and background work into one record, without changing the store.
 //!
-//! A batch runs in this order: maintenance, expiry, transactions, one step of the sweep. All of
-//! them edit an [`Overlay`], from which `finalize` derives document, vector and graph changes.
+//! A batch runs in this order: maintenance, expiry, transactions, one step of background work. All
+//! of them edit an [`Overlay`], from which `finalize` derives document, vector and graph changes.
 //!
 //! An overlay has no undo. If a transaction reaches a resource limit, the overlay is discarded and
 //! the transactions before it are planned again; it is refused once it fails as the first of a batch.
 
 mod catalog_commands;
+mod charge;
 mod clearing;
 mod conform;
+mod dropped_tables;
 mod expiry;
 mod finalize;
 mod key_commands;
@@ -22,8 +24,10 @@ mod transaction;
 
 pub use lookahead::{NeighborFinder, NeighborHints};
 pub use repairs::{RepairSteps, TableRepairs};
+pub use vecgraft_memory::set_process_memory_limit;
 
 use bytes::Bytes;
+use charge::Charge;
 use finalize::GraphInputs;
 use memory::{MemoryEstimator, MemoryUse};
 use record_size::{MAX_RECORD_BYTES, check_record_bytes};
@@ -37,6 +41,7 @@ use vecgraft_state::overlay::Overlay;
 use vecgraft_state::record::compute_record_hash;
 use vecgraft_state::record_check::check_proposal;
 use vecgraft_state::store::State;
+use vecgraft_vectors::StorageConfig;
 
 /// After a batch could not be planned, background work waits this long instead of failing in a loop.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
@@ -71,7 +76,7 @@ pub struct PlannedBatch {
 #[derive(Default)]
 pub struct Planner {
     /// The sweep before and after the last batch, each with the record hash at which it is valid.
-    sweeps: [(u64, Option<Sweep>); 2],
+    sweeps: [(u64, Sweep); 2],
     recent_nodes: lookahead::RecentNodes,
     /// Used by the next plan, which clears them unless it defers a transaction.
     pub hints: NeighborHints,
@@ -119,6 +124,8 @@ enum PlanError {
 
 /// The state of one attempt to plan a batch.
 struct BatchPlan<'a> {
+    store: &'a Store,
+    storage: &'a StorageConfig,
     overlay: Overlay<'a>,
     now_unix_ms: u64,
     /// Last position taken so far.
@@ -126,10 +133,12 @@ struct BatchPlan<'a> {
     /// Set by a step that changes something, and cleared when a position is taken for it.
     has_change: bool,
     begins_graph_epoch: bool,
-    /// The sum of `Entry::record_bytes`.
-    record_bytes: usize,
+    /// One for each of the overlay's first entries, and their sum.
+    entry_charges: Vec<Charge>,
+    charge: Charge,
     memory: MemoryUse,
     limits: StepLimits,
+    max_step_insert_count: usize,
 }
 
 impl Planner {
@@ -155,7 +164,7 @@ impl Planner {
     ) -> PlannedBatch {
         let _gate = store.apply_gate.read();
         let state = store.state.read();
-        self.trainer.update_jobs(&state.tables);
+        (self.trainer).update_jobs(&state.tables, || self.memory.measure_store(store, &state));
         let position = state.cursor.position;
         let (mut results, mut end) = (Vec::new(), transactions.len());
         let mut planned = loop {
@@ -198,19 +207,21 @@ impl Planner {
         now_unix_ms: u64,
     ) -> Result<PlannedBatch, PlanError> {
         let parent_hash = state.cursor.record_hash;
-        let old_sweep = (self.sweeps.iter().rev())
-            .find(|(record_hash, _)| *record_hash == parent_hash)
-            .and_then(|(_, sweep)| sweep.clone());
+        let old_sweep = self.find_sweep(state).cloned().unwrap_or_default();
         let mut sweep = old_sweep.clone();
         let mut batch = BatchPlan {
+            store,
+            storage: &store.options.vector_storage,
             overlay: Overlay::new(state, transactions.len()),
             now_unix_ms,
             position: state.cursor.position,
             has_change: false,
             begins_graph_epoch: false,
-            record_bytes: 0,
+            entry_charges: Vec::new(),
+            charge: Charge::default(),
             memory: self.memory.estimate_memory(store, state),
             limits: self.limits,
+            max_step_insert_count: self.limits.inserts_per_thread * rayon::current_num_threads(),
         };
         maintenance
             .iter()
@@ -220,21 +231,30 @@ impl Planner {
         }
         let mut results = Vec::new();
         if batch.may_change_graphs() {
-            batch.expire_keys(transactions);
+            let expiry_budget = batch.expire_keys(transactions);
             results = batch.execute_transactions(transactions)?;
             conform::conform_entries(&mut batch.overlay);
             if batch.overlay.catalog.version > state.catalog.version {
                 batch.update_all_estimates();
-                check_batch_bytes(batch.record_bytes, results.len())?;
+                check_batch_bytes(batch.charge.record_bytes, results.len())?;
+                batch.check_new_indexes(&transactions[..results.len()])?;
             }
-            // The sweep may rewrite a document of the maximum size, which must fit too.
-            if batch.record_bytes < MAX_RECORD_BYTES / 4 {
-                batch.run_sweep_step(&mut sweep, !transactions.is_empty());
+            // A step may rewrite a document of the maximum size, which must fit too.
+            if batch.charge.record_bytes < MAX_RECORD_BYTES / 4 && !batch.exceeds_peak_share(75) {
+                let has_clients = !transactions.is_empty();
+                batch.delete_expired_keys(expiry_budget, has_clients);
+                if batch.charge.record_bytes < MAX_RECORD_BYTES / 4 {
+                    let mut step = batch.begin_step(has_clients);
+                    batch.run_sweep_step(&mut sweep, &mut step);
+                }
+            }
+            if batch.overlay.is_flushed {
+                sweep = Sweep::default();
             }
         } else if !transactions.is_empty() {
             return Err(PlanError::Internal("the graph must be rebuilt".to_owned()));
         }
-        let sweep_percent = sweep.as_ref().map_or(0, |sweep| sweep.get_percent(state));
+        let (sweep_percent, charge) = (sweep.get_percent(state), batch.charge);
         let mut inputs = GraphInputs {
             hints: &self.hints,
             repairs: &self.repairs,
@@ -259,7 +279,7 @@ impl Planner {
             check_proposal(record, state, &store.options.vector_storage)
                 .map_err(|error| PlanError::Internal(error.to_string()))?;
         }
-        self.memory.add_record(record_bytes);
+        self.memory.add_record(record_bytes, charge);
         let record_hash = record.as_deref().map_or(parent_hash, compute_record_hash);
         self.sweeps = [(parent_hash, old_sweep), (record_hash, sweep)];
         Ok(PlannedBatch {
@@ -269,10 +289,20 @@ impl Planner {
         })
     }
 
+    fn find_sweep(&self, state: &State) -> Option<&Sweep> {
+        let mut sweeps = self.sweeps.iter().rev();
+        Some(
+            &sweeps
+                .find(|(hash, _)| *hash == state.cursor.record_hash)?
+                .1,
+        )
+    }
+
     /// Returns whether an empty batch would make progress on repair, backfill, a drop or expiry.
     /// Such a batch may still yield no record.
     pub fn has_pending_work(&self, store: &Store, now_unix_ms: u64) -> bool {
         let state = store.state.read();
+        let measure_memory = || self.memory.measure_store(store, &state);
         let needs_repair = || {
             (state.tables.iter()).any(|table| {
                 table.graph.load().as_ref().is_some_and(|graph| {
@@ -286,7 +316,9 @@ impl Planner {
             && (expiry::has_expired_keys(&state, now_unix_ms)
                 || needs_repair()
                 || self.clearer.has_pending_work(&state)
-                || sweep::has_pending_work(&state, || self.memory.measure_store(store, &state)))
+                || self.trainer.has_pending_work(&state.tables, measure_memory)
+                || (self.find_sweep(&state).unwrap_or(&Sweep::default()))
+                    .has_pending_work(&state, measure_memory))
     }
 }
 

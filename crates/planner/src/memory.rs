@@ -1,22 +1,47 @@
-//! Decides for each batch whether the store is at its memory limit.
+//! Decides for each batch how much memory it may take.
+//!
+//! Two budgets apply. What stays in the store is charged to its memory limit. The *peak*, which also
+//! has the overlay and the copies of the record, is charged to the free memory of the process.
 //!
 //! Measuring the keyspace takes time in proportion to its size, so far from the limit a batch uses a
 //! high estimate that follows from the last measurement. A write is refused only on a measurement.
 
-use crate::Planner;
+use crate::charge::Charge;
+use crate::record_size::MAX_BATCH_BYTES;
+use crate::training::get_training_bytes;
+use crate::{BatchPlan, Planner};
+use std::ops::Range;
+use vecgraft_memory::{get_process_memory_limit, measure_free_memory};
+use vecgraft_model::CommandError;
 use vecgraft_state::Store;
 use vecgraft_state::store::State;
-use vecgraft_state::usage::count_table_bytes;
+use vecgraft_state::usage::{MAX_OVERSHOOT_BYTES, count_table_bytes};
 
-/// Bytes that a byte of a record may add to the keyspace, as with a text of distinct short words.
+/// Bytes that a byte of a record may add to the keyspace beyond its charge, as buffers grow in steps.
 const MAX_GROWTH_FACTOR: u64 = 64;
-/// The keyspace is measured again after this many bytes of records.
-const MAX_UNMEASURED_RECORD_BYTES: u64 = 1 << 20;
+/// The keyspace is measured again once the estimate has grown by this much.
+const MAX_UNMEASURED_BYTES: u64 = 64 << 20;
+/// A batch ends once it may exceed the memory limit by this much.
+const BATCH_OVERSHOOT_BYTES: u64 = 8 << 20;
+/// A batch ends at this much indexed text, for which `apply` blocks reads for about 20 ms.
+const MAX_BATCH_TEXT_BYTES: usize = 512 << 10;
+/// The copies of a record that exist at once: itself, its frame in the log, and the messages.
+const RECORD_COPY_COUNT: u64 = 4;
+/// An entry of the overlay, and its changes in the encoded and the decoded record.
+const ENTRY_BYTES: u64 = 224;
+/// The memory of the process divided by this is left to clients and to other threads.
+const RESERVE_DIVISOR: u64 = 16;
+const MAX_RESERVE_BYTES: u64 = 256 << 20;
+/// A batch with this peak is always planned, so that deletes go on however little is free.
+const MIN_PEAK_BYTES: u64 = 16 << 20;
+
 #[derive(Clone, Copy)]
 pub(crate) struct MemoryUse {
     /// Exact if it is at the limit, and otherwise an estimate.
     pub used_bytes: u64,
     pub limit_bytes: u64,
+    /// What the process may still take.
+    pub free_bytes: u64,
 }
 
 impl Planner {
@@ -24,19 +49,143 @@ impl Planner {
     pub fn set_growth_paused(&mut self, is_paused: bool) {
         self.memory.is_growth_paused = is_paused;
     }
+
+    /// Replaces the measurement of the process's free memory.
+    pub fn set_free_memory(&mut self, free_bytes: u64) {
+        self.memory.fixed_free_bytes = Some(free_bytes);
+    }
 }
 
 impl MemoryUse {
     pub fn is_exhausted(self) -> bool {
         self.used_bytes >= self.limit_bytes
     }
+
+    pub fn is_growth_paused(self) -> bool {
+        self.limit_bytes == 0
+    }
+
+    /// Returns whether even the few bytes of an expiry time are refused.
+    pub fn is_critical(self) -> bool {
+        self.get_growth_limit(MAX_OVERSHOOT_BYTES) == 0
+            && self.free_bytes < get_process_memory_limit() / 8
+    }
+
+    fn get_growth_limit(self, overshoot_bytes: u64) -> u64 {
+        (self.limit_bytes.saturating_add(overshoot_bytes)).saturating_sub(self.used_bytes)
+    }
+
+    pub fn get_peak_limit(self) -> u64 {
+        self.free_bytes.max(MIN_PEAK_BYTES)
+    }
+
+    pub fn has_peak_capacity(self, charge: Charge) -> bool {
+        compute_peak_bytes(charge) <= self.get_peak_limit()
+    }
+
+    pub fn has_growth_capacity(self, growth_bytes: usize) -> bool {
+        growth_bytes as u64 <= self.get_growth_limit(MAX_OVERSHOOT_BYTES)
+    }
+}
+
+fn compute_peak_bytes(charge: Charge) -> u64 {
+    RECORD_COPY_COUNT * charge.record_bytes as u64 + charge.growth_bytes as u64
+}
+
+impl BatchPlan<'_> {
+    pub(crate) fn compute_peak_bytes(&self, charge: Charge) -> u64 {
+        compute_peak_bytes(charge)
+            + ENTRY_BYTES * self.overlay.entries.len() as u64
+            + self.overlay.decoded_bytes as u64
+    }
+
+    /// Replaces the estimate of the used bytes.
+    pub(crate) fn measure_used_bytes(&mut self) {
+        let state = self.overlay.state;
+        self.memory.used_bytes =
+            state.keyspace.get_memory_bytes() as u64 + count_table_bytes(self.store, state);
+    }
+
+    /// Returns whether the peak exceeds `percent` of its limit.
+    pub(crate) fn exceeds_peak_share(&self, percent: u64) -> bool {
+        self.compute_peak_bytes(self.charge) > self.memory.get_peak_limit() / 100 * percent
+    }
+
+    pub(crate) fn exceeds_batch_growth(&self) -> bool {
+        let room_bytes = self.memory.get_growth_limit(0);
+        self.charge.growth_bytes as u64 > room_bytes.saturating_add(BATCH_OVERSHOOT_BYTES)
+    }
+
+    /// Returns whether the batch takes no further transaction.
+    pub(crate) fn is_full(&self) -> bool {
+        self.charge.record_bytes >= MAX_BATCH_BYTES
+            || exceeds_text_limit(self.charge)
+            || self.exceeds_batch_growth()
+            || self.exceeds_peak_share(50)
+    }
+
+    /// Fails if the overlay and the record alone do not fit, which needs no count of terms.
+    pub(crate) fn check_record_memory(&self) -> Result<(), CommandError> {
+        self.check_peak(Charge {
+            growth_bytes: 0,
+            ..self.charge
+        })
+    }
+
+    fn check_peak(&self, charge: Charge) -> Result<(), CommandError> {
+        let (peak_bytes, free_bytes) = (self.compute_peak_bytes(charge), self.memory.free_bytes);
+        match peak_bytes <= self.memory.get_peak_limit() {
+            true => Ok(()),
+            false => Err(CommandError::OutOfMemory(format!(
+                "the write needs {peak_bytes} or more bytes of memory while it is committed, and \
+                 the process can spare {free_bytes}; it was not applied"
+            ))),
+        }
+    }
+
+    /// Fails unless the batch fits the process and, if `adds_data`, the memory limit. Before it
+    /// fails, it counts the terms of `entry_indexes` and measures the store.
+    pub(crate) fn check_memory(
+        &mut self,
+        adds_data: bool,
+        entry_indexes: Range<usize>,
+    ) -> Result<(), CommandError> {
+        let check_charge = |batch: &Self| {
+            if adds_data && !batch.memory.has_growth_capacity(batch.charge.growth_bytes) {
+                return Err(CommandError::OutOfMemory(format!(
+                    "the write adds {} or more bytes to the store, which uses {} bytes and has a \
+                     memory limit of {} bytes; it was not applied",
+                    batch.charge.growth_bytes, batch.memory.used_bytes, batch.memory.limit_bytes
+                )));
+            }
+            batch.check_peak(batch.charge)
+        };
+        match check_charge(self) {
+            Err(_) if !entry_indexes.is_empty() => {
+                self.measure_used_bytes();
+                let max_bytes = match adds_data {
+                    true => self.memory.get_growth_limit(MAX_OVERSHOOT_BYTES),
+                    false => u64::MAX,
+                };
+                let max_bytes = max_bytes.min(self.memory.get_peak_limit());
+                self.refine_growth(entry_indexes, max_bytes as usize);
+                check_charge(self)
+            }
+            result => result,
+        }
+    }
+}
+
+pub(crate) fn exceeds_text_limit(charge: Charge) -> bool {
+    charge.text_bytes >= MAX_BATCH_TEXT_BYTES
 }
 
 #[derive(Default)]
 pub(crate) struct MemoryEstimator {
     keyspace_bytes: Option<u64>,
-    unmeasured_record_bytes: u64,
+    unmeasured_bytes: u64,
     is_growth_paused: bool,
+    fixed_free_bytes: Option<u64>,
 }
 
 impl MemoryEstimator {
@@ -51,23 +200,28 @@ impl MemoryEstimator {
                 true => 0,
                 false => store.options.memory_limit_bytes,
             },
+            free_bytes: self.fixed_free_bytes.unwrap_or_else(|| {
+                let reserve_bytes = get_process_memory_limit() / RESERVE_DIVISOR;
+                measure_free_memory()
+                    .saturating_sub(reserve_bytes.min(MAX_RESERVE_BYTES) + get_training_bytes())
+            }),
         }
     }
 
     pub fn estimate_memory(&mut self, store: &Store, state: &State) -> MemoryUse {
         (self.keyspace_bytes)
-            .filter(|_| self.unmeasured_record_bytes < MAX_UNMEASURED_RECORD_BYTES)
-            .map(|bytes| bytes + MAX_GROWTH_FACTOR * self.unmeasured_record_bytes)
-            .map(|bytes| self.add_tables(store, state, bytes))
+            .filter(|_| self.unmeasured_bytes < MAX_UNMEASURED_BYTES)
+            .map(|bytes| self.add_tables(store, state, bytes + self.unmeasured_bytes))
             .filter(|estimate| !estimate.is_exhausted())
             .unwrap_or_else(|| {
                 let keyspace_bytes = state.keyspace.get_memory_bytes() as u64;
-                (self.keyspace_bytes, self.unmeasured_record_bytes) = (Some(keyspace_bytes), 0);
+                (self.keyspace_bytes, self.unmeasured_bytes) = (Some(keyspace_bytes), 0);
                 self.add_tables(store, state, keyspace_bytes)
             })
     }
 
-    pub fn add_record(&mut self, record: &[u8]) {
-        self.unmeasured_record_bytes += record.len() as u64;
+    pub fn add_record(&mut self, record: &[u8], charge: Charge) {
+        self.unmeasured_bytes += MAX_GROWTH_FACTOR * record.len() as u64;
+        self.unmeasured_bytes += charge.growth_bytes as u64;
     }
 }

@@ -1,161 +1,242 @@
-//! The background pass that makes stored documents conform to the catalog: it backfills new
-//! indexes, deletes the documents of `FT.DROPINDEX … DD`, and empties tables of dropped indexes.
+//! The background passes that make stored documents conform to the catalog.
 //!
-//! Whether a document needs work follows from the document and the catalog alone, so the cursor is
+//! One pass deletes the documents of `FT.DROPINDEX … DD`, one empties the tables of dropped indexes
+//! (`dropped_tables`), and one backfills new indexes. Only the last adds documents to an index, and
+//! only it waits at a limit.
+//!
+//! Whether a document needs work follows from the document and the catalog alone, so the cursors are
 //! not replicated: a new primary starts again and skips what is done.
 
+use crate::charge::Charge;
 use crate::conform::{Writer, conform_document};
+use crate::dropped_tables::TableCursors;
+use crate::memory::exceeds_text_limit;
 use crate::{BatchPlan, MemoryUse};
-use vecgraft_model::TableId;
-use vecgraft_state::catalog::{Catalog, CatalogVersion, TableEntry};
-use vecgraft_state::document::{Document, FieldValue};
+use vecgraft_state::catalog::{Catalog, CatalogVersion, IndexEntry};
+use vecgraft_state::document::Document;
 use vecgraft_state::keyspace::SlotAddress;
 use vecgraft_state::store::State;
 
 /// A step is this many times shorter when clients wait for its batch.
 const BUSY_STEP_DIVISOR: usize = 4;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Sweep {
+    deletion: Option<Pass>,
+    tables: TableCursors,
+    backfill: Option<Pass>,
+    oversized_document: Option<OversizedDocument>,
+}
+
+/// A pass over all slots of the keyspace.
+#[derive(Clone, Copy)]
+struct Pass {
     /// The catalog version when the pass began.
     version: CatalogVersion,
-    /// Tables of dropped indexes that are mostly unused. Their vectors move back into documents.
-    evacuated_table_ids: Vec<TableId>,
     next_address: SlotAddress,
 }
 
+/// The next document of the backfill, which waits because its charge did not fit.
+#[derive(Clone, Copy)]
+struct OversizedDocument {
+    /// The catalog's version, and the document's version and length, when it was charged.
+    identity: (CatalogVersion, CatalogVersion, usize),
+    growth_bytes: usize,
+    peak_bytes: u64,
+}
+
+/// The background work of one batch so far.
+pub(crate) struct Step {
+    /// Each unit of work counts this many times.
+    weight: usize,
+    /// The batch's charge before the step.
+    first_charge: Charge,
+    scanned_count: usize,
+    changed_count: usize,
+    inserted_count: usize,
+}
+
+impl Step {
+    pub fn count_scanned_slot(&mut self) {
+        self.scanned_count += self.weight;
+    }
+
+    pub fn count_changed_document(&mut self) {
+        self.changed_count += self.weight;
+    }
+}
+
+impl Pass {
+    fn new(catalog: &Catalog) -> Self {
+        Self {
+            version: catalog.version,
+            next_address: SlotAddress::default(),
+        }
+    }
+}
+
 impl Sweep {
+    /// Returns the progress of the pass that has the least.
     pub fn get_percent(&self, state: &State) -> u8 {
-        (100 * self.next_address.stripe_index as usize / state.keyspace.stripes.len()) as u8
+        let passes = self.deletion.iter().chain(&self.backfill);
+        let stripe_index = passes.map(|pass| pass.next_address.stripe_index).min();
+        (100 * stripe_index.unwrap_or(0) as usize / state.keyspace.stripes.len()) as u8
     }
 
-    fn needs_change(&self, document: Document, catalog: &Catalog) -> bool {
-        let version = document.get_catalog_version();
-        let is_dropped = |table_id| {
-            catalog
-                .find_table(table_id)
-                .is_none_or(|table| !table.is_indexed)
+    pub(crate) fn has_pending_work(
+        &self,
+        state: &State,
+        measure_memory: impl Fn() -> MemoryUse,
+    ) -> bool {
+        let catalog = &*state.catalog;
+        !catalog.deletions.is_empty()
+            || self.tables.has_pending_work(state, &measure_memory)
+            || (list_backfilled_indexes(catalog).next().is_some()
+                && !self.is_backfill_paused(state, catalog, measure_memory()))
+    }
+
+    fn is_backfill_paused(&self, state: &State, catalog: &Catalog, memory: MemoryUse) -> bool {
+        let is_still_oversized = |(pass, oversized): (Pass, OversizedDocument)| {
+            let stripe = &state.keyspace.stripes[pass.next_address.stripe_index as usize];
+            let document = (stripe.get_documents()).get_document(pass.next_address.slot_index);
+            document
+                .is_some_and(|document| identify_document(document, catalog) == oversized.identity)
+                && !(memory.has_growth_capacity(oversized.growth_bytes)
+                    && oversized.peak_bytes <= memory.get_peak_limit())
         };
-        let has_obsolete_reference = |(_, value)| match value {
-            FieldValue::Inline(_) => false,
-            FieldValue::Vector(references) => { references }.any(|reference| {
-                self.evacuated_table_ids.contains(&reference.table_id)
-                    || (is_dropped(reference.table_id) && references.count() > 1)
-            }),
-        };
-        catalog.is_deleted(document)
-            || (catalog.list_matching_indexes(document.get_key()))
-                .any(|index| index.id.0 > version && !index.definition.skips_initial_scan)
-            || (catalog.tables.iter().any(|table| !table.is_indexed)
-                && document.get_fields().any(has_obsolete_reference))
+        memory.is_exhausted()
+            || (self.backfill.zip(self.oversized_document)).is_some_and(is_still_oversized)
     }
 }
 
-pub fn has_pending_work(state: &State, measure_memory: impl FnOnce() -> MemoryUse) -> bool {
-    let catalog = &state.catalog;
-    catalog.tables.iter().any(|table| is_unused(state, table))
-        || (needs_pass(state, catalog) && !is_paused(catalog, measure_memory()))
+fn identify_document(
+    document: Document,
+    catalog: &Catalog,
+) -> (CatalogVersion, CatalogVersion, usize) {
+    let byte_count = document.get_bytes().len();
+    (catalog.version, document.get_catalog_version(), byte_count)
 }
 
-fn needs_pass(state: &State, catalog: &Catalog) -> bool {
-    catalog.swept_version < catalog.version
-        || catalog.tables.iter().any(|table| is_sparse(state, table))
-}
-
-/// A backfill adds memory, so it waits at the limit. Deletions free memory and go on.
-fn is_paused(catalog: &Catalog, memory: MemoryUse) -> bool {
-    memory.is_exhausted() && catalog.deletions.is_empty()
-}
-
-fn is_unused(state: &State, table: &TableEntry) -> bool {
-    !table.is_indexed && state.keyspace.count_references(table.id) == 0
-}
-
-fn is_sparse(state: &State, entry: &TableEntry) -> bool {
-    let table = state.find_table(entry.id).filter(|_| !entry.is_indexed);
-    table.is_some_and(|table| {
-        (1..table.get_slot_count() / 2).contains(&state.keyspace.count_references(table.id))
-    })
+fn list_backfilled_indexes(catalog: &Catalog) -> impl Iterator<Item = &IndexEntry> {
+    (catalog.indexes.iter().rev())
+        .take_while(|index| index.id.0 > catalog.swept_version)
+        .filter(|index| !index.definition.skips_initial_scan)
 }
 
 impl<'a> BatchPlan<'a> {
-    /// Advances `sweep` by one bounded step. It is `None` between passes.
-    pub(crate) fn run_sweep_step(&mut self, sweep: &mut Option<Sweep>, has_clients: bool) {
-        let state = self.overlay.state;
-        if self
-            .overlay
-            .catalog
-            .tables
-            .iter()
-            .any(|table| is_unused(state, table))
-        {
-            self.edit_catalog()
-                .tables
-                .retain(|table| !is_unused(state, table));
-        }
-        let catalog = &self.overlay.catalog;
-        if self.overlay.is_flushed || !needs_pass(state, catalog) {
-            *sweep = None;
-        }
-        if !needs_pass(state, catalog) || is_paused(catalog, self.memory) {
-            return;
-        }
-        let pass = sweep.get_or_insert_with(|| Sweep {
-            version: catalog.version,
-            evacuated_table_ids: (catalog
-                .tables
-                .iter()
-                .filter(|table| is_sparse(state, table)))
-            .map(|table| table.id)
-            .collect(),
-            next_address: SlotAddress::default(),
-        });
-        if self.overlay.is_flushed || self.sweep_slots(pass, has_clients) {
-            if self.overlay.catalog.swept_version < pass.version {
-                let catalog = self.edit_catalog();
-                catalog.swept_version = pass.version;
-                catalog
-                    .deletions
-                    .retain(|deletion| deletion.dropped_version > pass.version);
-            }
-            *sweep = None;
+    pub(crate) fn begin_step(&self, has_clients: bool) -> Step {
+        Step {
+            weight: if has_clients { BUSY_STEP_DIVISOR } else { 1 },
+            first_charge: self.charge,
+            scanned_count: 0,
+            changed_count: 0,
+            inserted_count: 0,
         }
     }
 
-    /// Returns true at the end of the keyspace.
-    fn sweep_slots(&mut self, pass: &mut Sweep, has_clients: bool) -> bool {
-        let limits = self.limits;
-        let weight = if has_clients { BUSY_STEP_DIVISOR } else { 1 };
-        let max_insert_count = limits.inserts_per_thread * rayon::current_num_threads();
-        let (mut scanned_count, mut changed_count, mut rewritten_count, mut rewritten_bytes) =
-            (0, 0, 0, 0);
-        while let Some(stripe) = self
-            .overlay
-            .state
-            .keyspace
-            .stripes
-            .get(pass.next_address.stripe_index as usize)
+    /// A step takes one document whatever its size, and more only within these bounds.
+    pub(crate) fn has_step_bytes(&self, step: &Step) -> bool {
+        let charge = self.charge - step.first_charge;
+        charge.record_bytes == 0
+            || (step.weight * charge.record_bytes < self.limits.rewritten_bytes
+                && !exceeds_text_limit(charge)
+                && !self.exceeds_peak_share(75))
+    }
+
+    pub(crate) fn has_step_capacity(&self, step: &Step) -> bool {
+        step.scanned_count < self.limits.scanned_slot_count
+            && step.changed_count < self.limits.swept_document_count
+            && step.inserted_count < self.max_step_insert_count
+    }
+
+    /// Advances `sweep` by one bounded step. What frees memory comes first.
+    pub(crate) fn run_sweep_step(&mut self, sweep: &mut Sweep, step: &mut Step) {
+        if self.overlay.is_flushed {
+            // The passes end at once, for all catalog versions.
+            *sweep = Sweep::default();
+        }
+        self.delete_dropped_documents(&mut sweep.deletion, step);
+        self.empty_dropped_tables(&mut sweep.tables, step);
+        self.backfill_indexes(sweep, step);
+    }
+
+    fn delete_dropped_documents(&mut self, cursor: &mut Option<Pass>, step: &mut Step) {
+        if self.overlay.catalog.deletions.is_empty() {
+            *cursor = None;
+            return;
+        }
+        let pass = cursor.get_or_insert_with(|| Pass::new(&self.overlay.catalog));
+        let is_finished = self.sweep_slots(pass, step, |batch, step, document| {
+            if !batch.overlay.catalog.is_deleted(document) {
+                return true;
+            }
+            let has_bytes = batch.has_step_bytes(step);
+            if has_bytes {
+                batch.remove_hidden_document(document);
+                step.count_changed_document();
+            }
+            has_bytes
+        });
+        if is_finished {
+            let deletions = &mut self.edit_catalog().deletions;
+            deletions.retain(|deletion| deletion.dropped_version > pass.version);
+            *cursor = None;
+        }
+    }
+
+    /// Deletes a stored document that clients no longer see, unless the batch has replaced it.
+    pub(crate) fn remove_hidden_document(&mut self, document: Document<'a>) {
+        let entry_index = self.overlay.load_entry(document.get_key());
+        self.charge_entry(entry_index);
+    }
+
+    fn backfill_indexes(&mut self, sweep: &mut Sweep, step: &mut Step) {
+        if sweep.oversized_document.is_some() {
+            self.measure_used_bytes();
+        }
+        let (state, catalog) = (self.overlay.state, &*self.overlay.catalog);
+        let Some(oldest_index) = list_backfilled_indexes(catalog).last() else {
+            (sweep.backfill, sweep.oversized_document) = (None, None);
+            return;
+        };
+        if !self.overlay.is_flushed && sweep.is_backfill_paused(state, catalog, self.memory) {
+            return;
+        }
+        let mut pass = (sweep.backfill)
+            .filter(|pass| pass.version >= oldest_index.id.0)
+            .unwrap_or_else(|| Pass::new(catalog));
+        sweep.oversized_document = None;
+        let is_finished = self.sweep_slots(&mut pass, step, |batch, step, document| {
+            batch.backfill_document(document, step, &mut sweep.oversized_document)
+        });
+        sweep.backfill = (!is_finished).then_some(pass);
+        if is_finished {
+            self.edit_catalog().swept_version = pass.version;
+        }
+    }
+
+    /// Calls `visit` with one stored document after another, until it returns false for one, at which
+    /// the next step starts. Returns true at the end of the keyspace.
+    fn sweep_slots(
+        &mut self,
+        pass: &mut Pass,
+        step: &mut Step,
+        mut visit: impl FnMut(&mut Self, &mut Step, Document<'a>) -> bool,
+    ) -> bool {
+        let stripes = &self.overlay.state.keyspace.stripes;
+        while !self.overlay.is_flushed
+            && let Some(stripe) = stripes.get(pass.next_address.stripe_index as usize)
         {
             let documents = stripe.get_documents();
             for slot_index in pass.next_address.slot_index..documents.get_slot_count() {
-                if scanned_count >= limits.scanned_slot_count
-                    || changed_count >= limits.swept_document_count
-                    || rewritten_count >= max_insert_count
-                    || rewritten_bytes >= limits.rewritten_bytes
+                if !self.has_step_capacity(step)
+                    || (documents.get_document(slot_index))
+                        .is_some_and(|document| !visit(self, step, document))
                 {
                     pass.next_address.slot_index = slot_index;
                     return false;
                 }
-                scanned_count += weight;
-                if let Some(document) = documents.get_document(slot_index)
-                    && pass.needs_change(document, &self.overlay.catalog)
-                {
-                    let (byte_count, inserts_vector) =
-                        self.rewrite_document(document.get_key(), pass);
-                    changed_count += weight;
-                    rewritten_count += weight * usize::from(inserts_vector);
-                    rewritten_bytes += weight * byte_count;
-                }
+                step.count_scanned_slot();
             }
             pass.next_address = SlotAddress {
                 stripe_index: pass.next_address.stripe_index + 1,
@@ -165,32 +246,60 @@ impl<'a> BatchPlan<'a> {
         true
     }
 
-    /// Returns the bytes that the document adds to the record, and whether a graph may gain a node.
-    fn rewrite_document(&mut self, key: &'a [u8], pass: &Sweep) -> (usize, bool) {
+    /// Returns false, and changes nothing, if the document must wait for a later step.
+    fn backfill_document(
+        &mut self,
+        stored: Document<'a>,
+        step: &mut Step,
+        oversized_document: &mut Option<OversizedDocument>,
+    ) -> bool {
+        let (key, version) = (stored.get_key(), stored.get_catalog_version());
+        let (mut needs_change, mut inserts_vector) = (false, false);
+        for index in list_backfilled_indexes(&self.overlay.catalog) {
+            if index.id.0 > version && index.has_prefix_of(key) {
+                needs_change = true;
+                inserts_vector |= index.find_first_table().is_some();
+            }
+        }
+        if !needs_change {
+            return true;
+        }
+        if !self.has_step_bytes(step) || self.exceeds_batch_growth() {
+            return false;
+        }
+        let (old_charge, old_peak_bytes) = (self.charge, self.compute_peak_bytes(self.charge));
         let entry_index = self.overlay.load_entry(key);
         let (catalog, tables) = (&self.overlay.catalog, &self.overlay.state.tables);
         let entry = &mut self.overlay.entries[entry_index];
-        entry.is_written = true;
+        // The backfill runs last, so nothing reads an entry that is not written afterwards.
+        let was_written = entry.is_written;
+        let old_document = entry.current.as_ref().filter(|_| was_written).cloned();
         let Some(document) = &mut entry.current else {
-            return (self.update_estimate(entry_index), false);
+            self.charge_entry(entry_index);
+            step.count_changed_document();
+            return true;
         };
-        let old_version = document.catalog_version;
         conform_document(document, catalog, tables, Writer::Sweep);
-        for field in &mut document.fields {
-            let is_evacuated = |table_id| pass.evacuated_table_ids.contains(&table_id);
-            if field
-                .references
-                .iter()
-                .any(|reference| is_evacuated(reference.table_id))
-            {
-                field.load_value(tables);
-                field
-                    .references
-                    .retain(|reference| !is_evacuated(reference.table_id));
-            }
+        self.charge_entry(entry_index);
+        if self
+            .check_memory(true, entry_index..entry_index + 1)
+            .is_ok()
+        {
+            step.count_changed_document();
+            step.inserted_count += step.weight * usize::from(inserts_vector);
+            return true;
         }
-        let inserts_vector = (catalog.list_matching_indexes(key))
-            .any(|index| index.id.0 > old_version && index.table_ids.iter().any(Option::is_some));
-        (self.update_estimate(entry_index), inserts_vector)
+        *oversized_document = Some(OversizedDocument {
+            identity: identify_document(stored, &self.overlay.catalog),
+            growth_bytes: (self.charge - old_charge).growth_bytes,
+            peak_bytes: (self.compute_peak_bytes(self.charge)).saturating_sub(old_peak_bytes),
+        });
+        let entry = &mut self.overlay.entries[entry_index];
+        (entry.current, entry.is_written) = (old_document, was_written);
+        match was_written {
+            true => self.charge_entry(entry_index),
+            false => self.replace_charge(entry_index, Charge::default()),
+        }
+        false
     }
 }

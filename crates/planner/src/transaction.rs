@@ -10,7 +10,7 @@ use vecgraft_state::keyspace::PREFETCH_GROUP_SIZE;
 use vecgraft_state::read::Reader;
 
 impl<'a> BatchPlan<'a> {
-    /// Executes a prefix of `transactions`, which ends once the record or the replies reach
+    /// Executes a prefix of `transactions`, which ends once the batch is full or the replies reach
     /// [`MAX_BATCH_BYTES`]. After an error the overlay holds a part of a transaction.
     pub(crate) fn execute_transactions(
         &mut self,
@@ -19,13 +19,14 @@ impl<'a> BatchPlan<'a> {
         let mut results = Vec::with_capacity(transactions.len());
         let mut reply_bytes = 0;
         for (index, transaction) in transactions.iter().enumerate() {
-            if index > 0 && self.record_bytes.max(reply_bytes) >= MAX_BATCH_BYTES {
+            if index > 0 && (self.is_full() || reply_bytes >= MAX_BATCH_BYTES) {
                 break;
             }
             if index % PREFETCH_GROUP_SIZE == 0 {
-                self.prefetch_keys(&transactions[index..]);
+                let group = transactions[index..].iter().take(PREFETCH_GROUP_SIZE);
+                self.prefetch_keys(group.filter_map(|later| list_written_keys(later).next()));
             }
-            let result = self.execute_transaction(transaction);
+            let result = self.execute_transaction(transaction, index == 0);
             let result = result.map_err(|error| PlanError::Limit {
                 fitting_count: index,
                 error,
@@ -36,13 +37,27 @@ impl<'a> BatchPlan<'a> {
         Ok(results)
     }
 
-    fn prefetch_keys(&self, transactions: &[Transaction]) {
+    /// Fails if the indexes that `transactions` create do not fit with the batch's new documents.
+    pub(crate) fn check_new_indexes(
+        &mut self,
+        transactions: &[Transaction],
+    ) -> Result<(), PlanError> {
+        let state = self.overlay.state;
+        let last_index = self.overlay.catalog.indexes.last();
+        if last_index.is_none_or(|index| index.id.0 <= state.catalog.version) {
+            return Ok(());
+        }
+        let result = self.check_memory(true, 0..self.overlay.entries.len());
+        result.map_err(|error| PlanError::Limit {
+            fitting_count: transactions.len() / 2,
+            error,
+        })
+    }
+
+    pub(crate) fn prefetch_keys<'k>(&self, keys: impl Iterator<Item = &'k Bytes>) {
         let keyspace = &self.overlay.state.keyspace;
-        let locations: smallvec::SmallVec<[_; PREFETCH_GROUP_SIZE]> = (transactions.iter())
-            .take(PREFETCH_GROUP_SIZE)
-            .filter_map(|transaction| list_written_keys(transaction).next())
-            .map(|key| keyspace.layout.locate_key(key))
-            .collect();
+        let locations: smallvec::SmallVec<[_; PREFETCH_GROUP_SIZE]> =
+            keys.map(|key| keyspace.layout.locate_key(key)).collect();
         keyspace.prefetch_lookups(locations.iter().copied());
     }
 
@@ -50,17 +65,18 @@ impl<'a> BatchPlan<'a> {
     fn execute_transaction(
         &mut self,
         transaction: &'a Transaction,
+        is_first: bool,
     ) -> Result<TransactionResult, CommandError> {
-        if self.memory.is_exhausted() && transaction.iter().any(adds_data) {
-            let MemoryUse {
-                used_bytes,
-                limit_bytes,
-            } = self.memory;
-            let error = CommandError::OutOfMemory(format!(
-                "the store uses {used_bytes} bytes and its memory limit is {limit_bytes} bytes"
-            ));
+        let has_new_data = transaction.iter().any(adds_data);
+        if self.memory.is_exhausted()
+            && (has_new_data || (self.memory.is_critical() && transaction.iter().any(sets_expiry)))
+        {
+            let error = self.describe_exhaustion();
             return Ok(refuse_transaction(self.position, transaction, &error));
         }
+        // No smaller write could free this key.
+        let is_minimal = is_first && deletes_one_key(transaction);
+        let old_joined_count = self.charge.joined_index_count;
         let mut reader = Reader::new(Some(self.now_unix_ms));
         let mut replies = Vec::with_capacity(transaction.len());
         for command in transaction {
@@ -76,13 +92,42 @@ impl<'a> BatchPlan<'a> {
             {
                 return Err(error);
             }
-            check_record_bytes(self.record_bytes)?;
+            check_record_bytes(self.charge.record_bytes)?;
+            if !is_minimal {
+                self.check_record_memory()?;
+            }
             replies.push(reply);
+        }
+        // An `HDEL` can make a document valid for an index.
+        let joins_index = self.charge.joined_index_count > old_joined_count;
+        if joins_index && self.memory.is_exhausted() {
+            return Err(self.describe_exhaustion());
+        }
+        if !is_minimal {
+            // A later transaction is deferred instead, and is then the first of its batch.
+            let counted_entries = 0..usize::from(is_first) * self.overlay.entries.len();
+            self.check_memory(has_new_data || joins_index, counted_entries)?;
         }
         self.take_position();
         Ok(TransactionResult {
             position: self.position,
             replies,
+        })
+    }
+
+    fn describe_exhaustion(&self) -> CommandError {
+        let MemoryUse {
+            used_bytes,
+            limit_bytes,
+            ..
+        } = self.memory;
+        CommandError::OutOfMemory(match self.memory.is_growth_paused() {
+            true => {
+                "the write adds a document to an index while memory or disk is short".to_owned()
+            }
+            false => format!(
+                "the store uses {used_bytes} bytes and its memory limit is {limit_bytes} bytes"
+            ),
         })
     }
 
@@ -121,9 +166,7 @@ impl<'a> BatchPlan<'a> {
                 field,
                 increment,
             } => self.increment_float(key, field, *increment),
-            WriteCommand::Delete { keys } => Ok(reply_integer(
-                keys.iter().filter(|key| self.delete_key(key)).count(),
-            )),
+            WriteCommand::Delete { keys } => Ok(reply_integer(self.delete_keys(keys))),
             WriteCommand::Expire {
                 key,
                 time,
@@ -159,6 +202,14 @@ fn adds_data(command: &DataCommand) -> bool {
                 | CreateIndex(_)
         )
     )
+}
+
+fn sets_expiry(command: &DataCommand) -> bool {
+    matches!(command, DataCommand::Write(WriteCommand::Expire { .. }))
+}
+
+fn deletes_one_key(transaction: &Transaction) -> bool {
+    matches!(&transaction[..], [DataCommand::Write(WriteCommand::Delete { keys })] if keys.len() == 1)
 }
 
 pub(crate) fn list_written_keys(transaction: &Transaction) -> impl Iterator<Item = &Bytes> {

@@ -43,6 +43,8 @@ impl MemoryLimits {
         let total_bytes = machine::read_memory_limit_bytes()
             .or(options.max_memory.map(|_| u64::MAX))
             .context("cannot read the machine's memory size: give --max-memory")?;
+        vecgraft_store::set_process_memory_limit(total_bytes)
+            .context("cannot open /proc/self/statm")?;
         Ok(Self::divide_memory(
             total_bytes,
             options.max_memory,

@@ -22,7 +22,7 @@ pub struct IndexId(pub CatalogVersion);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     pub version: CatalogVersion,
-    /// Every document conforms to this version: backfills and drops up to it are complete.
+    /// The backfills of the indexes up to this version are complete.
     pub swept_version: CatalogVersion,
     /// Sorted by id.
     pub indexes: Vec<IndexEntry>,
@@ -92,6 +92,13 @@ pub fn have_common_keys(first: &[Bytes], second: &[Bytes]) -> bool {
         || second.iter().any(|prefix| matches_prefixes(first, prefix))
 }
 
+impl IndexEntry {
+    #[inline]
+    pub fn has_prefix_of(&self, key: &[u8]) -> bool {
+        matches_prefixes(&self.definition.prefixes, key)
+    }
+}
+
 impl Catalog {
     /// Resolves an index name or alias to an index into `indexes`.
     #[inline]
@@ -121,9 +128,7 @@ impl Catalog {
     /// Returns the indexes that have a prefix of `key`.
     #[inline]
     pub fn list_matching_indexes(&self, key: &[u8]) -> impl Iterator<Item = &IndexEntry> {
-        self.indexes
-            .iter()
-            .filter(|index| matches_prefixes(&index.definition.prefixes, key))
+        self.indexes.iter().filter(|index| index.has_prefix_of(key))
     }
 
     #[inline]

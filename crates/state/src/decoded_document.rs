@@ -1,18 +1,23 @@
 //! A document as a list of fields that commands can read and edit. It borrows the bytes of the
 //! stored document and of the commands.
 
-use crate::catalog::{Catalog, CatalogVersion, IndexSet};
+use crate::catalog::{Catalog, CatalogVersion, IndexId, IndexSet};
 use crate::document::{Document, Exclusion, FieldValue, ReferenceList};
 use crate::table::{Table, find_table};
 use smallvec::SmallVec;
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::ops::{Add, Sub};
 use std::sync::Arc;
 use vecgraft_graph::VectorSource;
 use vecgraft_model::MAX_DIMENSION;
 
-/// Above this many name comparisons, a command builds a hash map of the field names.
-const MAX_LINEAR_COMPARISON_COUNT: usize = 4096;
+/// Finding up to this many names by comparing each with all fields costs less than hashing those.
+const MAX_LINEAR_NAME_COUNT: usize = 16;
+/// A hash with more fields gets a [`FieldIndex`] when a batch edits it repeatedly.
+const MAX_UNINDEXED_FIELD_COUNT: usize = 128;
+/// The memory of a field in a list that has just doubled, or in a list and a [`FieldIndex`].
+pub const DECODED_FIELD_BYTES: usize = 2 * size_of::<Field>();
 
 #[derive(Clone, Debug)]
 pub struct DecodedDocument<'a> {
@@ -20,7 +25,47 @@ pub struct DecodedDocument<'a> {
     pub catalog_version: CatalogVersion,
     pub expiry_unix_ms: Option<u64>,
     pub exclusions: SmallVec<[Exclusion; 2]>,
-    pub fields: SmallVec<[Field<'a>; 3]>,
+    /// Call `recount_sizes` after changing a value here, and change no name.
+    pub fields: SmallVec<[Field<'a>; 4]>,
+    field_index: Option<Box<FieldIndex<'a>>>,
+}
+
+/// Makes the cost of a command independent of the number of fields.
+#[derive(Clone, Debug)]
+struct FieldIndex<'a> {
+    indexes: HashMap<&'a [u8], usize>,
+    sizes: FieldSizes,
+}
+
+/// The bytes of some fields, names included.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FieldSizes {
+    /// Without the values that are in a vector table.
+    pub inline_bytes: usize,
+    /// With an upper bound for those.
+    pub total_bytes: usize,
+}
+
+impl Add for FieldSizes {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            inline_bytes: self.inline_bytes + other.inline_bytes,
+            total_bytes: self.total_bytes + other.total_bytes,
+        }
+    }
+}
+
+impl Sub for FieldSizes {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self {
+            inline_bytes: self.inline_bytes - other.inline_bytes,
+            total_bytes: self.total_bytes - other.total_bytes,
+        }
+    }
 }
 
 /// Invariant: `value` is set or `references` is not empty. If both, they hold the same bytes.
@@ -40,6 +85,7 @@ impl<'a> DecodedDocument<'a> {
             expiry_unix_ms: None,
             exclusions: SmallVec::new(),
             fields: SmallVec::new(),
+            field_index: None,
         }
     }
 
@@ -58,6 +104,7 @@ impl<'a> DecodedDocument<'a> {
             expiry_unix_ms: document.get_expiry_unix_ms(),
             exclusions: document.get_exclusions().collect(),
             fields: document.get_fields().map(decode_field).collect(),
+            field_index: None,
         }
     }
 
@@ -65,8 +112,90 @@ impl<'a> DecodedDocument<'a> {
         catalog.classify_key(self.key, self.catalog_version, &self.exclusions)
     }
 
+    /// Like [`Document::is_member`].
+    pub fn is_member(&self, index_id: IndexId) -> bool {
+        index_id.0 <= self.catalog_version
+            && (self.exclusions.iter()).all(|exclusion| exclusion.index_id != index_id)
+    }
+
     pub fn find_field(&self, name: &[u8]) -> Option<&Field<'a>> {
-        self.fields.iter().find(|field| field.name == name)
+        Some(&self.fields[self.find_field_index(name)?])
+    }
+
+    pub fn find_field_index(&self, name: &[u8]) -> Option<usize> {
+        match &self.field_index {
+            Some(field_index) => field_index.indexes.get(name).copied(),
+            None => self.fields.iter().position(|field| field.name == name),
+        }
+    }
+
+    /// Call it before a command with `name_count` names edits this document. `is_repeated` says that
+    /// an earlier command has used it.
+    pub fn prepare_edit(&mut self, name_count: usize, is_repeated: bool) {
+        if self.field_index.is_none()
+            && self.fields.len() + name_count > MAX_UNINDEXED_FIELD_COUNT
+            && (is_repeated || name_count > MAX_LINEAR_NAME_COUNT)
+        {
+            self.field_index = Some(Box::new(FieldIndex {
+                indexes: self.map_names(),
+                sizes: self.get_sizes(),
+            }));
+        }
+    }
+
+    fn map_names(&self) -> HashMap<&'a [u8], usize> {
+        self.fields
+            .iter()
+            .map(|field| field.name)
+            .zip(0..)
+            .collect()
+    }
+
+    pub fn get_sizes(&self) -> FieldSizes {
+        match &self.field_index {
+            Some(field_index) => field_index.sizes,
+            None => self.sum_sizes(),
+        }
+    }
+
+    fn sum_sizes(&self) -> FieldSizes {
+        (self.fields.iter().map(Field::get_sizes)).fold(FieldSizes::default(), Add::add)
+    }
+
+    pub fn recount_sizes(&mut self) {
+        if let Some(mut field_index) = self.field_index.take() {
+            field_index.sizes = self.sum_sizes();
+            self.field_index = Some(field_index);
+        }
+    }
+
+    /// Replaces the field at `index`, which has the same name, or appends it at `fields.len()`.
+    pub fn set_field(&mut self, index: usize, field: Field<'a>) {
+        if let Some(field_index) = &mut self.field_index {
+            let old_sizes = self.fields.get(index).map(Field::get_sizes);
+            field_index.sizes =
+                field_index.sizes + field.get_sizes() - old_sizes.unwrap_or_default();
+            field_index.indexes.insert(field.name, index);
+        }
+        match self.fields.get_mut(index) {
+            Some(old_field) => *old_field = field,
+            None => self.fields.push(field),
+        }
+    }
+
+    /// Returns whether the field existed. As in Redis, a wide hash does not keep its order.
+    pub fn remove_field(&mut self, name: &[u8]) -> bool {
+        let Some(index) = self.find_field_index(name) else {
+            return false;
+        };
+        let Some(field_index) = &mut self.field_index else {
+            self.fields.remove(index);
+            return true;
+        };
+        field_index.sizes = field_index.sizes - self.fields.swap_remove(index).get_sizes();
+        field_index.indexes.remove(name);
+        (field_index.indexes).extend(self.fields.get(index).map(|moved| (moved.name, index)));
+        true
     }
 
     /// Returns the index of each of `names` in `fields`, in linear time. Absent names are numbered
@@ -75,25 +204,27 @@ impl<'a> DecodedDocument<'a> {
         &'n self,
         names: impl ExactSizeIterator<Item = &'n [u8]>,
     ) -> SmallVec<[usize; 8]> {
-        let own_names = self.fields.iter().map(|field| field.name);
-        if names.len() * (self.fields.len() + names.len()) > MAX_LINEAR_COMPARISON_COUNT {
-            let mut indexes: HashMap<_, _> = own_names.zip(0..).collect();
+        let field_count = self.fields.len();
+        if names.len() <= MAX_LINEAR_NAME_COUNT {
+            let mut absent_names = SmallVec::<[&[u8]; MAX_LINEAR_NAME_COUNT]>::new();
             let number_name = |name| {
-                let next_index = indexes.len();
-                *indexes.entry(name).or_insert(next_index)
+                self.find_field_index(name).unwrap_or_else(|| {
+                    let rank = absent_names.iter().position(|&other| other == name);
+                    absent_names.extend(rank.is_none().then_some(name));
+                    field_count + rank.unwrap_or(absent_names.len() - 1)
+                })
             };
             return names.map(number_name).collect();
         }
-        let mut absent_names = SmallVec::<[&[u8]; 8]>::new();
+        let own_indexes = match &self.field_index {
+            Some(field_index) => Cow::Borrowed(&field_index.indexes),
+            None => Cow::Owned(self.map_names()),
+        };
+        let mut absent_indexes = HashMap::new();
         let number_name = |name| {
-            let index = own_names
-                .clone()
-                .chain(absent_names.iter().copied())
-                .position(|other| other == name);
-            index.unwrap_or_else(|| {
-                absent_names.push(name);
-                self.fields.len() + absent_names.len() - 1
-            })
+            let next_index = field_count + absent_indexes.len();
+            (own_indexes.get(name).copied())
+                .unwrap_or_else(|| *absent_indexes.entry(name).or_insert(next_index))
         };
         names.map(number_name).collect()
     }
@@ -108,13 +239,13 @@ impl<'a> Field<'a> {
         }
     }
 
-    pub fn estimate_byte_count(&self) -> usize {
+    pub fn get_sizes(&self) -> FieldSizes {
         let max_vector_bytes = size_of::<f32>() * MAX_DIMENSION as usize;
-        self.name.len()
-            + self
-                .value
-                .as_ref()
-                .map_or(max_vector_bytes, |value| value.len())
+        let value_bytes = (self.value.as_ref()).map_or(max_vector_bytes, |value| value.len());
+        FieldSizes {
+            inline_bytes: self.name.len() + usize::from(self.references.is_empty()) * value_bytes,
+            total_bytes: self.name.len() + value_bytes,
+        }
     }
 
     /// Returns the value. After a failed disk read it is wrong and `State::get_damage` reports why.

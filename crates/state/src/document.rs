@@ -148,6 +148,13 @@ impl<'a> Document<'a> {
         })
     }
 
+    /// Returns whether an index that has a prefix of the key contains this document.
+    #[inline]
+    pub fn is_member(self, index_id: IndexId) -> bool {
+        index_id.0 <= self.get_catalog_version()
+            && (self.get_exclusions()).all(|exclusion| exclusion.index_id != index_id)
+    }
+
     #[inline]
     pub fn get_fields(self) -> Fields<'a> {
         self.get_header().fields

@@ -4,7 +4,7 @@
 //! the state, so reads have one implementation.
 
 use crate::catalog::{Catalog, IndexSet};
-use crate::decoded_document::DecodedDocument;
+use crate::decoded_document::{DECODED_FIELD_BYTES, DecodedDocument};
 use crate::document::Document;
 use crate::keyspace::{KeyHash, Stripe};
 use crate::store::State;
@@ -18,6 +18,8 @@ pub struct Overlay<'a> {
     /// True after `FLUSHALL`: no stored document exists any more.
     pub is_flushed: bool,
     pub entries: Vec<Entry<'a>>,
+    /// An estimate of the memory of the entries' decoded documents.
+    pub decoded_bytes: usize,
     entry_indexes: HashTable<u32>,
     /// Set on first use, if the batch has moved `expired_through_unix_ms`.
     expired_groups: OnceLock<Vec<(&'a IndexSet, u32)>>,
@@ -28,12 +30,12 @@ pub struct Entry<'a> {
     pub key: &'a [u8],
     hash: KeyHash,
     pub stored: Option<Document<'a>>,
+    /// The vector references of `stored`.
+    pub stored_node_count: usize,
     /// `None` if the key does not exist.
-    pub current: Option<DecodedDocument<'a>>,
+    pub current: Option<Box<DecodedDocument<'a>>>,
     /// True if the record must store `current`.
     pub is_written: bool,
-    /// Estimate of the bytes that the entry adds to the record.
-    pub record_bytes: usize,
 }
 
 impl<'a> Overlay<'a> {
@@ -43,6 +45,7 @@ impl<'a> Overlay<'a> {
             catalog: Cow::Borrowed(&state.catalog),
             is_flushed: false,
             entries: Vec::with_capacity(entry_capacity),
+            decoded_bytes: 0,
             entry_indexes: HashTable::with_capacity(entry_capacity),
             expired_groups: OnceLock::new(),
         }
@@ -63,31 +66,63 @@ impl<'a> Overlay<'a> {
 
     /// Returns the index of the entry for `key`, whose `current` is what a client sees.
     pub fn load_entry(&mut self, key: &'a [u8]) -> usize {
-        let hash = KeyHash::compute_hash(key);
-        let index = self.find_entry_index(hash, key).unwrap_or_else(|| {
-            let stored = self.find_stored_document(hash, key);
-            self.entries.push(Entry {
-                key,
-                hash,
-                stored,
-                current: stored.map(DecodedDocument::decode_document),
-                is_written: false,
-                record_bytes: 0,
+        let (index, is_new) = self.open_entry(key);
+        let entry = &mut self.entries[index];
+        if is_new {
+            entry.current = (entry.stored)
+                .filter(|stored| !self.catalog.is_deleted(*stored))
+                .map(|stored| DecodedDocument::decode_document(stored).into());
+            self.decoded_bytes += (entry.current.as_ref()).map_or(0, |document| {
+                size_of::<DecodedDocument>() + DECODED_FIELD_BYTES * document.fields.len()
             });
-            let (entries, index) = (&self.entries, self.entries.len() - 1);
-            let get_hash = |index: &u32| spread_hash(entries[*index as usize].hash);
-            self.entry_indexes
-                .insert_unique(spread_hash(hash), index as u32, get_hash);
-            index
-        });
+        }
         if self.get_visible_document(&self.entries[index]).is_none() {
             self.entries[index].current = None;
         }
         index
     }
 
+    /// Makes `key` absent. Returns the index of its entry, and whether a client saw the key.
+    pub fn clear_entry(&mut self, key: &'a [u8]) -> (usize, bool) {
+        let (index, is_new) = self.open_entry(key);
+        let entry = &self.entries[index];
+        let existed = match is_new {
+            true => (entry.stored).is_some_and(|stored| !self.catalog.is_deleted(stored)),
+            false => self.get_visible_document(entry).is_some(),
+        };
+        self.entries[index].current = None;
+        (index, existed)
+    }
+
+    pub fn reserve_entries(&mut self, added_count: usize) {
+        self.entries.reserve(added_count);
+        let get_hash = |index: &u32| spread_hash(self.entries[*index as usize].hash);
+        self.entry_indexes.reserve(added_count, get_hash);
+    }
+
+    /// Returns the index of the entry for `key`, and whether it is new and so lacks its `current`.
+    fn open_entry(&mut self, key: &'a [u8]) -> (usize, bool) {
+        let hash = KeyHash::compute_hash(key);
+        if let Some(index) = self.find_entry_index(hash, key) {
+            return (index, false);
+        }
+        let (stored, index) = (self.find_stored_document(hash, key), self.entries.len());
+        self.entries.push(Entry {
+            key,
+            hash,
+            stored,
+            stored_node_count: stored.map_or(0, |stored| stored.get_vector_references().count()),
+            current: None,
+            is_written: false,
+        });
+        let get_hash = |index: &u32| spread_hash(self.entries[*index as usize].hash);
+        (self.entry_indexes).insert_unique(spread_hash(hash), index as u32, get_hash);
+        (index, true)
+    }
+
     pub fn flush_documents(&mut self) {
         self.is_flushed = true;
+        self.decoded_bytes = 0;
         self.entries.clear();
         self.entry_indexes.clear();
     }
@@ -199,7 +234,7 @@ impl<'a> Overlay<'a> {
     /// Returns `entry.current` unless it has expired or `FT.DROPINDEX … DD` has deleted it.
     fn get_visible_document<'e>(&self, entry: &'e Entry<'a>) -> Option<&'e DecodedDocument<'a>> {
         let catalog = &self.catalog;
-        entry.current.as_ref().filter(|document| {
+        entry.current.as_deref().filter(|document| {
             !catalog.is_expired(document.expiry_unix_ms)
                 && (catalog.deletions.is_empty()
                     || !document.compute_membership(catalog).is_deleted(catalog))

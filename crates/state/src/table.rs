@@ -17,6 +17,9 @@ use vecgraft_memory::AtomicTable;
 use vecgraft_model::{NodeId, TableId, VectorOptions};
 use vecgraft_vectors::{AlignedBuffer, StorageConfig, VectorError, VectorTable};
 
+/// The last page of each of a table's mappings, and its fixed parts.
+pub const MIN_TABLE_BYTES: u64 = 32 << 10;
+
 pub struct Table {
     pub id: TableId,
     pub options: VectorOptions,
@@ -138,7 +141,8 @@ impl Table {
             .load()
             .as_ref()
             .map_or(0, |graph| graph.get_memory_bytes());
-        label_bytes + graph_bytes + self.vectors.get_memory_bytes()
+        let fixed_bytes = MIN_TABLE_BYTES * u64::from(self.get_slot_count() > 0);
+        fixed_bytes + label_bytes + graph_bytes + self.vectors.get_memory_bytes()
     }
 
     /// Returns the slots that inserts can reuse.

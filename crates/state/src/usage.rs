@@ -12,6 +12,8 @@ use vecgraft_vectors::WriteFailure;
 const UNCOUNTED_DIVISOR: u64 = 16;
 /// The size of a batch, by which the last admitted one can exceed the limit.
 const MIN_UNCOUNTED_BYTES: u64 = 16 << 20;
+/// One write may exceed the memory limit by this much: the size of the largest request.
+pub const MAX_OVERSHOOT_BYTES: u64 = 64 << 20;
 
 impl Store {
     /// Returns the figure that is compared with the memory limit.

@@ -16,6 +16,7 @@ use vecgraft_filter::{FilterIndex, RowUpdate};
 use vecgraft_model::TableId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// Sorted by table id.
 type ReferenceCounts = SmallVec<[(TableId, u32); 4]>;
 
 /// Threads load different stripes at once. The alignment, and storing the counters inline, keep
@@ -61,8 +62,8 @@ impl Stripe {
 
     /// Returns the number of documents that have a vector in the table `table_id`.
     pub(crate) fn get_reference_count(&self, table_id: TableId) -> u32 {
-        let entry = self.reference_counts.iter().find(|(id, _)| *id == table_id);
-        entry.map_or(0, |(_, reference_count)| *reference_count)
+        let index = (self.reference_counts).binary_search_by_key(&table_id, |(id, _)| *id);
+        index.map_or(0, |index| self.reference_counts[index].1)
     }
 
     pub(crate) fn get_reference_digest(&self) -> u64 {
@@ -249,9 +250,9 @@ fn count_references(
     document.get_vector_references().for_each(|reference| {
         let term = compute_reference_digest(reference, slot_index);
         *digest = digest.wrapping_add(term.wrapping_mul(increment as u64));
-        match counts.iter_mut().find(|(id, _)| *id == reference.table_id) {
-            Some((_, count)) => *count = count.wrapping_add_signed(increment),
-            None => counts.push((reference.table_id, 1)),
+        match counts.binary_search_by_key(&reference.table_id, |(id, _)| *id) {
+            Ok(index) => counts[index].1 = counts[index].1.wrapping_add_signed(increment),
+            Err(index) => counts.insert(index, (reference.table_id, 1)),
         }
     });
 }

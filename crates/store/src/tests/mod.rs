@@ -6,6 +6,7 @@ pub(crate) mod fixture;
 mod index_lifecycle;
 mod limits;
 mod lookahead;
+mod memory_limits;
 mod pinned_reads;
 mod random_history;
 mod rebuild;

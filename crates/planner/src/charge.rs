@@ -1,0 +1,272 @@
+//! What a changed document adds to the record and to the store, known before the commit.
+//!
+//! Each change gets a high estimate in a time that does not depend on the size of its values. Terms
+//! are counted only if that estimate would refuse a write.
+
+use crate::BatchPlan;
+use hashbrown::HashSet;
+use smallvec::SmallVec;
+use std::hash::BuildHasher;
+use std::ops::{Add, Range, Sub};
+use vecgraft_filter::growth::{TermCounter, VALUE_BYTES, bound_term_bytes, estimate_segment_bytes};
+use vecgraft_model::{FieldDefinition, FieldKind, TableId, VectorAlgorithm};
+use vecgraft_state::catalog::{IndexEntry, IndexId};
+use vecgraft_state::decoded_document::DecodedDocument;
+use vecgraft_state::document::Document;
+use vecgraft_state::overlay::Entry;
+use vecgraft_state::table::MIN_TABLE_BYTES;
+
+/// Length prefixes and flags of a document, and of a field.
+const DOCUMENT_OVERHEAD_BYTES: usize = 8;
+const FIELD_OVERHEAD_BYTES: usize = 2;
+/// A node id in its document and in the table's change, and the edit of its state in the graph.
+const NODE_BYTES: usize = 12;
+/// The link edits of one graph insert: 5 bytes for each of about 24 links, and 8 for each reverse one.
+const LINK_EDIT_BYTES: usize = 312;
+/// A key's slot and bucket, and its entry in the expiry queue.
+const KEY_MEMORY_BYTES: usize = 64;
+/// A slot's label, checksum and state.
+const SLOT_MEMORY_BYTES: usize = 24;
+/// The most links, and the longest code.
+const GRAPH_MEMORY_BYTES: usize = 256 + 384;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Charge {
+    pub record_bytes: usize,
+    /// The memory that stays after `apply`. What the change frees is not subtracted.
+    pub growth_bytes: usize,
+    /// The TAG and TEXT values that `apply` splits into terms under the publish lock.
+    pub text_bytes: usize,
+    /// The indexes that gain the document.
+    pub joined_index_count: usize,
+}
+
+impl Charge {
+    fn combine(self, other: Self, operation: fn(usize, usize) -> usize) -> Self {
+        Self {
+            record_bytes: operation(self.record_bytes, other.record_bytes),
+            growth_bytes: operation(self.growth_bytes, other.growth_bytes),
+            text_bytes: operation(self.text_bytes, other.text_bytes),
+            joined_index_count: operation(self.joined_index_count, other.joined_index_count),
+        }
+    }
+}
+
+impl Add for Charge {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.combine(other, usize::saturating_add)
+    }
+}
+
+impl Sub for Charge {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.combine(other, usize::saturating_sub)
+    }
+}
+
+/// A filter index: that of a vector field, or that of an index in a stripe.
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
+enum FilterId {
+    Node(TableId),
+    Slot(IndexId, u32),
+}
+
+/// What several rows of one filter index share, and so pay for once.
+#[derive(Default)]
+struct SharedMemory {
+    filter_ids: HashSet<FilterId>,
+    terms: TermCounter,
+    /// Counting stops beyond this estimate.
+    max_bytes: usize,
+}
+
+impl BatchPlan<'_> {
+    /// Puts an entry into the record. Call it after each change of the entry's document.
+    pub(crate) fn mark_written(&mut self, entry_index: usize) {
+        self.has_change = true;
+        self.charge_entry(entry_index);
+    }
+
+    /// Like `mark_written`, for a change that no client can see.
+    pub(crate) fn charge_entry(&mut self, entry_index: usize) {
+        self.overlay.entries[entry_index].is_written = true;
+        let charge = self.estimate_charge(&self.overlay.entries[entry_index], None);
+        self.replace_charge(entry_index, charge);
+    }
+
+    pub(crate) fn replace_charge(&mut self, entry_index: usize, charge: Charge) {
+        (self.entry_charges).resize(self.overlay.entries.len(), Charge::default());
+        let old_charge = std::mem::replace(&mut self.entry_charges[entry_index], charge);
+        self.charge = self.charge - old_charge + charge;
+    }
+
+    /// Accounts for indexes that were created after the batch wrote their documents.
+    pub(crate) fn update_all_estimates(&mut self) {
+        for entry_index in 0..self.overlay.entries.len() {
+            if self.overlay.entries[entry_index].is_written {
+                self.charge_entry(entry_index);
+            }
+        }
+    }
+
+    /// Replaces the growth of some entries by one that follows from their distinct terms. A result
+    /// above `max_bytes` may be too low.
+    pub(crate) fn refine_growth(&mut self, entry_indexes: Range<usize>, max_bytes: usize) {
+        let mut shared = SharedMemory {
+            max_bytes,
+            ..SharedMemory::default()
+        };
+        for entry_index in entry_indexes {
+            let entry = &self.overlay.entries[entry_index];
+            if entry.is_written {
+                let old_term_bytes = shared.terms.estimate_bytes();
+                let mut charge = self.estimate_charge(entry, Some(&mut shared));
+                charge.growth_bytes += shared.terms.estimate_bytes().saturating_sub(old_term_bytes);
+                self.replace_charge(entry_index, charge);
+            }
+        }
+    }
+
+    /// A record has the whole document, and one copy of a new vector for each table that receives it.
+    /// With `shared`, the result leaves out the terms.
+    fn estimate_charge(&self, entry: &Entry, mut shared: Option<&mut SharedMemory>) -> Charge {
+        let mut charge = Charge {
+            record_bytes: NODE_BYTES * entry.stored_node_count,
+            ..Charge::default()
+        };
+        let mut document_bytes = DOCUMENT_OVERHEAD_BYTES + entry.key.len();
+        let indexes = self.overlay.catalog.list_matching_indexes(entry.key);
+        let Some(document) = entry.current.as_deref() else {
+            charge.record_bytes += document_bytes;
+            charge.text_bytes = (entry.stored).map_or(0, |old| count_text_bytes(old, indexes));
+            return charge;
+        };
+        document_bytes +=
+            document.get_sizes().inline_bytes + FIELD_OVERHEAD_BYTES * document.fields.len();
+        let mut copied_field_indexes = SmallVec::<[usize; 4]>::new();
+        for index in indexes.filter(|index| document.is_member(index.id)) {
+            let is_new_member = !(entry.stored).is_some_and(|old| old.is_member(index.id));
+            charge.joined_index_count += usize::from(is_new_member);
+            // Each filter index that has the document, and whether its row there is new.
+            let mut rows = SmallVec::<[(FilterId, bool); 2]>::new();
+            for (definition, table_id) in index.definition.fields.iter().zip(&index.table_ids) {
+                let (FieldKind::Vector(options), &Some(table_id)) = (&definition.kind, table_id)
+                else {
+                    continue;
+                };
+                let Some(field_index) = document.find_field_index(&definition.identifier) else {
+                    continue;
+                };
+                let field = &document.fields[field_index];
+                let is_new = !(field.references.iter()).any(|other| other.table_id == table_id);
+                rows.push((FilterId::Node(table_id), is_new));
+                if is_new {
+                    let vector_bytes = options.format.get_byte_count();
+                    let has_links = usize::from(options.algorithm == VectorAlgorithm::Graph);
+                    charge.record_bytes += vector_bytes + NODE_BYTES + LINK_EDIT_BYTES * has_links;
+                    charge.growth_bytes += SLOT_MEMORY_BYTES
+                        + GRAPH_MEMORY_BYTES * has_links
+                        + vector_bytes * usize::from(!self.storage.stores_on_disk(vector_bytes));
+                    if !copied_field_indexes.contains(&field_index) {
+                        copied_field_indexes.push(field_index);
+                        document_bytes -= field.get_sizes().inline_bytes - field.name.len();
+                    }
+                }
+            }
+            let first_table_id = index.find_first_table();
+            if first_table_id.is_none_or(|id| !rows.iter().any(|row| row.0 == FilterId::Node(id))) {
+                let had_node =
+                    (entry.stored.filter(|_| entry.stored_node_count > 0)).is_some_and(|old| {
+                        first_table_id.and_then(|id| old.find_node_id(id)).is_some()
+                    });
+                let location = self.overlay.state.keyspace.layout.locate_key(entry.key);
+                let filter_id = FilterId::Slot(index.id, location.stripe_index);
+                rows.push((filter_id, is_new_member || had_node));
+            }
+            for row in rows {
+                let shared = shared.as_deref_mut();
+                charge = charge + self.estimate_row(entry.stored, document, index, row, shared);
+            }
+        }
+        let stored_bytes = entry.stored.map_or(0, |old| old.get_bytes().len());
+        charge.record_bytes += document_bytes;
+        charge.growth_bytes += KEY_MEMORY_BYTES + document_bytes.saturating_sub(stored_bytes);
+        charge
+    }
+
+    fn estimate_row(
+        &self,
+        stored: Option<Document>,
+        document: &DecodedDocument,
+        index: &IndexEntry,
+        (filter_id, is_new_row): (FilterId, bool),
+        mut shared: Option<&mut SharedMemory>,
+    ) -> Charge {
+        let (definitions, mut charge) = (&index.definition.fields, Charge::default());
+        charge.growth_bytes = VALUE_BYTES;
+        if is_new_row && (shared.as_mut()).is_none_or(|shared| shared.filter_ids.insert(filter_id))
+        {
+            charge.growth_bytes += self.estimate_first_row_bytes(filter_id, definitions);
+        }
+        // A value that no command has replaced still borrows from the stored document.
+        let stored_range = stored.map_or(&[][..], Document::get_bytes).as_ptr_range();
+        for (field_index, definition) in definitions.iter().enumerate() {
+            let Some(value) = (document.find_field(&definition.identifier))
+                .and_then(|field| field.value.as_deref())
+                .filter(|value| is_new_row || !stored_range.contains(&value.as_ptr()))
+            else {
+                continue;
+            };
+            charge.growth_bytes += VALUE_BYTES;
+            if has_terms(definition) {
+                charge.text_bytes += value.len();
+                match &mut shared {
+                    None => charge.growth_bytes += bound_term_bytes(value.len()),
+                    Some(shared) if shared.terms.estimate_bytes() > shared.max_bytes => {}
+                    Some(shared) => {
+                        let hash = shared
+                            .filter_ids
+                            .hasher()
+                            .hash_one((filter_id, field_index));
+                        shared.terms.add_value(hash, &definition.kind, value);
+                    }
+                }
+            }
+        }
+        charge
+    }
+
+    /// Returns the fixed memory of a filter index, and of its table, unless they have it already.
+    fn estimate_first_row_bytes(&self, id: FilterId, definitions: &[FieldDefinition]) -> usize {
+        let (state, segment_bytes) = (self.overlay.state, estimate_segment_bytes(definitions));
+        match id {
+            FilterId::Node(table_id) => match state.find_table(table_id) {
+                Some(table) if table.get_slot_count() > 0 => 0,
+                _ => segment_bytes + MIN_TABLE_BYTES as usize,
+            },
+            FilterId::Slot(index_id, stripe_index) => {
+                let stripe = &state.keyspace.stripes[stripe_index as usize];
+                segment_bytes * usize::from(stripe.find_slot_filter(index_id).is_none())
+            }
+        }
+    }
+}
+
+fn has_terms(definition: &FieldDefinition) -> bool {
+    matches!(definition.kind, FieldKind::Tag { .. } | FieldKind::Text)
+}
+
+fn count_text_bytes<'a>(
+    document: Document,
+    indexes: impl Iterator<Item = &'a IndexEntry>,
+) -> usize {
+    (indexes.flat_map(|index| &index.definition.fields))
+        .filter(|definition| has_terms(definition))
+        .filter_map(|definition| document.find_inline_value(&definition.identifier))
+        .map(<[u8]>::len)
+        .sum()
+}
