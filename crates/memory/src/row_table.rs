@@ -4,8 +4,8 @@
 //! address never changes. Capacity far beyond the reserved rows costs only address space.
 #![allow(unsafe_code)]
 
-use crate::copy_shared_bytes;
 use crate::segment::Segment;
+use crate::{HugePagePolicy, copy_shared_bytes};
 use parking_lot::Mutex;
 use rustix::mm::{Advice, madvise};
 use std::ops::Range;
@@ -26,7 +26,22 @@ pub struct RowTable {
     /// By the leading zeros of a row's index: the address that row 0 would have if the row's segment
     /// extended that far down.
     origins: [AtomicPtr<u8>; usize::BITS as usize + 1],
-    segments: Mutex<Vec<Segment>>,
+    segments: Mutex<Segments>,
+}
+
+#[derive(Default)]
+struct Segments {
+    list: Vec<Segment>,
+    policy: HugePagePolicy,
+    /// Set while the caller allows no huge pages.
+    is_sparse: bool,
+}
+
+impl Segments {
+    fn advise_pages(&self) {
+        let is_allowed = self.policy.is_huge() && !self.is_sparse;
+        (self.list.iter()).for_each(|segment| segment.allow_huge_pages(is_allowed));
+    }
 }
 
 impl RowTable {
@@ -57,20 +72,28 @@ impl RowTable {
             return;
         }
         let mut segments = self.segments.lock();
+        // A concurrent call may have reserved more.
+        let used_rows = row_count.max(self.ready_row_count.load(Ordering::Acquire));
+        if segments.policy.update_size(used_rows * self.row_bytes) {
+            segments.advise_pages();
+        }
         while self.get_capacity() < row_count {
             let first_row = self.get_capacity();
             let segment_row_count = first_row.max(CONTIGUOUS_ROW_COUNT);
             let last_row = first_row + segment_row_count - 1;
-            let segment =
-                Segment::map_bytes(first_row * self.row_bytes..(last_row + 1) * self.row_bytes);
+            let offsets = first_row * self.row_bytes..(last_row + 1) * self.row_bytes;
+            let segment = Segment::map_bytes(offsets, segments.policy.is_huge());
             let origin = segment.get_origin();
             for zero_count in last_row.leading_zeros()..=first_row.leading_zeros() {
                 self.origins[zero_count as usize].store(origin, Ordering::Relaxed);
             }
-            segments.push(segment);
+            segments.list.push(segment);
             self.capacity.store(last_row + 1, Ordering::Release);
         }
-        let segment = segments.last_mut().expect("row_count must be positive");
+        let segment = segments
+            .list
+            .last_mut()
+            .expect("row_count must be positive");
         let ready_bytes = segment.prefault_pages(row_count * self.row_bytes);
         (self.ready_row_count).store(ready_bytes / self.row_bytes, Ordering::Release);
     }
@@ -129,9 +152,11 @@ impl RowTable {
         }
     }
 
-    /// Applies to the segments that exist now. Huge pages are allowed at first.
+    /// Applies to the segments that exist now. Huge pages are allowed at first, subject to [`HugePagePolicy`].
     pub fn allow_huge_pages(&self, is_allowed: bool) {
-        (self.segments.lock().iter()).for_each(|segment| segment.allow_huge_pages(is_allowed));
+        let mut segments = self.segments.lock();
+        segments.is_sparse = !is_allowed;
+        segments.advise_pages();
     }
 
     #[inline(always)]

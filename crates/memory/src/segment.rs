@@ -3,12 +3,12 @@
 //! The first write to a huge page zeroes it, which takes up to 10 ms on a virtual machine. Every
 //! queued write would wait for that, so another thread takes the faults of a growing table.
 
+use crate::HUGE_PAGE_BYTES;
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use std::alloc::{Layout, handle_alloc_error};
 use std::ops::Range;
 use std::sync::Arc;
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// A table is backed beyond its used bytes by this fraction of them, and by no more than
 /// `MAX_PREFAULT_BYTES`.
 const PREFAULT_DIVISOR: usize = 32;
@@ -23,9 +23,8 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// Aborts if the address space is exhausted. The first huge page of a table uses small pages, so
-    /// that a small table stays small.
-    pub fn map_bytes(offsets: Range<usize>) -> Self {
+    /// Aborts if the address space is exhausted.
+    pub fn map_bytes(offsets: Range<usize>, allows_huge_pages: bool) -> Self {
         let mapped_bytes = offsets.len() + 2 * HUGE_PAGE_BYTES;
         let mapping = MmapOptions::new()
             .len(mapped_bytes)
@@ -39,21 +38,17 @@ impl Segment {
             backed_offset: offsets.start,
             offsets,
         };
-        segment.allow_huge_pages(true);
+        segment.allow_huge_pages(allows_huge_pages);
         segment
     }
 
     pub fn allow_huge_pages(&self, is_allowed: bool) {
-        let (advice, small_page_bytes) = match is_allowed {
-            true => (
-                Advice::HugePage,
-                usize::from(self.offsets.start == 0) * HUGE_PAGE_BYTES,
-            ),
-            false => (Advice::NoHugePage, 0),
+        let advice = match is_allowed {
+            true => Advice::HugePage,
+            false => Advice::NoHugePage,
         };
-        let start = self.get_padding_bytes() + small_page_bytes;
         // A kernel without transparent huge pages refuses the advice; the table works without it.
-        let _ = (self.mapping).advise_range(advice, start, self.mapping.len() - start);
+        let _ = self.mapping.advise(advice);
     }
 
     /// Returns the address that offset 0 of the table would have if the segment extended that far.
@@ -102,12 +97,13 @@ mod tests {
 
     #[test]
     fn stay_ahead_of_a_large_table_and_within_the_segment() {
-        let mut small_segment = Segment::map_bytes(0..16 << 20);
+        let mut small_segment = Segment::map_bytes(0..16 << 20, true);
         small_segment.prefault_pages(8 << 20);
         assert_eq!(small_segment.backed_offset, 0);
 
         let offsets = 1 << 30..(1 << 30) + 3 * MAX_PREFAULT_BYTES;
-        let (mut segment, mut used_bytes) = (Segment::map_bytes(offsets.clone()), offsets.start);
+        let (mut segment, mut used_bytes) =
+            (Segment::map_bytes(offsets.clone(), true), offsets.start);
         while used_bytes < offsets.end {
             let next_used_bytes = segment.prefault_pages(used_bytes);
             let max_offset = offsets.end.min(used_bytes + MAX_PREFAULT_BYTES);

@@ -24,7 +24,7 @@ mod transaction;
 
 pub use lookahead::{NeighborFinder, NeighborHints};
 pub use repairs::{RepairSteps, TableRepairs};
-pub use vecgraft_memory::set_process_memory_limit;
+pub use vecgraft_memory::{set_huge_page_budget, set_process_memory_limit};
 
 use bytes::Bytes;
 use charge::Charge;

@@ -23,6 +23,8 @@ const MIN_DATA_DIVISOR: u64 = 8;
 const MEMORY_MODE_DATA_SHARE: f64 = 0.85;
 /// Codes are a larger part of the data here, as in remote mode, and written vectors pass through the page cache.
 const DISK_MODE_DATA_SHARE: f64 = 0.7;
+/// The unused parts of small tables' huge pages may take the data limit divided by this.
+const HUGE_PAGE_DIVISOR: u64 = 32;
 /// Whatever the data use, writes are refused when less than the memory divided by this is left.
 const SPARE_DIVISOR: u64 = 32;
 /// What a bulk load adds during a few `RESIDENT_POLL_INTERVAL`s.
@@ -45,12 +47,15 @@ impl MemoryLimits {
             .context("cannot read the machine's memory size: give --max-memory")?;
         vecgraft_store::set_process_memory_limit(total_bytes)
             .context("cannot open /proc/self/statm")?;
-        Ok(Self::divide_memory(
+        let limits = Self::divide_memory(
             total_bytes,
             options.max_memory,
             options.max_client_memory,
             options.vector_storage,
-        ))
+        );
+        let usable_bytes = limits.data_bytes.min(total_bytes);
+        vecgraft_store::set_huge_page_budget(usable_bytes / HUGE_PAGE_DIVISOR);
+        Ok(limits)
     }
 
     fn divide_memory(

@@ -15,6 +15,8 @@ use vecgraft_model::NodeId;
 
 /// Separate locks, so that searches seldom wait for a write or for one another.
 const PARTITION_COUNT: usize = 64;
+/// An estimate for the map's entry and the allocation's header.
+const ENTRY_OVERHEAD_BYTES: usize = 64;
 
 struct Entry {
     vector: Arc<[u8]>,
@@ -29,20 +31,31 @@ struct Partition(Mutex<BTreeMap<u32, Entry>>);
 pub(crate) struct BufferedVectors {
     partitions: Vec<Partition>,
     vector_count: AtomicUsize,
+    entry_bytes: usize,
+    /// The memory of the buffered vectors of all tables.
+    total_bytes: Arc<AtomicUsize>,
+}
+
+impl Drop for BufferedVectors {
+    fn drop(&mut self) {
+        (self.total_bytes).fetch_sub(self.count_vectors() * self.entry_bytes, SeqCst);
+    }
 }
 
 /// While it exists, its slot is neither inserted nor removed.
 pub(crate) struct LockedSlot<'a> {
     entries: MutexGuard<'a, BTreeMap<u32, Entry>>,
-    vector_count: &'a AtomicUsize,
+    owner: &'a BufferedVectors,
     slot: NodeId,
 }
 
 impl BufferedVectors {
-    pub fn new() -> Self {
+    pub fn new(vector_bytes: usize, total_bytes: Arc<AtomicUsize>) -> Self {
         Self {
             partitions: (0..PARTITION_COUNT).map(|_| Partition::default()).collect(),
             vector_count: AtomicUsize::new(0),
+            entry_bytes: vector_bytes + ENTRY_OVERHEAD_BYTES,
+            total_bytes,
         }
     }
 
@@ -50,10 +63,14 @@ impl BufferedVectors {
         self.vector_count.load(SeqCst)
     }
 
+    pub fn get_total_bytes(&self) -> usize {
+        self.total_bytes.load(SeqCst)
+    }
+
     pub fn lock_slot(&self, slot: NodeId) -> LockedSlot<'_> {
         LockedSlot {
             entries: self.partitions[slot.to_index() % PARTITION_COUNT].0.lock(),
-            vector_count: &self.vector_count,
+            owner: self,
             slot,
         }
     }
@@ -86,7 +103,8 @@ impl LockedSlot<'_> {
         let write_time = Instant::now();
         let entry = Entry { vector, write_time };
         if self.entries.insert(self.slot.0, entry).is_none() {
-            self.vector_count.fetch_add(1, SeqCst);
+            self.owner.vector_count.fetch_add(1, SeqCst);
+            (self.owner.total_bytes).fetch_add(self.owner.entry_bytes, SeqCst);
         }
     }
 
@@ -94,7 +112,8 @@ impl LockedSlot<'_> {
     pub fn remove_vector(&mut self, vector: &Arc<[u8]>) {
         if (self.get_vector()).is_some_and(|current| Arc::ptr_eq(current, vector)) {
             self.entries.remove(&self.slot.0);
-            self.vector_count.fetch_sub(1, SeqCst);
+            self.owner.vector_count.fetch_sub(1, SeqCst);
+            (self.owner.total_bytes).fetch_sub(self.owner.entry_bytes, SeqCst);
         }
     }
 }

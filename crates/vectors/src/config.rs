@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::{fmt, io};
 
 /// A shorter vector has no code, so every step of a traversal would read it from disk. In memory
@@ -40,12 +41,21 @@ impl StorageConfig {
 
 /// Blocks until every record applied so far is durable. It runs before vectors are overwritten in
 /// a file, so that a redo can always repair them. The default does not wait.
+///
+/// Its clones also share the count of the bytes that wait for it, which bounds all tables together.
 #[derive(Clone, Default)]
-pub struct WriteBarrier(Option<Arc<dyn Fn() -> io::Result<()> + Send + Sync>>);
+pub struct WriteBarrier(
+    Option<Arc<dyn Fn() -> io::Result<()> + Send + Sync>>,
+    Arc<AtomicUsize>,
+);
 
 impl WriteBarrier {
     pub fn new(wait_for_log: impl Fn() -> io::Result<()> + Send + Sync + 'static) -> Self {
-        Self(Some(Arc::new(wait_for_log)))
+        Self(Some(Arc::new(wait_for_log)), Arc::default())
+    }
+
+    pub(crate) fn get_buffered_bytes(&self) -> &Arc<AtomicUsize> {
+        &self.1
     }
 
     pub(crate) fn wait_for_log(&self) -> io::Result<()> {

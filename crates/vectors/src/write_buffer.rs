@@ -12,7 +12,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 use vecgraft_model::NodeId;
 
-/// A writer waits while this many bytes are buffered.
+/// A writer waits while all tables together have buffered this many bytes, and its own table has any.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// This many buffered bytes are flushed at once, whatever their age.
 const URGENT_BYTES: usize = MAX_BUFFERED_BYTES / 2;
@@ -56,8 +56,11 @@ impl WriteBuffer {
         Self {
             layout,
             file,
+            vectors: BufferedVectors::new(
+                layout.vector_bytes,
+                write_barrier.get_buffered_bytes().clone(),
+            ),
             write_barrier,
-            vectors: BufferedVectors::new(),
             state: Mutex::default(),
             flush_requested: Condvar::new(),
             flush_progressed: Condvar::new(),
@@ -171,9 +174,8 @@ impl WriteBuffer {
         state.flush_error.is_none() && self.count_bytes() >= URGENT_BYTES
     }
 
+    /// Returns the buffered bytes of all tables, or 0 if a flush of this one could free none.
     fn count_bytes(&self) -> usize {
-        // An estimate for the hash table's entry and the allocation's header.
-        const ENTRY_OVERHEAD_BYTES: usize = 64;
-        self.vectors.count_vectors() * (self.layout.vector_bytes + ENTRY_OVERHEAD_BYTES)
+        usize::from(self.vectors.count_vectors() > 0) * self.vectors.get_total_bytes()
     }
 }

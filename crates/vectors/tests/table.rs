@@ -488,3 +488,20 @@ fn skip_the_disk_write_only_if_the_slot_holds_the_same_imported_bytes() {
         assert_eq!(flush_count.load(Ordering::SeqCst), expected_flush_count);
     }
 }
+
+#[test]
+fn bound_the_buffers_of_all_tables_together() {
+    let directory = TempDir::new().unwrap();
+    let write_barrier = WriteBarrier::new(|| Err(io::Error::other("the log has failed")));
+    let config = create_disk_config(&directory, write_barrier);
+    let tables = Vec::from_iter((0..4).map(|id| VectorTable::new(&config, TableId(id), 16_384)));
+    let accepted_count = (0..10_000)
+        .take_while(|number| {
+            let (table, slot) = (&tables[*number as usize % 4], number / 4);
+            table.reserve_slots(slot + 1);
+            table.write_vector(NodeId(slot), &[1; 16_384]).unwrap();
+            (table.get_write_failure()).is_none_or(|failure| !failure.is_buffer_full)
+        })
+        .count();
+    assert!(accepted_count <= 4096, "accepted_count is {accepted_count}");
+}

@@ -119,7 +119,8 @@ impl<'a> Pipeline<'a> {
         context
             .topology
             .note_own_commit(context.local.get_cursor().log_index);
-        if !self.store.holds_shared_graph() {
+        let begins_graph_epoch = !self.store.holds_shared_graph();
+        if begins_graph_epoch {
             batch.maintenance.insert(0, Maintenance::BeginGraphEpoch);
         }
         let admission = self.decide_admission();
@@ -129,8 +130,14 @@ impl<'a> Pipeline<'a> {
             Admission::Everything => {}
             Admission::NoGrowth(error) => batch.fail_writes_that_add_data(error),
             Admission::Nothing(error) => {
+                let lacks_quorum = matches!(error, CommandError::NoReplicas(_));
                 batch.fail_writes(error);
-                return true;
+                // Only a shared graph is donated, and the missing voter may be waiting for it.
+                return !(begins_graph_epoch && lacks_quorum)
+                    || self.commit_batch(Batch {
+                        maintenance: vec![Maintenance::BeginGraphEpoch],
+                        ..Batch::default()
+                    });
             }
         }
         if batch.transactions.is_empty() && batch.maintenance.is_empty() && !has_pending_work {

@@ -8,9 +8,14 @@ use bytemuck::Pod;
 use memmap2::{Advice, MmapMut, MmapOptions, RemapOptions, UncheckedAdvice};
 use std::alloc::{Layout, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
+use vecgraft_memory::{HUGE_PAGE_BYTES, HugePagePolicy};
 
 const MAPPED_MIN_BYTES: usize = 256 << 10;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A mapping is counted and released in multiples of this, which is a multiple of any page size.
+const STEP_BYTES: usize = 64 << 10;
+/// A buffer has spare room of about its length divided by this. All stripes fill at the same rate, so
+/// doubling would double the memory of the whole store within one batch.
+const SPARE_DIVISOR: usize = 8;
 
 pub struct Buffer<Element> {
     storage: Storage<Element>,
@@ -21,8 +26,9 @@ enum Storage<Element> {
     Heap(Vec<Element>),
     Mapped {
         mapping: MmapMut,
-        /// End of the bytes that may be backed by memory.
+        /// End of the bytes that may be backed by memory, apart from the rest of a huge page.
         touched_bytes: usize,
+        policy: HugePagePolicy,
     },
 }
 
@@ -49,12 +55,12 @@ impl<Element: Pod> Buffer<Element> {
         let byte_count = length * size_of::<Element>();
         match &mut self.storage {
             Storage::Heap(elements) if byte_count < MAPPED_MIN_BYTES => {
+                if length > elements.capacity() {
+                    elements.reserve_exact(length - elements.len() + length / SPARE_DIVISOR);
+                }
                 elements.resize(length, Element::zeroed());
             }
-            Storage::Mapped {
-                mapping,
-                touched_bytes,
-            } if byte_count <= mapping.len() => *touched_bytes = byte_count.max(*touched_bytes),
+            Storage::Mapped { touched_bytes, .. } if byte_count <= *touched_bytes => {}
             _ => self.map_bytes(byte_count),
         }
         self.length = length;
@@ -65,44 +71,44 @@ impl<Element: Pod> Buffer<Element> {
     pub fn shrink_to(&mut self, length: usize) {
         assert!(length <= self.length, "length {length} must not grow");
         self.length = length;
+        let byte_count = length * size_of::<Element>();
         match &mut self.storage {
             Storage::Heap(elements) => {
                 elements.truncate(length);
-                if length < elements.capacity() / 4 {
-                    elements.shrink_to(2 * length);
+                if length < elements.capacity() / 2 {
+                    // `shrink_to` may keep the allocation.
+                    *elements = elements.to_vec();
                 }
             }
-            Storage::Mapped { .. } if length == 0 => *self = Self::default(),
+            Storage::Mapped { .. } if byte_count < MAPPED_MIN_BYTES / 2 => {
+                self.storage = Storage::Heap(self.to_vec());
+            }
             Storage::Mapped {
                 mapping,
                 touched_bytes,
-            } => {
-                let kept_bytes = (length * size_of::<Element>()).next_multiple_of(HUGE_PAGE_BYTES);
-                if *touched_bytes > kept_bytes + HUGE_PAGE_BYTES / 2 {
-                    // SAFETY: `&mut self` excludes references into the mapping, and the range
-                    // starts at or after `length`. A failure only leaves the memory resident.
-                    let _ = unsafe {
-                        let advice = UncheckedAdvice::DontNeed;
-                        mapping.unchecked_advise_range(
-                            advice,
-                            kept_bytes,
-                            mapping.len() - kept_bytes,
-                        )
-                    };
-                    *touched_bytes = kept_bytes;
-                }
+                policy,
+            } if *touched_bytes >= byte_count + 2 * STEP_BYTES => {
+                *touched_bytes = byte_count.next_multiple_of(STEP_BYTES);
+                advise_pages(mapping, policy, *touched_bytes);
+                let kept_bytes = match policy.is_huge() {
+                    true => byte_count.next_multiple_of(HUGE_PAGE_BYTES),
+                    false => *touched_bytes,
+                };
+                // SAFETY: `&mut self` excludes references into the mapping, and the range starts at
+                // or after `length`. A failure only leaves the memory resident.
+                let _ = unsafe {
+                    let advice = UncheckedAdvice::DontNeed;
+                    mapping.unchecked_advise_range(advice, kept_bytes, mapping.len() - kept_bytes)
+                };
             }
+            Storage::Mapped { .. } => {}
         }
     }
 
-    /// Returns an upper bound of the resident bytes.
+    /// Returns the resident bytes, without the rest of a huge page.
     pub fn get_memory_bytes(&self) -> usize {
         match &self.storage {
             Storage::Heap(elements) => elements.capacity() * size_of::<Element>(),
-            Storage::Mapped {
-                mapping,
-                touched_bytes,
-            } if mapping.len() > HUGE_PAGE_BYTES => touched_bytes.next_multiple_of(HUGE_PAGE_BYTES),
             Storage::Mapped { touched_bytes, .. } => *touched_bytes,
         }
     }
@@ -110,33 +116,52 @@ impl<Element: Pod> Buffer<Element> {
     #[cold]
     fn map_bytes(&mut self, byte_count: usize) {
         let capacity_bytes = byte_count.next_power_of_two().max(HUGE_PAGE_BYTES);
-        let mapping = match std::mem::replace(&mut self.storage, Storage::Heap(Vec::new())) {
-            Storage::Heap(elements) => {
-                let mut options = MmapOptions::new();
-                options.len(capacity_bytes).no_reserve_swap();
-                let mut mapping = options
-                    .map_anon()
-                    .unwrap_or_else(|_| abort_allocation(capacity_bytes));
-                let bytes: &[u8] = bytemuck::cast_slice(&elements);
-                mapping[..bytes.len()].copy_from_slice(bytes);
-                mapping
-            }
-            Storage::Mapped { mut mapping, .. } => {
-                // SAFETY: The mapping is anonymous, so every byte of any length is accessible, and
-                // it is owned here, so no reference points to its old address.
-                unsafe { mapping.remap(capacity_bytes, RemapOptions::new().may_move(true)) }
-                    .unwrap_or_else(|_| abort_allocation(capacity_bytes));
-                mapping
-            }
-        };
-        if capacity_bytes > HUGE_PAGE_BYTES {
-            // A kernel without transparent huge pages refuses the advice; the buffer works without.
-            let _ = mapping.advise(Advice::HugePage);
-        }
+        let (mapping, mut policy) =
+            match std::mem::replace(&mut self.storage, Storage::Heap(Vec::new())) {
+                Storage::Heap(elements) => {
+                    let mut options = MmapOptions::new();
+                    options.len(capacity_bytes).no_reserve_swap();
+                    let mut mapping = options
+                        .map_anon()
+                        .unwrap_or_else(|_| abort_allocation(capacity_bytes));
+                    let _ = mapping.advise(Advice::NoHugePage);
+                    let bytes: &[u8] = bytemuck::cast_slice(&elements);
+                    mapping[..bytes.len()].copy_from_slice(bytes);
+                    (mapping, HugePagePolicy::default())
+                }
+                Storage::Mapped {
+                    mut mapping,
+                    policy,
+                    ..
+                } => {
+                    if capacity_bytes > mapping.len() {
+                        // SAFETY: The mapping is anonymous, so every byte of any length is accessible, and
+                        // it is owned here, so no reference points to its old address.
+                        unsafe {
+                            mapping.remap(capacity_bytes, RemapOptions::new().may_move(true))
+                        }
+                        .unwrap_or_else(|_| abort_allocation(capacity_bytes));
+                    }
+                    (mapping, policy)
+                }
+            };
+        let touched_bytes = byte_count.next_multiple_of(STEP_BYTES);
+        advise_pages(&mapping, &mut policy, touched_bytes);
         self.storage = Storage::Mapped {
             mapping,
-            touched_bytes: byte_count,
+            touched_bytes,
+            policy,
         };
+    }
+}
+
+fn advise_pages(mapping: &MmapMut, policy: &mut HugePagePolicy, touched_bytes: usize) {
+    if policy.update_size(touched_bytes) {
+        // A kernel without transparent huge pages refuses the advice; the buffer works without.
+        let _ = mapping.advise(match policy.is_huge() {
+            true => Advice::HugePage,
+            false => Advice::NoHugePage,
+        });
     }
 }
 
@@ -180,9 +205,12 @@ mod tests {
         let length = 5 * HUGE_PAGE_BYTES / 4;
         (0..length).for_each(|index| buffer.push_element(index as u32));
         assert!(buffer.iter().copied().eq(0..length as u32));
-        buffer.shrink_to(1000);
-        assert!(buffer.iter().copied().eq(0..1000));
-        assert_eq!(buffer.get_memory_bytes(), HUGE_PAGE_BYTES);
+        for length in (1..length as u32).rev() {
+            buffer.shrink_to(length as usize);
+            let byte_count = size_of_val(&buffer[..]);
+            assert!(buffer.get_memory_bytes() <= byte_count + (byte_count + 8).min(2 * STEP_BYTES));
+            assert!(!length.is_power_of_two() || buffer.iter().copied().eq(0..length));
+        }
         buffer.shrink_to(0);
         assert_eq!(buffer.get_memory_bytes(), 0);
     }
