@@ -55,7 +55,7 @@ impl OffsetSet {
 }
 
 enum FieldBuilder {
-    Terms(TermIndex, TermBatch, OffsetSet),
+    Terms(TermIndex, Box<TermBatch>, OffsetSet),
     Numeric(NumericIndexBuilder),
     Vector(OffsetSet),
     RequiredVector,
@@ -112,7 +112,7 @@ impl FieldBuilder {
     fn finish_index(self, first_row: u32) -> FieldIndex {
         match self {
             Self::Terms(mut terms, batch, present) => {
-                terms.insert_batch(batch);
+                terms.insert_batch(*batch);
                 FieldIndex::Terms(terms, present.to_bitmap(first_row))
             }
             Self::Numeric(numbers) => FieldIndex::Numeric(numbers.finish_index()),
