@@ -19,18 +19,19 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
         if !lifecycle.is_verified() {
             continue;
         }
-        if context.config.data_directory.is_none() {
-            purge_applied_entries(&context);
-            continue;
-        }
+        purge_unneeded_entries(&context);
         if !is_checkpoint_due(&context, &lifecycle) {
             continue;
         }
         let is_recoverable = lifecycle.is_recoverable;
         drop(lifecycle);
-        // A voter cannot join until it is recoverable, so that checkpoint runs at full speed.
-        // `VOTER ADD` can make a read replica a voter while its first checkpoint is being written.
-        let is_paced = || is_recoverable || context.get_role() == Role::Observer;
+        // A node cannot vote or lead until it is recoverable, so that checkpoint runs at full speed.
+        // `VOTER ADD` or `FAILOVER FORCE` can reach a read replica during its first checkpoint.
+        let is_awaited = || {
+            context.get_role() != Role::Observer
+                || context.local.get_lifecycle().promotion_index.is_some()
+        };
+        let is_paced = || is_recoverable || !is_awaited();
         match write_checkpoint(&context, &is_paced) {
             Ok(()) | Err(NodeError::StateReplaced) => {}
             Err(error) => {
@@ -41,11 +42,19 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
     }
 }
 
-fn purge_applied_entries(context: &Context) {
+/// Purges nothing before the store is verified, because until then the log may be needed to replace
+/// a damaged checkpoint.
+fn purge_unneeded_entries(context: &Context) {
     // The lock keeps the log from being reset between reading the cursor and purging.
-    let _checkpoints = context.checkpoints.lock();
-    let applied_index = context.local.get_cursor().log_index;
-    context.log.purge_before(applied_index);
+    let checkpoints = context.checkpoints.lock();
+    let lifecycle = context.local.get_lifecycle();
+    let cursor = match &*checkpoints {
+        Some(checkpoints) => checkpoints.get_latest().map(|info| info.cursor),
+        None => Some(lifecycle.progress.cursor),
+    };
+    if let Some(cursor) = cursor.filter(|_| lifecycle.is_verified()) {
+        context.log.purge_before(cursor.log_index);
+    }
 }
 
 fn is_checkpoint_due(context: &Context, lifecycle: &Lifecycle) -> bool {

@@ -18,6 +18,8 @@ pub enum NodeError {
     Transfer(#[from] vecgraft_transfer::TransferError),
     #[error("the snapshot from another node is not a prefix of the history of primary {primary}")]
     ForeignSnapshot { primary: NodeAddress },
+    #[error("the history of primary {primary} may lack writes in this node's data")]
+    IrreplaceableData { primary: NodeAddress },
     #[error("the node's state was replaced meanwhile")]
     StateReplaced,
 }

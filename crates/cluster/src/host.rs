@@ -1,13 +1,14 @@
 //! The node as consensus and snapshot transfer see it.
 
 use crate::context::Context;
+use crate::local_state::Event;
 use crate::stream::{reset_stream, run_follower};
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use tokio::task::JoinHandle;
-use vecgraft_consensus::Host;
+use vecgraft_consensus::{Host, OperatorError};
 use vecgraft_lifecycle::HostState;
 use vecgraft_model::NodeStatus;
 use vecgraft_store::{LoadedStore, Store};
@@ -35,6 +36,13 @@ impl Host for NodeHost {
             }
             reset_stream(&self.context);
         })
+    }
+
+    fn prepare_promotion(&self) -> Result<(), OperatorError> {
+        self.context.check_primary_absence()?;
+        let commit_index = self.context.log.get_bounds().commit_index;
+        (self.context).handle_event(Event::PromotionRequested(commit_index));
+        Ok(())
     }
 
     fn get_state(&self) -> HostState {

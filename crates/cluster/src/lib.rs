@@ -18,6 +18,7 @@ mod error;
 mod graph_adoption;
 mod holders;
 mod host;
+mod local_data;
 mod local_state;
 mod node;
 mod operator;

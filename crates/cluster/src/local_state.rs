@@ -39,7 +39,8 @@ pub(crate) struct Diagnostics {
 
 pub(crate) struct LocalState {
     serving_store: ArcSwapOption<Store>,
-    /// Notifies when `state`, `holds_shared_graph` or `local_vector_percent` changes.
+    /// Notifies when `state`, `is_recoverable`, `holds_shared_graph` or `local_vector_percent`
+    /// changes.
     lifecycle: watch::Sender<Lifecycle>,
     cursor: watch::Sender<Cursor>,
     pub diagnostics: Mutex<Diagnostics>,
@@ -61,8 +62,8 @@ let consensus = self.get_consensus_status();
                 recent_index: self.topology.get_recent_index(),
                 has_role: consensus.role != Role::Recovering && !self.is_forced_history_pending(),
             };
-            let get_summary = |Lifecycle { state, progress, .. }: &Lifecycle| {
-                (*state, progress.holds_shared_graph, progress.local_vector_percent)
+            let get_summary = |Lifecycle { state, progress, is_recoverable, .. }: &Lifecycle| {
+                (*state, *is_recoverable, progress.holds_shared_graph, progress.local_vector_percent)
             };
             let previous = get_summary(lifecycle);
             lifecycle.handle_event(event, &cluster);

@@ -1,6 +1,7 @@
 //! Operator commands.
 
 use crate::checkpointer::write_checkpoint;
+use crate::context::Context;
 use crate::{Node, NodeError};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -13,6 +14,19 @@ const MAX_BACKUP_NAME_BYTES: usize = 100;
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Spares a script that has waited for `serving` a retry, unless the data set is large.
 const VECTOR_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Context {
+    /// Fails if this node follows a primary that has a quorum.
+    pub fn check_primary_absence(&self) -> Result<(), OperatorError> {
+        let primary = self.topology.get_primary();
+        match primary.filter(|primary| primary.confirmed_index.is_some()) {
+            Some(primary) => Err(OperatorError::PrimaryIsReachable {
+                address: primary.address.clone(),
+            }),
+            None => Ok(()),
+        }
+    }
+}
 
 impl Node {
     /// Hands leadership to `target`, or to any voter that is caught up, and returns its address.
@@ -33,15 +47,20 @@ impl Node {
     /// Makes this node a lone primary.
     pub async fn force_failover(&self) -> Result<ForcedHistory, CommandError> {
         let context = &self.context;
-        let primary = context.topology.get_primary();
-        let result = match primary.filter(|primary| primary.confirmed_index.is_some()) {
-            Some(primary) => Err(OperatorError::PrimaryIsReachable {
-                address: primary.address.clone(),
-            }),
-            None => context.get_consensus().force_new_history().await,
+        let force = async {
+            context.check_primary_absence()?;
+            context.get_consensus().force_new_history().await
         };
-        let history = result.map_err(|error| self.describe_operator_error(error))?;
-        // The client's next command is usually a write. A node that is still loading takes longer.
+        let history = (force.await).map_err(|error| {
+            let damage = context.local.get_lifecycle().damage;
+            match (error, damage) {
+                (OperatorError::Refused(reason), Some(damage)) => {
+                    CommandError::Invalid(format!("{reason}: {damage}"))
+                }
+                (error, _) => self.describe_operator_error(error),
+            }
+        })?;
+        // The client's next command is usually a write.
         self.poll_until(TAKEOVER_TIMEOUT, || {
             context.get_status().role == NodeRole::Primary
         })

@@ -4,7 +4,7 @@ use crate::applier::run_applier;
 use crate::context::Context;
 use crate::host::NodeHost;
 use crate::local_state::{Event, Lifecycle, LocalState};
-use crate::temporary_directory::TemporaryDirectory;
+use crate::temporary_directory::create_node_directory;
 use crate::topology::{self, Topology};
 use crate::{
     Node, NodeConfig, NodeError, VectorStorage, calibration, checkpointer, graph_adoption, holders,
@@ -15,7 +15,8 @@ use std::io;
 use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
 use vecgraft_consensus::{Consensus, ConsensusConfig, Role, is_lone_primary, mark_backup};
-use vecgraft_log::{FsyncMode, Log, LogError, LogOptions};
+use vecgraft_disk::{list_file_names, restrict_new_files_to_owner};
+use vecgraft_log::{FsyncMode, Log, LogError, LogOptions, is_segment_file_name};
 use vecgraft_persistence::{Checkpoints, LOG_DIRECTORY, create_disk_storage};
 use vecgraft_threads::{ThreadRole, roles};
 use vecgraft_transfer::Transfer;
@@ -27,15 +28,16 @@ impl Node {
     /// Opens the data directory and returns while the data loads. Blocks the calling thread. A
     /// process can start only one node.
     pub fn start(config: NodeConfig) -> Result<Arc<Self>, NodeError> {
+        restrict_new_files_to_owner();
         vecgraft_threads::start_global_pool()?;
         let (directory, temporary_directory) = match &config.data_directory {
             Some(directory) => (directory.clone(), None),
             None => {
-                let temporary = TemporaryDirectory::create(&std::env::temp_dir())?;
+                let temporary = create_node_directory()?;
                 (temporary.get_path().to_owned(), Some(temporary))
             }
         };
-        if is_unmarked_backup(&directory) {
+        if is_unmarked_backup(&directory)? {
             mark_backup(&directory, None)?;
         }
         // This takes the directory lock, so it comes before any other change.
@@ -113,9 +115,9 @@ impl Node {
 
 /// True if `directory` holds data that no node has ever started on. The backups of earlier releases
 /// have no consensus state, and only the missing lock file tells them from a loss of that state.
-fn is_unmarked_backup(directory: &Path) -> bool {
-    let has_path = |name: &str| directory.join(name).exists();
-    has_path(LOG_DIRECTORY) && has_path("checkpoint/manifest") && !has_path("lock")
+fn is_unmarked_backup(directory: &Path) -> io::Result<bool> {
+    let names = list_file_names(&directory.join(LOG_DIRECTORY))?;
+    Ok(names.iter().any(|name| is_segment_file_name(name)) && !directory.join("lock").exists())
 }
 
 /// Opens the log. A damaged log is set aside on a node that can fetch its data from others.
@@ -153,6 +155,7 @@ async fn watch_role(context: Arc<Context>) {
         let role = status.borrow_and_update().role;
         context.log.set_fsync_mode(match role {
             Role::Observer => FsyncMode::Lazy,
+            _ if context.is_only_voter() => FsyncMode::EagerWithStatus,
             _ => FsyncMode::Eager,
         });
         context.handle_event(Event::Tick);

@@ -111,7 +111,11 @@ impl Context {
         let mut status = NodeStatus {
             address: self.config.address.clone(),
             role,
-            is_recovering: matches!(consensus.role, Role::Recovering),
+            is_recovering: match consensus.role {
+                Role::Recovering => true,
+                Role::Leader { .. } | Role::Follower => !lifecycle.is_voting(),
+                Role::Observer => false,
+            },
             state,
             is_ready: false,
             age_ms: 0,

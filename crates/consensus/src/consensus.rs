@@ -149,18 +149,7 @@ impl Consensus {
     /// Makes this node a lone primary, unless a voter that it knows of leads or a majority of
     /// them is running. `Role::Leader` follows shortly.
     pub async fn force_new_history(&self) -> Result<ForcedHistory, OperatorError> {
-        let (reply, receiver) = oneshot::channel();
-        drop(
-            self.context
-                .commands
-                .send(Command::ForceNewHistory(reply))
-                .await,
-        );
-        receiver.await.unwrap_or_else(|_| {
-            Err(OperatorError::Refused(
-                "this node is shutting down".to_owned(),
-            ))
-        })
+        crate::forced_failover::force_when_prepared(&self.context).await
     }
 
     /// Makes the read replica at `address` a voter, once it has caught up and is recoverable.

@@ -68,6 +68,9 @@ pub enum OperatorError {
     /// Nothing was changed.
     #[error("{0}")]
     Refused(String),
+    /// Nothing was changed.
+    #[error("this node is still verifying its data or writing its first checkpoint; try again")]
+    Unprepared,
     /// The operation may still take effect.
     #[error("the change was interrupted and may still take effect: {0}")]
     Interrupted(String),

@@ -1,7 +1,9 @@
 //! `FAILOVER FORCE`: a formation of one node, without the consent of the other voters.
 //!
-//! Invariant: the new history is later than any that a reachable node knows of.
+//! Invariants: the new history is later than any that a reachable node knows of. It begins only on
+//! a store that is verified, and that the node's own disk rebuilds.
 
+use crate::context::{Command, Context};
 use crate::entry::{
     Header, History, SessionId, StoredMembership, create_log_id, get_next_generation_term,
 };
@@ -15,6 +17,50 @@ use crate::supervisor::Supervisor;
 use futures_util::future::join_all;
 use std::collections::BTreeSet;
 use std::io;
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+/// The preparation goes on after this, so a repeated command succeeds.
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(60);
+const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const READ_BYTES: usize = 4 << 20;
+
+/// Waits for the host outside the supervisor, which stays free to take part in a formation. The
+/// second attempt probes the other nodes again.
+pub async fn force_when_prepared(context: &Context) -> Result<ForcedHistory, OperatorError> {
+    let request_force = async || {
+        let (reply, receiver) = oneshot::channel();
+        drop(context.commands.send(Command::ForceNewHistory(reply)).await);
+        let reason = "this node is shutting down";
+        (receiver.await).unwrap_or_else(|_| Err(OperatorError::Refused(reason.to_owned())))
+    };
+    match request_force().await {
+        Err(OperatorError::Unprepared) => {}
+        result => return result,
+    }
+    let preparation = async {
+        while has_complete_copy(context) && !is_prepared(context) {
+            sleep(PREPARATION_POLL_INTERVAL).await;
+        }
+    };
+    drop(timeout(PREPARATION_TIMEOUT, preparation).await);
+    request_force().await
+}
+
+fn has_complete_copy(context: &Context) -> bool {
+    let host = context.host.get_state();
+    host.has_store && host.redo_until <= context.log.get_bounds().commit_index
+}
+
+fn is_prepared(context: &Context) -> bool {
+    let host = context.host.get_state();
+    host.may_vote && host.applied_index >= context.log.get_bounds().commit_index
+}
+
+fn describe_incomplete_copy() -> OperatorError {
+    OperatorError::Refused("this node has not loaded a complete copy of the data".to_owned())
+}
 
 impl Supervisor {
     /// Forms a group of this node alone, in a history that supersedes the current one.
@@ -46,22 +92,29 @@ impl Supervisor {
                 "a majority of the voters is reachable and is electing a primary".to_owned(),
             ));
         }
+        if !own.has_directory {
+            let reason = "FAILOVER FORCE needs a node started with --data-dir";
+            return Err(OperatorError::Refused(reason.to_owned()));
+        }
         // An empty node would only supersede the data of the others with nothing.
-        let check_state = || {
-            let (host, last_index) = (
-                context.host.get_state(),
-                context.log.get_bounds().last_index,
-            );
-            let is_complete =
-                host.has_store && host.redo_until <= last_index && own.commit_log_id.is_some();
-            let reason = "this node has not loaded a complete copy of the data";
-            is_complete
-                .then_some(())
-                .ok_or_else(|| OperatorError::Refused(reason.to_owned()))
-        };
-        check_state()?;
+        if !has_complete_copy(&context) || own.commit_log_id.is_none() {
+            return Err(describe_incomplete_copy());
+        }
+        context.host.prepare_promotion()?;
+        if !is_prepared(&context) {
+            return Err(OperatorError::Unprepared);
+        }
+        // The new history commits the entries after the commit index, so they must be readable.
+        let bounds = context.log.get_bounds();
+        let mut next_index = bounds.commit_index + 1;
+        while next_index <= bounds.last_index {
+            let entries = (context.log).read_entries(next_index, bounds.last_index, READ_BYTES);
+            next_index += entries.await?.len() as u64;
+        }
         self.release_log().await;
-        check_state()?;
+        if !context.host.get_state().may_vote {
+            return Err(describe_incomplete_copy());
+        }
         let session_id = own.session.map(|session| session.id);
         // Once its entry is in the log, the next formation completes the failover.
         let result = self.start_forced_group(session_id, &peers, addresses).await;

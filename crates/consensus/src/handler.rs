@@ -130,6 +130,10 @@ mod tests {
             async {}.boxed()
         }
 
+        fn prepare_promotion(&self) -> Result<(), crate::OperatorError> {
+            Ok(())
+        }
+
         fn get_state(&self) -> HostState {
             HostState::default()
         }

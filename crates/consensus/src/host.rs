@@ -4,6 +4,7 @@
 //! of `stop_following`, and consensus at all other times. The host may purge at any time, but
 //! must keep the last entry that it has applied.
 
+use crate::error::OperatorError;
 use futures_util::future::BoxFuture;
 use vecgraft_lifecycle::HostState;
 
@@ -17,6 +18,10 @@ pub trait Host: Send + Sync + 'static {
     /// Resolves once the host no longer appends to, truncates or resets the log. The host goes on
     /// applying committed entries.
     fn stop_following(&self) -> BoxFuture<'_, ()>;
+
+    /// Makes the host verify its store at the log's commit index and make it recoverable, although
+    /// there is no primary. `HostState::may_vote` shows the success. Fails if the host has a primary.
+    fn prepare_promotion(&self) -> Result<(), OperatorError>;
 
     /// Called for each replication message, so it must not block.
     fn get_state(&self) -> HostState;

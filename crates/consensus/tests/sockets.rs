@@ -24,6 +24,10 @@ impl Host for InstantHost {
         Box::pin(async {})
     }
 
+    fn prepare_promotion(&self) -> Result<(), vecgraft_consensus::OperatorError> {
+        Ok(())
+    }
+
     fn get_state(&self) -> HostState {
         HostState {
             applied_index: self.0.get_bounds().commit_index,

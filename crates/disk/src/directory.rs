@@ -1,6 +1,8 @@
-//! Durable and gradual changes to directories.
+//! Listings of directories, and durable and gradual changes to them.
 
 use fs_err::{File, OpenOptions};
+use rustix::fs::Mode;
+use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Instant;
@@ -12,6 +14,35 @@ const REMOVAL_STEP_BYTES: u64 = 16 << 20;
 /// Makes the creation, renaming and removal of files in `directory` durable.
 pub fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
+}
+
+/// Denies other users access to every file and directory that this process creates from now on.
+pub fn restrict_new_files_to_owner() {
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
+}
+
+/// Returns the names in `directory`, or none if it is absent or not a directory.
+pub fn list_file_names(directory: &Path) -> io::Result<Vec<String>> {
+    match fs_err::read_dir(directory) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(Vec::new()),
+        entries => entries?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect(),
+    }
+}
+
+/// Returns whether `name` is a `u64` as 16 hexadecimal digits, followed by `suffix`.
+pub fn is_id_name(name: &str, suffix: &str) -> bool {
+    name.strip_suffix(suffix)
+        .is_some_and(|id| id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
+
+/// Returns the bytes that are available in the file system of `directory`.
+pub fn get_free_bytes(directory: &Path) -> u64 {
+    // A file system that gives no figures is taken to have space; a write will tell.
+    rustix::fs::statvfs(directory).map_or(u64::MAX, |usage| {
+        usage.f_bavail.saturating_mul(usage.f_frsize)
+    })
 }
 
 /// Frees a file's blocks in steps. Freeing gigabytes in one file system transaction would delay

@@ -6,10 +6,15 @@ mod descriptor_budget;
 mod directory;
 mod page_cache;
 mod step_hook;
+mod temporary_directory;
 
 pub use aligned_buffer::AlignedBuffer;
 pub use block_file::{BLOCK_BYTES, BlockFile};
 pub use descriptor_budget::BudgetedFile;
-pub use directory::{remove_file_gradually, sync_directory};
+pub use directory::{
+    get_free_bytes, is_id_name, list_file_names, remove_file_gradually,
+    restrict_new_files_to_owner, sync_directory,
+};
 pub use page_cache::CachedPages;
 pub use step_hook::StepHook;
+pub use temporary_directory::TemporaryDirectory;

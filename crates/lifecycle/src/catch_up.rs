@@ -61,4 +61,17 @@ impl PrimaryView {
             relation => relation,
         }
     }
+
+    /// Returns whether this primary's log continues a snapshot of another node. Log indexes from
+    /// before a forced failover may be those of the abandoned log.
+    pub fn accepts_snapshot(&self, lineage: &Lineage, position: Position) -> bool {
+        self.relate_history(lineage, position) == HistoryRelation::Prefix
+            && !self.is_forced_after(lineage)
+    }
+
+    /// Returns whether this primary's history was forced after the latest leadership of `lineage`.
+    pub fn is_forced_after(&self, lineage: &Lineage) -> bool {
+        let relation = lineage.compare_history(Position(u64::MAX), &self.lineage);
+        matches!(relation, HistoryRelation::Superseded { .. })
+    }
 }

@@ -5,7 +5,8 @@
 
 use crate::{CatchUpTarget, ClusterView, Event, Progress};
 use std::mem::take;
-use vecgraft_model::{HistoryRelation, LogIndex, Position, SyncMode};
+use std::sync::Arc;
+use vecgraft_model::{Cursor, HistoryRelation, Lineage, LogIndex, Position, SyncMode};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum State {
@@ -14,6 +15,7 @@ pub enum State {
     Empty,
     /// The store is a torn copy. A checkpoint's vectors can be newer than `redo_until`, but never
     /// newer than the cluster's commit index, so the redo also lasts until the store is caught up.
+    /// Without a primary, `FAILOVER FORCE` ends it at the log's commit index.
     Redoing {
         redo_until: LogIndex,
     },
@@ -45,6 +47,11 @@ pub struct Lifecycle<Store> {
     pub is_snapshot_rejected: bool,
     /// The checkpoint and the log rebuild the store.
     pub is_recoverable: bool,
+    /// The history in the data directory while there is no store. It keeps the node from replacing
+    /// those files with a history that lacks their writes.
+    pub stored_history: Option<(Arc<Lineage>, Cursor)>,
+    /// Set once `FAILOVER FORCE` has waited for this store.
+    pub promotion_index: Option<LogIndex>,
     pub(crate) has_data_directory: bool,
     /// A restart from the checkpoint would end in a rebuild.
     pub(crate) checkpoint_lacks_links: bool,
@@ -72,6 +79,8 @@ impl<Store> Lifecycle<Store> {
             damage: None,
             is_snapshot_rejected: false,
             is_recoverable: false,
+            stored_history: None,
+            promotion_index: None,
             has_data_directory,
             checkpoint_lacks_links: false,
             accepted_nonce: None,
@@ -112,6 +121,10 @@ impl<Store> Lifecycle<Store> {
                     self.drop_store(None);
                 }
             }
+            (Event::StoredHistoryChanged(history), _) => self.stored_history = history,
+            (Event::PromotionRequested(index), _) => {
+                self.promotion_index = self.store.is_some().then_some(index);
+            }
             (Event::Dropped, _) => {
                 self.has_served = false;
                 self.state = match take(&mut self.may_replay_log) {
@@ -124,6 +137,7 @@ impl<Store> Lifecycle<Store> {
             (Event::Loaded(store, progress, origin, redo_until), state) => {
                 assert!(self.store.is_none(), "a store was loaded in {state:?}");
                 (self.store, self.progress, self.damage) = (Some(store), progress, None);
+                self.stored_history = None;
                 (self.sync_mode, self.is_recoverable) = (origin, origin != SyncMode::Graph);
                 self.has_unusable_checkpoint = state == State::ReplayingLog;
                 self.state = match origin {
@@ -171,6 +185,10 @@ impl<Store> Lifecycle<Store> {
     fn drop_store(&mut self, damage: Option<String>) {
         let needs_resync = damage.is_some() && !self.may_replay_log;
         self.state = State::Dropping { needs_resync };
+        if self.is_recoverable && self.has_data_directory {
+            self.stored_history = Some((self.progress.lineage.clone(), self.progress.cursor));
+        }
+        self.promotion_index = None;
         (self.store, self.progress, self.damage) = (None, Progress::default(), damage);
         (self.is_recoverable, self.checkpoint_lacks_links) = (false, false);
         self.generation += 1;
@@ -181,7 +199,8 @@ impl<Store> Lifecycle<Store> {
         let (confirmed_index, recent_index) = match (self.own_confirmed_index, &cluster.primary) {
             (Some(index), _) => (Some(index), Some(index)),
             (None, Some(primary))
-                if primary.relate_history(lineage, position) == HistoryRelation::Prefix =>
+                if primary.relate_history(lineage, position) == HistoryRelation::Prefix
+                    && !self.has_abandoned_log(primary) =>
             {
                 (primary.confirmed_index, cluster.recent_index)
             }
@@ -198,6 +217,11 @@ impl<Store> Lifecycle<Store> {
     /// Makes the transitions that wait for the store to be caught up.
     fn advance_store(&mut self, cluster: &ClusterView) {
         let cursor = self.progress.cursor;
+        if let (State::Redoing { redo_until }, Some(index)) = (self.state, self.promotion_index)
+            && cursor.log_index >= redo_until.max(index)
+        {
+            self.state = State::Verifying;
+        }
         if self.store.is_none() || !self.get_target(cluster).is_caught_up(cursor.log_index) {
             return;
         }

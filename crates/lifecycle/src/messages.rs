@@ -36,7 +36,13 @@ pub enum Event<Store> {
     MemoryExceeded(String),
     /// Replaces `Lifecycle::damage` and changes nothing else.
     DamageDescribed(String),
+    /// The history of the files, for which there is no store, ends at this lineage and cursor.
+    /// `None` once they are discarded.
+    StoredHistoryChanged(Option<(Arc<Lineage>, Cursor)>),
     Dropped,
+    /// `FAILOVER FORCE` waits for a verified and recoverable store. The argument is the log's commit
+    /// index, which no vector file is newer than.
+    PromotionRequested(LogIndex),
     /// The serving nodes have checked their memory after a rejected snapshot.
     DonorsScrubbed,
     /// A donor has promised a snapshot, which replaces the store.

@@ -35,7 +35,8 @@ impl<Store> Lifecycle<Store> {
         commit_index: LogIndex,
         is_log_refused: bool,
     ) -> FollowerAction {
-        let history = self.get_history().or(snapshot);
+        let history = self.get_local_history().or(snapshot);
+        let is_log_refused = is_log_refused || self.has_abandoned_log(primary);
         match history.map(|(lineage, position)| primary.relate_history(lineage, position)) {
             Some(HistoryRelation::Prefix) if !is_log_refused => FollowerAction::Stream,
             Some(HistoryRelation::Diverged { .. } | HistoryRelation::OtherCluster) => {
@@ -53,8 +54,20 @@ impl<Store> Lifecycle<Store> {
         }
     }
 
+    /// Returns whether the store has applied log entries that the log of `primary` lacks. Entries
+    /// without a record take no position, so the history can still be a prefix of the primary's.
+    ///
+    /// The primary's confirmed index covers the record that began its latest leadership. A store
+    /// that has reached that index without that leadership has therefore applied another log.
+    pub fn has_abandoned_log(&self, primary: &PrimaryView) -> bool {
+        let applied_index = self.progress.cursor.log_index;
+        self.store.is_some()
+            && primary.confirmed_index.is_some_and(|i| i <= applied_index)
+            && self.progress.lineage.get_latest_nonce() != primary.lineage.get_latest_nonce()
+    }
+
     pub fn get_host_state(&self) -> HostState {
-        let may_vote = self.is_complete() && self.is_recoverable && self.has_data_directory;
+        let may_vote = self.may_accept_writes() && self.has_data_directory;
         HostState {
             applied_index: self.progress.cursor.log_index,
             has_store: self.store.is_some() && self.progress.has_all_vectors(),
@@ -87,6 +100,16 @@ impl<Store> Lifecycle<Store> {
         self.is_verified() && self.progress.has_all_vectors()
     }
 
+    /// True if the store is complete, and a restart would rebuild it from the node's own files.
+    pub fn may_accept_writes(&self) -> bool {
+        self.is_complete() && self.is_recoverable
+    }
+
+    /// True if a voter that has joined its group can stand in for another voter.
+    pub fn is_voting(&self) -> bool {
+        self.state == State::Serving && self.may_accept_writes()
+    }
+
     /// True while the second stage of a sync should run. The redo and the verification come first,
     /// because serving waits for them.
     pub fn needs_vectors(&self) -> bool {
@@ -115,6 +138,12 @@ impl<Store> Lifecycle<Store> {
         self.store.is_some().then_some(history)
     }
 
+    /// Returns the history of the store, or else that of the data directory.
+    pub fn get_local_history(&self) -> Option<(&Lineage, Position)> {
+        let stored = self.stored_history.as_ref();
+        (self.get_history()).or(stored.map(|(lineage, cursor)| (&**lineage, cursor.position)))
+    }
+
     /// Returns whether the committed entries belong to the history of the leadership `nonce`.
     pub fn is_on_history(&self, nonce: Option<u64>) -> bool {
         (nonce.is_some() && nonce == self.accepted_nonce)
@@ -130,7 +159,7 @@ impl<Store> Lifecycle<Store> {
     pub fn needs_checkpoint(&self, is_read_replica: bool, is_due: impl FnOnce() -> bool) -> bool {
         let can_add_links = self.checkpoint_lacks_links && self.progress.holds_shared_graph;
         self.is_complete()
-            && (self.state == State::Serving || !is_read_replica)
+            && (self.state == State::Serving || !is_read_replica || self.promotion_index.is_some())
             && (!self.is_recoverable || can_add_links || is_due())
     }
 }

@@ -319,7 +319,10 @@ fn replay_a_complete_log_once_and_keep_the_checkpoint_until_the_result_is_verifi
 #[test]
 fn stream_a_prefix_and_replace_it_only_after_the_refused_log_is_applied() {
     let node = Fixture::start_serving(SyncMode::Resume, 20);
-    let primary = create_primary(&[(NONCE, 0, false), (2, 25, false)]);
+    let primary = PrimaryView {
+        confirmed_index: Some(26),
+        ..create_primary(&[(NONCE, 0, false), (2, 25, false)])
+    };
     assert_eq!(
         node.get_follower_action(&primary, 30, false),
         FollowerAction::Stream
@@ -415,4 +418,75 @@ fn sync_again_instead_of_rebuilding_a_remote_store() {
     assert!(!node.lifecycle.needs_vectors());
     let state = node.send_event(Event::GraphDamaged("another graph".into()));
     assert_eq!(state, State::Dropping { needs_resync: true });
+}
+
+#[test]
+fn keep_the_files_of_a_dropped_store_from_a_primary_that_lacks_their_writes() {
+    let events = [Event::MemoryExceeded, Event::DataDamaged];
+    for create_event in events {
+        let mut node = Fixture::start_serving(SyncMode::Resume, 20);
+        node.send_event(create_event("reason".into()));
+        node.send_event(Event::Dropped);
+        let get_action = |node: &Fixture, periods: &[_]| {
+            node.get_follower_action(&create_primary(periods), 30, true)
+        };
+        let replace = FollowerAction::FetchSnapshot {
+            fork_position: None,
+        };
+        let old_disk = [(NONCE, 0, false), (2, 25, false)];
+        assert_eq!(get_action(&node, &old_disk), replace);
+        let Progress {
+            lineage, cursor, ..
+        } = create_progress(30);
+        node.send_event(Event::StoredHistoryChanged(Some((lineage, cursor))));
+        for periods in [&old_disk[..], &[(NONCE + 1, 0, false)]] {
+            let action = get_action(&node, periods);
+            assert_eq!(action, FollowerAction::WaitForOtherPrimary);
+        }
+        assert_eq!(get_action(&node, &[(NONCE, 0, false)]), replace);
+    }
+}
+
+#[test]
+fn replace_a_log_whose_entries_without_positions_a_forced_primary_lacks() {
+    let mut node = Fixture::new(false);
+    let primary = create_primary(&[(NONCE, 0, false), (2, 5, true)]);
+    node.cluster.primary = Some(Arc::new(primary.clone()));
+    let mut progress = create_progress(20);
+    progress.cursor.position = Position(5);
+    let state = node.send_event(Event::Loaded((), progress, SyncMode::Resume, 20));
+    assert_eq!(state, State::Redoing { redo_until: 20 });
+    let expected = FollowerAction::FetchSnapshot {
+        fork_position: None,
+    };
+    assert_eq!(node.get_follower_action(&primary, 20, false), expected);
+}
+
+#[test]
+fn verify_and_save_a_store_without_a_primary_for_a_promotion() {
+    let mut node = Fixture::new(false);
+    node.cluster.primary = None;
+    node.load_store(SyncMode::Graph, 5);
+    let state = node.send_event(Event::PromotionRequested(7));
+    assert_eq!(state, State::Redoing { redo_until: 5 });
+    assert_eq!(node.apply_through(7), State::Verifying);
+    assert_eq!(node.send_event(Event::Succeeded), State::CatchingUp);
+    assert!(!node.lifecycle.may_accept_writes());
+    assert!(node.lifecycle.needs_checkpoint(true, || false));
+    node.write_checkpoint(node.lifecycle.get_version(), true);
+    assert!(node.lifecycle.may_accept_writes());
+}
+
+#[test]
+fn report_voting_only_with_a_serving_and_recoverable_store() {
+    let mut node = Fixture::new(false);
+    assert!(!node.lifecycle.is_voting());
+    node.load_store(SyncMode::Graph, 10);
+    assert!(!node.lifecycle.is_voting());
+    assert_eq!(node.send_event(Event::Succeeded), State::Serving);
+    assert!(!node.lifecycle.is_voting());
+    node.write_checkpoint(node.lifecycle.get_version(), true);
+    assert!(node.lifecycle.is_voting());
+    node.send_event(Event::GraphDamaged("digest".into()));
+    assert!(!node.lifecycle.is_voting());
 }

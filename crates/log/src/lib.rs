@@ -25,6 +25,7 @@ pub use frame::LogEntry;
 pub use log::Log;
 pub use options::{FsyncMode, LogOptions};
 pub use retention::Lease;
+pub use segment::is_segment_file_name;
 pub use space::SMALL_SEGMENT_BYTES;
 pub use state::{LogBounds, LogUsage};
 pub use vecgraft_disk::StepHook;

@@ -2,6 +2,7 @@
 
 use crate::recovery::recover_log;
 use crate::state::{Shared, State};
+use crate::status::StatusFile;
 use crate::{FsyncMode, Lease, LogBounds, LogEntry, LogError, LogOptions, LogUsage};
 use parking_lot::{Condvar, Mutex};
 use std::path::Path;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 use tokio::sync::watch;
+use vecgraft_disk::sync_directory;
 use vecgraft_model::LogIndex;
 use vecgraft_threads::{ThreadRole, roles};
 
@@ -52,6 +54,10 @@ impl Log {
         let shared = self.shared.clone();
         self.threads.lock().push(role.spawn(move || run(&shared))?);
         Ok(())
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.shared.directory
     }
 
     pub fn get_bounds(&self) -> LogBounds {
@@ -161,6 +167,14 @@ impl Log {
         }
     }
 
+    /// Like [`Self::sync_entries`], and the commit index at the call also survives a restart.
+    pub fn sync_commit_index(&self) -> Result<(), LogError> {
+        self.sync_entries()?;
+        let shared = &self.shared;
+        (shared.status_file.sync_status(&shared.state))
+            .map_err(|error| shared.record_failure(error))
+    }
+
     pub fn set_fsync_mode(&self, fsync_mode: FsyncMode) {
         self.shared.state.lock().fsync_mode = fsync_mode;
         self.shared.write_requested.notify_one();
@@ -212,6 +226,28 @@ impl Log {
     pub fn reset(&self, next_index: LogIndex) -> Result<(), LogError> {
         assert!(next_index > 0, "next_index must be positive");
         self.shared.reset(next_index)
+    }
+
+    /// Makes the new `directory` a durable log with the entries from `first_index` on, by hard
+    /// links. Those entries must not be purged meanwhile, and this log must be reset afterwards.
+    pub fn link_entries(&self, first_index: LogIndex, directory: &Path) -> Result<(), LogError> {
+        self.sync_commit_index()?;
+        let shared = &self.shared;
+        let _writer = shared.writer.lock();
+        let segments: Vec<_> = {
+            let state = shared.state.lock();
+            let first_offset = state.find_segment(first_index).unwrap_or(0);
+            state.segments.range(first_offset..).copied().collect()
+        };
+        fs_err::create_dir(directory)?;
+        for segment in segments {
+            fs_err::hard_link(
+                segment.id.get_path(&shared.directory),
+                segment.id.get_path(directory),
+            )?;
+        }
+        StatusFile::open(directory)?.sync_status(&shared.state)?;
+        Ok(sync_directory(directory)?)
     }
 
     /// Keeps the entries from `first_index` on. Returns `None` if that entry was already purged.

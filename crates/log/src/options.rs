@@ -5,8 +5,11 @@ use vecgraft_disk::StepHook;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum FsyncMode {
-    /// An fsync starts as soon as there is something to write. For voters.
+    /// An fsync starts as soon as there is something to write. For voters of a group.
     Eager,
+    /// Like `Eager`, but an entry counts as synced only once the status file durably names it, so
+    /// damage to it cannot pass for a torn tail. For a lone primary, whose log has no other copy.
+    EagerWithStatus,
     /// An fsync starts after `lazy_sync_interval`, or when a caller waits for it. For read replicas.
     Lazy,
 }

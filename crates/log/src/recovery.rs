@@ -6,17 +6,15 @@
 
 use crate::cache::{EntryCache, OffsetCache};
 use crate::retention::Retention;
-use crate::segment::{
-    FIRST_FRAME_OFFSET, FrameLocation, SPARE_EXTENSION, SegmentId, SegmentReader,
-};
-use crate::segment_writer::SegmentWriter;
+use crate::segment::{FIRST_FRAME_OFFSET, FrameLocation, SegmentId, SegmentReader, is_spare_name};
+use crate::segment_writer::{ALLOCATION_STEP_BYTES, SegmentWriter};
 use crate::state::{SegmentInfo, State};
 use crate::status::{Status, StatusFile};
 use crate::{LogBounds, LogEntry, LogError, LogOptions};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::path::Path;
-use vecgraft_disk::sync_directory;
+use vecgraft_disk::{list_file_names, sync_directory};
 use vecgraft_model::LogIndex;
 
 pub(crate) fn recover_log(
@@ -28,13 +26,10 @@ pub(crate) fn recover_log(
     let status_file = StatusFile::open(directory)?;
     let mut retention = Retention::default();
     let mut ids = Vec::new();
-    for directory_entry in fs_err::read_dir(directory)? {
-        let path = directory_entry?.path();
+    for name in list_file_names(directory)? {
+        let path = directory.join(&name);
         ids.extend(SegmentId::parse_path(&path));
-        if path
-            .extension()
-            .is_some_and(|extension| extension == SPARE_EXTENSION)
-        {
+        if is_spare_name(&name) {
             retention.spare_paths.push(path);
         }
     }
@@ -87,9 +82,13 @@ pub(crate) fn recover_log(
 
     let mut segments = VecDeque::new();
     for id in ids {
-        let byte_count = fs_err::metadata(id.get_path(directory))?
+        let file_bytes = fs_err::metadata(id.get_path(directory))?
             .len()
             .saturating_sub(FIRST_FRAME_OFFSET);
+        // The file is allocated ahead of its entries. Counting that would shorten the retention.
+        let step_bytes = ALLOCATION_STEP_BYTES.min(options.segment_bytes);
+        let byte_count =
+            (file_bytes.min(options.segment_bytes)).max(file_bytes.saturating_sub(step_bytes));
         segments.push_back(SegmentInfo { id, byte_count });
     }
     segments.push_back(writer.get_info());

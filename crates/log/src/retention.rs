@@ -7,6 +7,7 @@ use crate::segment::{SegmentId, generate_spare_path};
 use crate::state::{Shared, State};
 use std::collections::{HashMap, VecDeque};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -185,7 +186,6 @@ impl Shared {
             return Ok(spare_path.map(fs_err::remove_file).transpose()?.is_some());
         };
         let spare_bytes = (retention.spare_paths.len() as u64 + 1) * self.options.segment_bytes;
-        let is_recycled = !is_space_low && spare_bytes <= self.options.max_spare_bytes;
         drop(state);
 
         self.options.step_hook.begin_step("log_purge_segment")?;
@@ -193,6 +193,10 @@ impl Shared {
             id.get_path(&self.directory),
             generate_spare_path(&self.directory),
         );
+        // Reusing a file that has another name would overwrite that copy.
+        let is_recycled = !is_space_low
+            && spare_bytes <= self.options.max_spare_bytes
+            && fs_err::metadata(&path).is_ok_and(|metadata| metadata.nlink() == 1);
         let outcome = match is_recycled {
             true => fs_err::rename(path, &spare_path),
             false => fs_err::remove_file(path),

@@ -14,7 +14,7 @@ use crate::{LogEntry, LogError};
 use bytes::{Buf, BufMut, Bytes};
 use std::io;
 use std::path::{Path, PathBuf};
-use vecgraft_disk::{AlignedBuffer, BLOCK_BYTES, BlockFile};
+use vecgraft_disk::{AlignedBuffer, BLOCK_BYTES, BlockFile, is_id_name};
 use vecgraft_model::LogIndex;
 
 const MAGIC: &[u8; 8] = b"VGLOGSEG";
@@ -23,14 +23,23 @@ const FORMAT_VERSION: u32 = 1;
 const HEADER_BYTES: usize = 36;
 /// The header has its own block, which no append rewrites.
 pub(crate) const FIRST_FRAME_OFFSET: u64 = BLOCK_BYTES as u64;
-pub(crate) const SPARE_EXTENSION: &str = "spare";
+const SPARE_SUFFIX: &str = ".spare";
 /// Distance between remembered offsets, and so the longest scan to an entry near them.
 const OFFSET_SPACING_BYTES: u64 = 1 << 20;
 /// A direct read gets no read-ahead, and a smaller one takes about as long.
 const MIN_READ_BYTES: usize = 64 << 10;
 
 pub(crate) fn generate_spare_path(directory: &Path) -> PathBuf {
-    directory.join(format!("{:016x}.{SPARE_EXTENSION}", rand::random::<u64>()))
+    directory.join(format!("{:016x}{SPARE_SUFFIX}", rand::random::<u64>()))
+}
+
+pub(crate) fn is_spare_name(name: &str) -> bool {
+    is_id_name(name, SPARE_SUFFIX)
+}
+
+/// Returns whether `name` is that of a segment, or of a purged segment that is kept for reuse.
+pub fn is_segment_file_name(name: &str) -> bool {
+    is_spare_name(name) || SegmentId::parse_path(Path::new(name)).is_some()
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -51,10 +60,11 @@ impl SegmentId {
     pub fn parse_path(path: &Path) -> Option<Self> {
         let stem = path.file_name()?.to_str()?.strip_suffix(".segment")?;
         let (generation, first_index) = stem.split_once('-')?;
-        Some(Self {
+        let id = Self {
             generation: generation.parse().ok()?,
             first_index: first_index.parse().ok().filter(|index| *index > 0)?,
-        })
+        };
+        path.ends_with(id.get_path(Path::new(""))).then_some(id)
     }
 
     pub fn write_header(self, file: &BlockFile, salt: u32) -> io::Result<()> {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use vecgraft_disk::{AlignedBuffer, BLOCK_BYTES, BlockFile, StepHook, sync_directory};
 
 /// A file grows in steps, so that few fsyncs have to record a new size.
-const ALLOCATION_STEP_BYTES: u64 = 4 << 20;
+pub(crate) const ALLOCATION_STEP_BYTES: u64 = 4 << 20;
 
 pub(crate) struct SegmentWriter {
     pub id: SegmentId,

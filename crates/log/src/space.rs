@@ -8,6 +8,7 @@
 
 use crate::state::Shared;
 use std::sync::atomic::Ordering::Relaxed;
+use vecgraft_disk::get_free_bytes;
 
 /// The size of a segment while space is low. The last segment cannot be purged, so this bounds the
 /// log that a checkpoint leaves behind.
@@ -32,7 +33,7 @@ impl Shared {
     pub fn measure_space(&self) -> Space {
         let (reservation, min_free_bytes) = (*self.reservation.lock(), self.options.min_free_bytes);
         let added_bytes = self.state.lock().appended_bytes - reservation.appended_bytes;
-        let spare_bytes = (self.get_free_bytes())
+        let spare_bytes = get_free_bytes(&self.directory)
             .saturating_sub(reservation.byte_count)
             .saturating_sub(added_bytes);
         let lent_bytes = reservation.reusable_bytes.min(min_free_bytes / 2);
@@ -52,7 +53,7 @@ impl Shared {
 
     /// The last quarter of `min_free_bytes` is kept for the entries that a restart appends.
     pub fn is_space_exhausted(&self) -> bool {
-        self.get_free_bytes() < self.options.min_free_bytes / 4
+        get_free_bytes(&self.directory) < self.options.min_free_bytes / 4
     }
 
     /// Returns the size at which the active segment ends.
@@ -61,12 +62,5 @@ impl Shared {
             true => self.options.segment_bytes.min(SMALL_SEGMENT_BYTES),
             false => self.options.segment_bytes,
         }
-    }
-
-    fn get_free_bytes(&self) -> u64 {
-        // A file system that gives no figures is taken to have space; a write will tell.
-        rustix::fs::statvfs(&self.directory).map_or(u64::MAX, |usage| {
-            usage.f_bavail.saturating_mul(usage.f_frsize)
-        })
     }
 }

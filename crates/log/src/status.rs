@@ -4,8 +4,8 @@
 //! magic "VGLOGSTA" | version u32 | generation u64 | synced_index u64 | commit_index u64 | CRC-32C u32
 //! ```
 //!
-//! It is overwritten in place after each fsync of a segment, and is itself fsynced off the commit
-//! path. Recovery uses it to tell a torn tail from damage to durable entries.
+//! It is overwritten in place after each fsync of a segment. Recovery uses it to tell a torn tail
+//! from damage to durable entries, so a log without another copy fsyncs it on the commit path.
 //!
 //! Invariant: the file never names an index above the last durable entry of its generation.
 
@@ -13,7 +13,7 @@ use crate::state::State;
 use bytes::{Buf, BufMut};
 use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use std::io;
 use std::path::Path;
 use vecgraft_model::LogIndex;
@@ -93,5 +93,23 @@ impl StatusFile {
     pub fn sync_status(&self, state: &Mutex<State>) -> io::Result<()> {
         self.write_status(state)?;
         self.file.sync_data()
+    }
+
+    /// Durably names `synced_index`, which `state` does not have yet. The caller holds the guard
+    /// until it has, so that no other thread writes the previous index.
+    pub fn sync_next_status(
+        &self,
+        state: &Mutex<State>,
+        synced_index: LogIndex,
+    ) -> io::Result<MutexGuard<'_, Status>> {
+        let mut written_status = self.written_status.lock();
+        let status = Status {
+            synced_index,
+            ..state.lock().get_status()
+        };
+        self.file.write_all_at(&status.encode(), 0)?;
+        *written_status = status;
+        self.file.sync_data()?;
+        Ok(written_status)
     }
 }

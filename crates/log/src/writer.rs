@@ -17,7 +17,7 @@ const MAX_BATCH_BYTES: usize = 8 << 20;
 impl State {
     /// Returns whether the unsynced entries must be written without waiting for the lazy interval.
     pub fn is_write_urgent(&self, options: &LogOptions) -> bool {
-        self.fsync_mode == FsyncMode::Eager
+        self.fsync_mode != FsyncMode::Lazy
             || self.is_closing
             || self.requested_sync_index > self.bounds.synced_index
             || self.unsynced_bytes >= MAX_BATCH_BYTES.min(options.max_unsynced_bytes)
@@ -97,11 +97,18 @@ impl Shared {
             .cache
             .get_entries(unsynced_indexes, MAX_BATCH_BYTES.min(free_bytes as usize)))
         .expect("unsynced entries must be cached");
+        let syncs_status = state.fsync_mode == FsyncMode::EagerWithStatus;
         drop(state);
 
         writer.write_entries(&entries, &self.options)?;
 
         let next_index = start.index + entries.len() as u64;
+        let status_guard = syncs_status
+            .then(|| {
+                self.status_file
+                    .sync_next_status(&self.state, next_index - 1)
+            })
+            .transpose()?;
         let mut state = self.state.lock();
         state.bounds.synced_index = next_index - 1;
         state.unsynced_bytes -= (writer.end_offset - start.offset) as usize;
@@ -116,7 +123,7 @@ impl Shared {
         let _evicted_entries = state
             .cache
             .evict_entries(next_index - 1, self.options.cache_bytes);
-        drop(state);
+        drop((state, status_guard));
         self.status_file.write_status(&self.state)?;
 
         if writer.get_info().byte_count >= segment_bytes {

@@ -4,17 +4,17 @@
 //!
 //! Invariant: the directory gets its name only after all of its content is durable.
 
-use crate::data_directory::{
-    BACKUP_STAGING_DIRECTORY, CHECKPOINT_DIRECTORY, remove_directory_if_present,
-};
+use crate::data_directory::{CHECKPOINT_DIRECTORY, remove_directory_if_present};
 use crate::manifest_file::CheckpointManifest;
 use crate::pacing::Pacer;
 use crate::write::{VectorWrite, write_snapshot};
 use crate::{LOG_DIRECTORY, PersistenceError, WriteOptions};
 use parking_lot::Mutex;
+use std::io;
 use std::ops::RangeInclusive;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use vecgraft_disk::sync_directory;
+use vecgraft_disk::{TemporaryDirectory, get_free_bytes, sync_directory};
 use vecgraft_log::{Log, LogEntry, LogOptions};
 use vecgraft_model::{LogIndex, Position};
 use vecgraft_store::{ExportSnapshot, Store};
@@ -23,7 +23,10 @@ use vecgraft_vectors::SaveControl;
 /// Bounds the memory of a backup's copy of the log, and the I/O ahead of a commit's fsync.
 const LOG_COPY_BYTES: usize = 1 << 20;
 
-/// Backups share the staging directory, and one at a time is all that a serving disk should bear.
+/// Starts the name of an unfinished backup. No backup's name starts with a dot.
+const STAGING_PREFIX: &str = ".partial";
+
+/// One backup at a time is all that a serving disk should bear.
 static BACKUP_LOCK: Mutex<()> = Mutex::new(());
 
 /// Writes a backup of `store`, which keeps applying `log`, to the new `directory`. Returns the
@@ -39,23 +42,35 @@ pub fn write_backup(
             directory: directory.to_owned(),
         });
     }
-    let staging_directory = directory.with_file_name(BACKUP_STAGING_DIRECTORY);
-    remove_directory_if_present(&staging_directory)?;
-    check_space(store, log)?;
-    let position = write_files(store, log, &staging_directory)
-        .inspect_err(|_| drop(remove_directory_if_present(&staging_directory)))?;
+    let parent = directory.parent().expect("a backup has a name");
+    fs_err::create_dir_all(parent)?;
+    // Other nodes may write their backups to `parent` at the same time.
+    let temporary_directory = TemporaryDirectory::create(parent, STAGING_PREFIX)?;
+    check_space(store, log, parent)?;
+    let staging_directory = temporary_directory.get_path().join("backup");
+    let position = write_files(store, log, &staging_directory)?;
+    // This fails if another node has finished a backup of the same name.
     fs_err::rename(&staging_directory, directory)?;
-    sync_directory(&directory.join(".."))?;
-    sync_directory(&directory.join("../.."))?;
+    sync_directory(parent)?;
+    sync_directory(&parent.join(".."))?;
     Ok(position)
 }
 
-/// A backup must not take the space that the log and the next checkpoint need.
-fn check_space(store: &Store, log: &Log) -> Result<(), PersistenceError> {
-    let (required_bytes, free_bytes) = (
-        store.begin_snapshot().get_total_bytes(),
-        log.get_usage().unreserved_bytes,
-    );
+/// Removes the backups in `directory` whose writer has ended without finishing them.
+pub(crate) fn remove_unfinished_backups(directory: &Path) -> io::Result<()> {
+    TemporaryDirectory::remove_abandoned(directory, STAGING_PREFIX);
+    // Earlier releases staged every backup under this name, without a lock.
+    remove_directory_if_present(&directory.join(STAGING_PREFIX))
+}
+
+/// A backup in `parent` must not take the space that the log and the next checkpoint need.
+fn check_space(store: &Store, log: &Log, parent: &Path) -> Result<(), PersistenceError> {
+    let required_bytes = store.begin_snapshot().get_total_bytes();
+    let log_device = fs_err::metadata(log.get_directory())?.dev();
+    let free_bytes = match fs_err::metadata(parent)?.dev() == log_device {
+        true => log.get_usage().unreserved_bytes,
+        false => get_free_bytes(parent),
+    };
     if required_bytes >= free_bytes {
         return Err(PersistenceError::InsufficientSpace {
             required_bytes,

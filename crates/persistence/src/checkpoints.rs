@@ -1,10 +1,12 @@
 //! The one checkpoint of a data directory.
 //!
 //! Invariants: no file is removed while a manifest that may be durable names it. The log is purged
-//! only up to the cursor of a durable manifest.
+//! only up to the cursor of a durable checkpoint that a verified store wrote or was loaded from.
 
-use crate::data_directory::{CHECKPOINT_DIRECTORY, lock_data_directory};
-use crate::manifest_file::{CheckpointManifest, MANIFEST_NAME};
+use crate::data_directory::{
+    ABANDONED_DIRECTORY, CHECKPOINT_DIRECTORY, DirectoryLock, LOG_DIRECTORY, lock_data_directory,
+};
+use crate::manifest_file::{CheckpointManifest, MANIFEST_NAME, list_checkpoint_files};
 use crate::pacing::Pacer;
 use crate::restore::restore_checkpoint;
 use crate::schedule::CheckpointCost;
@@ -15,47 +17,59 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
-use vecgraft_disk::{remove_file_gradually, sync_directory};
+use vecgraft_disk::{TemporaryDirectory, remove_file_gradually, sync_directory};
 use vecgraft_log::{Log, SMALL_SEGMENT_BYTES};
-use vecgraft_model::SyncProgress;
+use vecgraft_model::{Cursor, Lineage, SyncProgress};
 use vecgraft_store::{LoadedStore, LoaderOptions, Store, StoreOptions};
 
 pub struct Checkpoints {
     directory: PathBuf,
     latest_info: Mutex<Option<CheckpointInfo>>,
+    latest_lineage: Mutex<Lineage>,
     /// The bytes of the latest checkpoint that are holes in its vector files, as far as known.
     released_bytes: AtomicU64,
-    /// Files that must stay, or `None` if all must because no manifest could be read. The lock is
-    /// held while the directory is read or changed.
-    needed_names: Mutex<Option<Vec<String>>>,
-    _lock_file: fs_err::File,
+    /// Files that must stay. The lock is held while the directory is read or changed.
+    needed_names: Mutex<Vec<String>>,
+    _directory_lock: DirectoryLock,
 }
 
 impl Checkpoints {
     /// Locks `data_directory` and removes what an unfinished checkpoint left behind. Damage is not
     /// an error here; [`Self::restore`] reports it.
     pub fn open(data_directory: &Path) -> Result<Self, PersistenceError> {
-        let lock_file = lock_data_directory(data_directory)?;
+        let directory_lock = lock_data_directory(data_directory)?;
         let directory = data_directory.join(CHECKPOINT_DIRECTORY);
         // The previous process may have ended between a rename and the directory's fsync.
         sync_directory(&directory)?;
-        let (latest_info, needed_names) = match CheckpointManifest::read(&directory) {
-            Ok(Some(manifest)) => (Some(manifest.get_info()), Some(manifest.list_file_names())),
-            Ok(None) | Err(PersistenceError::Damaged { .. }) => (None, None),
-            Err(error) => return Err(error),
+        let manifest = match CheckpointManifest::read(&directory) {
+            Err(PersistenceError::Damaged { .. }) => None,
+            result => result?,
         };
+        let needed_names = match &manifest {
+            Some(manifest) => manifest.list_file_names(),
+            // The files may be the only copy of the data, so they stay until a checkpoint succeeds.
+            None => list_checkpoint_files(&directory)?,
+        };
+        let lineage = manifest.as_ref().map(|m| m.snapshot.get_lineage().clone());
         remove_unneeded_files(&directory, &needed_names, |path| fs_err::remove_file(path));
         Ok(Self {
             directory,
-            latest_info: Mutex::new(latest_info),
+            latest_info: Mutex::new(manifest.map(|manifest| manifest.get_info())),
+            latest_lineage: Mutex::new(lineage.unwrap_or_default()),
             released_bytes: AtomicU64::new(0),
             needed_names: Mutex::new(needed_names),
-            _lock_file: lock_file,
+            _directory_lock: directory_lock,
         })
     }
 
     pub fn get_latest(&self) -> Option<CheckpointInfo> {
         *self.latest_info.lock()
+    }
+
+    /// Returns the lineage and the cursor of the checkpoint, unless its manifest is damaged.
+    pub fn get_history(&self) -> Option<(Lineage, Cursor)> {
+        let cursor = self.get_latest()?.cursor;
+        Some((self.latest_lineage.lock().clone(), cursor))
     }
 
     /// Loads the checkpoint, if there is one, into any shard count and either storage mode. The
@@ -118,17 +132,55 @@ impl Checkpoints {
     fn replace_checkpoint(
         &self,
         store: &Store,
-        needed_names: &mut Option<Vec<String>>,
+        needed_names: &mut Vec<String>,
         pacer: &mut Pacer,
     ) -> Result<CheckpointInfo, PersistenceError> {
         let manifest = write_snapshot(store, &self.directory, VectorWrite::InPlace, pacer)?;
-        if let Some(names) = needed_names {
-            names.extend(manifest.list_file_names());
-        }
+        needed_names.extend(manifest.list_file_names());
         pacer.begin_step("checkpoint_publish_manifest")?;
         CheckpointManifest::publish(&self.directory)?;
-        *needed_names = Some(manifest.list_file_names());
+        *needed_names = manifest.list_file_names();
+        *self.latest_lineage.lock() = manifest.snapshot.get_lineage().clone();
         Ok(manifest.get_info())
+    }
+
+    /// Keeps the checkpoint and `log` as the data directory `abandoned/NAME`, unless that exists,
+    /// and returns its path. The files are shared, so both must be discarded afterwards.
+    pub fn keep_abandoned_history(
+        &self,
+        log: &Log,
+        name: &str,
+    ) -> Result<PathBuf, PersistenceError> {
+        let needed_names = self.needed_names.lock();
+        let parent = self.directory.with_file_name(ABANDONED_DIRECTORY);
+        let directory = parent.join(name);
+        if !fs_err::exists(&directory)? {
+            fs_err::create_dir_all(&parent)?;
+            let temporary_directory = TemporaryDirectory::create(&parent, ".partial")?;
+            let staging_directory = temporary_directory.get_path().join(name);
+            let checkpoint_directory = staging_directory.join(CHECKPOINT_DIRECTORY);
+            fs_err::create_dir_all(&checkpoint_directory)?;
+            for name in needed_names
+                .iter()
+                .map(String::as_str)
+                .chain([MANIFEST_NAME])
+            {
+                match fs_err::hard_link(self.directory.join(name), checkpoint_directory.join(name))
+                {
+                    // There is no checkpoint, or a damaged one.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    result => result?,
+                }
+            }
+            let first_index = self.get_latest().map_or(0, |info| info.cursor.log_index);
+            log.link_entries(first_index, &staging_directory.join(LOG_DIRECTORY))?;
+            sync_directory(&checkpoint_directory)?;
+            sync_directory(&staging_directory)?;
+            fs_err::rename(&staging_directory, &directory)?;
+        }
+        sync_directory(&parent)?;
+        sync_directory(&parent.join(".."))?;
+        Ok(directory)
     }
 
     /// Durably removes the checkpoint. Call it before the log is reset.
@@ -140,7 +192,7 @@ impl Checkpoints {
             fs_err::remove_file(manifest_path)?;
         }
         sync_directory(&self.directory)?;
-        *needed_names = Some(Vec::new());
+        needed_names.clear();
         remove_unneeded_files(&self.directory, &needed_names, |path| {
             fs_err::remove_file(path)
         });
@@ -175,20 +227,12 @@ impl Checkpoints {
 /// A file that cannot be removed costs only space, and is tried again after the next checkpoint.
 fn remove_unneeded_files(
     directory: &Path,
-    needed_names: &Option<Vec<String>>,
+    needed_names: &[String],
     remove_file: impl Fn(&Path) -> io::Result<()>,
 ) {
-    let Some(needed_names) = needed_names else {
-        return;
-    };
-    let outcome = fs_err::read_dir(directory).and_then(|mut entries| {
-        entries.try_for_each(|entry| {
-            let entry = entry?;
-            match needed_names.iter().any(|name| entry.file_name() == **name) {
-                true => Ok(()),
-                false => remove_file(&entry.path()),
-            }
-        })
+    let outcome = list_checkpoint_files(directory).and_then(|names| {
+        let mut unneeded_names = names.iter().filter(|name| !needed_names.contains(name));
+        unneeded_names.try_for_each(|name| remove_file(&directory.join(name)))
     });
     if let Err(error) = outcome {
         tracing::warn!(%error, "cannot remove an unneeded checkpoint file");

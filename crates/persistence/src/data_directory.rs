@@ -1,50 +1,118 @@
 //! The data directory's subdirectories and lock.
+//!
+//! Invariant: a file is removed or overwritten only if its name is one that a node generates, and
+//! only in a directory that was unused or holds a node's files.
 
 use crate::PersistenceError;
+use crate::backup::remove_unfinished_backups;
+use crate::manifest_file::is_chunk_file_name;
 use fs_err::{File, OpenOptions};
-use std::fs::TryLockError;
+use std::fs::{Permissions, TryLockError};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
-use vecgraft_disk::sync_directory;
-use vecgraft_log::Log;
+use vecgraft_disk::{is_id_name, list_file_names, sync_directory};
+use vecgraft_log::{Log, is_segment_file_name};
 use vecgraft_vectors::{MIN_DISK_VECTOR_BYTES, StorageConfig, WriteBarrier};
 
 pub const LOG_DIRECTORY: &str = "log";
 pub const BACKUP_DIRECTORY: &str = "backups";
-/// In `BACKUP_DIRECTORY`, where no backup's name starts with a dot.
-pub(crate) const BACKUP_STAGING_DIRECTORY: &str = ".partial";
+pub(crate) const ABANDONED_DIRECTORY: &str = "abandoned";
 pub(crate) const CHECKPOINT_DIRECTORY: &str = "checkpoint";
 const VECTOR_DIRECTORY: &str = "vectors";
+const STATE_FILE_NAME: &str = "consensus.state";
 
-/// Creates `directory` and locks it until the returned file is closed or the process ends. Files
-/// that only an earlier process could use are removed.
-pub(crate) fn lock_data_directory(directory: &Path) -> Result<File, PersistenceError> {
-    fs_err::create_dir_all(directory.join(CHECKPOINT_DIRECTORY))?;
-    let lock_file = OpenOptions::new()
-        .write(true)
-        .create(true)
-        .open(directory.join("lock"))?;
-    lock_file.file().try_lock().map_err(|error| match error {
-        TryLockError::WouldBlock => PersistenceError::DirectoryInUse {
+type NamePredicate = fn(&str) -> bool;
+
+/// The subdirectories that a node writes to, each with the names that only a node generates.
+const SUBDIRECTORIES: [(&str, NamePredicate); 3] = [
+    (LOG_DIRECTORY, is_segment_file_name),
+    (CHECKPOINT_DIRECTORY, is_chunk_file_name),
+    (VECTOR_DIRECTORY, is_working_file_name),
+];
+
+/// Excludes other processes until it is dropped or the process ends.
+pub(crate) struct DirectoryLock {
+    /// Unlike the lock file, the directory cannot be removed and created again while it has data.
+    _directory: File,
+    _lock_file: File,
+}
+
+/// Creates and locks `directory`. Files that only an earlier process could use are removed.
+pub(crate) fn lock_data_directory(directory: &Path) -> Result<DirectoryLock, PersistenceError> {
+    fs_err::create_dir_all(directory)?;
+    let lock_exclusively = |file: File| match file.file().try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(PersistenceError::DirectoryInUse {
             directory: directory.to_owned(),
-        },
-        TryLockError::Error(error) => error.into(),
-    })?;
+        }),
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    };
+    let directory_file = lock_exclusively(File::open(directory)?)?;
+    check_ownership(directory)?;
+    let lock_path = directory.join("lock");
+    let lock = DirectoryLock {
+        _directory: directory_file,
+        _lock_file: lock_exclusively(
+            OpenOptions::new()
+                .write(true)
+                .create(true)
+                .open(lock_path)?,
+        )?,
+    };
+    fs_err::create_dir_all(directory.join(CHECKPOINT_DIRECTORY))?;
     sync_directory(directory)?;
     // A parent that may be entered but not read cannot be fsynced, and was not created here.
     let _ = sync_directory(&directory.join(".."));
-    remove_directory_if_present(&directory.join(VECTOR_DIRECTORY))?;
-    remove_directory_if_present(
-        &directory
-            .join(BACKUP_DIRECTORY)
-            .join(BACKUP_STAGING_DIRECTORY),
-    )?;
-    Ok(lock_file)
+    for (name, _) in SUBDIRECTORIES {
+        // This fails for an absent subdirectory, and for one that another user owns and has shared.
+        let _ = fs_err::set_permissions(directory.join(name), Permissions::from_mode(0o700));
+    }
+    let vector_directory = directory.join(VECTOR_DIRECTORY);
+    for name in list_file_names(&vector_directory)? {
+        if is_working_file_name(&name) {
+            fs_err::remove_file(vector_directory.join(name))?;
+        }
+    }
+    remove_unfinished_backups(&directory.join(BACKUP_DIRECTORY))?;
+    Ok(lock)
+}
+
+/// Fails if no node has used `directory`, but a subdirectory that a node writes to has content.
+fn check_ownership(directory: &Path) -> Result<(), PersistenceError> {
+    let mut foreign_path = None;
+    for (subdirectory, is_own_name) in SUBDIRECTORIES {
+        let subdirectory = directory.join(subdirectory);
+        for name in list_file_names(&subdirectory)? {
+            if is_own_name(&name) {
+                return Ok(());
+            }
+            let path = subdirectory.join(&name);
+            // An interrupted first start leaves an empty file, and a mount point has `lost+found`.
+            if name != "lost+found" && fs_err::symlink_metadata(&path)?.len() > 0 {
+                foreign_path = Some(path);
+            }
+        }
+    }
+    match foreign_path {
+        Some(path) if !fs_err::exists(directory.join(STATE_FILE_NAME))? => {
+            let directory = directory.to_owned();
+            Err(PersistenceError::ForeignDirectory { directory, path })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns whether `name` is `TABLE_ID-ID.vectors`.
+fn is_working_file_name(name: &str) -> bool {
+    name.split_once('-').is_some_and(|(table_id, rest)| {
+        table_id.parse::<u32>().is_ok() && is_id_name(rest, ".vectors")
+    })
 }
 
 /// Returns disk-mode storage under the data directory. A vector reaches its file only after `log`
-/// has made its record durable.
+/// has made its record, and the commit of that record, durable.
 pub fn create_disk_storage(
     data_directory: &Path,
     log: &Arc<Log>,
@@ -52,7 +120,7 @@ pub fn create_disk_storage(
     let directory = data_directory.join(VECTOR_DIRECTORY);
     fs_err::create_dir_all(&directory)?;
     let log = log.clone();
-    let write_barrier = WriteBarrier::new(move || Ok(log.sync_entries()?));
+    let write_barrier = WriteBarrier::new(move || Ok(log.sync_commit_index()?));
     Ok(StorageConfig::Disk {
         directory,
         write_barrier,

@@ -10,6 +10,11 @@ use vecgraft_vectors::VectorError;
 pub enum PersistenceError {
     #[error("data directory {directory:?} is in use by another process")]
     DirectoryInUse { directory: PathBuf },
+    #[error(
+        "{directory:?} is not a data directory, and a node would write beside {path:?}; pass a \
+         node's directory or an unused one as --data-dir"
+    )]
+    ForeignDirectory { directory: PathBuf, path: PathBuf },
     #[error("checkpoint file {path:?} is damaged: {reason}")]
     Damaged { path: PathBuf, reason: String },
     #[error(

@@ -6,6 +6,7 @@
 //! checkpoint/   manifest, section files and vector files
 //! vectors/      working names of the vector files in disk mode
 //! backups/      one data directory for each backup
+//! abandoned/    one data directory for each history that `FAILOVER FORCE` abandoned
 //! ```
 //!
 //! A checkpoint is a snapshot on disk: a torn copy that the log after its cursor makes exact. This

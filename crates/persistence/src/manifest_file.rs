@@ -11,7 +11,7 @@ use crate::section_file::{ChunkLocation, Section};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Write};
 use std::path::Path;
-use vecgraft_disk::sync_directory;
+use vecgraft_disk::{is_id_name, sync_directory};
 use vecgraft_model::{Cursor, LogIndex, TableId};
 use vecgraft_store::{ChunkId, Manifest};
 
@@ -19,6 +19,22 @@ const MAGIC: &[u8; 8] = b"VGCHKPNT";
 const FORMAT_VERSION: u32 = 1;
 pub(crate) const MANIFEST_NAME: &str = "manifest";
 const STAGED_MANIFEST_NAME: &str = "manifest.new";
+
+/// Returns whether `name` is that of a section file or a vector file.
+pub(crate) fn is_chunk_file_name(name: &str) -> bool {
+    let is_section = |section: Section| is_id_name(name, section.get_suffix());
+    let vector_ids = (name.strip_suffix(".vectors")).and_then(|stem| stem.split_once('-'));
+    Section::ALL.into_iter().any(is_section)
+        || vector_ids
+            .is_some_and(|(id, table_id)| is_id_name(id, "") && table_id.parse::<u32>().is_ok())
+}
+
+/// Lists the files of checkpoints in `directory`, except the manifest.
+pub(crate) fn list_checkpoint_files(directory: &Path) -> io::Result<Vec<String>> {
+    let mut names = vecgraft_disk::list_file_names(directory)?;
+    names.retain(|name| is_chunk_file_name(name) || name == STAGED_MANIFEST_NAME);
+    Ok(names)
+}
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct CheckpointInfo {
@@ -69,10 +85,7 @@ impl CheckpointManifest {
     pub fn list_file_names(&self) -> Vec<String> {
         let section_names = Section::ALL.map(|section| section.get_file_name(self.id));
         let vector_names = self.vector_files.iter().map(|file| file.get_name());
-        vector_names
-            .chain(section_names)
-            .chain([MANIFEST_NAME.to_owned()])
-            .collect()
+        vector_names.chain(section_names).collect()
     }
 
     /// Returns `None` if `directory` holds no checkpoint.

@@ -81,7 +81,7 @@ impl<'a> Pacer<'a> {
 impl SaveControl for Pacer<'_> {
     fn wait_for_log(&mut self) -> io::Result<()> {
         self.begin_step("checkpoint_wait_for_log")?;
-        Ok(self.log.sync_entries()?)
+        Ok(self.log.sync_commit_index()?)
     }
 
     fn pace_write(&mut self, byte_count: usize) -> io::Result<()> {

@@ -33,13 +33,16 @@ impl Section {
         }
     }
 
+    pub fn get_suffix(self) -> &'static str {
+        match self {
+            Self::Documents => ".documents",
+            Self::Labels => ".labels",
+            Self::Links => ".links",
+        }
+    }
+
     pub fn get_file_name(self, checkpoint_id: u64) -> String {
-        let extension = match self {
-            Self::Documents => "documents",
-            Self::Labels => "labels",
-            Self::Links => "links",
-        };
-        format!("{checkpoint_id:016x}.{extension}")
+        format!("{checkpoint_id:016x}{}", self.get_suffix())
     }
 }
 

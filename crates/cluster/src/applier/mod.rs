@@ -6,6 +6,7 @@ mod damaged_graphs;
 mod limits;
 mod redo;
 mod restore;
+mod stored_history;
 
 use crate::context::Context;
 use crate::local_state::Event;
@@ -85,6 +86,9 @@ impl Applier {
                 }
                 self.context.local.diagnostics.lock().disk_problem = None;
                 self.store = None;
+                if needs_resync {
+                    self.read_stored_history(&lifecycle);
+                }
                 Ok(Event::Dropped)
             }
         }

@@ -36,15 +36,14 @@ impl Applier {
                 _ => self.create_store(0, SyncMode::Resume),
             };
         };
-        let log_index = loaded.store.get_cursor().log_index;
-        if first_index > log_index + 1 || last_index < log_index {
+        let (log_index, redo_until) = (loaded.store.get_cursor().log_index, loaded.redo_until);
+        if first_index > log_index + 1 || last_index < redo_until {
             return Err(Event::DataDamaged(format!(
-                "the checkpoint is at log index {log_index}, but the log holds \
-                 {first_index}..={last_index}"
+                "the checkpoint needs the log entries {log_index}..={redo_until}, but the log \
+                 holds {first_index}..={last_index}"
             )));
         }
-        context.log.set_commit_index(log_index);
-        context.log.purge_before(log_index);
+        context.log.set_commit_index(redo_until);
         Ok(self.install_store(loaded, SyncMode::Resume))
     }
 

@@ -6,6 +6,7 @@
 use super::upstream::stream_from_upstream;
 use crate::NodeError;
 use crate::context::Context;
+use crate::local_data::discard_local_data;
 use crate::local_state::Event;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 use vecgraft_lifecycle::{FollowerAction, State};
-use vecgraft_model::{HistoryRelation, Lineage, LogIndex, Position};
+use vecgraft_model::{Lineage, Position};
 use vecgraft_store::LoadedStore;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
@@ -73,12 +74,12 @@ async fn sync_and_follow(
         lineage: fetch.get_manifest().get_lineage().clone(),
         position: cursor.position,
     };
-    if primary.relate_history(&start.lineage, start.position) != HistoryRelation::Prefix {
+    if !primary.accepts_snapshot(&start.lineage, start.position) {
         let primary = primary.address.clone();
         return Err(NodeError::ForeignSnapshot { primary });
     }
     tracing::info!(position = %cursor.position, "fetching a snapshot");
-    let generation = discard_local_data(context, cursor.log_index).await?;
+    let generation = discard_local_data(context, &primary, cursor.log_index).await?;
 
     let load_snapshot = async {
         let loaded = fetch.run().await?;
@@ -100,25 +101,6 @@ async fn sync_and_follow(
         result = load_snapshot => result,
         () = follow_history(context, Some(&start)) => Ok(()),
     }
-}
-
-/// Drops the store and the checkpoint, and empties the log so that it can receive the entry
-/// `snapshot_index`. Returns the lifecycle's new generation.
-async fn discard_local_data(context: &Context, snapshot_index: LogIndex) -> Result<u64, NodeError> {
-    reset_stream(context);
-    context.handle_event(Event::SnapshotPromised);
-    let is_empty = context
-        .local
-        .wait_for_lifecycle(|lifecycle| lifecycle.state == State::Empty);
-    let generation = is_empty.await.generation;
-    block_in_place(|| {
-        // The checkpoint goes first: after a crash it must never meet a log that does not follow it.
-        if let Some(checkpoints) = &*context.checkpoints.lock() {
-            checkpoints.discard()?;
-        }
-        context.log.reset(snapshot_index.max(1))?;
-        Ok(generation)
-    })
 }
 
 /// Streams the primary's history into the log, across failovers. Returns when the log cannot be

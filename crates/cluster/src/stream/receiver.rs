@@ -5,9 +5,10 @@
 
 use super::messages::{StreamReply, StreamRequest, hash_entry};
 use crate::context::Context;
+use crate::local_data::may_truncate_after;
 use std::time::Duration;
 use tokio::task::block_in_place;
-use vecgraft_log::{Log, LogBounds, LogEntry, LogError};
+use vecgraft_log::{LogBounds, LogEntry, LogError};
 use vecgraft_model::LogIndex;
 use vecgraft_transport::{PeerConnection, ReadProgress, Service, TransportError};
 
@@ -70,7 +71,7 @@ impl Stream {
                     .then_some(())
                     .ok_or(StreamEnd::Conflict)?;
             }
-            (StreamReply::Entries(entries), false) => append_committed(&context.log, entries)?,
+            (StreamReply::Entries(entries), false) => append_committed(context, entries)?,
             _ => return Err(StreamEnd::UnexpectedReply),
         }
         Ok(stream)
@@ -83,7 +84,7 @@ impl Stream {
     /// After dropping the future, drop the stream too.
     pub async fn receive_batch(&mut self, context: &Context) -> Result<(), StreamEnd> {
         match self.receive_reply().await? {
-            StreamReply::Entries(entries) => append_committed(&context.log, entries),
+            StreamReply::Entries(entries) => append_committed(context, entries),
             _ => Err(StreamEnd::UnexpectedReply),
         }
     }
@@ -102,9 +103,10 @@ impl Stream {
     }
 }
 
-/// Adds consecutive committed `entries` to `log`. Fails, and changes nothing, if one of
-/// them differs from a committed entry of `log`.
-fn append_committed(log: &Log, mut entries: Vec<LogEntry>) -> Result<(), StreamEnd> {
+/// Adds consecutive committed `entries` to the log. Fails, and changes nothing, if one of
+/// them differs from an entry that is committed, or may be a write that a forced history abandoned.
+fn append_committed(context: &Context, mut entries: Vec<LogEntry>) -> Result<(), StreamEnd> {
+    let log = &context.log;
     let Some(last_index) = entries.last().map(|entry| entry.index) else {
         return Ok(());
     };
@@ -114,7 +116,10 @@ fn append_committed(log: &Log, mut entries: Vec<LogEntry>) -> Result<(), StreamE
         let local_entries = block_in_place(|| log.read(entry.index, entry.index, usize::MAX))?;
         if local_entries.first() == Some(entry) {
             equal_count += 1;
-        } else if entry.index <= bounds.commit_index {
+        } else if entry.index <= bounds.commit_index
+            || !block_in_place(|| may_truncate_after(context, entry.index - 1))
+                .ok_or(StreamEnd::NotReady)?
+        {
             return Err(StreamEnd::Conflict);
         } else {
             block_in_place(|| log.truncate_after(entry.index - 1))?;

@@ -3,7 +3,6 @@
 //! Invariant: a node neither registers with, nor publishes the view of, a primary whose history has
 //! lost writes that the node holds.
 
-use super::copy_history;
 use super::messages::{LogReport, Poll, PollReply, Redirect, Report};
 use crate::context::Context;
 use crate::local_state::Event;
@@ -263,7 +262,9 @@ fn build_report(context: &Context, round_trip: Duration) -> Report {
 impl PrimaryLink {
     async fn send_poll(&mut self, context: &Context, poll: &Poll) -> Result<(), PollError> {
         // The local history is read first, so it is never ahead of the reply of its own primary.
-        let history = copy_history(context);
+        let lifecycle = context.local.get_lifecycle();
+        let history = (lifecycle.get_local_history()).map(|(l, position)| (l.clone(), position));
+        drop(lifecycle);
         let send_time = Instant::now();
         self.connection.send(poll).await?;
         let reply = match self.connection.receive_unless_idle(POLL_TIMEOUT).await? {
@@ -292,7 +293,8 @@ impl PrimaryLink {
             Some(HistoryRelation::OtherCluster) => return Err(PollError::OtherCluster),
             _ => {}
         }
-        if view.confirmed_index.is_some() {
+        if view.confirmed_index.is_some() && !context.local.get_lifecycle().has_abandoned_log(&view)
+        {
             let applied_index = context.local.get_cursor().log_index;
             let mut lag = context.topology.lag.lock();
             lag.add_sample(send_time, reply.commit_index, applied_index);

@@ -92,12 +92,12 @@ impl Process {
             confirmed_index,
         };
         let relation = own
-            .get_history()
+            .get_local_history()
             .map(|(lineage, position)| view.relate_history(lineage, position));
         if let Some(HistoryRelation::Diverged { .. } | HistoryRelation::OtherCluster) = relation {
             return None;
         }
-        if confirmed_index.is_some() {
+        if confirmed_index.is_some() && !own.has_abandoned_log(&view) {
             let applied_index = self.lifecycle.borrow().progress.cursor.log_index;
             self.lag
                 .lock()
@@ -157,9 +157,7 @@ impl Process {
             .take(entry_count)
             .for_each(|entry| store.apply_entry(entry));
         let (lineage, position) = (store.lineage.clone(), store.position);
-        if store.entries.is_empty()
-            || view.relate_history(&lineage, position) != HistoryRelation::Prefix
-        {
+        if store.entries.is_empty() || !view.accepts_snapshot(&lineage, position) {
             return None;
         }
         self.handle_event(Event::StreamAccepted(None));
@@ -169,6 +167,7 @@ impl Process {
         let generation = self.lifecycle.borrow().generation;
         self.disk.image.lock().checkpoint = None;
         self.disk.reset_log(store.get_applied_index());
+        self.handle_event(Event::StoredHistoryChanged(None));
         let load_snapshot = async {
             sleep(draw_duration(if draw_bool(0.5) { 1..100 } else { 1..1000 })).await;
             store.exact_index = donor_store.lock().get_applied_index();

@@ -7,7 +7,7 @@ use super::store::{Damage, Store};
 use super::world::{Defect, World};
 use crate::runtime::{Task, spawn_detached};
 use crate::storage::EntryLog;
-use crate::{Consensus, Host, Role};
+use crate::{Consensus, Host, OperatorError, Role};
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock, Weak};
@@ -63,6 +63,13 @@ impl Host for Weak<Process> {
             process.memory.lock().snapshot = None;
             process.handle_event(Event::StreamAccepted(None));
         })
+    }
+
+    fn prepare_promotion(&self) -> Result<(), OperatorError> {
+        let process = self.upgrade().unwrap();
+        let commit_index = process.disk.get_bounds().commit_index;
+        process.handle_event(Event::PromotionRequested(commit_index));
+        Ok(())
     }
 
     fn get_state(&self) -> HostState {

@@ -233,7 +233,9 @@ impl FaultInjector {
                 *min_history = match result {
                     Some(Ok(forced)) if !forced.may_miss_acknowledged_writes => 0,
                     Some(Err(
-                        OperatorError::PrimaryIsReachable { .. } | OperatorError::Refused(_),
+                        OperatorError::PrimaryIsReachable { .. }
+                        | OperatorError::Refused(_)
+                        | OperatorError::Unprepared,
                     )) => 0,
                     _ => started_at,
                 };

@@ -5,6 +5,7 @@ use super::host::{Event, Process};
 use super::scheduler::{create_id, draw_bool, draw_duration, get_elapsed};
 use super::store::create_leadership_record;
 use crate::Origin;
+use crate::storage::EntryLog;
 use crate::{ProposeError, Role};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -16,13 +17,22 @@ impl Process {
     pub async fn write_record(&self, leadership_id: u64) -> Result<LogIndex, ProposeError> {
         let record = Bytes::from(create_id().to_string());
         let proposed_at = get_elapsed();
+        let is_recoverable =
+            self.disk.image.lock().checkpoint.is_some() || self.disk.get_bounds().first_index == 1;
         let result = self
             .get_consensus()
             .propose(leadership_id, record.clone(), Origin::Client)
             .await;
         let mut checker = self.disk.checker.lock();
         match result {
-            Ok(index) => checker.check_acknowledgement(self.node, &record, index, proposed_at),
+            Ok(index) => {
+                let node = self.node;
+                assert!(
+                    is_recoverable,
+                    "safety: node {node} acknowledges entry {index}, but is not recoverable"
+                );
+                checker.check_acknowledgement(node, &record, index, proposed_at);
+            }
             Err(ProposeError::NotLeader | ProposeError::NoQuorum) => checker.check_refusal(record),
             Err(ProposeError::Unknown) => {}
         }
@@ -71,7 +81,9 @@ impl Process {
             return None;
         };
         let wait_until_applied = async |index| {
-            while !self.lifecycle.borrow().is_complete() || self.get_state().applied_index < index {
+            while !self.lifecycle.borrow().may_accept_writes()
+                || self.get_state().applied_index < index
+            {
                 sleep(draw_duration(1..10)).await;
                 (self.get_role() == role).then_some(())?;
             }

@@ -4,4 +4,5 @@ mod backup;
 mod crashes;
 mod damage;
 mod fixture;
+mod foreign_files;
 mod restore;

@@ -1,0 +1,84 @@
+"""What becomes of the history that FAILOVER FORCE abandons."""
+
+import shutil
+
+import pytest
+
+from harness import Cluster, Node, wait_for_convergence, wait_until
+
+
+def stop_replica_with_checkpoint(cluster: Cluster, primary: Node) -> Node:
+    replica = cluster.start_replica(primary).wait_until_serving(primary.get_position())
+    replica.execute("SAVE")
+    assert replica.terminate() == 0
+    return replica
+
+
+def force_failover(cluster: Cluster, node: Node) -> None:
+    node.start().wait_until_loaded().execute("FAILOVER", "FORCE")
+    cluster.wait_for_primary([node])
+
+
+def test_replace_a_longer_log_that_is_at_the_same_position(cluster: Cluster) -> None:
+    primary, follower, _ = voters = cluster.start_voters()
+    primary.execute("HSET", "key", "field", "old")
+    replica = stop_replica_with_checkpoint(cluster, primary)
+    # Each rejoin adds log entries that take no position.
+    for _ in range(4):
+        follower.restart().wait_until_serving()
+    for voter in voters:
+        voter.kill()
+    force_failover(cluster, replica)
+    replica.execute("HSET", "key", "field", "new")
+
+    assert follower.start().wait_until_serving().execute("HGET", "key", "field") == b"new"
+    assert not (follower.data_directory / "abandoned").exists()
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+@pytest.mark.parametrize("is_commit_stored", [False, True])
+def test_keep_abandoned_writes_aside(
+    cluster: Cluster, primary: Node, has_checkpoint: bool, is_commit_stored: bool
+) -> None:
+    primary.execute("HSET", "shared", "field", "value")
+    replica = stop_replica_with_checkpoint(cluster, primary)
+    if has_checkpoint:
+        primary.execute("SAVE")
+    assert primary.terminate() == 0
+    status_path = primary.data_directory / "log" / "status"
+    old_status = status_path.read_bytes()
+    cluster.wait_for_primary([primary.start()]).execute("HSET", "abandoned", "field", "value")
+    assert primary.terminate() == 0
+    if not is_commit_stored:
+        status_path.write_bytes(old_status)
+    force_failover(cluster, replica)
+
+    primary.start(replica_of=replica.address, log_retention="64kb").wait_until_serving()
+
+    # These writes would reuse the segment files of the abandoned log.
+    for _ in range(20):
+        replica.execute("HSET", "padding", "field", bytes(100_000))
+    wait_for_convergence([replica, primary])
+    assert primary.execute("EXISTS", "abandoned") == 0
+    (abandoned_directory,) = (primary.data_directory / "abandoned").iterdir()
+    restored = cluster.create_node()
+    shutil.copytree(abandoned_directory, restored.data_directory)
+    assert restored.start().wait_until_serving().execute("EXISTS", "shared", "abandoned") == 2
+
+
+@pytest.mark.xfail(
+    reason="voters that cannot reach the forced node cannot know of it", strict=False
+)
+def test_keep_writes_that_old_voters_acknowledge_after_a_force(cluster: Cluster) -> None:
+    voters = cluster.start_voters()
+    replica = stop_replica_with_checkpoint(cluster, voters[0])
+    for voter in voters:
+        voter.kill()
+    force_failover(cluster, replica)
+    replica.pause()
+    for voter in voters:
+        voter.start()
+    cluster.wait_for_primary(voters).execute("HSET", "key", "field", "value")
+    replica.resume()
+    wait_until(lambda: not any(voter.is_primary() for voter in voters), "demoted voters")
+    assert replica.execute("EXISTS", "key") == 1

@@ -1,0 +1,163 @@
+"""A node deletes no file that may be the only copy of acknowledged writes."""
+
+import os
+import shutil
+import stat
+
+import pytest
+import redis
+from stored_keys import StoredKeys, find_file, overwrite_bytes
+from volatile_disk import VolatileDisk
+
+from harness import Cluster, Node, wait_until
+
+
+def wait_for_detail(node: Node, text: str) -> None:
+    wait_until(lambda: text in node.get_info().get("detail", ""), f"{text!r} in the detail")
+
+
+def test_keep_the_log_until_a_checkpoint_is_verified(cluster: Cluster, primary: Node) -> None:
+    primary.restart(log_retention="32mb")
+    keys = StoredKeys(cluster.wait_for_primary())
+    while len(list(primary.data_directory.glob("log/*.segment"))) < 3:
+        primary.execute("HSET", "padding", "value", os.urandom(1_000_000))
+    primary.execute("SAVE")
+    assert primary.terminate() == 0
+    overwrite_bytes(find_file(primary, "checkpoint/*.vectors"), 4096)
+
+    # This retention allows the purge that the checkpoint would justify if it were intact.
+    keys.check_node(primary.start(log_retention="1mb"))
+    keys.write_batches(cluster.wait_for_primary())
+    keys.check_node(primary.restart())
+
+
+def test_detect_damage_to_the_last_write_before_a_power_loss(cluster: Cluster) -> None:
+    primary = cluster.create_node()
+    disk = VolatileDisk(primary, keeps_names=True)
+    cluster.wait_for_primary([primary.start()]).execute("HSET", "key", "field", "last-value")
+    disk.cut_power()
+    path = find_file(primary, "log/*.segment")
+    overwrite_bytes(path, path.read_bytes().index(b"last-value"), 1)
+    assert primary.spawn().wait_for_exit(10) != 0
+    assert "is damaged" in primary.read_log()
+
+
+@pytest.mark.parametrize("primary_disk", ["empty", "old"])
+def test_keep_the_files_of_a_replica_that_cannot_load_them(
+    cluster: Cluster, primary: Node, primary_disk: str
+) -> None:
+    keys = StoredKeys(primary)
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    replica.wait_until_serving(keys.get_position()).execute("SAVE")
+    old_directory = primary.data_directory.with_name("old")
+    assert primary.terminate() == 0
+    shutil.copytree(primary.data_directory, old_directory)
+    # Only the replica's log, and not its checkpoint, shows that the old disk lacks these writes.
+    keys.write_batches(cluster.wait_for_primary([primary.start()]), 3)
+    assert replica.wait_until_serving(keys.get_position()).terminate() == 0
+    primary.kill()
+    shutil.rmtree(primary.data_directory)
+    if primary_disk == "old":
+        old_directory.rename(primary.data_directory)
+    cluster.wait_for_primary([primary.start()])
+    path = find_file(replica, "checkpoint/*.documents")
+    hidden_path = path.rename(old_directory.with_name("documents"))
+
+    wait_for_detail(replica.start(), "this node keeps its data")
+
+    primary.kill()
+    replica.kill()
+    hidden_path.rename(path)
+    replica.start().wait_until_loaded().execute("FAILOVER", "FORCE")
+    keys.check_node(replica)
+
+
+def test_keep_the_writes_of_a_replica_that_is_forced_right_after_its_sync(
+    cluster: Cluster, primary: Node
+) -> None:
+    keys = StoredKeys(primary)
+    replica = cluster.start_replica(primary, failpoints="second-stage").wait_until_serving()
+    # No checkpoint can be written while the manifest's temporary name is a directory.
+    obstacle = replica.data_directory / "checkpoint" / "manifest.new"
+    obstacle.mkdir()
+    (replica.data_directory / "fetch-vectors").touch()
+    wait_until(lambda: "cannot write a checkpoint" in replica.read_log(), "a failed checkpoint")
+    primary.kill()
+    wait_for_detail(replica, "no primary is reachable")
+    obstacle.rmdir()
+
+    replica.execute("FAILOVER", "FORCE")
+
+    keys.write_batches(cluster.wait_for_primary([replica]))
+    keys.check_node(replica.restart(), keys.get_position())
+
+
+def test_refuse_to_force_a_replica_without_a_data_directory(
+    cluster: Cluster, primary: Node
+) -> None:
+    replica = cluster.start_replica(primary, data_dir=None).wait_for_all_vectors()
+    primary.kill()
+    wait_for_detail(replica, "no primary is reachable")
+    with pytest.raises(redis.ResponseError, match="--data-dir"):
+        replica.execute("FAILOVER", "FORCE")
+
+
+@pytest.mark.parametrize("vector_storage", ["memory", "disk"])
+def test_refuse_to_force_a_copy_that_fails_its_verification(
+    cluster: Cluster, vector_storage: str
+) -> None:
+    intact, damaged = cluster.start_voters((4, 2), vector_storage=vector_storage)
+    keys = StoredKeys(intact)
+    damaged.wait_until_serving(keys.get_position()).execute("SAVE")
+    intact.kill()
+    damaged.kill()
+    overwrite_bytes(find_file(damaged, "checkpoint/*.vectors"), 4096)
+
+    with pytest.raises(redis.ResponseError, match="digest"):
+        damaged.start().wait_until_loaded().execute("FAILOVER", "FORCE")
+
+    keys.check_node(intact.start())
+    keys.check_node(damaged)
+
+
+@pytest.mark.parametrize("vector_storage", ["memory", "disk"])
+def test_force_a_voter_that_lost_power_under_writes(cluster: Cluster, vector_storage: str) -> None:
+    voters = [cluster.create_node(vector_storage=vector_storage) for _ in range(2)]
+    disks = {voter: VolatileDisk(voter, keeps_names=False) for voter in voters}
+    primary, follower = cluster.start_group(voters)
+    keys = StoredKeys(primary, key_count=200)
+    with keys.write_in_background(primary):
+        follower.execute("SAVE")
+        keys.wait_for_writes(20)
+        primary.kill()
+        disks[follower].cut_power()
+
+    follower.start().wait_until_loaded().execute("FAILOVER", "FORCE")
+
+    keys.check_node(follower)
+
+
+def test_report_voting_only_on_a_voter_that_serves(cluster: Cluster) -> None:
+    primary, follower, _ = cluster.start_voters()
+    keys = StoredKeys(primary)
+    follower.wait_until_serving(keys.get_position()).execute("SAVE")
+    assert follower.terminate() == 0
+    # The follower joins the group with its log, and then fetches or rebuilds the links.
+    overwrite_bytes(find_file(follower, "checkpoint/*.links"), 1000)
+    follower.start()
+
+    def find_voting_info() -> dict[str, str] | None:
+        infos = (follower.get_info() for _ in range(1000))
+        return next((info for info in infos if info["voter_state"] == "voting"), None)
+
+    assert wait_until(find_voting_info, "a voting follower")["state"] == "serving"
+
+
+def test_deny_other_users_access_to_every_file(cluster: Cluster) -> None:
+    primary = cluster.create_node(vector_storage="disk")
+    primary.command_prefix = ["sh", "-c", 'umask 0; exec "$@"', "sh"]
+    StoredKeys(cluster.wait_for_primary([primary.start()]), key_count=100)
+    primary.execute("SAVE")
+    primary.execute("BACKUP", "nightly")
+    for path in [primary.data_directory, *primary.data_directory.rglob("*")]:
+        assert path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO) == 0, path
