@@ -152,7 +152,9 @@ impl Node {
     fn describe_operator_error(&self, error: OperatorError) -> CommandError {
         match error {
             OperatorError::NotLeader => self.context.describe_write_refusal(),
-            OperatorError::Timeout(..) => CommandError::Timeout(error.to_string()),
+            OperatorError::Timeout(..) | OperatorError::Interrupted(_) => {
+                CommandError::Timeout(error.to_string())
+            }
             _ => CommandError::Invalid(error.to_string()),
         }
     }

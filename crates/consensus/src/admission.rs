@@ -40,11 +40,16 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
         is_configured(&session, &peer.address)
             || session.invited_addresses.lock().contains(&peer.address)
     };
+    let report = peer.session.and_then(|peer| session.get_report(peer.id));
+    let is_disconnected = match own.counts_as_voter(peer) {
+        true => report.is_some_and(|report| report.needs_snapshot),
+        false => relation == LogRelation::Disconnected,
+    };
     let verdict = match peer.session {
         _ if is_diverged => Verdict::Diverged,
         _ if !is_expected() => Verdict::NotVoter,
         _ if peer.is_following => return Ok(Verdict::Follow),
-        _ if peer.needs_following || relation == LogRelation::Disconnected => Verdict::Follow,
+        _ if peer.needs_following || is_disconnected => Verdict::Follow,
         Some(peer_session) if peer_session.generation == session.generation => {
             let _guard = session.membership_lock.lock().await;
             // A removal may have held the lock.
@@ -61,9 +66,11 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
         _ => return Ok(Verdict::StartSession),
     };
     // This proves that the verdict comes from the current leader.
-    let barrier = session.commit_barrier().await;
-    barrier.map_err(|_| OperatorError::NotLeader)?;
-    Ok(verdict)
+    match session.commit_barrier().await {
+        // A successor may have committed the barrier with the help of the peer.
+        Ok((leader_id, _)) if leader_id == session.get_leader_id() => Ok(verdict),
+        _ => Err(OperatorError::NotLeader),
+    }
 }
 
 /// The caller holds `membership_lock`.

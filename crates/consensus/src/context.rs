@@ -175,7 +175,7 @@ impl Context {
             address: self.config.address.clone(),
             is_voter: durable.is_voter,
             has_directory: self.config.directory.is_some(),
-            session: session.map(Session::get_state),
+            session: session.map(|session| session.get_state(self.log.get_bounds())),
             is_following: volatile.is_following,
             needs_following: volatile.needs_following,
             max_term: (durable.promised_term)

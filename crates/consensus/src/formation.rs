@@ -45,10 +45,10 @@ impl Supervisor {
         if !own.is_voter {
             return Ok(own);
         }
-        if term <= own.max_term {
+        if own.max_term > formation.probed_term {
             return Err(io::Error::other(format!(
-                "term {term} is not above the promised term {}",
-                own.max_term
+                "its term has risen from {} to {} since the probe",
+                formation.probed_term, own.max_term
             )));
         }
         // A node that follows stores only committed entries and starts no session here, so the old
@@ -87,6 +87,7 @@ impl Supervisor {
         };
         let formation = Formation {
             term,
+            probed_term: 0,
             history,
             known_commit: own.find_commit(history.cluster_id).cloned(),
             is_from_backup: own.is_backup && continued_id.is_none(),
@@ -98,11 +99,16 @@ impl Supervisor {
         let prepared = ask_peers(
             &context,
             peers,
-            || Request::Prepare(formation.clone().into()),
+            |peer| {
+                Request::Prepare(Box::new(Formation {
+                    probed_term: peer.max_term,
+                    ..formation.clone()
+                }))
+            },
             PREPARE_TIMEOUT,
         )
         .await?;
-        let confirmed = ask_peers(&context, peers, || Request::Probe, PROBE_TIMEOUT).await?;
+        let confirmed = ask_peers(&context, peers, |_| Request::Probe, PROBE_TIMEOUT).await?;
         let get_identity = |node: &PeerState| {
             (
                 node.is_voter,
@@ -196,11 +202,11 @@ fn store_promise(state: &mut DurableState, formation: &Formation) {
 async fn ask_peers(
     context: &Context,
     peers: &[PeerState],
-    create_request: impl Fn() -> Request,
+    create_request: impl Fn(&PeerState) -> Request,
     timeout: Duration,
 ) -> io::Result<Vec<PeerState>> {
     let calls = peers.iter().map(|peer| {
-        let call = context.fetch_peer_state(&peer.address, create_request(), timeout);
+        let call = context.fetch_peer_state(&peer.address, create_request(peer), timeout);
         async {
             call.await.map_err(|reason| {
                 io::Error::other(format!(

@@ -24,6 +24,7 @@ pub fn has_running_quorum(nodes: &[&PeerState]) -> bool {
         // A voter with a later log refuses its vote.
         let mut voters = nodes.to_vec();
         voters.retain(|node| node.get_log_rank() <= candidate.get_log_rank());
+        voters.retain(|node| !node.needs_snapshot());
         candidate.counts_as_voter(candidate)
             && is_raft_quorum(&candidate.voter_sets, |id| is_running(&voters, id))
     })

@@ -99,9 +99,11 @@ async fn handle_raft_request(
         RaftRequest::TransferLeader(request) => {
             Response::TransferLeader(session.raft.handle_transfer_leader(request).await?)
         }
-        RaftRequest::Resync => {
-            context.volatile.lock().needs_following = true;
-            Response::Refused("the voter will fetch a snapshot through its host".to_owned())
+        RaftRequest::Resync(leader_id) => {
+            if session.get_leader_id() == leader_id {
+                *session.resync_index.lock() = Some(context.log.get_bounds().last_index);
+            }
+            Response::Refused("snapshots arrive through the host".to_owned())
         }
     })
 }

@@ -86,6 +86,26 @@ pub fn plan_handover(context: &Context, session: &Session, elapsed: Duration) ->
     }
 }
 
+/// Gives the leadership to the voter with the longest log, which may hold the entries that a
+/// follower lacks. If that is this one, a new term makes Raft search each follower's log again.
+pub async fn replace_stalled_leader(context: &Context, session: &Session) {
+    let candidates = list_followers(session).into_iter().filter_map(|(id, _)| {
+        let report = session
+            .get_report(id)
+            .filter(|report| !report.needs_snapshot)?;
+        Some((report.fitness.first_index, id))
+    });
+    let own_index = context.log.get_bounds().first_index;
+    let trigger = session.raft.trigger();
+    // An error means that Raft has stopped, which the supervisor handles.
+    drop(
+        match candidates.min().filter(|(index, _)| *index < own_index) {
+            Some((_, id)) => trigger.transfer_leader(id).await,
+            None => trigger.elect(false).await,
+        },
+    );
+}
+
 /// Waits briefly while `target`, or every follower, is reachable but not caught up. A voter that
 /// has just joined or is busy would otherwise turn a planned handover into an election.
 async fn wait_for_successor(session: &Session, target: Option<&NodeAddress>) {

@@ -5,7 +5,7 @@
 use crate::admission::finish_membership_change;
 use crate::context::Context;
 use crate::error::ProposeError;
-use crate::handover::{Plan, hand_over, plan_handover};
+use crate::handover::{Plan, hand_over, plan_handover, replace_stalled_leader};
 use crate::session::{CONTACT_TIMEOUT, Leadership, Session};
 use crate::status::Role;
 use openraft::ReadPolicy;
@@ -44,6 +44,10 @@ pub async fn run_leadership(context: Arc<Context>, session: Arc<Session>) {
             }
             session.wait_for_change().await;
             is_leading = session.is_leading();
+        }
+        if session.is_stalled() && Instant::now() >= handover_retry_at {
+            replace_stalled_leader(&context, &session).await;
+            handover_retry_at = Instant::now() + HANDOVER_RETRY_INTERVAL;
         }
         session.wait_for_change().await;
     }

@@ -13,6 +13,7 @@ pub async fn run_supervisor(context: Arc<Context>, mut commands: mpsc::Receiver<
         context: context.clone(),
         session_tasks: Vec::new(),
         progressed_at: Instant::now(),
+        probed_at: Instant::now(),
         discovered_voters: Default::default(),
     };
     loop {
@@ -69,7 +70,8 @@ impl Supervisor {
                 && context.volatile.lock().needs_following
             {
                 self.stop_session().await;
-            } else if leader_address.is_some() {
+            } else if leader_address.is_some() && !session.needs_snapshot(context.log.get_bounds())
+            {
                 self.progressed_at = Instant::now();
                 self.discovered_voters.clear();
                 return Ok(String::new());

@@ -1,13 +1,13 @@
 //! The requests that voters exchange, and their responses. The transport checks the version.
 
-use crate::entry::{History, LogId, RaftTypes, SessionId, Vote};
+use crate::entry::{History, LeaderId, LogId, RaftTypes, SessionId, Vote};
 use crate::error::OperatorError;
 use crate::known_commit::KnownCommit;
 use crate::peer_state::PeerState;
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 use vecgraft_log::LogEntry;
-use vecgraft_model::NodeAddress;
+use vecgraft_model::{LogIndex, NodeAddress};
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -35,6 +35,8 @@ pub enum Request {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Formation {
     pub term: u64,
+    /// The receiver's `max_term` when the coordinator decided. A later one shows an election.
+    pub probed_term: u64,
     pub history: History,
     /// The latest commit of that cluster that the coordinator knows of.
     pub known_commit: Option<KnownCommit>,
@@ -53,8 +55,9 @@ pub enum RaftRequest {
     Vote(VoteRequest<RaftTypes>),
     PreVote(VoteRequest<RaftTypes>),
     TransferLeader(TransferLeaderRequest<RaftTypes>),
-    /// The leader has purged entries that the receiver lacks.
-    Resync,
+    /// This leader has purged entries that the receiver lacks. It is only a hint to send `Join`:
+    /// by the time it arrives, the leader may be deposed or need the receiver for its quorum.
+    Resync(LeaderId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +91,8 @@ pub enum AppendOutcome {
 pub struct Fitness {
     pub readiness: Readiness,
     pub holds_shared_graph: bool,
+    /// Of the voter's log.
+    pub first_index: LogIndex,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]

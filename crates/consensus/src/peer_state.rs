@@ -51,11 +51,17 @@ pub struct SessionState {
     pub is_elected: bool,
     /// The node leads and has recently heard from a quorum.
     pub is_leading: bool,
+    /// A leader has purged the node's next entry, so the node cannot help it commit.
+    pub needs_snapshot: bool,
 }
 
 impl PeerState {
     pub fn is_leading(&self) -> bool {
         self.session.is_some_and(|session| session.is_leading)
+    }
+
+    pub fn needs_snapshot(&self) -> bool {
+        self.session.is_some_and(|session| session.needs_snapshot)
     }
 
     /// True if the node is the only voter according to its own log.

@@ -40,6 +40,8 @@ pub struct Report {
     /// appends use separate connections, so `fitness` can be older than `synced_index`.
     caught_up_index: LogIndex,
     pub fitness: Fitness,
+    /// The leader has purged the follower's next entry.
+    pub needs_snapshot: bool,
 }
 
 impl Report {
@@ -51,11 +53,13 @@ impl Report {
             synced_index,
             caught_up_index: if is_caught_up { synced_index } else { 0 },
             fitness,
+            needs_snapshot: false,
         }
     }
 
     fn merge_report(&mut self, mut report: Report) {
         if report.term == self.term {
+            report.needs_snapshot = self.needs_snapshot && report.synced_index <= self.synced_index;
             // A heartbeat repeats an older index.
             report.synced_index = report.synced_index.max(self.synced_index);
             report.caught_up_index = report.caught_up_index.max(self.caught_up_index);
@@ -245,15 +249,21 @@ impl RaftNetworkV2<RaftTypes> for RaftClient {
         self.request_vote(RaftRequest::PreVote(request)).await
     }
 
-    /// Tells the follower to end its session and catch up through its host.
+    /// Tells the follower that it must catch up through its host.
     async fn full_snapshot(
         &mut self,
-        _: Vote,
+        vote: Vote,
         _: SnapshotOf<RaftTypes, ()>,
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<RaftTypes>, StreamingError<RaftTypes>> {
-        let result = self.call_raft(RaftRequest::Resync, CALL_TIMEOUT).await;
+        self.reports.send_modify(|reports| {
+            if let Some(report) = reports.get_mut(&self.session_id) {
+                report.needs_snapshot |= report.term == vote.leader_id.term;
+            }
+        });
+        let request = RaftRequest::Resync(vote.leader_id);
+        let result = self.call_raft(request, CALL_TIMEOUT).await;
         Err(StreamingError::Unreachable(create_error(result)))
     }
 
@@ -278,6 +288,7 @@ mod tests {
         let fitness = Fitness {
             readiness,
             holds_shared_graph: true,
+            first_index: 1,
         };
         Report::new(term, synced_index, fitness)
     }

@@ -14,6 +14,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// Exceeds two rounds of probes.
+const MAX_PROBE_GAP: Duration = Duration::from_secs(2);
 
 impl Supervisor {
     /// Joins a leader if one is reachable, and otherwise forms a group if this node should.
@@ -42,6 +44,7 @@ impl Supervisor {
         let mut probes: FuturesUnordered<_> = addresses.into_iter().map(probe_peer).collect();
         let (mut peers, mut failures, mut refusal) = (Vec::new(), Vec::new(), None);
         let mut other_nodes = Vec::new();
+        let previous_probe_time = std::mem::replace(&mut self.probed_at, Instant::now());
         while let Some((address, result)) = probes.next().await {
             let is_required = own.voters.contains(&address);
             match result {
@@ -70,6 +73,10 @@ impl Supervisor {
             }
         }
         context.volatile.lock().leader_address = None;
+        // Voters that were unreachable or paused, this one included, could not elect a leader.
+        if !failures.is_empty() || previous_probe_time.elapsed() > MAX_PROBE_GAP {
+            self.progressed_at = Instant::now();
+        }
         // A leader at an address that is not required belongs to some other group.
         let other_voter_count = own
             .voters
@@ -138,7 +145,8 @@ impl Supervisor {
         if own.needs_following {
             self.stop_session().await;
         }
-        let mut verdict = match leader.counts_as_voter(&own) && !own.needs_following {
+        let is_current = !own.needs_following && !own.needs_snapshot();
+        let mut verdict = match leader.counts_as_voter(&own) && is_current {
             true => Verdict::Joined,
             false => self.request_verdict(leader).await?,
         };

@@ -62,6 +62,8 @@ pub struct Session {
     /// When this node last began to change the voters.
     pub membership_changed_at: Mutex<Option<Instant>>,
     pub control_channels: Arc<ControlChannels>,
+    /// The log's last index when a leader last said that it has purged the next entry.
+    pub resync_index: Mutex<Option<LogIndex>>,
     state_machine: StateMachine,
     /// Term and time of the latest answer from a quorum. Raft forgets it when a voter is added.
     quorum_contact: Mutex<Option<(u64, Instant)>>,
@@ -113,6 +115,7 @@ impl Session {
             membership_lock: tokio::sync::Mutex::default(),
             invited_addresses: Mutex::default(),
             control_channels,
+            resync_index: Mutex::default(),
             state_machine,
             membership_changed_at: Mutex::default(),
             quorum_contact: Mutex::default(),
@@ -127,12 +130,18 @@ impl Session {
         self.state_machine.detach_log();
     }
 
-    pub fn get_state(&self) -> SessionState {
+    /// True if a leader could not continue the log, and none has since.
+    pub fn needs_snapshot(&self, bounds: LogBounds) -> bool {
+        *self.resync_index.lock() == Some(bounds.last_index)
+    }
+
+    pub fn get_state(&self, bounds: LogBounds) -> SessionState {
         SessionState {
             id: self.id,
             generation: self.generation,
             is_elected: self.raft.is_leader(),
             is_leading: self.is_leading(),
+            needs_snapshot: self.needs_snapshot(bounds),
         }
     }
 
@@ -177,8 +186,31 @@ impl Session {
         !is_joint(membership) && list_addresses(membership).contains(address)
     }
 
-    /// True if this node is Raft's leader and has recently heard from a quorum.
+    /// True if this node cannot commit, because its quorum depends on a follower whose next entry
+    /// it has purged. Such a follower still answers heartbeats.
+    pub fn is_stalled(&self) -> bool {
+        if !self
+            .reports
+            .borrow()
+            .values()
+            .any(|report| report.needs_snapshot)
+        {
+            return false;
+        }
+        let membership = self.get_membership();
+        let has_quorum = |is_counted: fn(Report) -> bool| {
+            is_raft_quorum(membership.get_joint_config(), |id| {
+                id == self.id || self.get_report(id).is_some_and(is_counted)
+            })
+        };
+        has_quorum(|_| true) && !has_quorum(|report| !report.needs_snapshot)
+    }
+
+    /// True if this node is Raft's leader and has recently heard from a quorum that can commit.
     pub fn is_leading(&self) -> bool {
+        if self.is_stalled() {
+            return false;
+        }
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
         if metrics.running_state.is_err() || !metrics.state.is_leader() {
@@ -241,6 +273,7 @@ impl Session {
         Fitness {
             readiness,
             holds_shared_graph: host.holds_shared_graph,
+            first_index: bounds.first_index,
         }
     }
 

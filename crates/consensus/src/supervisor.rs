@@ -18,8 +18,10 @@ use tokio::time::Instant;
 pub struct Supervisor {
     pub context: Arc<Context>,
     pub session_tasks: Vec<Task>,
-    /// When this node last knew of a leader or took part in a formation.
+    /// When this node last knew of a leader, took part in a formation, or missed a voter.
     pub progressed_at: Instant,
+    /// When this node last began to probe the voters.
+    pub probed_at: Instant,
     /// Voters that other nodes have named. This node's own log may be too old to know them.
     pub discovered_voters: Addresses,
 }

@@ -90,7 +90,8 @@ async fn exchange_calls(
     first_call: Call,
     calls: &mut mpsc::Receiver<Call>,
 ) -> io::Result<()> {
-    let (sent_calls, mut unanswered_calls) = mpsc::channel(MAX_QUEUED_CALL_COUNT);
+    let (sent_calls, mut unanswered_calls) =
+        mpsc::channel::<(Duration, oneshot::Sender<CallResult>)>(MAX_QUEUED_CALL_COUNT);
     let sending = async move {
         let mut next_call = Some(first_call);
         while let Some(call) = next_call {
@@ -101,16 +102,32 @@ async fn exchange_calls(
         io::Result::Ok(())
     };
     let receiving = async {
-        while let Some((duration, reply)) = unanswered_calls.recv().await {
-            let response = loop {
-                let message = timeout(duration, reader.receive::<Option<Response>>()).await?;
-                if let Some(response) = message.map_err(io::Error::other)? {
-                    break response;
-                }
+        let mut current_call = None;
+        loop {
+            let mut message = pin!(reader.receive::<Option<Response>>());
+            let next_call = match current_call.take() {
+                Some(call) => Some(call),
+                // Reading meanwhile notices a restart of the peer before it can fail the next call.
+                None => tokio::select! {
+                    biased;
+                    call = unanswered_calls.recv() => call,
+                    message = &mut message => {
+                        message.map_err(io::Error::other)?;
+                        continue;
+                    }
+                },
             };
-            drop(reply.send(Ok(response)));
+            let Some((duration, reply)) = next_call else {
+                return Ok(());
+            };
+            match timeout(duration, message)
+                .await?
+                .map_err(io::Error::other)?
+            {
+                Some(response) => drop(reply.send(Ok(response))),
+                None => current_call = Some((duration, reply)),
+            }
         }
-        Ok(())
     };
     try_join(sending, receiving).await.map(drop)
 }

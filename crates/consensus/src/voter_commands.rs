@@ -93,14 +93,15 @@ pub async fn remove_voter(context: &Context, address: NodeAddress) -> Result<(),
         &address,
         None,
     ));
+    // A voter that has just failed still has a recent report, so only new ones count.
+    let started_at = Instant::now();
     let is_available = |id| {
-        id == session.id
-            || session
-                .get_report(id)
-                .is_some_and(|report| report.fitness.readiness != Readiness::Unavailable)
+        let report = session
+            .get_report(id)
+            .filter(|report| report.received_at > started_at);
+        id == session.id || report.is_some_and(|r| r.fitness.readiness != Readiness::Unavailable)
     };
-    // A leader that was elected just now has not had a report from every voter yet.
-    let deadline = Instant::now() + CONTACT_TIMEOUT;
+    let deadline = started_at + CONTACT_TIMEOUT;
     while !is_write_quorum(&remaining, is_available) {
         if Instant::now() >= deadline || remaining.nodes().count() == 0 {
             return Err(refuse("too few of the remaining voters are caught up"));

@@ -40,6 +40,8 @@ pub struct Memory {
     pub is_applier_stopped: bool,
     pub is_follower_stopped: bool,
     pub is_accepting_writes: bool,
+    /// A graceful stop has begun, or will once the process resumes.
+    pub is_terminating: bool,
     pub primary: Option<(Weak<Process>, Arc<PrimaryView>)>,
     pub snapshot: Option<Store>,
     follower: Option<Task>,

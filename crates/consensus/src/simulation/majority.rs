@@ -18,7 +18,7 @@ fn find_intact_session(process: &Process) -> Option<SessionId> {
     let is_intact = session.get_joined_index().is_some()
         && process.disk.get_failure().is_none()
         && process.get_state().may_vote
-        && !(volatile.needs_following || volatile.is_stopping);
+        && !(volatile.needs_following || process.memory.lock().is_terminating);
     is_intact.then_some(session.id)
 }
 

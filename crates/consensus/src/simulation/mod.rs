@@ -17,6 +17,7 @@ mod formation_scenarios;
 mod host;
 mod lifecycle_scenarios;
 mod majority;
+mod majority_scenarios;
 mod network;
 mod random_faults;
 mod scenarios;

@@ -135,6 +135,7 @@ impl SimulatedChannel {
                 fitness: Fitness {
                     readiness: Readiness::Unavailable,
                     holds_shared_graph: true,
+                    first_index: 1,
                 },
             }),
             _ => None,
@@ -207,7 +208,8 @@ async fn exchange_calls(
             drop(response_sender.send((Instant::now(), response)));
         }
     });
-    let (sent_calls, mut unanswered_calls) = mpsc::unbounded_channel();
+    let (sent_calls, mut unanswered_calls) =
+        mpsc::unbounded_channel::<(Duration, oneshot::Sender<CallResult>)>();
     let sending = async move {
         let mut next_call = Some(first_call);
         while let Some((request, duration, reply)) = next_call {
@@ -220,7 +222,16 @@ async fn exchange_calls(
         Ok(())
     };
     let receiving = async {
-        while let Some((duration, reply)) = unanswered_calls.recv().await {
+        loop {
+            let call = tokio::select! {
+                biased;
+                call = unanswered_calls.recv() => call,
+                // Without a call, only the end of the connection can arrive.
+                _ = responses.messages.recv() => return Err(()),
+            };
+            let Some((duration, reply)) = call else {
+                break;
+            };
             let response = timeout(duration, responses.receive_message())
                 .await
                 .ok()

@@ -166,6 +166,9 @@ impl FaultInjector {
 
     fn stop_gracefully(&self, node: usize) {
         let world = self.world.clone();
+        if let Some(process) = world.get_process(node) {
+            process.memory.lock().is_terminating = true;
+        }
         spawn_in(ROOT_PROCESS, async move {
             let process_id = world.get_process(node).map(|process| process.id);
             world
