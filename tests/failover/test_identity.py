@@ -80,7 +80,7 @@ def test_keep_a_replica_of_the_original_from_a_restored_cluster(
     restored.data_directory.rename(primary.data_directory)
     cluster.wait_for_primary([primary.start()]).execute("HSET", "restored", "field", "value")
 
-    wait_until(lambda: "another cluster" in replica.get_info()["detail"], "the refusal")
+    wait_until(lambda: "another cluster" in replica.get_info().get("detail", ""), "the refusal")
     assert replica.execute("DBSIZE") == PRODUCT_COUNT
     new_replica = cluster.start_replica(primary).wait_until_serving()
     cluster.wait_for_primary([primary.restart()]).execute("HSET", "restarted", "field", "value")
@@ -99,19 +99,60 @@ def test_keep_the_replicas_of_a_primary_that_has_moved(cluster: Cluster, primary
     wait_for_convergence([moved, replica])
 
 
-def test_start_a_copy_of_a_promoted_primary_as_a_replica(cluster: Cluster, primary: Node) -> None:
+def start_promotable_replica(cluster: Cluster, primary: Node) -> Node:
     load_products(primary)
-    promoted = cluster.start_replica(primary).wait_until_serving().wait_for_all_vectors()
-    promoted.execute("SAVE")
+    replica = cluster.start_replica(primary).wait_until_serving().wait_for_all_vectors()
+    replica.execute("SAVE")
     primary.kill()
-    wait_until(lambda: "no primary" in promoted.get_info()["detail"], "the loss of the primary")
-    promoted.execute("FAILOVER", "FORCE")
-    cluster.wait_for_primary([promoted]).kill()
-    copy = cluster.create_node(replica_of=promoted.address)
-    shutil.copytree(promoted.data_directory, copy.data_directory)
+    return replica
+
+
+def promote_replica(cluster: Cluster, replica: Node) -> Node:
+    wait_until(
+        lambda: "no primary" in replica.get_info().get("detail", ""), "the loss of the primary"
+    )
+    replica.wait_until_loaded().execute("FAILOVER", "FORCE")
+    return cluster.wait_for_primary([replica])
+
+
+def copy_node(cluster: Cluster, node: Node, **flags: object) -> Node:
+    node.kill()
+    copy = cluster.create_node(**flags)
+    shutil.copytree(node.data_directory, copy.data_directory)
+    return copy
+
+
+@pytest.mark.parametrize("has_same_flags", [False, True])
+def test_start_a_copy_of_a_promoted_primary_as_a_replica(
+    cluster: Cluster, primary: Node, has_same_flags: bool
+) -> None:
+    promoted = promote_replica(cluster, start_promotable_replica(cluster, primary))
+    seed = primary if has_same_flags else promoted
+    copy = copy_node(cluster, promoted, replica_of=seed.address)
     cluster.wait_for_primary([promoted.start()])
 
     assert try_write(copy.start().wait_until_serving()) == "READONLY"
+
+
+@pytest.mark.parametrize("is_promoted_first", [False, True])
+def test_demote_the_old_primary_from_a_promoted_replica_that_has_moved(
+    cluster: Cluster, primary: Node, is_promoted_first: bool
+) -> None:
+    replica = start_promotable_replica(cluster, primary)
+    if is_promoted_first:
+        promote_replica(cluster, replica)
+    moved = copy_node(cluster, replica, replica_of=primary.address).start()
+    if not is_promoted_first:
+        promote_replica(cluster, moved)
+    cluster.wait_for_primary([moved]).execute("HSET", "forced", "field", "value")
+
+    wait_for_convergence([moved, primary.start()])
+    assert try_write(primary) == "READONLY"
+
+
+def test_report_voters_that_a_lone_primary_ignores(cluster: Cluster, primary: Node) -> None:
+    primary.restart(voters=f"{primary.address},{cluster.create_node().address}")
+    wait_until(lambda: "use VOTER ADD" in primary.get_info().get("detail", ""), "the advice")
 
 
 @pytest.mark.parametrize("fault", ["missing_state", "damaged_log"])

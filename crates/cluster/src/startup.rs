@@ -172,6 +172,7 @@ fn get_consensus_config(config: &NodeConfig) -> ConsensusConfig {
             true => vec![config.address.clone()],
             false => config.voters.clone(),
         },
+        seed_addresses: config.seed_addresses.clone(),
         directory: config.data_directory.clone(),
         requires_durable: config.requires_durable,
     }

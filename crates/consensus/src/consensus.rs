@@ -66,7 +66,12 @@ impl Consensus {
         if matches!(stored, Some(None)) || (stored.is_none() && last_header.is_some()) {
             tracing::warn!("the consensus state is damaged or missing; recreating it");
         }
-        if stored.flatten().as_ref() != Some(&state) {
+        let stored = stored.flatten();
+        let ignores_flags = state.is_lone_primary(last_header.as_ref())
+            && state.configured_voters.len() > 1
+            && (stored.as_ref())
+                .is_some_and(|old| old.configured_voters != state.configured_voters);
+        if stored.as_ref() != Some(&state) {
             environment.state_file.write_state(state.encode()).await?;
         }
         let mut voters = state.list_voters(last_header.as_ref());
@@ -78,6 +83,7 @@ impl Consensus {
         let (commands, receiver) = mpsc::channel(MAX_QUEUED_COMMAND_COUNT);
         let context = Arc::new(Context::new(config, environment, state, commands));
         context.volatile.lock().voters = voters;
+        context.volatile.lock().ignores_flags = ignores_flags;
         context.volatile.lock().needs_following = has_reset_log;
         context.publish_status();
         let tasks = [

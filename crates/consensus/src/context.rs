@@ -65,6 +65,8 @@ pub struct VolatileState {
     pub is_following: bool,
     pub needs_following: bool,
     pub is_stopping: bool,
+    /// A lone primary was restarted with several `--voters`.
+    pub ignores_flags: bool,
     /// What to report while the node has no session that knows better.
     pub leader_address: Option<NodeAddress>,
     pub voters: Addresses,

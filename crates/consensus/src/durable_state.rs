@@ -17,7 +17,7 @@ use vecgraft_model::{LogIndex, NodeAddress};
 
 const STATE_VERSION: u8 = 2;
 /// The encoded defaults of the fields that version 2 has appended to version 1.
-const VERSION_2_DEFAULTS: [u8; 5] = [0; 5];
+const VERSION_2_DEFAULTS: [u8; 6] = [0; 6];
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct DurableState {
@@ -49,6 +49,8 @@ pub struct DurableState {
     pub pending_cluster_id: Option<u64>,
     /// The log belongs to a group that voters formed by mistake, so it counts for nothing.
     pub is_fenced: bool,
+    /// `--replica-of` of the latest start.
+    pub seed_addresses: Addresses,
 }
 
 impl DurableState {

@@ -102,7 +102,11 @@ pub fn check_logs(own: &PeerState, peers: &[PeerState]) -> Result<(), String> {
     match find_continued_cluster(own, peers) {
         Some(cluster_id) => {
             check_commits(own, peers.iter().chain([own]))?;
-            check_witnesses(own, peers, cluster_id)
+            match own.is_restored && own.is_alone() {
+                // A lone primary that has moved is the witness of its old address.
+                true => Ok(()),
+                false => check_witnesses(own, peers, cluster_id),
+            }
         }
         None => check_new_cluster(own, peers),
     }

@@ -159,6 +159,7 @@ mod tests {
             address: "node".into(),
             voters: vec!["node".into()],
             directory: None,
+            seed_addresses: Vec::new(),
             requires_durable: false,
         };
         let transport = Arc::new(Transport::new(None, None));

@@ -67,6 +67,7 @@ pub fn resolve_start(
         address: config.address.clone(),
         is_voter: !configured_voters.is_empty(),
         configured_voters,
+        seed_addresses: config.seed_addresses.iter().cloned().collect(),
         ..DurableState::default()
     };
     let directory = config.directory.clone().unwrap_or_default();
@@ -107,19 +108,7 @@ pub fn resolve_start(
         }
     }
     if has_moved {
-        let is_restored = last_header.is_some_and(|header| state.is_restored(header));
-        // Without a log, only this keeps the node from starting an empty cluster.
-        let mut known_commit = state.known_commit.filter(|_| last_header.is_none());
-        if let Some(commit) = &mut known_commit {
-            commit.voters.clone_from(&initial.configured_voters);
-        }
-        return Ok(DurableState {
-            promised_term: state.promised_term,
-            is_backup: state.is_backup && is_restored,
-            restored_until,
-            known_commit,
-            ..initial
-        });
+        return Ok(resolve_move(state, initial, last_header));
     }
     // A voter of a group stays one until its leader says otherwise, whatever the flags.
     let is_new = last_header.is_none() && state.known_commit.is_none();
@@ -127,7 +116,55 @@ pub fn resolve_start(
         state.is_voter = initial.is_voter;
     }
     state.configured_voters = initial.configured_voters;
+    state.seed_addresses = initial.seed_addresses;
     Ok(state)
+}
+
+/// Returns the state of a directory that was moved, or copied, to the address of `initial`.
+fn resolve_move(
+    mut state: DurableState,
+    initial: DurableState,
+    last_header: Option<&Header>,
+) -> DurableState {
+    let was_lone_primary = state.is_lone_primary(last_header);
+    // Other flags than before its promotion show that the directory is meant to seed a replica.
+    let is_promoted = was_lone_primary
+        && !initial.is_voter
+        && state.configured_voters.is_empty()
+        && (state.seed_addresses.is_empty() || state.seed_addresses == initial.seed_addresses)
+        && !initial.seed_addresses.contains(&state.address);
+    let is_lone_primary = is_promoted || (was_lone_primary && initial.configured_voters.len() == 1);
+    if initial.is_voter || is_promoted {
+        // The membership in the log names other addresses.
+        state.is_backup &= last_header.is_some_and(|header| state.is_restored(header));
+        state.restored_until = last_header.map(locate_entry);
+        let own_commit = last_header.filter(|_| is_lone_primary && !state.is_backup);
+        let commit = state
+            .known_commit
+            .or(own_commit.map(KnownCommit::from_header));
+        // A group at new addresses is a new cluster, but only on a log.
+        state.known_commit = commit.filter(|_| is_lone_primary || last_header.is_none());
+        state.announced_voters.clear();
+        if let Some(commit) = &mut state.known_commit {
+            commit.voters.clone_from(&initial.configured_voters);
+            commit.voters.insert(initial.address.clone());
+        }
+        if is_promoted {
+            // If a primary still answers at the old address, this is a copy and will follow it.
+            state.announced_voters.insert(state.address);
+        } else if !is_lone_primary {
+            (state.min_forced_at_unix_ms, state.pending_forced_at_unix_ms) = (0, None);
+            state.superseded_voters.clear();
+        }
+    }
+    DurableState {
+        address: initial.address,
+        is_voter: initial.is_voter || is_promoted,
+        configured_voters: initial.configured_voters,
+        seed_addresses: initial.seed_addresses,
+        witnessed_cluster_id: None,
+        ..state
+    }
 }
 
 /// Returns a substitute for a damaged or missing state. Recovery treats it like an old disk's.

@@ -8,6 +8,9 @@ use std::sync::Arc;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
+const IGNORED_FLAGS_DETAIL: &str =
+    "--voters is ignored, because this node is a lone primary already; use VOTER ADD";
+
 pub async fn run_supervisor(context: Arc<Context>, mut commands: mpsc::Receiver<Command>) {
     let mut supervisor = Supervisor {
         context: context.clone(),
@@ -74,7 +77,11 @@ impl Supervisor {
             {
                 self.progressed_at = Instant::now();
                 self.discovered_voters.clear();
-                return Ok(String::new());
+                let is_alone = session.get_membership().nodes().count() == 1;
+                return Ok(match is_alone && context.volatile.lock().ignores_flags {
+                    true => IGNORED_FLAGS_DETAIL.to_owned(),
+                    false => String::new(),
+                });
             }
         }
         self.recover_voter().await

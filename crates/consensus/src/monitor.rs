@@ -43,6 +43,9 @@ pub async fn monitor_session(context: Arc<Context>, session: Arc<Session>) {
         {
             context.end_leadership(&session, leadership.id);
         }
+        if !session.raft.is_leader() {
+            session.invited_addresses.lock().clear();
+        }
         context.publish_status();
         let bounds = context.log.get_bounds();
         session.sample_bounds(bounds);

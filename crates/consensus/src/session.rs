@@ -57,7 +57,7 @@ pub struct Session {
     /// Shared by proposals. Held exclusively to begin or to hand over a leadership.
     pub proposal_lock: RwLock<()>,
     pub membership_lock: tokio::sync::Mutex<()>,
-    /// Nodes that `VOTER ADD` has asked to join.
+    /// Nodes that `VOTER ADD` has asked to join, since this node became the leader.
     pub invited_addresses: Mutex<Addresses>,
     /// When this node last began to change the voters.
     pub membership_changed_at: Mutex<Option<Instant>>,

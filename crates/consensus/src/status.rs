@@ -10,6 +10,8 @@ pub struct ConsensusConfig {
     /// Empty for a read replica, and only `address` for a lone primary. It matters only until the
     /// node has joined a cluster: after that, the stored membership wins.
     pub voters: Vec<NodeAddress>,
+    /// The nodes that a read replica was told to follow.
+    pub seed_addresses: Vec<NodeAddress>,
     /// Directory of the state file. Without one, the node cannot become a voter of a group.
     pub directory: Option<PathBuf>,
     /// Makes `Consensus::check_write_quorum` fail while the node is the only voter.

@@ -170,3 +170,32 @@ impl HasAttachments for Request {
         entries.iter_mut().map(|entry| &mut entry.record)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::net::TcpListener;
+
+    #[tokio::test]
+    async fn connect_again_after_the_peer_has_closed_an_idle_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let transport = Arc::new(Transport::new(None, None));
+        let channel = TcpNetwork(transport.clone(), Handle::current()).open_channel(&address);
+        let answer_one_call = async || {
+            let socket = listener.accept().await.unwrap().0.into_std().unwrap();
+            let peer = transport.read_preamble(socket).await.unwrap();
+            let (mut reader, mut writer) = transport.accept(peer).await.unwrap().split();
+            let _: Request = reader.receive_with_attachments().await.unwrap();
+            writer.send(&Some(Response::Pong)).await.unwrap();
+            Ok(())
+        };
+        for _ in 0..2 {
+            let call = channel.call(Request::Ping, Duration::from_secs(30));
+            let exchange = try_join(call, answer_one_call());
+            assert!(matches!(exchange.await, Ok((Response::Pong, ()))));
+            // The runtime has one thread, and polls the socket before it ends this sleep.
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+}

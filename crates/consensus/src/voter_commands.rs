@@ -19,6 +19,7 @@ const REMOVE_VOTER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), OperatorError> {
     let session = context.get_leading_session()?;
+    let leader_id = session.get_leader_id();
     let refuse = |reason: String| OperatorError::Refused(format!("cannot add {address}: {reason}"));
     if is_configured(&session, &address) {
         return Err(refuse("it is a voter already".to_owned()));
@@ -51,24 +52,22 @@ pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), Op
     session.invited_addresses.lock().insert(address.clone());
     let join = async {
         drop(announce_leader(context, &address).await);
-        while session.invited_addresses.lock().contains(&address) {
-            // The leader finishes a change whose `Join` request was interrupted.
-            if session.has_admitted(&address) {
-                session.invited_addresses.lock().remove(&address);
-                break;
-            }
-            if !session.is_leading() {
+        while !session.has_admitted(&address) {
+            if !session.is_leading() || session.get_leader_id() != leader_id {
                 return Err(OperatorError::Interrupted(
                     "this node is no longer the primary".to_owned(),
                 ));
             }
+            let is_invited = session.invited_addresses.lock().contains(&address);
+            if !is_invited && !is_configured(&session, &address) {
+                return Err(refuse("VOTER REMOVE cancelled the change".to_owned()));
+            }
             session.wait_for_change().await;
         }
+        // The leader finishes a change whose `Join` request was interrupted.
+        session.invited_addresses.lock().remove(&address);
         context.publish_status();
-        match is_configured(&session, &address) {
-            true => Ok(()),
-            false => Err(refuse("VOTER REMOVE cancelled the change".to_owned())),
-        }
+        Ok(())
     };
     let result = timeout(ADD_VOTER_TIMEOUT, join).await;
     result.map_err(|_| OperatorError::Timeout("VOTER ADD".into(), ADD_VOTER_TIMEOUT))?

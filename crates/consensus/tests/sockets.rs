@@ -56,6 +56,7 @@ impl Node {
             address: listener.local_addr().unwrap().to_string(),
             voters: voters.to_vec(),
             directory: Some(directory.to_owned()),
+            seed_addresses: Vec::new(),
             requires_durable: false,
         };
         let log = Log::open(directory.join("log"), LogOptions::default()).unwrap();

@@ -133,3 +133,27 @@ fn refuse_to_remove_a_voter_just_after_another_has_failed() {
         world.wait_for_writes(3).await;
     });
 }
+
+#[test]
+fn forget_an_invited_voter_when_the_primary_changes() {
+    run_scenario(create_settings(3, 1), |world, leader| async move {
+        world.replace_with_replica(3);
+        let replica = world.get_process(3).unwrap();
+        replica.memory.lock().is_follower_stopped = true;
+        sleep(Duration::from_millis(100)).await;
+        let transfer_leadership = async |from: usize, to: usize| {
+            sleep(Duration::from_secs(1)).await;
+            let target = Some(world.addresses[to].clone());
+            let result = world.call_node(from, |c| c.transfer_leadership(target).boxed());
+            result.await.unwrap().unwrap();
+        };
+        let addition = world.call_node(leader, |c| c.add_voter("node3".to_owned()).boxed());
+        let (result, ()) =
+            tokio::join!(biased; addition, transfer_leadership(leader, (leader + 1) % 3));
+        assert!(matches!(result, Some(Err(OperatorError::Interrupted(_)))));
+        replica.memory.lock().is_follower_stopped = false;
+        transfer_leadership((leader + 1) % 3, leader).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(world.checker.lock().list_voters().len(), 3);
+    });
+}

@@ -176,6 +176,7 @@ impl World {
             address: self.addresses[node].clone(),
             voters: (voters.iter().map(|voter| self.addresses[*voter].clone())).collect(),
             directory: Some("simulated".into()),
+            seed_addresses: Vec::new(),
             requires_durable: false,
         };
         let environment = Environment {
