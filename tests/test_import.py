@@ -64,3 +64,12 @@ def test_name_tls_as_the_reason_for_a_failed_connection(cluster, tmp_path):
     wait_until(lambda: "listening" in node.read_log(), "the listener")
     result = run_vecgraft(f"import {path} --address {node.address}", tmp_path)
     assert "requires TLS" in result.stderr
+
+
+def test_find_the_primary_beside_a_paused_follower(cluster, tmp_path):
+    primary, paused, running = cluster.start_voters()
+    paused.pause()
+    path = write_matrix(tmp_path / "a.fbin", np.ones((3, 4), "<f4"))
+    result = run_vecgraft(f"import {path} --address {paused.address},{running.address}", tmp_path)
+    assert result.returncode == 0, result.stderr
+    assert primary.execute("DBSIZE") == 3

@@ -152,7 +152,7 @@ fn segment_run(run: &[u8]) -> Vec<Vec<u8>> {
         return vec![run.to_ascii_lowercase()];
     };
     if text.chars().all(is_simple_letter) {
-        return vec![String::from_iter(text.chars().map(fold_character)).into_bytes()];
+        return vec![fold_characters(text.chars()).into_bytes()];
     }
     let is_escaped =
         |character: char| character.is_ascii() && BYTE_CLASSES[character as usize] == SEPARATOR;
@@ -162,7 +162,7 @@ fn segment_run(run: &[u8]) -> Vec<Vec<u8>> {
         let mut follows_escape = None;
         for segment in part.split_word_bounds().flat_map(split_katakana) {
             let visible_characters = segment.chars().filter(|&next| !is_invisible(next));
-            let word: String = visible_characters.nfc().map(fold_character).collect();
+            let word = fold_characters(visible_characters);
             if word.is_empty() {
                 continue;
             }
@@ -216,18 +216,16 @@ fn is_invisible(character: char) -> bool {
             || character.general_category() == GeneralCategory::Format)
 }
 
-/// Maps a character of a word to lower case. `İ` becomes `i`, without a combining dot.
-fn fold_character(character: char) -> char {
-    unify_sigma(character.to_lowercase().next().unwrap_or(character))
+/// Gives texts that differ only in case or in the composition of accents one form. Going through
+/// upper case joins `ß` with `ss`, `ς` with `σ` and `ı` with `i`. `İ` becomes `i`, without a dot.
+fn fold_characters(characters: impl Iterator<Item = char>) -> String {
+    let lower_case =
+        (characters.nfc()).map(|character| character.to_lowercase().next().unwrap_or(character));
+    let upper_case = lower_case.flat_map(char::to_uppercase);
+    upper_case.flat_map(char::to_lowercase).nfc().collect()
 }
 
-/// The Greek final sigma has the same upper case as the ordinary sigma.
-fn unify_sigma(character: char) -> char {
-    if character == 'ς' { 'σ' } else { character }
-}
-
-/// Maps each character to lower case, independently of its context. In a term that is not UTF-8,
-/// only ASCII letters are mapped.
+/// In a term that is not UTF-8, only ASCII letters are folded.
 fn fold_case(term: &[u8]) -> Cow<'_, [u8]> {
     if term
         .iter()
@@ -236,12 +234,7 @@ fn fold_case(term: &[u8]) -> Cow<'_, [u8]> {
         return Cow::Borrowed(term);
     }
     Cow::Owned(match str::from_utf8(term) {
-        Ok(text) if !text.is_ascii() => text
-            .chars()
-            .flat_map(char::to_lowercase)
-            .map(unify_sigma)
-            .collect::<String>()
-            .into_bytes(),
+        Ok(text) if !text.is_ascii() => fold_characters(text.chars()).into_bytes(),
         _ => term.to_ascii_lowercase(),
     })
 }
@@ -308,6 +301,18 @@ mod tests {
                 assert!(split_words(&value).eq(words), "{value:?}");
             }
         }
+    }
+
+    #[test]
+    fn match_every_letter_with_its_upper_case() {
+        for letter in ('\u{80}'..'\u{20000}').filter(|letter| letter.is_lowercase()) {
+            let word = format!("a{letter}a");
+            let upper_case = word.to_uppercase();
+            let (word, upper_case) = (word.as_bytes(), upper_case.as_bytes());
+            assert!(split_words(word).eq(split_words(upper_case)), "{letter}");
+            assert_eq!(fold_case(word), fold_case(upper_case), "{letter}");
+        }
+        assert_eq!(fold_case("İe\u{301}".as_bytes()), "ié".as_bytes());
     }
 
     #[test]

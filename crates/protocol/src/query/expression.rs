@@ -110,6 +110,10 @@ fn parse_atom(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter> {
         Some(b'*') if input.get(1).copied().is_some_and(is_word_byte) => {
             fail_unsupported(input, "suffix and infix matching")
         }
+        Some(b'*') if !text_fields.is_empty() => Err(create_error(
+            input,
+            "'*' on a field is not supported: -ismissing(@field) matches the documents that have it",
+        )),
         Some(b'*') => {
             input.next_token();
             Ok(Filter::All)

@@ -31,14 +31,22 @@ fn parse_tag(input: &mut Input) -> ParseResult<Bytes> {
         Some(tag) => unescape_bytes(tag),
         None if input.starts_with(b"w'") => return fail_unsupported(input, "wildcard matching"),
         None => {
-            let mut words = vec![parse_tag_word(input)?];
-            while peek_byte(input).is_some_and(|byte| !b"|{}*".contains(&byte)) {
+            let mut pieces = vec![parse_tag_word(input)?];
+            while let word_end = input.input
+                && peek_byte(input).is_some_and(|byte| !b"|{}*".contains(&byte))
+            {
                 count_terms(input, 1)?;
-                words.push(parse_tag_word(input)?);
+                // Spaces count as one, as in Redis. A tab or a line break is part of the tag.
+                let space = &word_end[..word_end.len() - input.len()];
+                pieces.push(match space.iter().all(|&byte| byte == b' ') {
+                    true => Bytes::from_static(b" "),
+                    false => share_bytes(input, space),
+                });
+                pieces.push(parse_tag_word(input)?);
             }
-            match &words[..] {
+            match &pieces[..] {
                 [word] => word.clone(),
-                _ => words.join(&b' ').into(),
+                _ => pieces.concat().into(),
             }
         }
     };

@@ -117,6 +117,7 @@ fn parse_filters() {
         ),
         ("@x:a,b. -c,d", "and(x<a> <b> not(<c>) <d>)"),
         ("levi's, 'a b'", "and(and(<levi> <s>) <a b>)"),
+        ("@t:{a\tb | a \nb}", "t{a\tb/a \nb}"),
         ("levi's jeans.", "and(and(<levi> <s>) <jeans>)"),
         ("kids' men's", "and(<kids> and(<men> <s>))"),
         (
@@ -232,6 +233,8 @@ fn report_the_offset_and_cause_of_errors() {
         ("@n:[1 2", 7, "expected ']'"),
         ("@g:[$p $p $p m]", 3, "a GEO filter is not supported"),
         ("@g:[WITHIN $q]", 3, "a GEOSHAPE filter is not supported"),
+        ("@t:*", 3, "'*' on a field is not supported"),
+        ("@t:(a | *)", 8, "'*' on a field is not supported"),
         ("hel*", 3, "prefix matching is not supported"),
         ("a %b%", 2, "fuzzy matching is not supported"),
         ("~a", 0, "the optional operator '~' is not supported"),

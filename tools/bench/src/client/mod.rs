@@ -16,6 +16,8 @@ use std::time::Duration;
 /// Limit for a reply to a command outside a measurement.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(60);
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// For a node that may be paused or unreachable.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ConnectionOptions {
@@ -98,8 +100,7 @@ impl Cluster {
 
     /// Returns `INFO` of a node that may be paused or unreachable.
     pub fn fetch_info(&self, node: usize) -> Result<Info> {
-        self.connect_with_timeout(node, Duration::from_secs(1))?
-            .fetch_info()
+        self.connect_with_timeout(node, PROBE_TIMEOUT)?.fetch_info()
     }
 
     /// Fails, with the node's state, unless it is serving.
@@ -144,7 +145,8 @@ impl Cluster {
 
     fn discover_primary(&mut self) -> Result<usize> {
         self.find_primary().inspect_err(|_| {
-            let fetch_address = |node| self.connect_node(node).ok()?.fetch_primary_address().ok();
+            let connect = |node| self.connect_with_timeout(node, PROBE_TIMEOUT).ok();
+            let fetch_address = |node| connect(node)?.fetch_primary_address().ok();
             let address = (0..self.addresses.len()).find_map(fetch_address);
             self.addresses
                 .extend(address.filter(|address| !self.addresses.contains(address)));
