@@ -59,7 +59,7 @@ pub fn is_writing_to_former_primary(server: &Server, client: &Client) -> bool {
     let demotion = &server.demotion;
     demotion.is_demoted.load(Relaxed)
         && Some(client.connect_time) <= *demotion.demotion_time.lock()
-        && !server.node.is_accepting_writes()
+        && server.node.get_status().role != NodeRole::Primary
 }
 
 fn has_other_primary(status: &NodeStatus) -> bool {
