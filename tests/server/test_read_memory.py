@@ -43,3 +43,10 @@ def test_charge_index_replies_of_a_transaction(node: Node, command: tuple[str, .
         client.send_bytes(b"MULTI\n" + encode_request(*command) * 5000 + b"EXEC\n")
         *_, reply = [client.read_reply() for _ in range(5002)]
     assert is_out_of_memory(reply[-1] if isinstance(reply, list) else reply)
+
+
+def test_charge_the_offsets_of_many_short_fields(node: Node) -> None:
+    fields = [item for name in range(250) for item in (bytes([name]), b"1")]
+    execute_commands(node, (("HSET", number, *fields) for number in range(2500)))
+    with RawClient(node.port) as client:
+        assert is_out_of_memory(client.execute("FT.SEARCH", "texts", "*", "LIMIT", 0, 2500))

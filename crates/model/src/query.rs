@@ -193,6 +193,12 @@ impl SearchResponse {
         self.buffer.len()
     }
 
+    /// Includes the offsets, twice because their lists grow by doubling.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.buffer.len()
+            + 2 * size_of::<usize>() * (self.string_ends.len() + self.hit_starts.len())
+    }
+
     pub fn get_string_count(&self) -> usize {
         self.string_ends.len()
     }

@@ -29,7 +29,7 @@ impl Reply {
                 Self::Map(pairs) => (pairs.iter())
                     .map(|(key, value)| key.count_bytes() + value.count_bytes())
                     .sum(),
-                Self::Search(response) => response.get_byte_count(),
+                Self::Search(response) => response.get_memory_bytes(),
                 Self::IndexInfo(info) => info.count_bytes(),
             }
     }

@@ -172,7 +172,7 @@ impl<'a> PinnedSource<'a> {
         reader.count_reply_bytes(0)?;
         let mut response = Box::<SearchResponse>::default();
         search_at_pin(self.store, &mut self.pin, request, context, &mut response)?;
-        reader.count_reply_bytes(response.get_byte_count())?;
+        reader.count_reply_bytes(response.get_memory_bytes())?;
         Ok(Reply::Search(response))
     }
 

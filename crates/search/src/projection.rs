@@ -228,6 +228,6 @@ impl HitWriter<'_> {
                 "the reply exceeds {MAX_RESPONSE_BYTES} bytes: lower LIMIT or list fewer fields in RETURN"
             )));
         }
-        self.charge.grow_to(self.response.get_byte_count())
+        self.charge.grow_to(self.response.get_memory_bytes())
     }
 }

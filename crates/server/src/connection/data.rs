@@ -170,7 +170,7 @@ impl Connection {
             context.rejects_long_search = true;
             let result = store.search(request, context, response);
             context.rejects_long_search = false;
-            let large_response = (response.get_byte_count() > RETAINED_RESPONSE_BYTES)
+            let large_response = (response.get_memory_bytes() > RETAINED_RESPONSE_BYTES)
                 .then(|| std::mem::take(response));
             let response = large_response.as_ref().unwrap_or(response);
             match result {
