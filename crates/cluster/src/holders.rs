@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
-use vecgraft_holder::{Holder, HolderClient, HolderHost, HolderServer};
+use vecgraft_holder::{Holder, HolderClient, HolderHost, HolderServer, ReadHorizon, ReaderStatus};
 use vecgraft_model::{LogIndex, NodeRole, NodeStatus, ServingState};
 use vecgraft_store::Store;
 use vecgraft_threads::roles;
@@ -62,7 +62,7 @@ pub(crate) fn accept_peer(context: &Arc<Context>, peer: IncomingPeer) {
 
 /// Keeps connections to all holders while the serving store has absent vectors.
 pub(crate) async fn track_holders(context: Arc<Context>) {
-    let mut client = None;
+    let (mut client, mut horizon) = (None, ReadHorizon::default());
     loop {
         let store = HolderHost::get_serving_store(&*context);
         match store.as_ref().filter(|store| store.has_absent_vectors()) {
@@ -72,6 +72,7 @@ pub(crate) async fn track_holders(context: Arc<Context>) {
                     Arc::new(HolderClient::new(context.config.transport.clone(), runtime))
                 });
                 store.holders.get_or_init(|| client.clone());
+                client.set_status(ReaderStatus::describe_store(store, &mut horizon));
                 client.set_holders(&list_holders(context.list_nodes(), &context.config.address));
             }
             None => client.iter().for_each(|client| client.close_links()),

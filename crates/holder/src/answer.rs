@@ -1,50 +1,18 @@
 //! Answers one request from a store, while records are applied to it.
 //!
 //! Invariant: a torn, newer or older vector is never used. Either no record was being applied
-//! throughout the read, and the slots have the requested checksums. Or each item is computed from a
-//! private copy of the vector, whose checksum is computed and compared with the requested one.
+//! throughout the read, and the slots have the requested fingerprints. Or each item is computed from a
+//! private copy of the vector, whose fingerprint is computed and compared with the requested one.
 
-use crate::Refusal;
+use crate::{RecentVersions, Refusal};
 use bytes::Bytes;
 use hashbrown::HashMap;
-use std::sync::Arc;
 use vecgraft_distance::ExactQuery;
 use vecgraft_model::NodeId;
 use vecgraft_state::Store;
-use vecgraft_state::holders::VectorRequest;
+use vecgraft_state::holders::{VectorQuery, VectorRequest};
 use vecgraft_state::table::Table;
-use vecgraft_state::undo_log::{OldVector, Version};
 use vecgraft_vectors::AlignedBuffer;
-
-/// Two recent positions in a store's undo log. While they are held, the log keeps the vectors that
-/// were live there and have been overwritten, which a node that is behind still asks for.
-#[derive(Clone, Default)]
-pub struct RecentVersions([Option<Arc<Version>>; 2]);
-
-impl RecentVersions {
-    /// Replaces the older position by the current one of `store`.
-    pub fn advance_positions(&mut self, store: Option<&Store>) {
-        self.0.swap(0, 1);
-        self.0[1] = store.map(|store| store.state.read().undo_log.get_newest_version().clone());
-    }
-
-    /// Calls `visit` with the overwritten vectors of `table`, some of them twice.
-    fn visit_vectors(&self, table: &Table, mut visit: impl FnMut(NodeId, &[u8])) {
-        for first_version in self.0.iter().flatten() {
-            let versions = std::iter::successors(Some(first_version), |version| {
-                Some(&version.next_step.get()?.as_ref()?.next_version)
-            });
-            let old_vectors = versions.filter_map(|version| version.overwritten_vectors.get());
-            for (reference, old_vector) in old_vectors.flatten() {
-                if let (true, OldVector::Present(vector)) =
-                    (reference.table_id == table.id, old_vector)
-                {
-                    visit(reference.node_id, vector);
-                }
-            }
-        }
-    }
-}
 
 /// Returns what [`VectorHolders::send_request`](crate::VectorHolders::send_request) promises. It
 /// blocks if the vectors are on disk.
@@ -112,15 +80,20 @@ impl<'a> ItemWriter<'a> {
     fn new(table: &'a Table, request: &'a VectorRequest) -> Result<Self, Refusal> {
         let vector_bytes = table.vectors.get_vector_bytes();
         let (mut query, mut item_bytes) = (None::<ExactQuery>, vector_bytes);
-        if let Some(vector) = &request.query {
-            if vector.len() != vector_bytes {
+        if let Some(VectorQuery {
+            metric,
+            format,
+            vector,
+        }) = &request.query
+        {
+            if vector.len() != vector_bytes || *format != table.options.format {
                 return Err(Refusal::Failed(format!(
-                    "the query has {} bytes: expected {vector_bytes}",
-                    vector.len()
+                    "the query has {} bytes of {format:?}: expected {:?}",
+                    vector.len(),
+                    table.options.format
                 )));
             }
-            let options = &table.options;
-            (query.get_or_insert_default()).set_vector(options.metric, options.format, vector);
+            (query.get_or_insert_default()).set_vector(*metric, *format, vector);
             item_bytes = size_of::<f32>();
         }
         Ok(Self {
@@ -141,15 +114,15 @@ impl<'a> ItemWriter<'a> {
         let write_item = |index: usize, distance: f32| items[index] = distance.to_le_bytes();
         let buffer = &mut AlignedBuffer::default();
         (self.request.versions.iter())
-            .all(|version| vectors.get_checksum(version.node_id) == version.checksum)
+            .all(|version| vectors.peek_fingerprint(version.node_id) == version.fingerprint)
             && (vectors.measure_vectors(query, node_ids, buffer, write_item)).is_ok()
     }
 
     /// Writes item `index` and returns true, if `vector` is the requested version.
     fn write_if_matching(&mut self, index: usize, vector: &[u8]) -> bool {
-        let expected = self.request.versions[index].checksum;
+        let expected = self.request.versions[index].fingerprint;
         if vector.len() != self.table.vectors.get_vector_bytes()
-            || self.table.vectors.compute_checksum(vector) != expected
+            || self.table.vectors.compute_fingerprint(vector) != expected
         {
             return false;
         }

@@ -1,6 +1,7 @@
 //! Chooses a holder for each request, and asks the next one if it refuses, fails or is slow.
 
-use crate::link::{Link, REPLY_TIMEOUT};
+use crate::ReaderStatus;
+use crate::link::{Link, SharedStatus};
 use crate::suspension::{is_in_job, suspend_until};
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -21,6 +22,9 @@ use vecgraft_transport::Transport;
 const HEDGE_DELAY: Duration = Duration::from_millis(40);
 /// Added for each vector of the request: what a holder needs that reads them from disk.
 const HEDGE_DELAY_PER_VECTOR: Duration = Duration::from_micros(20);
+
+/// Ends a request to holders that are alive but do not answer, as with a frozen disk.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A node that reports having all vectors.
 pub struct Holder {
@@ -53,14 +57,24 @@ impl LinkSet {
         }
     }
 
-    fn set_holders(&mut self, holders: &[Holder], transport: &Arc<Transport>) {
+    fn set_holders(
+        &mut self,
+        holders: &[Holder],
+        transport: &Arc<Transport>,
+        status: &SharedStatus,
+    ) {
         let links = &mut self.links;
         links.iter_mut().for_each(|link| link.rank = u8::MAX);
         for &Holder { ref address, rank } in holders {
             match (links.iter_mut()).find(|known| known.link.status.address == *address) {
                 Some(known) => known.rank = rank,
                 None => {
-                    let link = Link::open_link(address.clone(), transport.clone(), &self.runtime);
+                    let link = Link::open_link(
+                        address.clone(),
+                        transport.clone(),
+                        status.clone(),
+                        &self.runtime,
+                    );
                     let link = Arc::new(link);
                     links.push(RankedLink { link, rank });
                     links.shuffle(&mut rand::rng());
@@ -77,6 +91,7 @@ impl LinkSet {
 
 pub struct HolderClient {
     transport: Arc<Transport>,
+    reader_status: SharedStatus,
     /// The shared set, and then one for each event loop that has needed a holder. A loop thus sends
     /// the requests of one turn in one message, and wakes no other thread.
     link_sets: RwLock<Vec<LinkSet>>,
@@ -88,15 +103,21 @@ impl HolderClient {
         let link_sets = RwLock::new(vec![LinkSet::new(None, runtime)]);
         Self {
             transport,
+            reader_status: SharedStatus::default(),
             link_sets,
         }
+    }
+
+    /// Call it before the first [`Self::set_holders`], and then periodically.
+    pub fn set_status(&self, status: ReaderStatus) {
+        *self.reader_status.lock() = status;
     }
 
     /// Connects to `holders`; call it periodically. A former holder stays, at the last rank, until
     /// its connection fails: the list of nodes can be incomplete while there is no primary.
     pub fn set_holders(&self, holders: &[Holder]) {
         (self.link_sets.write().iter_mut())
-            .for_each(|set| set.set_holders(holders, &self.transport));
+            .for_each(|set| set.set_holders(holders, &self.transport, &self.reader_status));
     }
 
     pub fn close_links(&self) {
@@ -153,7 +174,7 @@ impl HolderClient {
         let (result_sender, mut results) = unbounded_channel();
         let (mut tried_links, mut failure_count) = (Vec::new(), 0);
         let mut reason = "no node that has them is reachable".to_owned();
-        while start_time.elapsed() < REPLY_TIMEOUT {
+        while start_time.elapsed() < REQUEST_TIMEOUT {
             let next_link = self.choose_link(thread_id, &tried_links);
             match &next_link {
                 Some(link) => link.queue_request(request.clone(), result_sender.clone()),
@@ -171,7 +192,7 @@ impl HolderClient {
         }
         Err(format!(
             "no node answered within {} ms",
-            REPLY_TIMEOUT.as_millis()
+            REQUEST_TIMEOUT.as_millis()
         ))
     }
 }

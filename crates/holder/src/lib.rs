@@ -10,14 +10,16 @@ mod answer;
 mod client;
 mod link;
 mod messages;
+mod recent_versions;
 mod server;
 mod suspension;
 #[cfg(test)]
 mod tests;
 
-pub use answer::{RecentVersions, answer_request};
+pub use answer::answer_request;
 pub use client::{Holder, HolderClient};
-pub use messages::Refusal;
+pub use messages::{ReaderStatus, Refusal};
+pub use recent_versions::{ReadHorizon, RecentVersions};
 pub use server::{HolderHost, HolderServer};
 pub use suspension::SuspendableJob;
 pub use vecgraft_state::holders::{VectorHolders, VectorRequest};

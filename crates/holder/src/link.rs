@@ -1,6 +1,6 @@
 //! One persistent connection to one holder. Requests that are queued together share a message.
 
-use crate::messages::{ReplyBatch, Request, RequestBatch, RequestId};
+use crate::messages::{ReaderStatus, ReplyBatch, Request, RequestBatch, RequestId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -11,20 +11,23 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::AbortHandle;
-use tokio::time::sleep;
+use tokio::time::{MissedTickBehavior, interval, sleep};
 use vecgraft_state::holders::VectorRequest;
 use vecgraft_transport::{PeerConnection, Service, Transport, TransportError};
 
-/// A request that takes longer fails, and its connection is replaced. A paused node completes no
-/// handshake, so it then gets no more requests.
-pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// If no byte arrives for this long while a request is unanswered, all fail and the connection is
+/// replaced. A paused node completes no handshake, so it then gets no more requests.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most by which `REPLY_TIMEOUT` is noticed late, and the delay between two dials.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Half the interval at which a holder uses the status.
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// About 200 KB of queries at 768 dimensions, and 1 ms of the holder's time.
 const MAX_BATCH_LENGTH: usize = 64;
 /// A holder that failed is asked last for this long, which must exceed `REPLY_TIMEOUT`.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
 
+pub(crate) type SharedStatus = Arc<Mutex<ReaderStatus>>;
 pub(crate) type ResultSender = UnboundedSender<Result<Bytes, String>>;
 
 pub(crate) struct LinkStatus {
@@ -73,7 +76,12 @@ pub(crate) struct Link {
 
 impl Link {
     /// Dials `address` until the link is dropped.
-    pub fn open_link(address: String, transport: Arc<Transport>, runtime: &Handle) -> Self {
+    pub fn open_link(
+        address: String,
+        transport: Arc<Transport>,
+        reader_status: SharedStatus,
+        runtime: &Handle,
+    ) -> Self {
         let status = Arc::new(LinkStatus {
             address,
             is_connected: AtomicBool::new(false),
@@ -81,7 +89,7 @@ impl Link {
             failure_time: Mutex::default(),
         });
         let (calls, receiver) = unbounded_channel();
-        let task = runtime.spawn(run_link(status.clone(), transport, receiver));
+        let task = runtime.spawn(run_link(status.clone(), transport, reader_status, receiver));
         Self {
             status,
             calls,
@@ -110,13 +118,14 @@ impl Drop for Link {
 async fn run_link(
     status: Arc<LinkStatus>,
     transport: Arc<Transport>,
+    reader_status: SharedStatus,
     mut calls: UnboundedReceiver<Call>,
 ) {
     loop {
         let result = async {
             let connection = transport.connect(&status.address, Service::Reads).await?;
             status.is_connected.store(true, Relaxed);
-            exchange_messages(connection, &mut calls).await
+            exchange_messages(connection, &reader_status, &mut calls).await
         };
         if let Err(error) = result.await {
             tracing::debug!(%error, holder = status.address, "the connection to a holder failed");
@@ -129,13 +138,29 @@ async fn run_link(
 
 async fn exchange_messages(
     connection: PeerConnection,
+    reader_status: &SharedStatus,
     calls: &mut UnboundedReceiver<Call>,
 ) -> Result<(), TransportError> {
     let (mut reader, mut writer) = connection.split();
+    let progress = reader.watch_progress();
     let sent_calls = Mutex::new(BTreeMap::<RequestId, Call>::new());
     let send_requests = async {
         let (mut new_calls, mut ids) = (Vec::new(), 0..);
-        while calls.recv_many(&mut new_calls, MAX_BATCH_LENGTH).await > 0 {
+        let mut status_timer = interval(STATUS_INTERVAL);
+        status_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        status_timer.reset();
+        let create_status_batch = || vec![(0, Request::Status(*reader_status.lock()))];
+        writer.send(&create_status_batch()).await?;
+        loop {
+            tokio::select! {
+                _ = status_timer.tick() => {
+                    writer.send(&create_status_batch()).await?;
+                    continue;
+                }
+                call_count = calls.recv_many(&mut new_calls, MAX_BATCH_LENGTH) => if call_count == 0 {
+                    return Ok(());
+                }
+            }
             let batch =
                 RequestBatch::from_iter(new_calls.drain(..).zip(&mut ids).map(|(call, id)| {
                     let request = Request::Vectors(call.request.clone());
@@ -144,7 +169,6 @@ async fn exchange_messages(
                 }));
             writer.send(&batch).await?;
         }
-        Ok(())
     };
     let receive_replies = async {
         loop {
@@ -157,8 +181,14 @@ async fn exchange_messages(
     };
     let detect_timeout = async {
         let is_overdue = |call: &Call| call.start_time.elapsed() > REPLY_TIMEOUT;
-        while !sent_calls.lock().values().next().is_some_and(is_overdue) {
+        let (mut read_count, mut read_time) = (0, Instant::now());
+        while read_time.elapsed() <= REPLY_TIMEOUT
+            || !sent_calls.lock().values().next().is_some_and(is_overdue)
+        {
             sleep(RETRY_INTERVAL).await;
+            if std::mem::replace(&mut read_count, progress.get_read_count()) != read_count {
+                read_time = Instant::now();
+            }
         }
         let timeout_ms = REPLY_TIMEOUT.as_millis();
         Err(TransportError::Idle { timeout_ms })

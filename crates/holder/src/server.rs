@@ -4,10 +4,10 @@
 //! the cores and which a commit preempts. Any other waits for a permit. A connection that has too
 //! many of those is refused, so that its node turns to another holder.
 
-use crate::answer::{RecentVersions, answer_request};
-use crate::messages::{Refusal, Reply, ReplyBatch, Request, RequestBatch};
+use crate::messages::{Refusal, Reply, ReplyBatch, Request, RequestBatch, get_cluster_id};
+use crate::{ReaderStatus, RecentVersions, answer_request};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{MissedTickBehavior, interval, timeout};
@@ -25,8 +25,14 @@ const DISK_READS_PER_THREAD: u32 = 4;
 const MAX_UNFINISHED_COUNT: usize = 512;
 /// A healthy node trails another by less. It is half of the time after which a request is hedged.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(20);
-/// Overwritten vectors are kept for one to two of these, which covers the lag of a ready node.
+/// How long a request waits for a vector that this node has yet to apply: the lag of a ready node.
+const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(5);
+/// Overwritten vectors are kept for at least one of these, and at most one longer than needed.
 const VERSION_INTERVAL: Duration = Duration::from_secs(1);
+/// Sent while requests are unfinished. It is a quarter of the silence at which the other end fails them.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// A node that has sent no status for this long, a paused one, holds no old vectors.
+const STATUS_LIFETIME: Duration = Duration::from_secs(10);
 /// Ends a connection whose peer has stopped reading, and with it the hold on the undo log.
 const SEND_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -60,17 +66,32 @@ impl HolderServer {
         let (mut recent_versions, mut long_jobs) = (RecentVersions::default(), JoinSet::new());
         let mut version_timer = interval(VERSION_INTERVAL);
         version_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut status, mut status_time) = (ReaderStatus::default(), Instant::now());
+        let mut heartbeat_timer = interval(HEARTBEAT_INTERVAL);
+        heartbeat_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let mut replies = ReplyBatch::new();
+            let (mut replies, mut is_heartbeat_due) = (ReplyBatch::new(), false);
             tokio::select! {
                 biased;
                 _ = version_timer.tick() => {
-                    recent_versions.advance_positions(host.get_serving_store().as_deref());
+                    let is_needed = status_time.elapsed() < STATUS_LIFETIME && is_same_cluster(&*host, status);
+                    let oldest_index = is_needed.then_some(status.oldest_index);
+                    recent_versions.advance_positions(host.get_serving_store().as_deref(), oldest_index);
                 }
                 Some(Ok(reply)) = long_jobs.join_next() => replies.push(reply),
+                _ = heartbeat_timer.tick(), if !long_jobs.is_empty() => is_heartbeat_due = true,
                 batch = connection.receive::<RequestBatch>() => {
-                    for (id, Request::Vectors(request)) in batch? {
-                        if let Some(reply) = try_answer_now(&*host, &recent_versions, &request) {
+                    for (id, request) in batch? {
+                        let request = match request {
+                            Request::Vectors(request) => request,
+                            Request::Status(new_status) => {
+                                (status, status_time) = (new_status, Instant::now());
+                                continue;
+                            }
+                        };
+                        if !is_same_cluster(&*host, status) {
+                            replies.push((id, Err(Refusal::OtherCluster)));
+                        } else if let Some(reply) = try_answer_now(&*host, &recent_versions, &request) {
                             replies.push((id, reply));
                         } else if long_jobs.len() >= MAX_UNFINISHED_COUNT {
                             let max_count = MAX_UNFINISHED_COUNT;
@@ -84,9 +105,8 @@ impl HolderServer {
                 }
             }
             replies.extend(std::iter::from_fn(|| long_jobs.try_join_next()).flatten());
-            if !replies.is_empty() {
-                let result = timeout(SEND_TIMEOUT, connection.send(&replies)).await;
-                result.map_err(std::io::Error::from)??;
+            if is_heartbeat_due || !replies.is_empty() {
+                connection.send_unless_idle(&replies, SEND_TIMEOUT).await?;
             }
         }
     }
@@ -97,8 +117,23 @@ impl HolderServer {
         recent_versions: RecentVersions,
         request: Arc<VectorRequest>,
     ) -> Reply {
-        // Even a node that stays behind has most vectors, so the request is tried in either case.
-        let _ = timeout(CATCH_UP_TIMEOUT, host.wait_for_index(request.log_index)).await;
+        let answer_within = async |max_wait| {
+            // Even a node that stays behind has most vectors, so the request is tried in either case.
+            let _ = timeout(max_wait, host.wait_for_index(request.log_index)).await;
+            (self.answer_with_permit(&*host, recent_versions.clone(), request.clone())).await
+        };
+        match answer_within(CATCH_UP_TIMEOUT).await {
+            Err(Refusal::Behind { .. }) => answer_within(MAX_CATCH_UP_DURATION).await,
+            reply => reply,
+        }
+    }
+
+    async fn answer_with_permit(
+        &self,
+        host: &impl HolderHost,
+        recent_versions: RecentVersions,
+        request: Arc<VectorRequest>,
+    ) -> Reply {
         let store = host.get_serving_store().ok_or(Refusal::NotServing)?;
         let permit_count = match store.options.vector_storage.is_disk() {
             true => 1,
@@ -111,6 +146,12 @@ impl HolderServer {
         let job = spawn_blocking(move || answer_request(&store, &recent_versions, &request));
         job.await.unwrap_or(Err(Refusal::NotServing))
     }
+}
+
+/// A node without a store refuses for that reason.
+fn is_same_cluster(host: &impl HolderHost, status: ReaderStatus) -> bool {
+    host.get_serving_store()
+        .is_none_or(|store| get_cluster_id(&store) == status.cluster_id)
 }
 
 /// Returns `None` if the request is long, or if this node may soon have a vector that it lacks.

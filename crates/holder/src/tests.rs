@@ -35,7 +35,10 @@ async fn follow_script(
         let batch: RequestBatch = connection.receive().await?;
         let behavior = behaviors.lock()[holder_index];
         let mut replies = ReplyBatch::new();
-        for (id, Request::Vectors(request)) in batch.into_iter().rev() {
+        for (id, request) in batch.into_iter().rev() {
+            let Request::Vectors(request) = request else {
+                continue;
+            };
             let items = format!("{holder_index}:{}", request.log_index);
             match behavior {
                 Behavior::Answer => replies.push((id, Ok(items.into()))),
@@ -44,7 +47,9 @@ async fn follow_script(
                 Behavior::Disconnect => return Ok(()),
             }
         }
-        connection.send(&replies).await?;
+        if !replies.is_empty() {
+            connection.send(&replies).await?;
+        }
     }
 }
 

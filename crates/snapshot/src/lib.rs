@@ -14,7 +14,7 @@
 //! links chunk     = the graph's rows
 //! vectors chunk   = the vectors' bytes
 //! codes chunk     = the codes' bytes
-//! checksums chunk = u32le*              one per vector
+//! checksums chunk = u8[16]*             the fingerprint of each vector
 //! ```
 //!
 //! A document contains its key and its offset in the chunk gives its id, so a documents chunk is

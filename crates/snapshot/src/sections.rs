@@ -6,10 +6,10 @@ use std::ops::Range;
 use vecgraft_graph::Graph;
 use vecgraft_model::NodeId;
 use vecgraft_state::table::Table;
-use vecgraft_vectors::{AlignedBuffer, ChunkImport, VectorError};
+use vecgraft_vectors::{AlignedBuffer, ChunkImport, Fingerprint, VectorError};
 
 pub(crate) const LABEL_BYTES: usize = size_of::<u64>();
-pub(crate) const CHECKSUM_BYTES: usize = size_of::<u32>();
+pub(crate) const CHECKSUM_BYTES: usize = Fingerprint::BYTE_COUNT;
 
 thread_local! {
     static IMPORT_BUFFER: RefCell<AlignedBuffer> = RefCell::default();
@@ -44,8 +44,8 @@ pub(crate) fn export_table_chunk(
             graph.export_codes(section.quantizer_hash, slots, output);
         }
         (ChunkId::Checksums { .. }, _) => {
-            let checksums = slots.map(|slot| table.vectors.get_checksum(NodeId(slot)));
-            output.extend(checksums.flat_map(u32::to_le_bytes));
+            let fingerprints = slots.map(|slot| table.vectors.peek_fingerprint(NodeId(slot)));
+            output.extend(fingerprints.flat_map(<[u8; CHECKSUM_BYTES]>::from));
         }
         (ChunkId::Links { .. } | ChunkId::Codes { .. } | ChunkId::Documents { .. }, _) => {}
     }
@@ -59,17 +59,17 @@ pub(crate) fn import_labels(table: &Table, slots: Range<u32>, bytes: &[u8]) -> R
     Ok(())
 }
 
-/// Stores the checksums of `slots`, whose vectors are then absent.
+/// Stores the fingerprints of `slots`, whose vectors are then absent.
 pub(crate) fn import_checksums(
     table: &Table,
     slots: Range<u32>,
     bytes: &[u8],
 ) -> Result<(), String> {
     check_byte_count(bytes, slots.len() * CHECKSUM_BYTES)?;
-    let checksums = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes));
+    let fingerprints = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(Fingerprint::from));
     table
         .vectors
-        .import_checksums(NodeId(slots.start), &checksums);
+        .import_fingerprints(NodeId(slots.start), &fingerprints);
     Ok(())
 }
 

@@ -1,13 +1,14 @@
 //! Gets the distances and the bytes of absent vectors from a *holder*, a node that has them.
 //!
-//! Invariant: a request names each vector by slot and checksum, and a holder answers only from bytes
-//! that have that checksum. So a reply is right whatever the holder's position.
+//! Invariant: a request names each vector by slot and fingerprint, and a holder answers only from bytes
+//! that have that fingerprint. So a reply is right whatever the holder's position.
 
 use crate::Store;
 use crate::table::Table;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vecgraft_model::{CommandError, LogIndex, NodeId, TableId};
+use vecgraft_model::{CommandError, LogIndex, Metric, NodeId, TableId, VectorFormat};
+use vecgraft_vectors::Fingerprint;
 
 /// Takes a holder about 1 ms at 768 dimensions.
 const MAX_MEASURED_COUNT: usize = 4096;
@@ -18,7 +19,7 @@ const MAX_FETCHED_BYTES: usize = 256 << 10;
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, Serialize, Deserialize)]
 pub struct VectorVersion {
     pub node_id: NodeId,
-    pub checksum: u32,
+    pub fingerprint: Fingerprint,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -26,9 +27,17 @@ pub struct VectorRequest {
     /// Each of `versions` was written by this log entry or an earlier one.
     pub log_index: LogIndex,
     pub table_id: TableId,
-    /// The vector to measure from, in the table's format. `None` asks for the vectors themselves.
-    pub query: Option<Bytes>,
+    /// `None` asks for the vectors themselves.
+    pub query: Option<VectorQuery>,
     pub versions: Vec<VectorVersion>,
+}
+
+/// Defines a distance. After a forced failover, a holder's table of the same id can have other options.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct VectorQuery {
+    pub metric: Metric,
+    pub format: VectorFormat,
+    pub vector: Bytes,
 }
 
 /// The channel to the holders.
@@ -50,8 +59,14 @@ impl AbsentVectors {
     pub fn add_if_absent(&mut self, table: &Table, index: usize, node_id: NodeId) -> bool {
         let is_absent = table.vectors.is_absent(node_id);
         if is_absent {
-            let checksum = table.vectors.get_checksum(node_id);
-            (self.versions).push((index, VectorVersion { node_id, checksum }));
+            let fingerprint = table.vectors.get_fingerprint(node_id);
+            (self.versions).push((
+                index,
+                VectorVersion {
+                    node_id,
+                    fingerprint,
+                },
+            ));
         }
         is_absent
     }
@@ -84,11 +99,10 @@ impl AbsentVectors {
         for versions in (self.versions).chunks(MAX_FETCHED_BYTES.div_ceil(vector_bytes)) {
             let reply = request_items(store, table, None, versions)?;
             for (&(index, version), vector) in versions.iter().zip(reply.chunks(vector_bytes)) {
-                let checksum = table.vectors.compute_checksum(vector);
-                if checksum != version.checksum {
+                if table.vectors.compute_fingerprint(vector) != version.fingerprint {
                     return Err(describe_failure(format!(
-                        "a fetched vector has checksum {checksum:#010x}: expected {:#010x}",
-                        version.checksum
+                        "the vector fetched for slot {} does not match its fingerprint",
+                        version.node_id.0
                     )));
                 }
                 (table.vectors.install_vector(version.node_id, vector))
@@ -111,7 +125,11 @@ fn request_items(
     let request = VectorRequest {
         log_index: store.get_started_index(),
         table_id: table.id,
-        query: query.map(Bytes::copy_from_slice),
+        query: query.map(|vector| VectorQuery {
+            metric: table.options.metric,
+            format: table.options.format,
+            vector: Bytes::copy_from_slice(vector),
+        }),
         versions: versions.iter().map(|&(_, version)| version).collect(),
     };
     let reply = holders.send_request(request).map_err(describe_failure)?;

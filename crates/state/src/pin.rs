@@ -316,8 +316,14 @@ impl UndoReader {
         for (index, &node_id) in node_ids.iter().enumerate() {
             match self.vectors.get(&get_reference(node_id)) {
                 Some(OldVector::Present(vector)) => visit(index, vector),
-                Some(&OldVector::Absent { checksum }) => {
-                    (absent.versions).push((index, VectorVersion { node_id, checksum }));
+                Some(&OldVector::Absent { fingerprint }) => {
+                    (absent.versions).push((
+                        index,
+                        VectorVersion {
+                            node_id,
+                            fingerprint,
+                        },
+                    ));
                 }
                 None => {}
             }

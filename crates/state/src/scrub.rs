@@ -75,7 +75,9 @@ impl Store {
                 .zip(bytes.chunks(vectors.get_vector_bytes()));
             Some(
                 pairs
-                    .find(|&(slot, vector)| vectors.compute_digest_delta(slot, vector) != 0)?
+                    .find(|&(slot, vector)| {
+                        vectors.compute_fingerprint(vector) != vectors.peek_fingerprint(slot)
+                    })?
                     .0,
             )
         };

@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering, fence};
 use std::sync::{Arc, OnceLock, Weak};
 use vecgraft_model::NodeId;
-use vecgraft_vectors::{AlignedBuffer, VectorError};
+use vecgraft_vectors::{AlignedBuffer, Fingerprint, VectorError};
 
 /// The log may use the store's memory limit divided by this, within the two bounds below.
 const MEMORY_LIMIT_DIVISOR: u64 = 16;
@@ -57,7 +57,7 @@ pub enum OldVector {
     Present(Bytes),
     /// A holder may still have it.
     Absent {
-        checksum: u32,
+        fingerprint: Fingerprint,
     },
 }
 
@@ -315,8 +315,8 @@ impl OverwrittenSlots {
             let (absent_ids, present_ids): (Vec<_>, Vec<_>) =
                 (node_ids.into_iter()).partition(|&node_id| table.vectors.is_absent(node_id));
             vectors.extend(absent_ids.into_iter().map(|node_id| {
-                let checksum = table.vectors.get_checksum(node_id);
-                (get_reference(node_id), OldVector::Absent { checksum })
+                let fingerprint = table.vectors.get_fingerprint(node_id);
+                (get_reference(node_id), OldVector::Absent { fingerprint })
             }));
             (table.vectors).visit_vectors(&present_ids, &mut buffer, |index, vector| {
                 let reference = get_reference(present_ids[index]);

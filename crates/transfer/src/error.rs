@@ -10,7 +10,7 @@ pub enum TransferError {
     NoDonor,
     #[error("no serving node holds all vectors")]
     NoVectorDonor,
-    #[error("{absent_bytes} bytes of a donor's vectors do not match their checksums")]
+    #[error("{absent_bytes} bytes of a donor's vectors do not match their fingerprints")]
     VectorMismatch { absent_bytes: u64 },
     #[error("the node refused to send a snapshot: {0}")]
     Refused(#[from] Refusal),

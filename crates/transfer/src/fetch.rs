@@ -4,7 +4,9 @@
 //! Invariant: a loaded chunk that any donor can send is never requested again, whichever nodes fail.
 
 use crate::connection_budget::ConnectionBudget;
-use crate::protocol::{JoinRequest, RECEIVE_TIMEOUT, SourceRole, describe_content};
+use crate::protocol::{
+    JoinRequest, RECEIVE_TIMEOUT, SourceRole, describe_content, keep_membership,
+};
 use crate::round::{ChunkSink, Round, Source};
 use crate::transfer::JoinedSwarm;
 use crate::worker::run_worker;
@@ -13,9 +15,9 @@ use parking_lot::RwLock;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
+use tokio_util::task::AbortOnDropHandle;
 use vecgraft_store::{LoadedStore, Manifest};
 use vecgraft_threads::roles;
-use vecgraft_transport::PeerConnection;
 
 /// Between adjustments of the connections: short against a sync of under a second.
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -39,8 +41,8 @@ pub struct Fetch {
     start_time: Instant,
     earlier_rounds_received_bytes: u64,
     next_rejoin_time: Instant,
-    /// The origin counts this node as a member, and pins its log, while this is open.
-    join_connection: PeerConnection,
+    /// The origin counts this node as a member, and pins its log, while this runs.
+    membership: AbortOnDropHandle<()>,
 }
 
 impl Fetch {
@@ -59,7 +61,7 @@ impl Fetch {
             start_time: Instant::now(),
             earlier_rounds_received_bytes: 0,
             next_rejoin_time: Instant::now(),
-            join_connection: swarm.connection,
+            membership: keep_membership(swarm.connection),
         };
         fetch.transfer.publish_round(&fetch.round, fetch.start_time);
         fetch
@@ -186,7 +188,7 @@ impl Fetch {
         let Ok(swarm) = self.transfer.join_swarm(request, Some(&old_address)).await else {
             return Ok(());
         };
-        self.join_connection = swarm.connection;
+        self.membership = keep_membership(swarm.connection);
         if swarm.grant.swarm_id == self.round.swarm_id {
             self.next_rejoin_time = Instant::now() + REJOIN_INTERVAL;
             return Ok(());

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! join connection:        Hello::Join -> JoinReply, followed by the graph headers of a grant,
-//!                         then silence until the member is finished
+//!                         then () each HEARTBEAT_INTERVAL until the member is finished
 //! chunk connection:       Hello::Read -> ReadReply, after `NeedsManifest`: Manifest -> ReadReply,
 //!                         then repeatedly
 //!                         ChunkRequest -> ChunkReply, followed by the chunk's bytes if it has any
@@ -21,6 +21,7 @@ use std::io;
 use std::pin::pin;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_util::task::AbortOnDropHandle;
 use vecgraft_model::{LogIndex, NodeAddress};
 use vecgraft_store::{ChunkId, Manifest, SnapshotError};
 use vecgraft_transport::{PeerConnection, TransportError};
@@ -165,6 +166,15 @@ pub async fn run_with_heartbeats<Output>(
             }
         }
     }
+}
+
+/// Keeps this node a member of the swarm that it joined on `connection`, until the result is dropped.
+pub fn keep_membership(mut connection: PeerConnection) -> AbortOnDropHandle<()> {
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        while connection.send(&()).await.is_ok() {
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }))
 }
 
 /// Receives a reply that heartbeats may precede.

@@ -1,7 +1,7 @@
 //! Fetches the vectors that a verified store lacks, while it serves and applies.
 //!
 //! A *pass* requests each chunk that has an absent slot once. The store installs a vector only if
-//! it matches the slot's checksum, so a source may be at any position and no log is pinned. A slot
+//! it matches the slot's fingerprint, so a source may be at any position and no log is pinned. A slot
 //! for which the source was ahead is filled by the stream, and any other by a later pass.
 
 use crate::protocol::JoinRequest;

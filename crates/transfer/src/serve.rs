@@ -105,8 +105,8 @@ async fn serve_member(
     );
     let result = send_grant(&mut connection, &membership).await;
     if result.is_ok() {
-        // The member sends nothing more, so this returns when the connection ends.
-        let _ = connection.receive::<()>().await;
+        // A member that is paused sends no heartbeat, and then no longer pins the log.
+        while (connection.receive_unless_idle::<()>(SEND_TIMEOUT).await).is_ok() {}
     }
     drop((membership, connection));
     if !swarm.manifest.is_vectors_only() {

@@ -1,7 +1,7 @@
-//! Which slots have their checksum but not yet their vector.
+//! Which slots have their fingerprint but not yet their vector.
 //!
 //! Invariants: except in a remote table, slots become absent only while the table is loaded. A bit is cleared only under its
-//! word's lock, after the slot's bytes and checksum were stored. So a present slot stays present,
+//! word's lock, after the slot's bytes and fingerprint were stored. So a present slot stays present,
 //! and reading or overwriting it needs no lock.
 
 use parking_lot::{Mutex, MutexGuard};

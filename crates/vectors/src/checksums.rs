@@ -1,10 +1,11 @@
-//! Per-slot checksums and their order-independent digest.
+//! Per-slot fingerprints, and the order-independent digest of their checksums.
 //!
 //! Invariants: the digest is the wrapping sum of [`compute_slot_digest`] over all slots. An
-//! all-zero vector has checksum 0 and adds 0, so a slot that was never written needs no marker.
+//! all-zero vector has a fingerprint of zeros and adds 0, so a slot that was never written needs no marker.
 
+use crate::fingerprint::{Fingerprint, HASH_WORD_COUNT};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64, fence};
 use vecgraft_memory::AtomicTable;
 use vecgraft_model::{NodeId, TableId};
 
@@ -28,8 +29,12 @@ fn mix_bits(mut value: u64) -> u64 {
 
 pub(crate) struct Checksums {
     table_id: TableId,
-    zero_vector_crc: u32,
+    zero_vector: Fingerprint,
     cells: AtomicTable<AtomicU32>,
+    hashes: AtomicTable<AtomicU32>,
+    /// While these differ, a fingerprint may be torn.
+    started_write_count: AtomicU64,
+    finished_write_count: AtomicU64,
     digest: AtomicU64,
 }
 
@@ -37,8 +42,14 @@ impl Checksums {
     pub fn new(table_id: TableId, vector_bytes: usize) -> Self {
         Self {
             table_id,
-            zero_vector_crc: crc_fast::crc32_iscsi(&vec![0; vector_bytes]),
+            zero_vector: Fingerprint::compute_fingerprint(
+                &vec![0; vector_bytes],
+                Fingerprint::default(),
+            ),
             cells: AtomicTable::new(1),
+            hashes: AtomicTable::new(HASH_WORD_COUNT),
+            started_write_count: AtomicU64::new(0),
+            finished_write_count: AtomicU64::new(0),
             digest: AtomicU64::new(0),
         }
     }
@@ -46,10 +57,15 @@ impl Checksums {
     /// Returns the CRC-32C of `vector`, XORed with that of an all-zero vector.
     #[inline]
     pub fn compute_checksum(&self, vector: &[u8]) -> u32 {
-        crc_fast::crc32_iscsi(vector) ^ self.zero_vector_crc
+        crc_fast::crc32_iscsi(vector) ^ self.zero_vector.checksum
+    }
+
+    pub fn compute_fingerprint(&self, vector: &[u8]) -> Fingerprint {
+        Fingerprint::compute_fingerprint(vector, self.zero_vector)
     }
 
     pub fn reserve_slots(&self, slot_count: usize) {
+        self.hashes.reserve_rows(slot_count);
         self.cells.reserve_rows(slot_count);
     }
 
@@ -65,6 +81,32 @@ impl Checksums {
         self.cells.get_cell(slot.to_index()).load(Acquire)
     }
 
+    /// The result is torn if the slot is being written.
+    #[inline]
+    pub fn peek_fingerprint(&self, slot: NodeId) -> Fingerprint {
+        if slot.to_index() >= self.cells.get_capacity().min(self.hashes.get_capacity()) {
+            return Fingerprint::default();
+        }
+        let words = self.hashes.get_row(slot.to_index());
+        Fingerprint {
+            checksum: self.get_checksum(slot),
+            hash: std::array::from_fn(|index| words[index].load(Relaxed)),
+        }
+    }
+
+    /// Returns a fingerprint that the slot has had, even if it is being written. No writer waits.
+    pub fn get_fingerprint(&self, slot: NodeId) -> Fingerprint {
+        loop {
+            let finished_count = self.finished_write_count.load(Acquire);
+            let fingerprint = self.peek_fingerprint(slot);
+            fence(Acquire);
+            if self.started_write_count.load(Relaxed) == finished_count {
+                return fingerprint;
+            }
+            std::thread::yield_now();
+        }
+    }
+
     pub fn compute_digest_delta(&self, slot: NodeId, checksum: u32) -> u64 {
         compute_slot_digest(self.table_id, slot, checksum).wrapping_sub(compute_slot_digest(
             self.table_id,
@@ -73,15 +115,28 @@ impl Checksums {
         ))
     }
 
-    /// Stores the checksums of consecutive slots. A slot has one writer at a time.
-    pub fn set_checksums(&self, first_slot: NodeId, checksums: impl IntoIterator<Item = u32>) {
+    /// Stores the fingerprints of consecutive slots. A slot has one writer at a time. Readers wait
+    /// while it runs, so `fingerprints` must not be computed lazily.
+    pub fn set_fingerprints(
+        &self,
+        first_slot: NodeId,
+        fingerprints: impl IntoIterator<Item = Fingerprint>,
+    ) {
         let mut digest_delta = 0u64;
-        for (checksum, slot) in checksums.into_iter().zip((first_slot.0..).map(NodeId)) {
+        self.started_write_count.fetch_add(1, Relaxed);
+        fence(Release);
+        for (Fingerprint { checksum, hash }, slot) in
+            fingerprints.into_iter().zip((first_slot.0..).map(NodeId))
+        {
             digest_delta = digest_delta.wrapping_add(self.compute_digest_delta(slot, checksum));
+            for (cell, word) in self.hashes.get_row(slot.to_index()).iter().zip(hash) {
+                cell.store(word, Relaxed);
+            }
             self.cells
                 .get_cell(slot.to_index())
                 .store(checksum, Release);
         }
+        self.finished_write_count.fetch_add(1, Release);
         self.digest.fetch_add(digest_delta, Relaxed);
     }
 }

@@ -79,15 +79,15 @@ impl DiskRows {
             "vector.len() must equal vector_bytes"
         );
         self.start_flusher()?;
-        let checksum = checksums.compute_checksum(vector);
-        if checksum == checksums.get_checksum(slot) && self.imports.holds_vector(slot, vector) {
+        let fingerprint = checksums.compute_fingerprint(vector);
+        if self.imports.contains_slot(slot) && fingerprint == checksums.peek_fingerprint(slot) {
             return Ok(());
         }
         self.imports.forget_slot(slot);
         let vector = Arc::from(vector);
         let mut locked_slot = self.buffer.vectors.lock_slot(slot);
         locked_slot.insert_vector(vector);
-        checksums.set_checksums(slot, [checksum]);
+        checksums.set_fingerprints(slot, [fingerprint]);
         Ok(())
     }
 
@@ -117,7 +117,10 @@ impl DiskRows {
                 } else if let Some(file) = file {
                     file.read_cached(vector, self.layout.get_slot_offset(slot.0))
                         .map_err(|error| self.report_damage(error.into()))?;
-                    self.verify_vector(file, checksums, slot, vector)?;
+                    // A stale page holds an earlier vector of the slot, whose checksum can be equal.
+                    if checksums.compute_fingerprint(vector) != checksums.peek_fingerprint(slot) {
+                        self.reread_vector(file, checksums, slot, vector)?;
+                    }
                 } else {
                     vector.fill(0);
                 }
@@ -163,24 +166,26 @@ impl DiskRows {
         let Some(file) = file else {
             return Ok(());
         };
-        for (slot_index, vector) in slots.zip(bytes.chunks_mut(self.layout.vector_bytes)) {
-            self.verify_vector(file, checksums, NodeId(slot_index), vector)?;
+        for (slot, vector) in slots
+            .map(NodeId)
+            .zip(bytes.chunks_mut(self.layout.vector_bytes))
+        {
+            if checksums.compute_checksum(vector) != checksums.get_checksum(slot) {
+                self.reread_vector(file, checksums, slot, vector)?;
+            }
         }
         Ok(())
     }
 
     /// A mismatch is damage, a race with a write, or a cached page that a direct write could not
     /// invalidate. Reading from the disk again, with the slot locked, excludes the last two.
-    fn verify_vector(
+    fn reread_vector(
         &self,
         file: &BlockFile,
         checksums: &Checksums,
         slot: NodeId,
         vector: &mut [u8],
     ) -> Result<(), VectorError> {
-        if checksums.compute_checksum(vector) == checksums.get_checksum(slot) {
-            return Ok(());
-        }
         let locked_slot = self.buffer.vectors.lock_slot(slot);
         if let Some(buffered_vector) = locked_slot.get_vector() {
             vector.copy_from_slice(buffered_vector);

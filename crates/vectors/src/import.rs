@@ -87,13 +87,14 @@ impl VectorTable {
         }
         for run in bytes.chunks(RUN_BYTES.next_multiple_of(vector_bytes)) {
             let vectors = run.chunks(vector_bytes);
-            let checksums = (vectors.clone()).map(|vector| self.checksums.compute_checksum(vector));
+            let fingerprints =
+                Vec::from_iter(vectors.map(|vector| self.compute_fingerprint(vector)));
+            let end_slot = slot.0 + fingerprints.len() as u32;
             match &self.rows {
                 Rows::Memory(rows) => rows.write_rows(slot.to_index(), run),
-                Rows::Disk(rows) => rows.imports.record_vectors(slot, vectors),
+                Rows::Disk(rows) => rows.imports.record_slots(slot.0..end_slot),
             }
-            self.checksums.set_checksums(slot, checksums);
-            let end_slot = slot.0 + (run.len() / vector_bytes) as u32;
+            self.checksums.set_fingerprints(slot, fingerprints);
             (self.absent).overwrite_slots(slot.0..end_slot, |_| Ok::<_, VectorError>(()))?;
             visit(slot, run);
             slot.0 = end_slot;

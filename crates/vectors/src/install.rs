@@ -1,27 +1,34 @@
-//! Vectors that arrive after their checksums, while the table is read and written.
+//! Vectors that arrive after their fingerprints, while the table is read and written.
 //!
-//! Invariant: a vector is installed only in an absent slot whose checksum it matches, so it never
+//! Invariant: a vector is installed only in an absent slot whose fingerprint it matches, so it never
 //! replaces a newer one and never changes the digest.
 
 use crate::absent_slots::split_by_word;
 use crate::disk_rows::DiskRows;
 use crate::released_groups::is_zero;
 use crate::table::Rows;
-use crate::{VectorError, VectorTable};
+use crate::{Fingerprint, VectorError, VectorTable};
 use std::ops::Range;
 use vecgraft_disk::AlignedBuffer;
 use vecgraft_model::NodeId;
 
 impl VectorTable {
-    /// Returns the checksum of the slot's vector, which may be absent.
+    /// Returns the fingerprint of the slot's vector, which may be absent. During a write it is that
+    /// of the old or the new vector.
     #[inline]
-    pub fn get_checksum(&self, slot: NodeId) -> u32 {
-        self.checksums.get_checksum(slot)
+    pub fn get_fingerprint(&self, slot: NodeId) -> Fingerprint {
+        self.checksums.get_fingerprint(slot)
+    }
+
+    /// Like [`Self::get_fingerprint`], but the result is torn if the slot is being written.
+    #[inline]
+    pub fn peek_fingerprint(&self, slot: NodeId) -> Fingerprint {
+        self.checksums.peek_fingerprint(slot)
     }
 
     #[inline]
-    pub fn compute_checksum(&self, vector: &[u8]) -> u32 {
-        self.checksums.compute_checksum(vector)
+    pub fn compute_fingerprint(&self, vector: &[u8]) -> Fingerprint {
+        self.checksums.compute_fingerprint(vector)
     }
 
     /// Once this is false for a slot of a loaded table that is not remote, it stays false.
@@ -39,31 +46,31 @@ impl VectorTable {
         self.absent.find_slot(slots).map(NodeId)
     }
 
-    /// Sets the checksums of the slots from `first_slot` on, and makes them absent. Only for a table
+    /// Sets the fingerprints of the slots from `first_slot` on, and makes them absent. Only for a table
     /// that is being loaded.
-    pub fn import_checksums(&self, first_slot: NodeId, checksums: &[u32]) {
-        let slots = first_slot.0..first_slot.0 + checksums.len() as u32;
+    pub fn import_fingerprints(&self, first_slot: NodeId, fingerprints: &[Fingerprint]) {
+        let slots = first_slot.0..first_slot.0 + fingerprints.len() as u32;
         self.reserve_slots(slots.end);
         self.limit_stored_slots(0);
-        (self.checksums).set_checksums(first_slot, checksums.iter().copied());
+        (self.checksums).set_fingerprints(first_slot, fingerprints.iter().copied());
         self.absent.mark_absent(slots.clone());
-        // A vector that is not zero although its checksum is will be marked as used when it arrives.
-        let has_zero_checksums =
-            |mut group: Range<u32>| group.all(|slot| checksums[(slot - slots.start) as usize] == 0);
-        for run in self.list_group_runs(slots.clone(), has_zero_checksums) {
+        let has_zero_fingerprints = |mut group: Range<u32>| {
+            group.all(|slot| fingerprints[(slot - slots.start) as usize] == Fingerprint::default())
+        };
+        for run in self.list_group_runs(slots.clone(), has_zero_fingerprints) {
             self.mark_imported_zeros(run);
         }
     }
 
-    /// Installs one vector if its slot is absent and has its checksum. It does not wait for the disk.
+    /// Installs one vector if its slot is absent and has its fingerprint. It does not wait for the disk.
     pub fn install_vector(&self, slot: NodeId, vector: &[u8]) -> Result<(), VectorError> {
         let Rows::Disk(rows) = &self.rows else {
             return self.install_vectors(slot, vector, &mut AlignedBuffer::default());
         };
-        let checksum = self.compute_checksum(vector);
+        let fingerprint = self.compute_fingerprint(vector);
         rows.buffer.wait_for_capacity();
         let word = self.absent.lock_word(slot.0);
-        if self.is_absent(slot) && checksum == self.get_checksum(slot) {
+        if self.is_absent(slot) && fingerprint == self.peek_fingerprint(slot) {
             self.mark_used(slot);
             rows.write_vector(&self.checksums, slot, vector)?;
             word.mark_present(slot.0..slot.0 + 1);
@@ -72,7 +79,7 @@ impl VectorTable {
     }
 
     /// Installs those of `vectors` whose slots, from `first_slot` on, are absent and have their
-    /// checksums. They must not cross a multiple of 65,536 slots. Only disk mode uses `buffer`.
+    /// fingerprints. They must not cross a multiple of 65,536 slots. Only disk mode uses `buffer`.
     pub fn install_vectors(
         &self,
         first_slot: NodeId,
@@ -87,27 +94,34 @@ impl VectorTable {
         let get_vector =
             |slot: u32| &vectors[(slot - first_slot.0) as usize * vector_bytes..][..vector_bytes];
         let mut matches = Vec::with_capacity(slots.len());
-        let has_checksum =
-            |slot| self.compute_checksum(get_vector(slot)) == self.get_checksum(NodeId(slot));
+        let has_fingerprint = |slot| {
+            self.compute_fingerprint(get_vector(slot)) == self.peek_fingerprint(NodeId(slot))
+        };
         let _flush_guard = match &self.rows {
             Rows::Memory(_) => None,
             Rows::Disk(rows) => {
                 let bytes = buffer.get_bytes_mut(vectors.len());
                 bytes.copy_from_slice(vectors);
-                matches.extend(slots.clone().map(has_checksum));
+                let fingerprints = Vec::from_iter(
+                    vectors
+                        .chunks_exact(vector_bytes)
+                        .map(|vector| self.compute_fingerprint(vector)),
+                );
+                let pairs = slots.clone().map(NodeId).zip(&fingerprints);
+                matches.extend(pairs.map(|(slot, actual)| *actual == self.peek_fingerprint(slot)));
                 // A slot that is written from here on stays in the write buffer, and no other call
                 // writes to the file until these slots are marked as present.
                 let flush_guard = rows.buffer.pause_flushes();
-                self.write_late_vectors(rows, first_slot, bytes)?;
+                self.write_late_vectors(rows, first_slot, bytes, &fingerprints)?;
                 Some(flush_guard)
             }
         };
         for part in split_by_word(slots) {
             if self.is_resident() {
                 // One word at a time, so that the copy below finds the vectors in the CPU cache.
-                matches.extend(part.clone().map(has_checksum));
+                matches.extend(part.clone().map(has_fingerprint));
             }
-            // A slot that is still absent has had the same checksum since the table was loaded.
+            // A slot that is still absent has had the same fingerprint since the table was loaded.
             let word = self.absent.lock_word(part.start);
             for slot in part.map(NodeId) {
                 if !matches[(slot.0 - first_slot.0) as usize] || !self.is_absent(slot) {
@@ -133,10 +147,15 @@ impl VectorTable {
         rows: &DiskRows,
         first_slot: NodeId,
         bytes: &mut [u8],
+        fingerprints: &[Fingerprint],
     ) -> Result<(), VectorError> {
         let slots = (first_slot.0..).map(NodeId);
-        for (vector, slot) in bytes.chunks_mut(self.layout.vector_bytes).zip(slots) {
-            if !self.is_absent(slot) && self.compute_checksum(vector) != self.get_checksum(slot) {
+        for ((vector, slot), fingerprint) in bytes
+            .chunks_mut(self.layout.vector_bytes)
+            .zip(slots)
+            .zip(fingerprints)
+        {
+            if !self.is_absent(slot) && *fingerprint != self.peek_fingerprint(slot) {
                 rows.visit_vectors(&self.checksums, &[slot], vector, &mut |_, _| {})?;
             }
         }

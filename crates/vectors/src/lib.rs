@@ -2,7 +2,7 @@
 //!
 //! This crate knows nothing of element types, liveness or the log: a vector is a byte string of
 //! fixed length, and a slot keeps its bytes until it is overwritten. A slot that was loaded with
-//! its checksum alone is *absent*: reading it fails until its vector is written or installed.
+//! its [`Fingerprint`] alone is *absent*: reading it fails until its vector is written or installed.
 
 mod absent_slots;
 mod buffered_vectors;
@@ -10,6 +10,7 @@ mod checksums;
 mod config;
 mod disk_rows;
 mod error;
+mod fingerprint;
 mod import;
 mod imported_slots;
 mod install;
@@ -25,6 +26,7 @@ mod write_buffer;
 
 pub use config::{MIN_DISK_VECTOR_BYTES, StorageConfig, WriteBarrier};
 pub use error::VectorError;
+pub use fingerprint::Fingerprint;
 pub use import::ChunkImport;
 pub use save::SaveControl;
 pub use table::VectorTable;

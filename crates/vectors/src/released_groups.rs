@@ -6,7 +6,7 @@
 //! Invariant: every slot of a released group holds zeros.
 
 use crate::table::Rows;
-use crate::{VectorError, VectorTable};
+use crate::{Fingerprint, VectorError, VectorTable};
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, fence};
@@ -82,11 +82,14 @@ impl VectorTable {
     /// groups below the slot count, which no other thread is writing.
     pub fn release_slots(&self, slots: Range<u32>) -> Result<(), VectorError> {
         match &self.rows {
-            _ if !self.is_storing() => self.write_checksums(slots.clone(), 0),
+            _ if !self.is_storing() => {
+                self.write_fingerprints(slots.clone(), Fingerprint::default())
+            }
             Rows::Memory(rows) => {
                 // After this, no late vector can be installed in the rows that are cleared below.
                 self.absent.overwrite_slots(slots.clone(), |part| {
-                    (self.checksums).set_checksums(NodeId(part.start), part.map(|_| 0));
+                    (self.checksums)
+                        .set_fingerprints(NodeId(part.start), part.map(|_| Fingerprint::default()));
                     Ok::<_, VectorError>(())
                 })?;
                 fence(Release);

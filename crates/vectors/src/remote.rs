@@ -1,9 +1,9 @@
-//! Tables that keep only checksums, and leave the vectors on other nodes.
+//! Tables that keep only fingerprints, and leave the vectors on other nodes.
 //!
 //! Invariant: once a table has stopped storing, its rows never change, and each slot that is added
 //! or written becomes absent first. So a read that found a slot present gets its whole old vector.
 
-use crate::VectorTable;
+use crate::{Fingerprint, VectorTable};
 use std::ops::Range;
 use std::sync::atomic::Ordering::{AcqRel, Acquire};
 use vecgraft_model::NodeId;
@@ -34,8 +34,8 @@ impl VectorTable {
         self.stored_slot_limit.load(Acquire) == NO_SLOT_LIMIT
     }
 
-    pub(crate) fn write_checksums(&self, slots: Range<u32>, checksum: u32) {
+    pub(crate) fn write_fingerprints(&self, slots: Range<u32>, fingerprint: Fingerprint) {
         self.absent.mark_absent(slots.clone());
-        (self.checksums).set_checksums(NodeId(slots.start), slots.map(|_| checksum));
+        (self.checksums).set_fingerprints(NodeId(slots.start), slots.map(|_| fingerprint));
     }
 }

@@ -11,7 +11,7 @@ use crate::memory_rows::MemoryRows;
 use crate::released_groups::ReleasedGroups;
 use crate::remote::NO_SLOT_LIMIT;
 use crate::vector_file::FileLayout;
-use crate::{StorageConfig, VectorError, WriteFailure};
+use crate::{Fingerprint, StorageConfig, VectorError, WriteFailure};
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
@@ -96,14 +96,14 @@ impl VectorTable {
 
     pub fn get_memory_bytes(&self) -> u64 {
         let slot_count = u64::from(self.get_slot_count());
-        let checksum_bytes = slot_count * size_of::<u32>() as u64;
+        let fingerprint_bytes = slot_count * Fingerprint::BYTE_COUNT as u64;
         if !self.is_resident() {
-            // An imported slot also has a fingerprint.
-            return 2 * checksum_bytes;
+            // An imported slot also has a flag.
+            return fingerprint_bytes + slot_count;
         }
         let resident_count = slot_count.saturating_sub(self.get_released_slot_count().into());
         let resident_count = resident_count.min(self.stored_slot_limit.load(Acquire).into());
-        checksum_bytes + resident_count * self.layout.vector_bytes as u64
+        fingerprint_bytes + resident_count * self.layout.vector_bytes as u64
     }
 
     /// Makes slots `0..slot_count` readable. A slot holds zeros until it is written.
@@ -144,7 +144,7 @@ impl VectorTable {
         self.reserve_slots(slot.0 + 1);
         if !self.is_storing() {
             self.mark_used(slot);
-            self.write_checksums(slot.0..slot.0 + 1, self.compute_checksum(vector));
+            self.write_fingerprints(slot.0..slot.0 + 1, self.compute_fingerprint(vector));
             return Ok(());
         }
         if let Rows::Disk(rows) = &self.rows {
@@ -155,7 +155,7 @@ impl VectorTable {
             match &self.rows {
                 Rows::Memory(rows) => {
                     self.checksums
-                        .set_checksums(slot, [self.checksums.compute_checksum(vector)]);
+                        .set_fingerprints(slot, [self.compute_fingerprint(vector)]);
                     fence(Release);
                     rows.write_row(slot.to_index(), vector);
                     Ok(())

@@ -36,8 +36,8 @@ fn run_in_both_modes(test: impl Fn(&VectorTable, &VectorTable)) {
             }
             source.release_slots(1024..2048).unwrap();
             let table = VectorTable::new(&config, TableId(1), vector_bytes);
-            let checksums = (0..SLOT_COUNT).map(|slot| source.get_checksum(NodeId(slot)));
-            table.import_checksums(NodeId(0), &Vec::from_iter(checksums));
+            let checksums = (0..SLOT_COUNT).map(|slot| source.get_fingerprint(NodeId(slot)));
+            table.import_fingerprints(NodeId(0), &Vec::from_iter(checksums));
             test(&source, &table);
             assert!(table.get_damage().is_none());
         }
@@ -110,7 +110,10 @@ fn keep_the_newer_vector_when_writes_race_with_installs() {
             for write_index in 0..3000 {
                 let slot = NodeId(rng.random_range(0..SLOT_COUNT));
                 if let Ok(vector) = table.read_vector(slot, buffer) {
-                    assert_eq!(table.compute_checksum(vector), source.get_checksum(slot));
+                    assert_eq!(
+                        table.compute_fingerprint(vector),
+                        source.get_fingerprint(slot)
+                    );
                 }
                 let vector = create_vector(SLOT_COUNT + write_index, vector_bytes);
                 table.write_vector(slot, &vector).unwrap();
@@ -151,5 +154,5 @@ fn keep_only_checksums_once_a_remote_table_stops_storing() {
             Err(VectorError::Absent { .. })
         ));
     }
-    assert_eq!(remote.get_memory_bytes(), 100_001 * 4 + 32 * 512);
+    assert_eq!(remote.get_memory_bytes(), 100_001 * 16 + 32 * 512);
 }

@@ -13,6 +13,8 @@ use vecgraft_transport::PeerConnection;
 
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A receiver that accepts no byte for this long, a paused one, loses its connection and its lease.
+const SEND_TIMEOUT: Duration = Duration::from_secs(15);
 /// After a disk read this long the sender falls silent, so that the receiver tries another node.
 /// It allows the largest record at 10 MB/s.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
@@ -22,6 +24,7 @@ pub(crate) async fn send_stream(
     mut connection: PeerConnection,
 ) -> Result<(), NodeError> {
     let request: StreamRequest = connection.receive_unless_idle(REQUEST_TIMEOUT).await?;
+    (connection.get_socket()).set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
     let log = &context.log;
     // The lease is taken first, because a log reset breaks it: a log that passes the history check
     // below is therefore the log that is read.

@@ -3,6 +3,7 @@
 //! Invariant: a node neither registers with, nor publishes the view of, a primary whose history has
 //! lost writes that the node holds.
 
+use super::get_cluster_id;
 use super::messages::{LogReport, Poll, PollReply, Redirect, Report};
 use crate::context::Context;
 use crate::local_state::Event;
@@ -141,9 +142,25 @@ async fn find_primary(context: &Context, candidates: &mut BTreeSet<NodeAddress>)
 }
 
 /// Returns the addresses that `redirect` names.
-fn record_redirect(context: &Context, Redirect { status, voters }: Redirect) -> Vec<NodeAddress> {
+fn record_redirect(
+    context: &Context,
+    Redirect {
+        status,
+        voters,
+        cluster_id,
+    }: Redirect,
+) -> Vec<NodeAddress> {
     let addresses = status.primary_address.iter().chain(&voters);
     let addresses = addresses.cloned().collect();
+    // The address of a known node can now be that of a node of another cluster.
+    if (cluster_id.zip(get_cluster_id(context))).is_some_and(|(other, own)| other != own) {
+        context
+            .topology
+            .directory
+            .lock()
+            .record_failure(&status.address);
+        return addresses;
+    }
     if context.topology.list_reported_voters().is_empty() {
         context.topology.directory.lock().voters = voters;
     }

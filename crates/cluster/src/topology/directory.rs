@@ -18,6 +18,8 @@ struct Entry {
     receive_time: Instant,
     /// An attempt to reach the node has failed since `receive_time`.
     has_failed: bool,
+    /// The node reported to this one as its primary, so the registry knows whether it is gone.
+    is_registered: bool,
 }
 
 impl Entry {
@@ -45,7 +47,7 @@ impl Directory {
     pub fn replace_statuses(&mut self, statuses: Vec<NodeStatus>, now: Instant) {
         self.entries.clear();
         for status in statuses {
-            self.insert_status(status, now);
+            self.insert_status(status, now, false);
         }
     }
 
@@ -55,14 +57,14 @@ impl Directory {
                 entry.status.is_voter() || entry.get_age(now) < REPLICA_RETENTION
             });
         }
-        self.insert_status(status, now);
+        self.insert_status(status, now, true);
     }
 
     /// Records the answer of a node that is not the primary. An unknown node that does not belong
     /// to `voters` is left out, because a seed address can lead to another cluster.
     pub fn renew_status(&mut self, status: NodeStatus, voters: &[NodeAddress], now: Instant) {
         if self.entries.contains_key(&status.address) || voters.contains(&status.address) {
-            self.insert_status(status, now);
+            self.insert_status(status, now, false);
         }
     }
 
@@ -88,6 +90,13 @@ impl Directory {
         entries.filter(is_recent).map(get_status).collect()
     }
 
+    /// Lists the nodes that a new primary knows from before, and that have yet to report to it.
+    pub fn list_inherited_statuses(&self, now: Instant) -> Vec<NodeStatus> {
+        let mut statuses = self.list_recent_statuses(now);
+        statuses.retain(|status| !self.entries[&status.address].is_registered);
+        statuses
+    }
+
     /// Returns the row of a voter without a recent status. It keeps the last reported sizes and
     /// position. A voter that never reported has the age of this process.
     pub fn describe_lost_voter(&self, address: &str, now: Instant) -> NodeStatus {
@@ -110,11 +119,12 @@ impl Directory {
         }
     }
 
-    fn insert_status(&mut self, status: NodeStatus, receive_time: Instant) {
+    fn insert_status(&mut self, status: NodeStatus, receive_time: Instant, is_registered: bool) {
         let entry = Entry {
             status,
             receive_time,
             has_failed: false,
+            is_registered,
         };
         self.entries.insert(entry.status.address.clone(), entry);
     }
@@ -123,6 +133,21 @@ impl Directory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn list_a_known_node_as_inherited_until_it_reports_or_expires() {
+        let now = Instant::now();
+        let mut directory = Directory::new(now);
+        let [first, second] = ["a:1", "b:1"].map(|address| NodeStatus {
+            address: address.into(),
+            state: ServingState::Serving,
+            ..NodeStatus::default()
+        });
+        directory.replace_statuses(vec![first.clone(), second.clone()], now);
+        directory.add_status(first, now);
+        assert_eq!(directory.list_inherited_statuses(now), [second]);
+        assert_eq!(directory.list_inherited_statuses(now + STATUS_LIFETIME), []);
+    }
 
     #[test]
     fn add_the_age_at_the_primary_and_expire_old_statuses() {

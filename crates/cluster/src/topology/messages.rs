@@ -46,6 +46,7 @@ pub(super) enum PollReply {
 pub(super) struct Redirect {
     pub status: NodeStatus,
     pub voters: Vec<NodeAddress>,
+    pub cluster_id: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

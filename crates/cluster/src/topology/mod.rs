@@ -33,6 +33,16 @@ fn copy_history(context: &Context) -> Option<(Lineage, Position)> {
     Some((lineage.clone(), position))
 }
 
+/// Returns `None` while this node has no store, or an empty one.
+fn get_cluster_id(context: &Context) -> Option<u64> {
+    context
+        .local
+        .get_lifecycle()
+        .get_history()?
+        .0
+        .get_cluster_id()
+}
+
 pub(crate) struct Topology {
     /// `None` on the primary, and while it is unreachable.
     primary: watch::Sender<Option<Arc<PrimaryView>>>,
@@ -110,7 +120,13 @@ impl Topology {
         let now = Instant::now();
         let primary_address = own_status.primary_address.as_ref();
         let mut nodes = match primary_address == Some(&own_status.address) {
-            true => self.registry.lock().list_statuses(now),
+            true => {
+                // In this order, a node that reports meanwhile is in one of the two lists.
+                let mut inherited = self.directory.lock().list_inherited_statuses(now);
+                let registered = self.registry.lock().list_statuses(now);
+                inherited.retain(|old| registered.iter().all(|node| node.address != old.address));
+                inherited.into_iter().chain(registered).collect()
+            }
             false => self.directory.lock().list_recent_statuses(now),
         };
         nodes.retain(|node| {

@@ -1,7 +1,7 @@
 //! Answers the polls of one other node.
 
-use super::copy_history;
 use super::messages::{Poll, PollReply, PrimaryReply, Redirect};
+use super::{copy_history, get_cluster_id};
 use crate::NodeError;
 use crate::context::Context;
 use std::time::{Duration, Instant};
@@ -71,7 +71,11 @@ async fn answer_poll(context: &Context, peer: &mut PeerRecord, poll: Poll) -> Po
     let voters = context.list_voters();
     let Some((lineage, position)) = history else {
         let status = context.get_status();
-        return PollReply::Redirect(Box::new(Redirect { status, voters }));
+        return PollReply::Redirect(Box::new(Redirect {
+            status,
+            voters,
+            cluster_id: get_cluster_id(context),
+        }));
     };
     let nonce = lineage.get_latest_nonce();
     let is_new_leadership = peer.sent_nonce.replace(nonce) != Some(nonce);
@@ -81,14 +85,15 @@ async fn answer_poll(context: &Context, peer: &mut PeerRecord, poll: Poll) -> Po
     let upstream = poll.report.and_then(|report| {
         peer.peer_address = Some(report.status.address.clone());
         let status = report.status.clone();
-        topology.directory.lock().add_status(status, Instant::now());
         let first_index = context.log.get_bounds().first_index;
-        (topology.registry.lock()).add_report(
+        let upstream = (topology.registry.lock()).add_report(
             report,
             &context.config.address,
             first_index,
             Instant::now(),
-        )
+        );
+        topology.directory.lock().add_status(status, Instant::now());
+        upstream
     });
     let address = context.config.address.clone();
     PollReply::Primary(Box::new(PrimaryReply {

@@ -52,10 +52,14 @@ fn follow_primary(primary: &Primary, storage: StorageConfig) -> Arc<Store> {
 fn remove_vectors(store: &Store) {
     for table in &store.state.read().tables {
         let slots = (0..table.get_slot_count()).map(NodeId);
-        let checksums = Vec::from_iter(slots.clone().map(|slot| table.vectors.get_checksum(slot)));
+        let checksums = Vec::from_iter(
+            slots
+                .clone()
+                .map(|slot| table.vectors.get_fingerprint(slot)),
+        );
         let filler = vec![0x3f; table.vectors.get_vector_bytes()];
         slots.for_each(|slot| table.vectors.write_vector(slot, &filler).unwrap());
-        table.vectors.import_checksums(NodeId(0), &checksums);
+        table.vectors.import_fingerprints(NodeId(0), &checksums);
     }
 }
 
@@ -114,7 +118,7 @@ impl Nodes {
 
     fn set_holder(&self, store: &Arc<Store>, keeps_versions: bool) {
         let mut versions = RecentVersions::default();
-        versions.advance_positions(keeps_versions.then_some(store));
+        versions.advance_positions(keeps_versions.then_some(store), None);
         *self.channel.holder.lock().unwrap() = Some((store.clone(), versions));
     }
 
