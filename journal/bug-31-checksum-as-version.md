@@ -8,7 +8,7 @@ lagging donor then returned the deleted vectors for good, under an equal digest.
 **Cause.** The second stage and the holders took equal checksums for equal vectors. A CRC has 32 bits and is linear, so a client can
 choose its value. The disk mode's redo skipped a write if two CRCs matched, which a client can arrange just as well.
 
-**Fix.** Each slot has a *fingerprint*: its CRC-32C and 96 bits of its SHA-256 (`vectors/src/fingerprint.rs`). It is computed when a
+**Fix.** Each slot has a *fingerprint*: its CRC-32C and 88 bits of its SHA-256 (`vectors/src/fingerprint.rs`). It is computed when a
 vector is written or loaded and is never stored, so no file format changed. The first stage ships it in place of the checksum.
 
 | Where a CRC decided | Now |
@@ -23,6 +23,9 @@ vector is written or loaded and is never stored, so no file format changed. The 
 
 Two other designs were rejected on paper. A log index for each slot is exact and needs no hashing, but checkpoints lack it, and two nodes
 would have to prove a common history for each request. A keyed fast hash needs one key for the life of the data, across restores.
+
+An existing test showed that a damaged hash passed the verification, because the digest covers only the CRC. The hash now has a parity
+byte, and a wrong parity changes the CRC on import.
 
 A fingerprint is four words, so a search that races with `apply` reads it under a sequence counter. No writer waits.
 
