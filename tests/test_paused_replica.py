@@ -1,6 +1,7 @@
 """A paused read replica does not keep its upstream node from purging the log."""
 
 import pytest
+
 from harness import Cluster, wait_for_convergence, wait_until
 
 MIB = 1 << 20

@@ -36,12 +36,24 @@ thread_local! {
 pub struct VectorInstaller {
     store: Arc<Store>,
     manifest: Manifest,
-    /// Whether each received chunk had vectors.
+    /// No slot that is absent has been written since this entry.
+    start_index: LogIndex,
+    /// Whether each received chunk had vectors, from a source that had reached `start_index`.
     received_chunks: Mutex<HashMap<ChunkId, bool>>,
     upper_bound: AtomicU64,
 }
 
 impl VectorInstaller {
+    fn new(store: Arc<Store>, manifest: Manifest, start_index: LogIndex) -> Self {
+        Self {
+            store,
+            manifest,
+            start_index,
+            received_chunks: Mutex::default(),
+            upper_bound: AtomicU64::new(0),
+        }
+    }
+
     /// Returns `None` if the store does not have the chunk's table.
     fn locate_chunk(&self, chunk_id: ChunkId) -> Option<(VectorTableHandle, Range<u32>)> {
         let table = self.store.get_vector_table(chunk_id.get_table_id()?)?;
@@ -69,11 +81,12 @@ impl VectorInstaller {
                 table.install_vectors(NodeId(slots.start), vectors, buffer)
             })?;
         }
-        let old_entry = (self.received_chunks.lock()).insert(chunk_id, !bytes.is_empty());
+        let is_current = !bytes.is_empty() && upper_bound >= self.start_index;
+        let old_entry = (self.received_chunks.lock()).insert(chunk_id, is_current);
         Ok(old_entry.is_none())
     }
 
-    /// Returns whether a slot is still absent although a vector arrived for it.
+    /// Returns whether a slot is still absent although a source that is not behind sent a vector for it.
     fn has_rejected_vectors(&self) -> bool {
         (self.received_chunks.lock().iter())
             .any(|(&chunk_id, &has_vectors)| has_vectors && self.needs_chunk(chunk_id))
@@ -133,12 +146,9 @@ impl Transfer {
     ) -> Result<(), TransferError> {
         let swarm = (self.join_swarm(JoinRequest::Vectors { is_shared }, None)).await?;
         report_start();
-        let sink = ChunkSink::Vectors(Box::new(VectorInstaller {
-            store: store.clone(),
-            manifest: swarm.grant.manifest.clone(),
-            received_chunks: Mutex::default(),
-            upper_bound: AtomicU64::new(0),
-        }));
+        let installer =
+            VectorInstaller::new(store.clone(), swarm.grant.manifest.clone(), start_index);
+        let sink = ChunkSink::Vectors(Box::new(installer));
         let ChunkSink::Vectors(installer) =
             Fetch::new(self.clone(), swarm, sink).fill_sink().await?
         else {
@@ -152,13 +162,40 @@ impl Transfer {
             }
             // The donors were then neither behind nor ahead for the slots that are still absent.
             let (absent_bytes, _) = store.count_vector_bytes();
-            let were_donors_current = installer.manifest.get_cursor().log_index >= start_index;
-            if were_donors_current && installer.has_rejected_vectors() {
+            if installer.has_rejected_vectors() {
                 self.scrub_donors().await;
                 return Err(TransferError::VectorMismatch { absent_bytes });
             }
             break;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+#[path = "../../store/tests/snapshot/source.rs"]
+#[allow(dead_code, reason = "the store's tests use the rest")]
+mod source;
+
+#[cfg(test)]
+mod tests {
+    use super::source::Source;
+    use super::*;
+
+    #[test]
+    fn suspect_only_a_source_that_is_not_behind() {
+        let store = Source::new(1, 4, 10).store;
+        let manifest = store.outline_snapshot().into_vectors_only();
+        let (chunk_id, start_index) = (manifest.list_chunks()[0], store.get_cursor().log_index);
+        let table = store
+            .get_vector_table(chunk_id.get_table_id().unwrap())
+            .unwrap();
+        table.import_fingerprints(NodeId(0), &[table.get_fingerprint(NodeId(0))]);
+        let other_vector = vec![1; table.get_vector_bytes()];
+        for (source_index, expected) in [(start_index - 1, false), (start_index, true)] {
+            let installer = VectorInstaller::new(store.clone(), manifest.clone(), start_index);
+            (installer.load_chunk(chunk_id, source_index, &other_vector)).unwrap();
+            assert_eq!(installer.has_rejected_vectors(), expected);
+        }
     }
 }
