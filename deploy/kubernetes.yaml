@@ -101,6 +101,7 @@ spec:
     spec:
       enableServiceLinks: false
       securityContext: { runAsNonRoot: true, fsGroup: 10001 }
+      terminationGracePeriodSeconds: 40
       containers:
         - name: vecgraft
           image: vecgraft:0.1.0

@@ -2,6 +2,7 @@
 
 import base64
 import ssl
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,7 @@ from harness.certificate import create_certificate
 from harness.http_client import fetch_path
 from harness.products import build_search, load_products
 from harness.raw_client import RawClient
+from harness.support import require_program
 
 
 def test_require_password_for_every_command(cluster: Cluster, password_file: Path) -> None:
@@ -79,3 +81,15 @@ def test_use_tls_for_clients_nodes_and_http(cluster: Cluster, tmp_path: Path) ->
     wait_until(
         lambda: "certificate" in rejected_node.get_info().get("detail", ""), "the stated cause"
     )
+
+
+def test_say_what_a_default_openssl_certificate_lacks(cluster: Cluster, tmp_path: Path) -> None:
+    command = "req -x509 -newkey rsa:2048 -nodes -keyout node.key -out node.crt -subj /CN=127.0.0.1"
+    openssl = require_program("openssl")
+    subprocess.run([openssl, *command.split()], cwd=tmp_path, check=True, capture_output=True)
+    flags = {"tls_cert_file": tmp_path / "node.crt", "tls_key_file": tmp_path / "node.key"}
+    primary = cluster.create_node(**flags).spawn()
+    replica = cluster.create_node(replica_of=primary.address, **flags)
+    replica.client_options = {"ssl": True, "ssl_cert_reqs": "none"}
+    replica.start()
+    wait_until(lambda: "CA:FALSE" in replica.get_info().get("detail", ""), "the stated cause")

@@ -37,6 +37,11 @@ pub enum TransportError {
     ChecksumMismatch { expected: u32, actual: u32 },
     #[error("a message is malformed: {0}")]
     Malformed(#[from] postcard::Error),
+    #[error(
+        "{0}: a node's certificate must chain to --tls-ca-file, name its advertised host in \
+         subjectAltName, and have basicConstraints CA:FALSE"
+    )]
+    InvalidCertificate(io::Error),
     #[error("cannot use TLS file {}: {reason}", path.display())]
     TlsFile { path: PathBuf, reason: String },
 }

@@ -13,6 +13,7 @@
 
 use crate::connection::Socket;
 use crate::handshake_limit::{HandshakeLimit, HandshakePermit};
+use crate::tls::describe_handshake_error;
 use crate::{Framed, PeerConnection, TlsConfig, TransportError};
 use ring::hmac;
 use ring::rand::{SecureRandom, SystemRandom};
@@ -166,7 +167,8 @@ impl Transport {
             Some(tls) => {
                 let host = split_address(address).0.to_owned();
                 let name = ServerName::try_from(host).map_err(io::Error::other)?;
-                let stream = async { Ok(tls.connector.connect(name, socket).await?) };
+                let stream = tls.connector.connect(name, socket);
+                let stream = async { stream.await.map_err(describe_handshake_error) };
                 Either::Right(Box::new(limit_handshake(stream).await?.into()))
             }
         };

@@ -51,6 +51,16 @@ impl TlsConfig {
     }
 }
 
+/// Says what a refused certificate needs. rustls names only the rule that it breaks.
+pub(crate) fn describe_handshake_error(error: std::io::Error) -> TransportError {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(tokio_rustls::rustls::Error::InvalidCertificate(_)) => {
+            TransportError::InvalidCertificate(error)
+        }
+        _ => error.into(),
+    }
+}
+
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TransportError> {
     let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)
