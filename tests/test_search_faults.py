@@ -26,7 +26,8 @@ from harness.search import (
 )
 
 EXACT_LINE_LENGTH = 1000
-GRAPH_LINE_LENGTH = 20_000
+# Over 512 KiB at 2 dimensions, so that searches are not exact.
+GRAPH_LINE_LENGTH = 66_000
 MIN_TRAINING_ROW_COUNT = 1024
 ORIGIN = (0, 0)
 
@@ -49,7 +50,7 @@ def write_line(index: ReplicatedIndex, line_length: int, dimension: int = 2) -> 
     """Writes `d:j = (j, 0, …)` for j from 1 to `line_length`."""
     numbers = range(1, line_length + 1)
     index.write_vectors((number, create_point(number, dimension)) for number in numbers)
-    if line_length == GRAPH_LINE_LENGTH:
+    if line_length > EXACT_LINE_LENGTH:
         index.wait_for_calibration()
 
 
@@ -178,6 +179,7 @@ def test_return_only_keys_that_exist_while_the_nearest_are_deleted(
     index = ReplicatedIndex(cluster, attaches_first=True, vector_storage=vector_storage)
     # Disk mode keeps vectors of fewer than 32 dimensions in memory.
     dimension = 32 if vector_storage == "disk" else 2
+    line_length = min(line_length, 20_000) if vector_storage == "disk" else line_length
     origin = create_point(0, dimension)
     index.create_index(dimension)
     write_line(index, line_length, dimension)

@@ -80,7 +80,8 @@ impl Evidence {
         }
         let may_lower = has_mean
             && (is_starting || decisive.len() == query_count)
-            && !self.precedes_mass_delete;
+            && !self.precedes_mass_delete
+            && !model.is_from_other_graph;
         let level = match current_level.map(|level| level.max(min_level)) {
             None if has_mean => find_level(min_level),
             None => return None,

@@ -51,6 +51,18 @@ impl ExactQuery {
         }
     }
 
+    pub fn get_measure(&self) -> Measure {
+        self.measure
+    }
+
+    pub fn get_format(&self) -> VectorFormat {
+        self.format
+    }
+
+    pub fn compute_norm(&self) -> f32 {
+        crate::lanes::compute_dot(&self.values, &self.values).sqrt()
+    }
+
     /// Returns the distance to `vector`, which has the query's format and any alignment. It is
     /// never NaN. Under `Measure::Cosine` a zero vector is at distance 1 from every vector.
     #[inline]

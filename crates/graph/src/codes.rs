@@ -7,7 +7,7 @@ use crate::{GraphError, VectorSource};
 use rayon::prelude::*;
 use std::cell::RefCell;
 use std::ops::Range;
-use vecgraft_distance::{CodeLine, EncodeScratch, Quantizer};
+use vecgraft_distance::{CodeLine, CodeQuery, EncodeScratch, Measure, Quantizer};
 use vecgraft_memory::{AtomicTable, prefetch_cache_line};
 use vecgraft_model::NodeId;
 
@@ -22,6 +22,8 @@ pub struct CodeTable {
     pub quantizer: Quantizer,
     pub quantizer_hash: u64,
     lines: AtomicTable<CodeLine>,
+    /// Estimates squared Euclidean distances from the zero vector.
+    origin_query: CodeQuery,
 }
 
 impl CodeTable {
@@ -33,7 +35,11 @@ impl CodeTable {
                 config.format
             )));
         }
+        let (origin, mut origin_query) = (vec![0; format.get_byte_count()], CodeQuery::default());
+        let scratch = &mut EncodeScratch::default();
+        quantizer.prepare_query(&origin, Measure::L2, scratch, &mut origin_query);
         Ok(Self {
+            origin_query,
             quantizer_hash: hash_value(&quantizer),
             lines: AtomicTable::new(quantizer.get_line_count()),
             quantizer,
@@ -80,6 +86,12 @@ impl CodeTable {
                 prefetch_cache_line(std::ptr::from_ref(&get_code(node)[line_index]).cast());
             }
         }
+    }
+
+    /// Estimates the norm of the vector of `node`. The metric must not be the cosine.
+    pub fn estimate_norm(&self, node: u32, estimates: &mut Vec<f32>) -> f32 {
+        (self.origin_query).estimate_distances(&[node], self.create_code_getter(), estimates);
+        estimates[0].max(0.0).sqrt()
     }
 
     /// Returns space for one code.

@@ -34,6 +34,19 @@ pub enum Sweep {
     Releasing { cursor: u32, end: u32 },
 }
 
+/// Progress in repairing the rows that hubs emptied under the pruning of earlier releases.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum LinkCheck {
+    /// The value that those releases stored.
+    #[default]
+    Unchecked,
+    /// The audit has found such a row.
+    Due,
+    /// The current sweep links those rows again.
+    Running,
+    Finished,
+}
+
 /// Decides when the quantizer is checked and replaced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TrainingState {
@@ -56,8 +69,7 @@ pub struct Header {
     /// Selects the state of newly deleted slots. It flips when a sweep begins.
     pub is_odd_sweep: bool,
     pub training: TrainingState,
-    /// Always 0.
-    pub reserved: u8,
+    pub link_check: LinkCheck,
 }
 
 impl Header {

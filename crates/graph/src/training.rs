@@ -7,6 +7,7 @@ use crate::config::Config;
 use crate::delta::QuantizerChange;
 use crate::graph::View;
 use crate::header::TrainingState;
+use crate::search::hubs::is_central;
 use crate::source::collect_vectors;
 use crate::{Graph, VectorSource};
 use hashbrown::HashSet;
@@ -309,15 +310,20 @@ fn measure_error_ratio(quantizer: &Quantizer, groups: &[Group], config: &Config)
         let noise_floor = CodeQuery::compute_noise_floor(&code, get_error_measure(config));
         let (mut errors, mut predicted_deviations) = (Vec::new(), Vec::new());
         let (mut prediction, mut resolved_count) = (DistancePredictions::default(), 0);
+        let mut distances = Vec::new();
         for (distance, neighbor) in &group.neighbors {
             quantizer.encode_vector(neighbor, &mut scratch, &code);
+            // A hub lies apart from the other neighbors, which would make them seem easy to separate.
+            if is_central(&code, get_error_measure(config), *distance) {
+                continue;
+            }
+            distances.push(*distance);
             query.estimate_distances(&[0], |_| &code, &mut estimates);
             query.predict_distances([(&code[..], estimates[0])].into_iter(), &mut prediction);
             errors.push(prediction.means[0] - distance);
             predicted_deviations.push(prediction.deviations[0]);
             resolved_count += usize::from(estimates[0] > noise_floor);
         }
-        let distances: Vec<f32> = group.neighbors.iter().map(|neighbor| neighbor.0).collect();
         let max_spread = MAX_RELATIVE_SPREAD * compute_mean(&distances);
         let deviation = compute_deviation(&errors).max(compute_mean(&predicted_deviations));
         let ratio = deviation / compute_deviation(&distances).min(max_spread);

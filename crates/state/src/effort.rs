@@ -136,16 +136,20 @@ impl State {
     #[inline]
     pub fn get_effort_model(&self, table: &Table) -> EffortModel {
         let is_local = self.graph_mode == GraphMode::Local;
-        if is_local && let Some(calibration) = &*table.local_calibration.load() {
-            return EffortModel {
-                calibration: Some(**calibration),
-                is_from_other_graph: false,
-            };
-        }
         let calibration = self
             .catalog
             .find_table(table.id)
             .and_then(|entry| entry.calibration);
+        // A rebuilt graph never uses less effort than the primary's, whose recall it must match.
+        if is_local
+            && let Some(local) = &*table.local_calibration.load()
+            && calibration.is_none_or(|shared| shared.level <= local.level)
+        {
+            return EffortModel {
+                calibration: Some(**local),
+                is_from_other_graph: false,
+            };
+        }
         EffortModel {
             calibration,
             is_from_other_graph: is_local,

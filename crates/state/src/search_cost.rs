@@ -53,14 +53,16 @@ pub fn get_nominal_width(query: &SearchQuery) -> f64 {
 
 /// Returns whether a traversal with `beam_width` is preferable to an exact search.
 pub fn is_traversal_useful(table: &Table, live_count: u32, beam_width: f64) -> bool {
-    let vector_cost = table.vectors.get_vector_bytes().max(MIN_VECTOR_COST);
+    let vector_bytes = table.vectors.get_vector_bytes();
+    let vector_cost = vector_bytes.max(MIN_VECTOR_COST);
     let scan_cost = f64::from(live_count) * vector_cost as f64;
     let dimension = f64::from(table.options.format.dimension);
     let traversal_cost = beam_width * (BEAM_ENTRY_COST + BEAM_ENTRY_COST_PER_DIMENSION * dimension);
     table.options.algorithm == VectorAlgorithm::Graph
         && live_count > EXACT_NODE_COUNT
         && beam_width <= MAX_BEAM_WIDTH
-        && scan_cost > EXACT_BYTE_COUNT.max(traversal_cost)
+        && f64::from(live_count) * vector_bytes as f64 > EXACT_BYTE_COUNT
+        && scan_cost > traversal_cost
 }
 
 /// Returns the distances of a traversal that cost as much as a scan of the codes of `match_count`

@@ -18,6 +18,9 @@ const RESIDUAL_COSINE_DEVIATION: f32 = 0.13;
 const STEP_ROUNDING_DEVIATION: f32 = 0.002;
 const NORM_ROUNDING_DEVIATION: f32 = 0.002;
 const RESIDUAL_ROUNDING_DEVIATION: f32 = 0.01;
+/// Rounding a vector and the matrix to 8 bits changes each component by up to this fraction of the
+/// vector's norm, as a standard deviation. It does so even if the basis misses that vector.
+const PROJECTION_ROUNDING_DEVIATION: f32 = 0.0025;
 /// At these multiples of a code's squared quantization error and of its squared residual, estimates
 /// are wrong by about 10%.
 const QUANTIZATION_FLOOR_MULTIPLE: f32 = 6.0;
@@ -127,9 +130,15 @@ impl CodeQuery {
             + NORM_ROUNDING_DEVIATION * self.norm_weight * factors.squared_norm
             + RESIDUAL_ROUNDING_DEVIATION * factors.residual * residual_slope.abs()
             + f32::EPSILON * estimate.abs();
+        // The quantization error covers the rounding of the parts within the basis.
+        let projection_deviation = PROJECTION_ROUNDING_DEVIATION
+            * (self.dot_scale * self.factors.residual * factors.squared_norm.sqrt()
+                + query_norm * factors.residual);
         // The squares of these terms can overflow or underflow an `f32`.
         let square = |deviation: f32| f64::from(deviation) * f64::from(deviation);
-        let noise_variance = square(quantization_deviation) + square(rounding_deviation);
+        let noise_variance = square(quantization_deviation)
+            + square(rounding_deviation)
+            + square(projection_deviation);
         let variance = noise_variance + square(residual_deviation);
         (mean, variance.sqrt() as f32, noise_variance.sqrt() as f32)
     }

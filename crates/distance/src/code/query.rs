@@ -146,6 +146,26 @@ impl CodeQuery {
             + self.residual_weight * factors.residual
     }
 
+    pub fn get_measure(&self) -> Measure {
+        self.measure
+    }
+
+    /// Returns the query's norm: under an inner product from the origin, and otherwise from the
+    /// quantizer's center.
+    pub fn compute_norm(&self) -> f32 {
+        self.factors.get_total_squared_norm().sqrt()
+    }
+
+    /// Returns the distance from the vector of `code` to the quantizer's center, under any measure
+    /// but the inner product.
+    pub fn compute_center_distance(code: &[CodeLine], measure: Measure) -> f32 {
+        let squared_norm = Factors::from_code(code).get_total_squared_norm();
+        match measure {
+            Measure::InvertedL2 => f32::INFINITY,
+            _ => get_distance_scale(measure, squared_norm) * squared_norm,
+        }
+    }
+
     /// Returns the least distance that a vector with the norm of `code` can have.
     pub fn compute_least_distance(&self, code: &[CodeLine]) -> f32 {
         if self.measure != Measure::InnerProduct {

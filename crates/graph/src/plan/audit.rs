@@ -9,9 +9,12 @@
 use super::batch::Batch;
 use super::entry_points::LongVectorTest;
 use super::links::{WORKSPACE, Workspace};
+use super::repair::{has_central_link, is_sparse_row};
 use crate::graph::View;
+use crate::header::LinkCheck;
 use crate::rows::mix_bits;
 use crate::search::beam::BeamLimits;
+use crate::search::hubs::{HubProbe, HubSearch};
 use crate::search::probe::{CodeProbe, ExactProbe, Probe};
 use crate::search::traversal::Traversal;
 use crate::source::collect_vectors;
@@ -24,6 +27,13 @@ use vecgraft_model::NodeId;
 const NARROW_BEAM_WIDTH: usize = 8;
 /// A link displaces another pinned link only if a beam of this width misses the node too.
 const WIDE_BEAM_WIDTH: usize = 32;
+/// The beam width of each search, and whether it bypasses hubs. The next one runs only if all nodes on
+/// the way have a pinned link already, as hubs soon do.
+const ATTEMPTS: [(usize, bool); 3] = [
+    (NARROW_BEAM_WIDTH, false),
+    (NARROW_BEAM_WIDTH, true),
+    (WIDE_BEAM_WIDTH, true),
+];
 /// Nodes whose vectors one task reads together.
 const TASK_NODE_COUNT: usize = 8;
 
@@ -32,6 +42,8 @@ pub enum Finding {
     MissingLink { target: u32, sources: Vec<u32> },
     /// The node is longer than an entry point that was chosen for its length.
     LongVector(u32),
+    /// In a graph from an earlier release, a sparse row links to a hub or its node is not found.
+    SuspectRow(u32),
 }
 
 /// A link for the pinned word of `source`.
@@ -96,15 +108,20 @@ impl Graph {
             for (node, vector) in (nodes.iter()).zip(bytes.chunks(bytes.len() / nodes.len())) {
                 let scratch = &mut workspace.finder.search;
                 let target = node.0;
-                let mut list_sources = |width| {
-                    let limits = BeamLimits::from_width(width);
-                    self.list_sources(&view, target, vector, limits, vectors, scratch)
-                };
                 let is_pinned = |&source: &u32| self.rows.get_pinned_link(source).is_some();
-                let sources = match list_sources(NARROW_BEAM_WIDTH) {
-                    Some(sources) if sources.iter().all(is_pinned) => list_sources(WIDE_BEAM_WIDTH),
-                    sources => sources,
-                };
+                let mut sources = None;
+                for attempt in ATTEMPTS {
+                    sources = self.list_sources(&view, target, vector, attempt, vectors, scratch);
+                    if !(sources.as_ref()).is_some_and(|sources| sources.iter().all(is_pinned)) {
+                        break;
+                    }
+                }
+                if view.header.link_check == LinkCheck::Unchecked
+                    && is_sparse_row(self, self.rows.list_neighbors(target).count())
+                    && (sources.is_some() || has_central_link(self, &view, target))
+                {
+                    findings.push(Finding::SuspectRow(target));
+                }
                 findings.extend(sources.map(|sources| Finding::MissingLink { target, sources }));
                 if long_vector_test.is_long(vector) && !view.entry_points.contains(&node.0) {
                     findings.push(Finding::LongVector(node.0));
@@ -125,16 +142,17 @@ impl Graph {
         view: &View,
         target: u32,
         vector: &[u8],
-        limits: BeamLimits,
+        (width, bypasses_hubs): (usize, bool),
         vectors: &dyn VectorSource,
         scratch: &mut SearchScratch,
     ) -> Option<Vec<u32>> {
-        let rows = &self.rows;
+        let (rows, limits) = (&self.rows, BeamLimits::from_width(width));
         self.prepare_query(view, vector, self.config.metric, scratch);
         let SearchScratch {
             code_query: query,
             exact: scratch,
             traversal,
+            hub_search,
             ..
         } = scratch;
         let own_distance = scratch.query.compute_distance(vector);
@@ -164,6 +182,11 @@ impl Graph {
             probe.measure_nodes(&[target], &mut estimates);
             let nearest = traversal.beam.get_candidates().first()?;
             is_resolved = estimates[0] < nearest.get_distance();
+            if bypasses_hubs
+                && self.search_past_hubs(traversal, hub_search, &mut probe, view, limits, target)
+            {
+                return None;
+            }
         }
         // As in a search, exact distances continue where the codes do not separate the nodes.
         let entry_view = view.codes.is_none().then_some(view);
@@ -173,9 +196,52 @@ impl Graph {
         {
             return None;
         }
+        if bypasses_hubs
+            && view.codes.is_none()
+            && self.search_past_hubs(
+                traversal,
+                hub_search,
+                &mut exact_probe,
+                view,
+                limits,
+                target,
+            )
+        {
+            return None;
+        }
+        // Links from a group of hubs would displace each other, and few searches would follow each.
+        let has_hub = !hub_search.nodes.is_empty() && (is_resolved || view.codes.is_none());
+        let traversal = if has_hub {
+            &hub_search.traversal
+        } else {
+            &*traversal
+        };
         let beam_nodes = (traversal.beam.get_candidates().iter()).map(|node| node.get_node());
         let path_nodes = traversal.expanded_nodes.iter().rev().copied();
         Some(beam_nodes.chain(path_nodes).collect())
+    }
+
+    /// Returns whether hubs dominate the beam of `traversal`, and a lifted traversal reaches `target`.
+    fn search_past_hubs(
+        &self,
+        traversal: &Traversal,
+        hub_search: &mut HubSearch,
+        probe: &mut impl HubProbe,
+        view: &View,
+        limits: BeamLimits,
+        target: u32,
+    ) -> bool {
+        let mut has_reached_target = false;
+        hub_search.bypass_hubs(
+            probe,
+            traversal.beam.get_candidates(),
+            1,
+            |lifted, probe| {
+                has_reached_target = has_reached_target
+                    || self.search_target(lifted, probe, Some(view), limits, target);
+            },
+        );
+        has_reached_target
     }
 
     /// Returns whether a traversal reaches `target`. It starts from the entry points of

@@ -5,8 +5,11 @@ use super::batch::{Batch, Endpoint};
 use super::new_points::NewPointScan;
 use super::ties::{SeparatingProbe, is_tie};
 use crate::SearchScratch;
+use crate::rows::Rows;
 use crate::search::beam::BeamLimits;
+use crate::search::hubs::{HubProbe, HubSearch};
 use crate::search::probe::{CodeProbe, ExactProbe};
+use crate::search::traversal::Traversal;
 use vecgraft_distance::CodeQuery;
 
 /// The distance computations allowed, per beam entry, for finding live nodes among dead ones.
@@ -30,6 +33,40 @@ pub struct CandidateFinder {
     pub search: SearchScratch,
     scan: NewPointScan,
     expanded_nodes: Vec<u32>,
+}
+
+/// Runs `traversal` from the sampled and the long entry points, and past the hubs that it meets.
+/// Appends the expanded nodes to `expanded_nodes`. Returns the radius of a lifted beam, or else 0.
+fn traverse_from_entry_points(
+    (traversal, hub_search): (&mut Traversal, &mut HubSearch),
+    probe: &mut impl HubProbe,
+    rows: &Rows,
+    [entry_points, long_points]: [&[u32]; 2],
+    limits: BeamLimits,
+    expanded_nodes: &mut Vec<u32>,
+) -> f32 {
+    traversal.seed_from_entry_points(probe, entry_points);
+    traversal.traverse_links(probe, rows, limits, None);
+    traversal.resume_from_entry_points(probe, rows, long_points, None);
+    let mut lifted_radius = 0.0;
+    hub_search.bypass_hubs(
+        probe,
+        traversal.beam.get_candidates(),
+        rows.get_width(),
+        |lifted, probe| {
+            lifted.seed_from_entry_points(probe, entry_points);
+            lifted.traverse_links(probe, rows, limits, None);
+            expanded_nodes.extend(&lifted.expanded_nodes);
+            lifted_radius = lifted
+                .beam
+                .get_candidates()
+                .last()
+                .map_or(0.0, |last| last.get_distance());
+        },
+    );
+    traversal.resume_from_entry_points(probe, rows, &hub_search.nodes, None);
+    expanded_nodes.extend(&traversal.expanded_nodes);
+    lifted_radius
 }
 
 impl CandidateFinder {
@@ -66,6 +103,7 @@ impl CandidateFinder {
             exact,
             traversal,
             filtered,
+            hub_search,
             ..
         } = &mut self.search;
         let mut exact_probe = SeparatingProbe {
@@ -81,38 +119,49 @@ impl CandidateFinder {
             ..SearchExtent::default()
         };
         self.expanded_nodes.clear();
+        let points = [entry_points, long_points];
+        let lifted_radius;
         if let Some(codes) = &view.codes {
             let mut probe = CodeProbe {
                 rows,
                 codes,
                 query: code_query,
             };
-            traversal.seed_from_entry_points(&mut probe, entry_points);
-            traversal.traverse_links(&mut probe, rows, limits, None);
-            traversal.resume_from_entry_points(&mut probe, rows, long_points, None);
-            self.expanded_nodes.extend(&traversal.expanded_nodes);
+            lifted_radius = traverse_from_entry_points(
+                (traversal, hub_search),
+                &mut probe,
+                rows,
+                points,
+                limits,
+                &mut self.expanded_nodes,
+            );
             let noise_floor =
                 CodeQuery::compute_noise_floor(batch.get_code(codes, node), config.link_measure);
             let stored_count = (traversal.beam.get_candidates())
                 .partition_point(|candidate| candidate.get_distance() <= noise_floor);
             if (self.scan).estimate_distances(batch, code_query, noise_floor, stored_count) {
                 (extent.is_exact, extent.unresolved_count) = (false, stored_count);
+            } else {
+                traversal.traverse_links(&mut exact_probe, rows, limits, None);
+                self.expanded_nodes.extend(&traversal.expanded_nodes);
             }
         } else {
-            traversal.seed_from_entry_points(&mut exact_probe, entry_points);
+            lifted_radius = traverse_from_entry_points(
+                (traversal, hub_search),
+                &mut exact_probe,
+                rows,
+                points,
+                limits,
+                &mut self.expanded_nodes,
+            );
         }
         if extent.is_exact {
-            traversal.traverse_links(&mut exact_probe, rows, limits, None);
-            if view.codes.is_none() {
-                traversal.resume_from_entry_points(&mut exact_probe, rows, long_points, None);
-            }
-            self.expanded_nodes.extend(&traversal.expanded_nodes);
             let nearest = traversal.beam.get_candidates().first();
             extent.has_tie = nearest.is_some_and(|nearest| is_tie(nearest.get_distance()));
             (self.scan).compute_distances(batch, &exact_probe.inner.scratch.query, node);
         }
         extent.radius = match traversal.beam.get_candidates().last() {
-            Some(last) if !traversal.beam.is_complete() => last.get_distance(),
+            Some(last) if !traversal.beam.is_complete() => last.get_distance().max(lifted_radius),
             _ => f32::NAN,
         };
 

@@ -81,7 +81,7 @@ fn choose_long_points(batch: &Batch<'_>, findings: &[Finding], sampled_points: &
     let mut stored_nodes: Vec<u32> = (findings.iter())
         .filter_map(|finding| match finding {
             Finding::LongVector(node) => Some(*node),
-            Finding::MissingLink { .. } => None,
+            Finding::MissingLink { .. } | Finding::SuspectRow(_) => None,
         })
         .collect();
     // Links are chosen so that the neighbors of a long vector are long too.

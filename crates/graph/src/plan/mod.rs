@@ -204,7 +204,7 @@ impl Graph {
         {
             header.allocation_cursor = node.0 + 1;
         }
-        sweep::begin_due_sweep(&mut header);
+        sweep::begin_due_sweep(&batch, &findings, &mut header);
         let quantizer_change =
             retraining::plan_quantizer_change(&batch, request.training, &mut header);
         let preamble = Preamble {

@@ -3,6 +3,9 @@
 //! A candidate is *occluded* by a nearer chosen neighbor that is closer to it than the node is: a
 //! search can reach it through that neighbor. The first pass takes the candidates that are not
 //! occluded, and the second fills the row with those that are only slightly occluded (Vamana).
+//!
+//! A vector at the center of the data would occlude all candidates beyond it, although its one row
+//! cannot lead to them. Such a *hub* occludes only its own group: see `RankedPoints::add_neighbor`.
 
 use super::batch::{Batch, Endpoint};
 use super::ranked_points::RankedPoints;
@@ -109,7 +112,13 @@ impl Pruner {
                 });
                 pending[pending_index..].rotate_left(short_count);
             }
-            points.add_neighbor(batch, candidates, rank, OCCLUSION_LIMITS[1]);
+            points.add_neighbor(
+                batch,
+                candidates,
+                rank,
+                OCCLUSION_LIMITS,
+                &pending[pending_index..],
+            );
         }
     }
 }

@@ -2,7 +2,7 @@
 //! neighbor of lower rank. It measures codes if they separate the candidates, and otherwise vectors.
 
 use super::batch::{Batch, Endpoint};
-use super::ties::separate_tie;
+use super::ties::{is_tie, separate_tie};
 use crate::codes::CodeTable;
 use crate::search::beam::Candidate;
 use vecgraft_distance::{BLOCK_CODE_COUNT, CodeBlocks, CodeQuery, ExactQuery};
@@ -10,13 +10,24 @@ use vecgraft_model::NodeId;
 
 /// Codes are used only if the candidate of this rank is above their noise floor.
 const RESOLVED_RANK: usize = 2;
+/// A chosen neighbor's group is within this fraction of its distance from the node.
+const HUB_GROUP_FRACTION: f32 = 0.5;
+/// It is a hub if it occludes this many of the visible candidates outside its group, and this fraction.
+const MIN_HUB_OCCLUDED_COUNT: u32 = 3;
+const MIN_HUB_OCCLUDED_FRACTION: f32 = 0.7;
+/// Those count only if their squared distance from the node is below this multiple of the sum of the
+/// two via the neighbor. That is an angle of up to 96 degrees, and a wider one is an ordinary path.
+const MAX_HUB_PATH_RATIO: f32 = 1.1;
 
 #[derive(Default)]
 pub struct RankedPoints {
-    /// The indexes of the candidates with their distances from the node, nearest first.
+    /// The indexes of the candidates with their lifted distances from the node, nearest first.
     order: Vec<Candidate>,
     /// By rank.
+    node_distances: Vec<f32>,
     neighbor_distances: Vec<[f32; BLOCK_CODE_COUNT]>,
+    /// By rank, from the last chosen neighbor. They are infinite up to its rank.
+    later_distances: Vec<[f32; BLOCK_CODE_COUNT]>,
     is_exact: bool,
     /// By rank.
     codes: CodeBlocks,
@@ -42,18 +53,16 @@ impl RankedPoints {
         self.order.clear();
         (self.order).extend(measured.map(|(index, &distance)| Candidate::new(index, distance)));
         self.order.sort_unstable();
-        if let Some(codes) = codes {
-            let endpoints = (self.order.iter()).map(|point| candidates[point.get_node() as usize]);
-            self.codes.load_codes(
-                codes.quantizer.get_line_count(),
-                endpoints.map(|endpoint| batch.get_code(codes, endpoint)),
+        self.node_distances.clear();
+        (self.node_distances).extend(self.order.iter().map(|point| point.get_distance()));
+        self.load_codes(batch, candidates);
+        for distances in [&mut self.neighbor_distances, &mut self.later_distances] {
+            distances.clear();
+            distances.resize(
+                candidates.len().div_ceil(BLOCK_CODE_COUNT),
+                [f32::INFINITY; BLOCK_CODE_COUNT],
             );
         }
-        self.neighbor_distances.clear();
-        self.neighbor_distances.resize(
-            candidates.len().div_ceil(BLOCK_CODE_COUNT),
-            [f32::INFINITY; BLOCK_CODE_COUNT],
-        );
     }
 
     #[inline(always)]
@@ -63,7 +72,7 @@ impl RankedPoints {
 
     #[inline(always)]
     pub fn get_node_distance(&self, rank: usize) -> f32 {
-        self.order[rank].get_distance()
+        self.node_distances[rank]
     }
 
     /// A copy of a chosen neighbor is always occluded, so equal vectors cannot fill a row.
@@ -82,10 +91,45 @@ impl RankedPoints {
             .count()
     }
 
-    /// Lets the candidate of `rank` occlude those of higher rank. It may skip those that are
-    /// occluded at `max_occlusion_limit` already.
+    /// Lets the candidate of `rank` occlude those of higher rank. `occlusion_limits` are the least
+    /// and the greatest in use, and `pending` holds the ranks that are still to be examined.
+    ///
+    /// A hub occludes only its own group, and the candidates after it are ranked again by their lifted
+    /// distances (`search::hubs`), so that similar hubs come last.
     #[inline(always)]
     pub fn add_neighbor(
+        &mut self,
+        batch: &Batch<'_>,
+        candidates: &[Endpoint],
+        rank: usize,
+        occlusion_limits: [f32; 2],
+        pending: &[u32],
+    ) {
+        self.measure_later_points(batch, candidates, rank, occlusion_limits[1]);
+        // Only candidates that have not been examined can change their ranks.
+        let are_later_points_pending = || {
+            let later_ranks = pending.iter().filter(|&&other| other as usize > rank);
+            rank + 1 + later_ranks.count() == self.order.len()
+        };
+        if self.is_hub(rank, occlusion_limits[0]) && are_later_points_pending() {
+            return self.lift_later_points(batch, candidates, rank);
+        }
+        let first_block = rank / BLOCK_CODE_COUNT;
+        let minimums = self.neighbor_distances[first_block..].iter_mut();
+        for (minimums, distances) in minimums.zip(&self.later_distances[first_block..]) {
+            for (minimum, &distance) in minimums.iter_mut().zip(distances) {
+                *minimum = if distance < *minimum {
+                    distance
+                } else {
+                    *minimum
+                };
+            }
+        }
+    }
+
+    /// Fills `later_distances`. It may skip the candidates that are occluded at `max_occlusion_limit`.
+    #[inline(always)]
+    fn measure_later_points(
         &mut self,
         batch: &Batch<'_>,
         candidates: &[Endpoint],
@@ -94,28 +138,24 @@ impl RankedPoints {
     ) {
         let (config, index) = (&batch.graph.config, self.get_candidate_index(rank));
         if let Some(codes) = batch.view.codes.as_ref().filter(|_| !self.is_exact) {
-            let (query, minimums) = (&mut self.code_query, &mut self.neighbor_distances[..]);
+            let (query, distances) = (&mut self.code_query, &mut self.later_distances[..]);
             query.set_code(
                 batch.get_code(codes, candidates[index]),
                 config.link_measure,
             );
             query.estimate_blocks(
                 &self.codes,
-                (rank + 1) / BLOCK_CODE_COUNT..minimums.len(),
+                rank / BLOCK_CODE_COUNT..distances.len(),
                 #[inline(always)]
                 |block_index, estimates| {
                     let first_lane = (rank + 1).saturating_sub(block_index * BLOCK_CODE_COUNT);
-                    let mut lanes = minimums[block_index];
-                    for lane in 0..BLOCK_CODE_COUNT {
-                        let is_closer =
-                            (lane as i32 >= first_lane as i32) & (estimates[lane] < lanes[lane]);
-                        lanes[lane] = if is_closer {
+                    distances[block_index] = std::array::from_fn(|lane| {
+                        if lane as i32 >= first_lane as i32 {
                             estimates[lane]
                         } else {
-                            lanes[lane]
-                        };
-                    }
-                    minimums[block_index] = lanes;
+                            f32::INFINITY
+                        }
+                    });
                 },
             );
             return;
@@ -123,17 +163,79 @@ impl RankedPoints {
         let byte_count = config.format.get_byte_count();
         let get_vector = |index: usize| &self.vector_bytes[index * byte_count..][..byte_count];
         (self.exact_query).set_vector(config.link_measure, config.format, get_vector(index));
+        (self.later_distances).fill([f32::INFINITY; BLOCK_CODE_COUNT]);
         for later_rank in rank + 1..self.order.len() {
             if self.is_visible(later_rank, max_occlusion_limit) {
                 let later_index = self.get_candidate_index(later_rank);
-                let distance = separate_tie(
+                self.later_distances.as_flattened_mut()[later_rank] = separate_tie(
                     self.exact_query.compute_distance(get_vector(later_index)),
                     candidates[index].node,
                     candidates[later_index].node,
                 );
-                let minimum = &mut self.neighbor_distances.as_flattened_mut()[later_rank];
-                *minimum = minimum.min(distance);
             }
+        }
+    }
+
+    /// Returns whether the candidate of `rank` would occlude most of the visible candidates outside
+    /// its group, without lying between them and the node.
+    #[inline(always)]
+    fn is_hub(&self, rank: usize, occlusion_limit: f32) -> bool {
+        let radius = self.get_node_distance(rank);
+        let (mut visible_count, mut occluded_count) = (0_u32, 0_u32);
+        let later_points = (self.node_distances[rank + 1..].iter())
+            .zip(&self.neighbor_distances.as_flattened()[rank + 1..])
+            .zip(&self.later_distances.as_flattened()[rank + 1..]);
+        for ((&node_distance, &neighbor_distance), &distance) in later_points {
+            let is_visible = (node_distance <= occlusion_limit * neighbor_distance)
+                & (distance >= HUB_GROUP_FRACTION * radius);
+            let is_occluded = (node_distance > occlusion_limit * distance)
+                & (node_distance < MAX_HUB_PATH_RATIO * (radius + distance));
+            visible_count += u32::from(is_visible);
+            occluded_count += u32::from(is_visible & is_occluded);
+        }
+        occluded_count >= MIN_HUB_OCCLUDED_COUNT
+            && occluded_count as f32 >= MIN_HUB_OCCLUDED_FRACTION * visible_count as f32
+            && !is_tie(radius)
+    }
+
+    /// Lets the hub of `rank` occlude its group, and sorts the later candidates by lifted distance.
+    #[inline(never)]
+    fn lift_later_points(&mut self, batch: &Batch<'_>, candidates: &[Endpoint], rank: usize) {
+        let (radius, later_ranks) = (self.get_node_distance(rank), rank + 1..self.order.len());
+        let minimums = self.neighbor_distances.as_flattened_mut();
+        let lift_point = |later_rank: usize| {
+            let (point, distance) = (
+                self.order[later_rank],
+                self.later_distances.as_flattened()[later_rank],
+            );
+            let lifted_distance = point.get_distance() + (radius - distance).max(0.0);
+            let minimum = match distance < HUB_GROUP_FRACTION * radius {
+                true => minimums[later_rank].min(distance),
+                false => minimums[later_rank],
+            };
+            let point = Candidate::new(point.get_node(), lifted_distance);
+            (point, self.node_distances[later_rank], minimum)
+        };
+        let mut points = Vec::from_iter(later_ranks.clone().map(lift_point));
+        points.sort_unstable_by_key(|point| point.0);
+        for (later_rank, point) in later_ranks.zip(points) {
+            (
+                self.order[later_rank],
+                self.node_distances[later_rank],
+                minimums[later_rank],
+            ) = point;
+        }
+        self.load_codes(batch, candidates);
+    }
+
+    /// Fills `codes` in the order of the ranks.
+    fn load_codes(&mut self, batch: &Batch<'_>, candidates: &[Endpoint]) {
+        if let Some(codes) = batch.view.codes.as_ref().filter(|_| !self.is_exact) {
+            let endpoints = (self.order.iter()).map(|point| candidates[point.get_node() as usize]);
+            self.codes.load_codes(
+                codes.quantizer.get_line_count(),
+                endpoints.map(|endpoint| batch.get_code(codes, endpoint)),
+            );
         }
     }
 

@@ -3,18 +3,25 @@
 //! The gaps stay open for the links back from later inserts. A sparse row that loses a link is
 //! linked again like an insert, which also restores links to it.
 //!
+//! If hubs have emptied rows under an earlier release, one sweep links all rows again that may be such.
+//!
 //! The next step's repairs can be prepared while a delta is applied. That misses no link to an
 //! expiring node, because during a sweep such a link is neither created nor moved to another word.
 
 use super::PlanRequest;
+use super::audit::Finding;
 use super::batch::{Batch, Endpoint};
 use super::links::{LinkChoice, WORKSPACE, Workspace};
 use super::row_draft::RowCopy;
+use crate::graph::View;
+use crate::header::LinkCheck;
 use crate::rows::{DEAD_STATES, FREE};
+use crate::search::hubs::is_central;
 use crate::{Graph, VectorSource};
 use rayon::iter::Either;
 use rayon::prelude::*;
 use std::ops::Range;
+use vecgraft_distance::CodeQuery;
 use vecgraft_model::NodeId;
 
 /// Fewer rows take less time than waking another thread for them.
@@ -22,6 +29,10 @@ const MIN_TASK_ROW_COUNT: usize = 128;
 const MIN_PREPARED_TASK_ROW_COUNT: usize = 2048;
 /// A row with more empty words than this is sparse.
 const MAX_GAP_COUNT: usize = 4;
+/// A row was emptied if linking it again gives it this many more links, and half as many more.
+const MIN_REGAINED_LINK_COUNT: usize = 10;
+/// Each check costs as much as an insert.
+const MAX_CHECKED_ROW_COUNT: usize = 2;
 
 /// Link words to empty.
 #[derive(Clone, Copy)]
@@ -120,7 +131,13 @@ fn repair_row(batch: &Batch<'_>, node: u32, row: &RowCopy) -> Option<Repair> {
         // A concurrent delta may store a link before the state of its target, which is then free.
         let column_mask = row.find_links(|target| DEAD_STATES.contains(&rows.get_state(target)));
         let kept_count = (row.find_links(|_| true) & !column_mask).count_ones() as usize;
-        let is_sparse = kept_count + MAX_GAP_COUNT < batch.graph.config.get_max_degree();
+        let is_sparse = is_sparse_row(batch.graph, kept_count);
+        if batch.view.header.link_check == LinkCheck::Running
+            && (is_sparse || has_central_link(batch.graph, batch.view, node))
+        {
+            let relink = |workspace: &mut Workspace| relink_row(batch, node, row, workspace);
+            return Some(Either::Right(WORKSPACE.with_borrow_mut(relink)));
+        }
         (column_mask, is_sparse)
     } else if batch.is_expiring(node) || batch.inserted_nodes.contains(&node) {
         return None;
@@ -134,6 +151,44 @@ fn repair_row(batch: &Batch<'_>, node: u32, row: &RowCopy) -> Option<Repair> {
         ),
         false => Either::Left(LinkRemoval { node, column_mask }),
     })
+}
+
+/// Returns whether one of the first suspect rows of `findings` lacks many of the links that it should
+/// have. A sparse row alone proves nothing, because data of few dimensions has no others.
+pub fn has_emptied_row(batch: &Batch<'_>, findings: &[Finding]) -> bool {
+    let rows = &batch.graph.rows;
+    let nodes = findings.iter().filter_map(|finding| match *finding {
+        Finding::SuspectRow(node) if batch.is_linkable(node) => Some(node),
+        _ => None,
+    });
+    nodes.take(MAX_CHECKED_ROW_COUNT).any(|node| {
+        let (row, old_count) = (
+            RowCopy::load_row(rows, node),
+            rows.list_neighbors(node).count(),
+        );
+        let choice =
+            WORKSPACE.with_borrow_mut(|workspace| relink_row(batch, node, &row, workspace));
+        choice.neighbors.len() >= old_count + MIN_REGAINED_LINK_COUNT.max(old_count / 2)
+    })
+}
+
+pub fn is_sparse_row(graph: &Graph, link_count: usize) -> bool {
+    link_count + MAX_GAP_COUNT < graph.config.get_max_degree()
+}
+
+pub fn has_central_link(graph: &Graph, view: &View, node: u32) -> bool {
+    // The code table may lack a slot that a concurrent delta adds.
+    let is_known = |&node: &u32| node < view.header.counts.slot_count;
+    let Some(codes) = view.codes.as_ref().filter(|_| is_known(&node)) else {
+        return false;
+    };
+    let targets = Vec::from_iter(graph.rows.list_neighbors(node).filter(is_known));
+    let (mut query, mut distances) = (CodeQuery::default(), Vec::new());
+    let measure = graph.config.link_measure;
+    query.set_code(codes.get_code(node), measure);
+    query.estimate_distances(&targets, codes.create_code_getter(), &mut distances);
+    (targets.into_iter().zip(distances))
+        .any(|(target, distance)| is_central(codes.get_code(target), measure, distance))
 }
 
 fn relink_row(

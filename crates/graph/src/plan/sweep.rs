@@ -3,8 +3,10 @@
 //! A sweep begins when a fixed fraction of the nodes is dead, and each delete advances it by a fixed
 //! number of rows. So the cost per delete and the fraction of dead slots do not depend on the size.
 
+use super::audit::Finding;
 use super::batch::Batch;
-use crate::header::{Header, Sweep};
+use super::repair::has_emptied_row;
+use crate::header::{Header, LinkCheck, Sweep};
 use crate::rows::{FREE, Rows};
 use std::ops::Range;
 
@@ -82,11 +84,20 @@ fn find_step_end(rows: &Rows, slots: Range<u32>, mut budget: usize) -> u32 {
 }
 
 /// Begins a sweep in `header`, which describes the graph after a batch, if one is due.
-pub fn begin_due_sweep(header: &mut Header) {
-    let counts = header.counts;
-    if header.sweep == Sweep::Idle
-        && counts.dead_count > counts.live_count / LIVE_NODES_PER_DEAD_NODE
-    {
+pub fn begin_due_sweep(batch: &Batch<'_>, findings: &[Finding], header: &mut Header) {
+    let (counts, is_idle) = (header.counts, header.sweep == Sweep::Idle);
+    if batch.is_reset || is_idle && header.link_check == LinkCheck::Running {
+        header.link_check = LinkCheck::Finished;
+    }
+    if header.link_check == LinkCheck::Unchecked && has_emptied_row(batch, findings) {
+        header.link_check = LinkCheck::Due;
+    }
+    if is_idle && header.link_check == LinkCheck::Due {
+        header.link_check = LinkCheck::Running;
+    } else if counts.dead_count <= counts.live_count / LIVE_NODES_PER_DEAD_NODE {
+        return;
+    }
+    if is_idle {
         header.sweep = Sweep::Repairing {
             cursor: 0,
             end: counts.slot_count,

@@ -3,6 +3,8 @@
 //! Equal vectors count as points on a very short line, ordered by node. So they link to each other
 //! like any points on a line: with few links, in both directions, and with ordinary repair.
 
+use crate::search::beam::Candidate;
+use crate::search::hubs::{Hub, HubProbe};
 use crate::search::probe::Probe;
 
 /// The distance between equal vectors in adjacent slots.
@@ -26,6 +28,18 @@ pub fn is_tie(distance: f32) -> bool {
 pub struct SeparatingProbe<Inner> {
     pub inner: Inner,
     pub node: u32,
+}
+
+impl<Inner: HubProbe> HubProbe for SeparatingProbe<Inner> {
+    fn load_hub(&self, candidate: Candidate, hub: &mut Hub) {
+        let distance = Some(candidate.get_distance()).filter(|&distance| !is_tie(distance));
+        let candidate = Candidate::new(candidate.get_node(), distance.unwrap_or(0.0));
+        self.inner.load_hub(candidate, hub);
+    }
+
+    fn measure_from_hub(&mut self, hub: &mut Hub, nodes: &[u32], distances: &mut Vec<f32>) {
+        self.inner.measure_from_hub(hub, nodes, distances);
+    }
 }
 
 impl<Inner: Probe> Probe for SeparatingProbe<Inner> {

@@ -8,6 +8,7 @@
 pub(crate) mod beam;
 mod dead_frontier;
 pub(crate) mod filtered;
+pub(crate) mod hubs;
 mod long_vectors;
 pub(crate) mod probe;
 mod range;
@@ -21,6 +22,7 @@ pub use ranking::Ranking;
 use crate::graph::View;
 use crate::{Graph, VectorSource};
 use filtered::FilteredTraversal;
+use hubs::HubSearch;
 use long_vectors::LongVectorSearch;
 use probe::{CodeProbe, ExactProbe, ExactScratch};
 use scan::Scan;
@@ -103,6 +105,9 @@ pub struct SearchScratch {
     pub(crate) exact: ExactScratch,
     pub(crate) traversal: Traversal,
     pub(crate) filtered: FilteredTraversal,
+    pub(crate) hub_search: HubSearch,
+    /// The lifted traversal of a filtered search.
+    lifted: FilteredTraversal,
     long_vectors: LongVectorSearch,
     scan: Scan,
     ranking: Ranking,
@@ -112,7 +117,8 @@ pub struct SearchScratch {
 impl SearchScratch {
     pub fn get_costs(&self) -> SearchCosts {
         SearchCosts {
-            distance_count: self.traversal.distance_count,
+            distance_count: self.traversal.distance_count
+                + self.hub_search.traversal.distance_count,
             expansion_count: self.traversal.expanded_nodes.len(),
             vector_count: self.exact.read_count,
             is_exact: self.is_exact,
@@ -208,6 +214,7 @@ impl Graph {
         let measure = measure.into();
         (scratch.exact.read_count, scratch.traversal.distance_count) = (0, 0);
         scratch.is_exact = false;
+        scratch.hub_search.clear_search();
         scratch
             .exact
             .query

@@ -69,11 +69,27 @@ impl Probe for CodeProbe<'_> {
 #[derive(Default)]
 pub struct ExactScratch {
     pub query: ExactQuery,
-    nodes: Vec<NodeId>,
-    indexes: Vec<usize>,
+    pub(super) nodes: Vec<NodeId>,
+    pub(super) indexes: Vec<usize>,
     buffer: Vec<u8>,
     /// Vectors read since the owner last reset it.
     pub read_count: usize,
+}
+
+impl ExactScratch {
+    /// Lists those of `nodes` that are not free with their indexes, and makes all `distances` infinite.
+    pub(super) fn list_used_nodes(&mut self, rows: &Rows, nodes: &[u32], distances: &mut Vec<f32>) {
+        self.nodes.clear();
+        self.indexes.clear();
+        for (index, &node) in nodes.iter().enumerate() {
+            if rows.get_state(node) != FREE {
+                self.nodes.push(NodeId(node));
+                self.indexes.push(index);
+            }
+        }
+        distances.clear();
+        distances.resize(nodes.len(), f32::INFINITY);
+    }
 }
 
 pub struct ExactProbe<'a> {
@@ -93,6 +109,7 @@ impl Probe for ExactProbe<'_> {
 
     /// A free slot may have no vector, so it is infinitely far.
     fn measure_nodes(&mut self, nodes: &[u32], distances: &mut Vec<f32>) {
+        self.scratch.list_used_nodes(self.rows, nodes, distances);
         let ExactScratch {
             query,
             nodes: used_nodes,
@@ -100,16 +117,6 @@ impl Probe for ExactProbe<'_> {
             buffer,
             read_count,
         } = self.scratch;
-        used_nodes.clear();
-        indexes.clear();
-        for (index, &node) in nodes.iter().enumerate() {
-            if self.rows.get_state(node) != FREE {
-                used_nodes.push(NodeId(node));
-                indexes.push(index);
-            }
-        }
-        distances.clear();
-        distances.resize(nodes.len(), f32::INFINITY);
         *read_count += used_nodes.len();
         self.vectors
             .measure_vectors(query, used_nodes, buffer, &mut |index, distance| {

@@ -64,6 +64,11 @@ pub struct Traversal {
 }
 
 impl Traversal {
+    /// Returns whether a limit has ended the last run without a result.
+    pub fn is_incomplete(&self) -> bool {
+        self.dead_frontier.is_exhausted || self.beam.is_saturated()
+    }
+
     /// Makes the nearest of `entry_points` the start of the next run.
     pub fn seed_from_entry_points(&mut self, probe: &mut impl Probe, entry_points: &[u32]) {
         self.beam.reset_limits(BeamLimits::from_width(SEED_COUNT));

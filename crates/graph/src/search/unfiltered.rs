@@ -4,6 +4,7 @@
 //! and codes alone. So a node that gets the exact distances from elsewhere gives the same answer.
 
 use super::beam::{BeamLimits, Candidate};
+use super::hubs::{HubProbe, HubSearch, LiftedProbe};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::traversal::Traversal;
 use super::{MAX_SLACK_WIDENING, Neighbor, Ranking, SearchQuery, SearchScratch};
@@ -96,6 +97,8 @@ struct BeamSearch<'a> {
     max_expansion_count: usize,
     /// Whether the search stops without a result instead of taking a long step.
     is_short: bool,
+    /// Whether a lifted traversal has ended without a result.
+    is_lifted_incomplete: bool,
 }
 
 impl<'a> BeamSearch<'a> {
@@ -124,6 +127,7 @@ impl<'a> BeamSearch<'a> {
             limits,
             max_expansion_count,
             is_short: false,
+            is_lifted_incomplete: false,
         }
     }
 
@@ -170,7 +174,12 @@ impl<'a> BeamSearch<'a> {
         loop {
             let traversal = &mut scratch.traversal;
             let long_nodes = (scratch.long_vectors).find_nodes(probe, view, limits.width);
-            self.traverse_graph(traversal, probe, limits, long_nodes);
+            match limits.width == first_width {
+                true => {
+                    self.traverse_from_seeds(traversal, &mut scratch.hub_search, probe, long_nodes)
+                }
+                false => self.traverse_graph(traversal, probe, limits, long_nodes),
+            }
             let candidates = traversal.beam.get_candidates();
             let is_wide_enough =
                 (scratch.ranking).select_candidates(candidates, query.result_count, margin, probe)
@@ -201,7 +210,7 @@ impl<'a> BeamSearch<'a> {
 
     /// Continues from the beam of `traverse_codes`, and leaves the results in the ranking.
     fn traverse_vectors(
-        &self,
+        &mut self,
         vectors: &dyn VectorSource,
         scratch: &mut SearchScratch,
     ) -> NextStep {
@@ -212,15 +221,55 @@ impl<'a> BeamSearch<'a> {
             vectors,
             scratch: &mut scratch.exact,
         };
-        let mut later_points = &[][..];
         if view.codes.is_none() {
             traversal.seed_from_entry_points(probe, view.get_sampled_points());
-            later_points = view.get_long_points();
+            let hub_search = &mut scratch.hub_search;
+            self.traverse_from_seeds(traversal, hub_search, probe, view.get_long_points());
+        } else {
+            self.traverse_graph(traversal, probe, self.limits, &[]);
         }
-        self.traverse_graph(traversal, probe, self.limits, later_points);
         let candidates = traversal.beam.get_candidates();
         (scratch.ranking).take_candidates(candidates, self.query.result_count, probe);
         self.check_beam(scratch)
+    }
+
+    /// Like `traverse_graph` for a beam of entry points. If hubs dominate those or the resulting
+    /// beam, it also continues from the nodes that lifted traversals find.
+    fn traverse_from_seeds<Inner: HubProbe>(
+        &mut self,
+        traversal: &mut Traversal,
+        hub_search: &mut HubSearch,
+        probe: &mut Inner,
+        later_points: &[u32],
+    ) {
+        let (limits, result_count) = (self.limits, self.query.result_count);
+        let mut is_incomplete = false;
+        let mut traverse_lifted = |lifted: &mut Traversal, probe: &mut LiftedProbe<'_, Inner>| {
+            lifted.seed_from_entry_points(probe, self.view.get_sampled_points());
+            self.traverse_graph(lifted, probe, limits, &[]);
+            is_incomplete |= lifted.is_incomplete();
+        };
+        let seeds = traversal.beam.get_candidates();
+        if hub_search.bypass_hubs(probe, seeds, result_count, &mut traverse_lifted) {
+            // From the hubs, the traversal would expand a whole beam of them first.
+            (hub_search.nodes).extend(seeds.iter().map(|seed| seed.get_node()));
+            traversal.seed_from_entry_points(probe, &hub_search.nodes);
+            hub_search.nodes.extend(later_points);
+            self.traverse_graph(traversal, probe, limits, &hub_search.nodes);
+        } else {
+            self.traverse_graph(traversal, probe, limits, later_points);
+        }
+        let candidates = traversal.beam.get_candidates();
+        if !traversal.is_incomplete()
+            && hub_search.bypass_hubs(probe, candidates, result_count, &mut traverse_lifted)
+        {
+            let (rows, excluded) = (&self.graph.rows, self.query.excluded.map(|node| node.0));
+            traversal.resume_from_entry_points(probe, rows, &hub_search.nodes, excluded);
+            if self.is_slack_shortened(traversal.beam.get_candidates()) {
+                self.traverse_graph(traversal, probe, limits, &[]);
+            }
+        }
+        self.is_lifted_incomplete = is_incomplete;
     }
 
     /// Continues from the nodes in the beam, and then from `later_points`. If dead nodes lead the
@@ -249,8 +298,8 @@ impl<'a> BeamSearch<'a> {
         let (traversal, counts) = (&scratch.traversal, self.view.header.counts);
         let selected_count = scratch.ranking.get_selected_nodes().len();
         if selected_count < self.query.result_count.min(counts.live_count as usize)
-            || traversal.dead_frontier.is_exhausted
-            || traversal.beam.is_saturated()
+            || traversal.is_incomplete()
+            || self.is_lifted_incomplete
         {
             NextStep::ScanAllNodes
         } else {

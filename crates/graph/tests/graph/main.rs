@@ -4,6 +4,7 @@ mod audit;
 mod filtered;
 mod harness;
 mod hints;
+mod hubs;
 mod minorities;
 mod recall;
 mod replication;

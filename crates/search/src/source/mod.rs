@@ -70,6 +70,34 @@ impl<'a> ClauseSource<'a> {
         self.reads.into_inner().error.map_or(Ok(()), Err)
     }
 
+    /// Returns whether reading a vector can neither fail nor wait.
+    fn is_in_memory(&self) -> bool {
+        self.clause.table.vectors.is_resident() && !self.clause.table.has_absent_vectors()
+    }
+
+    /// Replaces `buffer` with the vectors of `nodes`, and gets the absent ones in one request.
+    fn copy_vectors(&self, nodes: &[NodeId], buffer: &mut Vec<u8>) {
+        let table = &*self.clause.table;
+        let vector_bytes = table.vectors.get_vector_bytes();
+        buffer.resize(nodes.len() * vector_bytes, 0);
+        let mut store_vector = |index: usize, vector: &[u8]| {
+            buffer[index * vector_bytes..][..vector_bytes].copy_from_slice(vector);
+        };
+        let mut copy_vectors = || -> Result<(), ReadError> {
+            let (mut absent, mut aligned) = (AbsentVectors::default(), AlignedBuffer::default());
+            for (index, &node) in nodes.iter().enumerate() {
+                if !absent.add_if_absent(table, index, node) {
+                    store_vector(index, table.vectors.read_vector(node, &mut aligned)?);
+                }
+            }
+            Ok(absent.fetch_vectors(self.store, table, &mut store_vector)?)
+        };
+        let reads = &mut *self.reads.lock();
+        if reads.error.is_none() {
+            reads.error = copy_vectors().err();
+        }
+    }
+
     fn measure_nodes(
         &self,
         lookahead: &mut Option<Lookahead>,
@@ -94,13 +122,28 @@ impl<'a> ClauseSource<'a> {
 
 impl VectorSource for ClauseSource<'_> {
     fn read_vector<'b>(&'b self, node: NodeId, buffer: &'b mut Vec<u8>) -> &'b [u8] {
-        let vectors = &self.clause.table.vectors;
-        buffer.resize(vectors.get_vector_bytes(), 0);
-        match vectors.read_vector(node, &mut AlignedBuffer::default()) {
-            Ok(vector) => buffer.copy_from_slice(vector),
-            Err(error) => self.reads.lock().error = Some(error.into()),
+        if self.is_in_memory() {
+            return self.clause.table.read_vector(node, buffer);
         }
+        self.copy_vectors(&[node], buffer);
         buffer
+    }
+
+    fn visit_vectors(
+        &self,
+        nodes: &[NodeId],
+        buffer: &mut Vec<u8>,
+        visit: &mut dyn FnMut(usize, &[u8]),
+    ) {
+        if self.is_in_memory() {
+            for (index, &node) in nodes.iter().enumerate() {
+                visit(index, self.clause.table.read_vector(node, buffer));
+            }
+            return;
+        }
+        self.copy_vectors(nodes, buffer);
+        let vectors = buffer.chunks(self.clause.table.vectors.get_vector_bytes());
+        (vectors.enumerate()).for_each(|(index, vector)| visit(index, vector));
     }
 
     fn has_failed(&self) -> bool {

@@ -184,7 +184,8 @@ fn reject_invalid_requests() {
 
 #[test]
 fn allocate_nothing_in_an_unfiltered_search() {
-    let mut fixture = create_line(12_000, Metric::L2);
+    // Over 512 KiB of vectors, so that searches are not exact.
+    let mut fixture = create_line(66_000, Metric::L2);
     fixture.commit_calibration();
     assert!(fixture.get_vector_info().search_effort.is_some());
     let requests: Vec<_> = (0..600)

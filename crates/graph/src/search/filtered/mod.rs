@@ -10,6 +10,7 @@ mod traversal;
 
 pub use traversal::FilteredTraversal;
 
+use super::hubs::{HubProbe, Hubs};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::{Neighbor, SearchQuery, SearchScratch};
 use crate::{Graph, VectorSource};
@@ -29,6 +30,8 @@ const MIN_COHESION_RATIO: f32 = 1.5;
 const CLUSTER_WIDTH_FACTOR: f32 = 2.0;
 /// Limits their number to this multiple of the last result's rank among all nodes.
 const CLUSTER_RANK_FACTOR: usize = 12;
+/// A traversal looks for hubs after this many distances, which is about 40 expansions.
+const HUB_TEST_DISTANCE_COUNT: usize = 1024;
 
 /// Decides which live nodes can be results.
 pub trait NodeFilter {
@@ -102,6 +105,47 @@ fn collect_candidates(
     true
 }
 
+/// Begins `traversal`. If it meets hubs, a lifted traversal from `seeds` adds the accepted nodes that
+/// they hide. Returns `false` if that is likely to need more than `max_distance_count` distances.
+fn bypass_hubs(
+    traversal: &mut FilteredTraversal,
+    (lifted, hubs): (&mut FilteredTraversal, &mut Hubs),
+    probe: &mut impl HubProbe,
+    task: &mut Task<impl NodeFilter>,
+    seeds: &[u32],
+    max_distance_count: usize,
+) -> bool {
+    let (result_count, budget) = (
+        task.query.result_count,
+        Budget::Total(HUB_TEST_DISTANCE_COUNT),
+    );
+    traversal.expand_nodes(probe, task, budget);
+    if !hubs.add_hub(probe, &traversal.list_routed_candidates(), result_count) {
+        return true;
+    }
+    let mut lifted_task = Task {
+        filter: &mut *task.filter,
+        ..*task
+    };
+    lifted.least_distance = traversal.least_distance;
+    loop {
+        lifted_task.distance_count = 0;
+        lifted.start_from(&mut hubs.lift_probe(probe), seeds);
+        lifted.expand_nodes(&mut hubs.lift_probe(probe), &mut lifted_task, budget);
+        if !hubs.add_hub(probe, &lifted.list_routed_candidates(), result_count) {
+            break;
+        }
+    }
+    let lifted_probe = &mut hubs.lift_probe(probe);
+    let is_finished =
+        collect_candidates(lifted, lifted_probe, &mut lifted_task, max_distance_count);
+    traversal.add_seeds(
+        probe,
+        (lifted.candidates.iter()).map(|node| node.get_node()),
+    );
+    is_finished
+}
+
 impl Graph {
     /// Like `search`, among the nodes that `filter` accepts. Returns `None` once it is likely to need
     /// more than `max_distance_count` further distance computations; `scan` is then the cheaper method.
@@ -125,7 +169,9 @@ impl Graph {
             code_query,
             exact,
             filtered,
+            hub_search,
             is_exact,
+            lifted,
             ranking,
             traversal,
             ..
@@ -158,7 +204,16 @@ impl Graph {
                     filtered.least_distance =
                         code_query.compute_least_distance(codes.get_code(seed.get_node()));
                 }
-                if !collect_candidates(filtered, &mut probe, &mut task, max_distance_count) {
+                let (hubs, seeds) = ((&mut *lifted, &mut hub_search.hubs), &view.entry_points);
+                if !bypass_hubs(
+                    filtered,
+                    hubs,
+                    &mut probe,
+                    &mut task,
+                    seeds,
+                    max_distance_count,
+                ) || !collect_candidates(filtered, &mut probe, &mut task, max_distance_count)
+                {
                     return false;
                 }
                 let budget = Budget::Remaining(max_distance_count);
@@ -180,8 +235,23 @@ impl Graph {
             *is_exact = true;
             (task.accepted_width, task.expands_rejected_nodes) = (accepted_width, true);
             filtered.start_from(&mut exact_probe, &view.entry_points);
+            let (hubs, probe) = ((&mut *lifted, &mut hub_search.hubs), &mut exact_probe);
+            let is_past_hubs = match view.codes {
+                Some(_) => {
+                    filtered.add_seeds(probe, ranking.get_selected_nodes().map(|node| node.0));
+                    true
+                }
+                None => bypass_hubs(
+                    filtered,
+                    hubs,
+                    probe,
+                    &mut task,
+                    &view.entry_points,
+                    max_distance_count,
+                ),
+            };
             let is_finished =
-                collect_candidates(filtered, &mut exact_probe, &mut task, max_distance_count);
+                is_past_hubs && collect_candidates(filtered, probe, &mut task, max_distance_count);
             ranking.take_candidates(&filtered.candidates, result_count, &mut exact_probe);
             is_finished
         };

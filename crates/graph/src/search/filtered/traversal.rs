@@ -48,6 +48,8 @@ pub struct FilteredTraversal {
     taken: HashSet<u32>,
     /// The distances of the taken nodes that were expanded whether accepted or not.
     routed_distances: Vec<f32>,
+    /// Those nodes.
+    routed_nodes: Vec<u32>,
     /// The rank of the last result among all nodes, once `result_count` are accepted.
     pub(super) result_rank: Option<usize>,
     /// That rank without the nodes that are nearer by more than the slack.
@@ -134,10 +136,25 @@ impl FilteredTraversal {
         self.taken.shrink_to(MAX_RETAINED_NODE_COUNT);
         self.routed_distances.clear();
         self.routed_distances.shrink_to(MAX_RETAINED_NODE_COUNT);
+        self.routed_nodes.clear();
+        self.routed_nodes.shrink_to(MAX_RETAINED_NODE_COUNT);
         (self.result_rank, self.last_result_expansion) = (None, 0);
+        self.add_seeds(probe, seeds.iter().copied());
+    }
+
+    pub(super) fn add_seeds(&mut self, probe: &mut impl Probe, seeds: impl Iterator<Item = u32>) {
         self.nodes.clear();
         self.nodes.extend(seeds);
         self.measure_new_nodes(probe, f32::INFINITY);
+    }
+
+    /// Returns the nodes that were expanded whether accepted or not, nearest first.
+    pub(super) fn list_routed_candidates(&self) -> Vec<Candidate> {
+        let routed = self.routed_nodes.iter().zip(&self.routed_distances);
+        let mut candidates =
+            Vec::from_iter(routed.map(|(&node, &distance)| Candidate::new(node, distance)));
+        candidates.sort_unstable();
+        candidates
     }
 
     /// Adds those of `nodes` to the frontier that are not beyond `max_distance`.
@@ -291,6 +308,7 @@ impl FilteredTraversal {
             if is_routing(candidate) {
                 task.rows.prefetch_links(candidate.get_node());
                 self.routed_distances.push(candidate.get_distance());
+                self.routed_nodes.push(candidate.get_node());
             }
             self.step_nodes.push(NodeId(candidate.get_node()));
         }
