@@ -96,15 +96,17 @@ def test_replace_the_data_of_a_damaged_donor(cluster: Cluster, damaged_role: str
     assert sum("memory is damaged" in voter.read_log() for voter in voters) == 1
 
 
-def test_keep_the_only_copy_and_recover_by_a_restart(cluster: Cluster) -> None:
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_reload_the_only_copy_from_its_files(cluster: Cluster, has_checkpoint: bool) -> None:
     primary = cluster.start_primary()
     write_documents(primary)
+    if has_checkpoint:
+        primary.execute("SAVE")
     flip_vector_bits(primary)
     replica = cluster.start_replica(primary)
-    wait_until(
-        lambda: "memory is damaged" in primary.get_info().get("detail", ""), "the primary's report"
-    )
-    assert primary.execute("DBSIZE") == KEY_COUNT
-    primary.kill()
-    primary.start()
-    assert read_vectors(replica.wait_until_serving()) == VECTORS
+    wait_until(lambda: "the local data is unusable" in primary.read_log(), "the primary's report")
+    assert "memory is damaged" in primary.read_log()
+    assert wait_until(lambda: read_vectors(replica.wait_for_all_vectors()), "a read") == VECTORS
+    assert read_vectors(primary) == VECTORS
+    cluster.wait_for_primary().execute("HSET", "key", "field", "value")
+    assert primary.restart().wait_until_serving().execute("DBSIZE") == KEY_COUNT + 1

@@ -1,8 +1,10 @@
 """What becomes of the history that FAILOVER FORCE abandons."""
 
 import shutil
+import struct
 
 import pytest
+import redis
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
 
@@ -12,6 +14,15 @@ def stop_replica_with_checkpoint(cluster: Cluster, primary: Node) -> Node:
     replica.execute("SAVE")
     assert replica.terminate() == 0
     return replica
+
+
+def compute_crc32c(content: bytes) -> int:
+    checksum = 0xFFFFFFFF
+    for byte in content:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
+    return checksum ^ 0xFFFFFFFF
 
 
 def force_failover(cluster: Cluster, node: Node) -> None:
@@ -82,3 +93,20 @@ def test_keep_writes_that_old_voters_acknowledge_after_a_force(cluster: Cluster)
     replica.resume()
     wait_until(lambda: not any(voter.is_primary() for voter in voters), "demoted voters")
     assert replica.execute("EXISTS", "key") == 1
+
+
+def test_refuse_to_force_a_node_whose_log_ends_before_the_first_record(cluster: Cluster) -> None:
+    voters = cluster.start_voters((4, 2))
+    for voter in voters:
+        assert voter.terminate() == 0
+    log_directory = voters[1].data_directory / "log"
+    (segment_path,) = log_directory.glob("*.segment")
+    content, offset, last_index = segment_path.read_bytes(), 4096, 0
+    while (sizes := struct.unpack_from("<II", content, offset + 4))[1] == 0:
+        offset, last_index = offset + 20 + sizes[0], last_index + 1
+    segment_path.write_bytes(content[:offset])
+    status = b"VGLOGSTA" + struct.pack("<IQQQ", 1, 1, last_index, last_index)
+    (log_directory / "status").write_bytes(status + struct.pack("<I", compute_crc32c(status)))
+
+    with pytest.raises(redis.ResponseError, match="first record"):
+        voters[1].start().wait_until_loaded().execute("FAILOVER", "FORCE")

@@ -238,3 +238,59 @@ def test_resume_a_replica_whose_log_failed_once_space_returns(
     assert replica.read_log().count("fetching a snapshot") == 1
     keys.check_node(replica.restart())
     assert replica.get_info()["last_sync_mode"] == "resume"
+
+
+def test_keep_the_data_of_a_full_replica_that_cannot_store_a_snapshot(
+    small_disk: Path, cluster: Cluster
+) -> None:
+    primary = cluster.start_primary(log_retention="256kb")
+    keys = StoredKeys(primary)
+    replica = cluster.start_replica(primary, data_dir=small_disk / "data")
+    replica.wait_until_serving().execute("SAVE")
+    filler_path = fill_disk(small_disk)
+    write_until_log_fails(keys, primary, replica)
+    wait_until(lambda: "a snapshot needs" in replica.get_info()["detail"], "a refused snapshot")
+    keys.check_node(replica, replica.get_position())
+    assert (small_disk / "data/checkpoint/manifest").exists()
+
+    filler_path.unlink()
+    keys.check_node(replica)
+
+
+def test_sync_a_replica_again_once_the_data_fit_its_disk(
+    small_disk: Path, cluster: Cluster, primary: Node
+) -> None:
+    replica = cluster.start_replica(primary, data_dir=small_disk / "data").wait_until_serving()
+    numbers = itertools.count()
+
+    def has_log_failed() -> bool:
+        primary.execute("HSET", f"large:{next(numbers)}", "value", os.urandom(4 << 20))
+        return "the log has failed" in replica.read_log()
+
+    fill_disk(small_disk, free_bytes=160 << 20)
+    wait_until(has_log_failed, "a failed log")
+    primary.execute("FLUSHALL")
+    primary.execute("HSET", "new", "field", "value")
+    assert replica.wait_until_serving(primary.get_position()).execute("KEYS", "*") == [b"new"]
+
+
+def test_keep_the_reserve_of_a_follower_that_the_quorum_needs(
+    small_disk: Path, cluster: Cluster
+) -> None:
+    follower, primary = cluster.create_node(data_dir=small_disk / "data"), cluster.create_node()
+    if cluster.start_group([follower, primary])[0] is follower:
+        follower.execute("FAILOVER")
+    cluster.wait_for_primary([primary]).execute("HSET", "key", "field", "value")
+
+    def is_write_accepted() -> bool:
+        try:
+            primary.execute("HSET", "probe", "field", "value")
+        except redis.OutOfMemoryError as error:
+            return f"the disk of the voter {follower.address}" not in str(error)
+        return True
+
+    filler_path = fill_disk(small_disk, free_bytes=100 << 20)
+    wait_until(lambda: not is_write_accepted(), "a refused write")
+    assert primary.execute("DEL", "key") == 1
+    filler_path.unlink()
+    wait_until(is_write_accepted, "an accepted write")

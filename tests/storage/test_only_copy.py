@@ -161,3 +161,50 @@ def test_deny_other_users_access_to_every_file(cluster: Cluster) -> None:
     primary.execute("BACKUP", "nightly")
     for path in [primary.data_directory, *primary.data_directory.rglob("*")]:
         assert path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO) == 0, path
+
+
+def test_repair_a_lone_primary_that_finds_a_damaged_vector_while_it_serves(
+    cluster: Cluster,
+) -> None:
+    primary = cluster.start_primary(vector_storage="disk")
+    keys = StoredKeys(primary)
+    primary.execute("SAVE")
+    overwrite_bytes(find_file(primary, "checkpoint/*.vectors"), 4096)
+    with pytest.raises(redis.ResponseError, match="checksum"):
+        primary.execute("BACKUP", "nightly")
+
+    wait_until(lambda: "replaying the whole log" in primary.read_log(), "a replay")
+    keys.write_batches(cluster.wait_for_primary())
+    keys.check_node(primary)
+    keys.check_node(primary.restart())
+
+
+def test_refuse_a_lone_primary_whose_log_is_older_than_its_checkpoint(
+    cluster: Cluster, primary: Node
+) -> None:
+    log_directory = primary.data_directory / "log"
+    old_directory = primary.data_directory.with_name("old")
+    assert primary.terminate() == 0
+    shutil.copytree(log_directory, old_directory)
+    cluster.wait_for_primary([primary.start()]).execute("HSET", "key", "field", "value")
+    primary.execute("SAVE")
+    assert primary.terminate() == 0
+    shutil.rmtree(log_directory)
+    old_directory.rename(log_directory)
+    assert primary.spawn().wait_for_exit(10) != 0
+    assert "the log is damaged" in primary.read_log()
+
+
+def test_resume_after_a_clean_stop_during_the_first_checkpoint(
+    cluster: Cluster, primary: Node
+) -> None:
+    keys = StoredKeys(primary)
+    replica = cluster.start_replica(primary, failpoints="second-stage").wait_until_serving()
+    obstacle = replica.data_directory / "checkpoint" / "manifest.new"
+    obstacle.mkdir()
+    (replica.data_directory / "fetch-vectors").touch()
+    wait_until(lambda: "cannot write a checkpoint" in replica.read_log(), "a failed checkpoint")
+    obstacle.rmdir()
+    assert replica.terminate() == 0
+    keys.check_node(replica.start())
+    assert replica.get_info()["last_sync_mode"] == "resume"

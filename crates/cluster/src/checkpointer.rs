@@ -4,6 +4,7 @@ use crate::NodeError;
 use crate::context::Context;
 use crate::local_state::{Event, Lifecycle};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::Duration;
 use vecgraft_consensus::Role;
@@ -11,6 +12,8 @@ use vecgraft_persistence::WriteOptions;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// Leaves time to close the log within the 10 s that the server allows for this step.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(crate) fn run_checkpointer(context: Arc<Context>) {
     while !context.shutdown.is_cancelled() {
@@ -29,6 +32,7 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
         // `VOTER ADD` or `FAILOVER FORCE` can reach a read replica during its first checkpoint.
         let is_awaited = || {
             context.get_role() != Role::Observer
+                || context.local.is_stopping.load(Relaxed)
                 || context.local.get_lifecycle().promotion_index.is_some()
         };
         let is_paced = || is_recoverable || !is_awaited();
@@ -39,6 +43,19 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
                 sleep(RETRY_DELAY);
             }
         }
+    }
+}
+
+/// Waits for the first checkpoint after a sync, without which the next start would sync again.
+pub(crate) async fn finish_first_checkpoint(context: &Context) {
+    context.local.is_stopping.store(true, Relaxed);
+    let is_observer = context.get_role() == Role::Observer;
+    let is_finished = |lifecycle: &Lifecycle| {
+        lifecycle.is_recoverable || !lifecycle.needs_checkpoint(is_observer, || false)
+    };
+    if context.config.data_directory.is_some() {
+        let checkpoint = context.local.wait_for_lifecycle(is_finished);
+        drop(tokio::time::timeout(SHUTDOWN_TIMEOUT, checkpoint).await);
     }
 }
 

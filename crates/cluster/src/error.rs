@@ -20,6 +20,19 @@ pub enum NodeError {
     ForeignSnapshot { primary: NodeAddress },
     #[error("the history of primary {primary} may lack writes in this node's data")]
     IrreplaceableData { primary: NodeAddress },
+    #[error(
+        "a snapshot needs {required_bytes} bytes of disk space, but only {available_bytes} would \
+         be available"
+    )]
+    SnapshotTooLarge {
+        required_bytes: u64,
+        available_bytes: u64,
+    },
+    #[error(
+        "the log is damaged: it ends at index {last_index}, but the checkpoint needs index \
+         {redo_until}; restore a backup"
+    )]
+    ShortLog { last_index: u64, redo_until: u64 },
     #[error("the node's state was replaced meanwhile")]
     StateReplaced,
 }

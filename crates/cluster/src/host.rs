@@ -1,6 +1,7 @@
 //! The node as consensus and snapshot transfer see it.
 
 use crate::context::Context;
+use crate::local_data::has_record_after;
 use crate::local_state::Event;
 use crate::stream::{reset_stream, run_follower};
 use futures_util::future::BoxFuture;
@@ -40,6 +41,14 @@ impl Host for NodeHost {
 
     fn prepare_promotion(&self) -> Result<(), OperatorError> {
         self.context.check_primary_absence()?;
+        // The first record names the cluster in the lineage. A history without it is another one.
+        let progress = self.context.local.get_lifecycle().progress;
+        if progress.lineage.get_latest_nonce().is_none()
+            && !has_record_after(&self.context, progress.cursor.log_index)
+        {
+            let reason = "this node has not received the cluster's first record";
+            return Err(OperatorError::Refused(reason.to_owned()));
+        }
         let commit_index = self.context.log.get_bounds().commit_index;
         (self.context).handle_event(Event::PromotionRequested(commit_index));
         Ok(())

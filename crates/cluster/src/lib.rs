@@ -25,6 +25,7 @@ mod operator;
 mod second_stage;
 mod startup;
 mod status;
+mod stored_history;
 mod stream;
 mod temporary_directory;
 mod topology;

@@ -6,25 +6,39 @@
 use crate::NodeError;
 use crate::context::Context;
 use crate::local_state::{Event, Lifecycle};
+use crate::stored_history::read_stored_history;
 use crate::stream::reset_stream;
+use std::sync::Arc;
+use std::time::Duration;
 use tokio::task::block_in_place;
+use tokio::time::{sleep, timeout};
+use vecgraft_disk::get_free_bytes;
 use vecgraft_lifecycle::{FollowerAction, PrimaryView, State};
 use vecgraft_model::LogIndex;
+use vecgraft_persistence::count_replaceable_bytes;
+use vecgraft_store::Manifest;
 
-/// Drops the store and the checkpoint, and empties the log so that it can receive the entry
-/// `snapshot_index` of the history of `primary`. Returns the lifecycle's new generation.
+/// A donor that follows the primary is never ahead of it for longer.
+const PRIMARY_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
+/// The log tries a repair once a second.
+const LOG_REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Drops the store and the checkpoint, and empties the log so that it can continue `snapshot`.
+/// Returns the lifecycle's new generation.
 pub(crate) async fn discard_local_data(
     context: &Context,
-    primary: &PrimaryView,
-    snapshot_index: LogIndex,
+    snapshot: &Manifest,
 ) -> Result<u64, NodeError> {
     let local = &context.local;
     // In the other states the applier has yet to report the history of the files.
     let is_history_known = |l: &Lifecycle| l.store.is_some() || l.state == State::Empty;
-    let abandoned_name = {
-        let lifecycle = local.wait_for_lifecycle(is_history_known).await;
-        block_in_place(|| check_replacement(context, &lifecycle, primary))?
-    };
+    drop(local.wait_for_lifecycle(is_history_known).await);
+    let primary = confirm_snapshot(context, snapshot).await?;
+    let abandoned_name = block_in_place(|| {
+        check_space(context, snapshot)?;
+        check_replacement(context, &local.get_lifecycle(), &primary)
+    })?;
     reset_stream(context);
     context.handle_event(Event::SnapshotPromised);
     let is_empty = local.wait_for_lifecycle(|lifecycle| lifecycle.state == State::Empty);
@@ -39,10 +53,68 @@ pub(crate) async fn discard_local_data(
             // follow it.
             checkpoints.discard()?;
         }
-        context.log.reset(snapshot_index.max(1))?;
         context.handle_event(Event::StoredHistoryChanged(None));
-        Ok(generation)
-    })
+        Ok::<_, NodeError>(())
+    })?;
+    // A log that has filled the disk works again once its segments are gone.
+    let repair_log = async {
+        while context.log.get_failure().is_some() {
+            (context.log).purge_before(context.log.get_bounds().commit_index);
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    drop(timeout(LOG_REPAIR_TIMEOUT, repair_log).await);
+    block_in_place(|| context.log.reset(snapshot.get_cursor().log_index.max(1)))?;
+    Ok(generation)
+}
+
+/// Returns the primary once it has shown that `snapshot` is part of its history. The donor of a
+/// snapshot that stays ahead of it has writes that the primary has lost.
+async fn confirm_snapshot(
+    context: &Context,
+    snapshot: &Manifest,
+) -> Result<Arc<PrimaryView>, NodeError> {
+    let (lineage, position) = (snapshot.get_lineage(), snapshot.get_cursor().position);
+    let mut primary = context.topology.wait_for_primary().await;
+    let wait_for_position = async {
+        while primary.position < position {
+            context.topology.upstream.request_poll();
+            sleep(POLL_INTERVAL).await;
+            primary = context.topology.wait_for_primary().await;
+        }
+    };
+    let has_position = timeout(PRIMARY_PROGRESS_TIMEOUT, wait_for_position).await;
+    match has_position.is_ok() && primary.accepts_snapshot(lineage, position) {
+        true => Ok(primary),
+        false => Err(NodeError::ForeignSnapshot {
+            primary: primary.address.clone(),
+        }),
+    }
+}
+
+/// Fails if the log has failed, unless the disk is full and has room for `snapshot` in place of the
+/// node's files.
+fn check_space(context: &Context, snapshot: &Manifest) -> Result<(), NodeError> {
+    let (log, directory) = (&context.log, &context.directory);
+    let Some(failure) = log.get_failure() else {
+        return Ok(());
+    };
+    if !log.is_space_exhausted() {
+        return Err(failure.into());
+    }
+    let available_bytes = get_free_bytes(directory) + count_replaceable_bytes(directory)?;
+    let required_bytes = log.get_min_free_bytes()
+        + match context.config.data_directory.is_some() {
+            true => snapshot.estimate_stored_bytes(),
+            false => 0,
+        };
+    match required_bytes <= available_bytes {
+        true => Ok(()),
+        false => Err(NodeError::SnapshotTooLarge {
+            required_bytes,
+            available_bytes,
+        }),
+    }
 }
 
 /// Fails if the local data must stay. Returns a name for its files if they must be kept aside.
@@ -51,36 +123,43 @@ fn check_replacement(
     lifecycle: &Lifecycle,
     primary: &PrimaryView,
 ) -> Result<Option<String>, NodeError> {
-    let commit_index = context.log.get_bounds().commit_index;
-    let FollowerAction::FetchSnapshot { fork_position } =
-        lifecycle.get_follower_action(primary, None, commit_index, true)
-    else {
+    let history =
+        (lifecycle.get_local_history()).and_then(|_| read_stored_history(context, lifecycle));
+    let history = (history.as_ref()).map(|(lineage, cursor)| (&**lineage, cursor.position));
+    let FollowerAction::FetchSnapshot { fork_position } = primary.plan_replacement(history) else {
         let primary = primary.address.clone();
         return Err(NodeError::IrreplaceableData { primary });
     };
     let is_stored = lifecycle.is_recoverable || lifecycle.stored_history.is_some();
-    let Some((lineage, position)) = lifecycle.get_local_history().filter(|_| is_stored) else {
+    let Some((lineage, position)) = history.filter(|_| is_stored) else {
         return Ok(None);
     };
+    let commit_index = context.log.get_bounds().commit_index;
+    // A write can be acknowledged before this node learns of its commit.
     let is_abandoned = fork_position.is_some()
         || (primary.is_forced_after(lineage) && has_record_after(context, commit_index));
     let nonce = lineage.get_latest_nonce().unwrap_or_default();
     Ok(is_abandoned.then(|| format!("{position}-{nonce:016x}")))
 }
 
-/// A write can be acknowledged before this node learns of its commit. So where `FAILOVER FORCE` has
-/// replaced the entries after `index`, a record among them may be an acknowledged write.
-fn has_record_after(context: &Context, index: LogIndex) -> bool {
-    let entries = context.log.read(index + 1, LogIndex::MAX, usize::MAX);
-    entries.map_or(true, |entries| {
-        entries.iter().any(|entry| !entry.record.is_empty())
+/// Returns false only if all entries after `index` can be read and have no record.
+pub(crate) fn has_record_after(context: &Context, index: LogIndex) -> bool {
+    (index + 1..=context.log.get_bounds().last_index).any(|index| {
+        let entries = context.log.read(index, index, 0);
+        entries.map_or(true, |entries| {
+            entries.iter().any(|entry| !entry.record.is_empty())
+        })
     })
 }
 
-/// Returns whether the stream may replace the uncommitted entries after `index`, or `None` while
-/// the primary is unknown.
+/// Returns whether the stream may replace the uncommitted entries after `index`, or `None` until the
+/// primary is known and the store has the lineage of the committed log.
 pub(crate) fn may_truncate_after(context: &Context, index: LogIndex) -> Option<bool> {
+    if !has_record_after(context, index) {
+        return Some(true);
+    }
     let primary = context.topology.get_primary()?;
-    let lineage = context.local.get_lifecycle().progress.lineage;
-    Some(!primary.is_forced_after(&lineage) || !has_record_after(context, index))
+    let progress = context.local.get_lifecycle().progress;
+    let is_applied = progress.cursor.log_index >= context.log.get_bounds().commit_index;
+    is_applied.then(|| !primary.is_forced_after(&progress.lineage))
 }

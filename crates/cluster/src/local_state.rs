@@ -5,6 +5,7 @@ use arc_swap::{ArcSwapOption, Guard};
 use parking_lot::Mutex;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use tokio::sync::watch;
 use vecgraft_consensus::Role;
 use vecgraft_lifecycle::ClusterView;
@@ -50,6 +51,12 @@ pub(crate) struct LocalState {
     pub memory_excess: Mutex<Option<String>>,
     /// Set on the primary while a follower does.
     pub follower_memory_excess: Mutex<Option<String>>,
+    /// Only the space that is reserved for deletes and the next checkpoint is left.
+    pub is_disk_low: AtomicBool,
+    /// Set on the primary while that holds on so many followers that no quorum has space.
+    pub follower_disk_shortage: Mutex<Option<String>>,
+    /// Set once the node shuts down, so that a first checkpoint runs at full speed.
+    pub is_stopping: AtomicBool,
 }
 
 impl Context {
@@ -90,6 +97,9 @@ impl LocalState {
             memory_shortage: Mutex::default(),
             memory_excess: Mutex::default(),
             follower_memory_excess: Mutex::default(),
+            is_disk_low: AtomicBool::default(),
+            follower_disk_shortage: Mutex::default(),
+            is_stopping: AtomicBool::default(),
         }
     }
 

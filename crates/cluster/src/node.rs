@@ -126,6 +126,7 @@ impl Node {
         let context = &self.context;
         let batch_guard = context.writes.batch_lock.lock().await;
         context.get_consensus().shutdown().await;
+        crate::checkpointer::finish_first_checkpoint(context).await;
         context.shutdown.cancel();
         drop(batch_guard);
         let log = context.log.clone();

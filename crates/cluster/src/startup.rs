@@ -46,8 +46,18 @@ impl Node {
         let log = open_log(&directory.join(LOG_DIRECTORY), &config)?;
         let initial_bounds = log.get_bounds();
         let has_complete_log = initial_bounds.first_index == 1 && initial_bounds.last_index > 0;
-        let may_replay_log =
-            has_complete_log && is_lone_primary(&get_consensus_config(&config), Some(&log))?;
+        let is_alone = is_lone_primary(&get_consensus_config(&config), Some(&log))?;
+        let checkpoint = checkpoints.as_ref().and_then(Checkpoints::get_latest);
+        let redo_until = checkpoint.map_or(0, |checkpoint| checkpoint.redo_until);
+        // Each start appends entries, which would in time pass for the missing ones.
+        if is_alone && (1..redo_until).contains(&initial_bounds.last_index) {
+            let last_index = initial_bounds.last_index;
+            return Err(NodeError::ShortLog {
+                last_index,
+                redo_until,
+            });
+        }
+        let may_replay_log = has_complete_log && is_alone;
         let lifecycle = Lifecycle::new(checkpoints.is_some(), may_replay_log);
         let context = Arc::new(Context {
             checkpoints: Mutex::new(checkpoints),

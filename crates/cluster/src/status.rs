@@ -139,6 +139,7 @@ impl Context {
             stores_vectors_on_disk: self.vector_storage.is_disk(),
             memory_limit_bytes: self.config.memory_limit_bytes,
             exceeds_memory_limit: memory_excess.is_some(),
+            is_disk_low: self.local.is_disk_low.load(Relaxed),
             is_durable: self.list_voters().len() >= 2,
             upstream_address: match consensus.role {
                 Role::Follower => primary_address.clone(),

@@ -118,6 +118,17 @@ impl BlockFile {
         }
     }
 
+    /// Drops the clean pages from the page cache. After a failed writeback they hold bytes that the
+    /// disk lacks.
+    pub fn evict_cached_pages(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(
+            &self.buffered,
+            0,
+            None,
+            Advice::DontNeed,
+        )?)
+    }
+
     /// Extends the file to at least `byte_count` bytes, and reserves them where that is supported.
     pub fn allocate_bytes(&self, byte_count: u64) -> io::Result<()> {
         let old_byte_count = self.get_byte_count()?;

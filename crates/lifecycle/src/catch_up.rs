@@ -1,5 +1,6 @@
 //! What a node knows of the cluster, and the one definition of "caught up".
 
+use crate::FollowerAction;
 use std::sync::Arc;
 use std::time::Duration;
 use vecgraft_model::{HistoryRelation, Lineage, LogIndex, NodeAddress, Position};
@@ -60,6 +61,19 @@ impl PrimaryView {
             }
             relation => relation,
         }
+    }
+
+    /// Decides whether a snapshot may replace local data whose committed entries end at `history`.
+    pub fn plan_replacement(&self, history: Option<(&Lineage, Position)>) -> FollowerAction {
+        let fork_position = match history.map(|(l, p)| (self.relate_history(l, p), p)) {
+            None => None,
+            // A primary that returns with an old disk reports its old lineage until it has redone
+            // its log. Only its position shows that it has the writes of an apparent prefix.
+            Some((HistoryRelation::Prefix, position)) if position <= self.position => None,
+            Some((HistoryRelation::Superseded { fork_position }, _)) => Some(fork_position),
+            Some(_) => return FollowerAction::WaitForOtherPrimary,
+        };
+        FollowerAction::FetchSnapshot { fork_position }
     }
 
     /// Returns whether this primary's log continues a snapshot of another node. Log indexes from

@@ -59,6 +59,8 @@ pub struct Lifecycle<Store> {
     pub(crate) has_caught_up_by_stream: bool,
     own_confirmed_index: Option<LogIndex>,
     may_replay_log: bool,
+    /// The store that is being dropped is loaded again from the data directory.
+    pub needs_reload: bool,
     /// The checkpoint is kept until a store that does not depend on it has been verified.
     has_unusable_checkpoint: bool,
     /// Once a store has served, a read in progress can show any position that it reaches.
@@ -87,6 +89,7 @@ impl<Store> Lifecycle<Store> {
             has_caught_up_by_stream: false,
             own_confirmed_index: None,
             may_replay_log,
+            needs_reload: false,
             has_unusable_checkpoint: false,
             has_served: false,
             served_position: Position::default(),
@@ -116,7 +119,7 @@ impl<Store> Lifecycle<Store> {
             }
             (Event::DonorsScrubbed, _) => self.is_snapshot_rejected = false,
             (Event::SnapshotPromised, _) => {
-                self.may_replay_log = false;
+                (self.may_replay_log, self.needs_reload) = (false, false);
                 if self.store.is_some() {
                     self.drop_store(None);
                 }
@@ -127,9 +130,12 @@ impl<Store> Lifecycle<Store> {
             }
             (Event::Dropped, _) => {
                 self.has_served = false;
-                self.state = match take(&mut self.may_replay_log) {
-                    true => State::ReplayingLog,
-                    false => State::Empty,
+                self.state = if take(&mut self.needs_reload) {
+                    State::Restoring
+                } else if take(&mut self.may_replay_log) {
+                    State::ReplayingLog
+                } else {
+                    State::Empty
                 };
             }
             // The remaining events are outcomes of an action on the store that is being dropped.
@@ -168,7 +174,14 @@ impl<Store> Lifecycle<Store> {
                     self.rebuild_count += 1;
                 }
             }
-            (Event::DataDamaged(reason), _) => {
+            // A store that fails before its verification would fail again, so this cannot loop.
+            (Event::OnlyStoreDamaged(reason), _)
+                if self.may_accept_writes() && self.has_data_directory =>
+            {
+                (self.needs_reload, self.may_replay_log) = (true, true);
+                self.drop_store(Some(reason));
+            }
+            (Event::DataDamaged(reason) | Event::OnlyStoreDamaged(reason), _) => {
                 self.is_snapshot_rejected = self.sync_mode == SyncMode::Graph && self.is_redoing();
                 self.may_replay_log &= !self.is_verified();
                 self.drop_store(Some(reason));

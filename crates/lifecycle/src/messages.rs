@@ -33,6 +33,8 @@ pub enum Event<Store> {
     /// Only labels or links are unusable.
     GraphDamaged(String),
     DataDamaged(String),
+    /// Like `DataDamaged`, on the only voter, which has no other copy than its own files.
+    OnlyStoreDamaged(String),
     MemoryExceeded(String),
     /// Replaces `Lifecycle::damage` and changes nothing else.
     DamageDescribed(String),
@@ -90,7 +92,7 @@ pub enum FollowerAction {
     FetchSnapshot {
         fork_position: Option<Position>,
     },
-    /// The primary's history lacks local writes, so the node keeps its data.
+    /// The primary's history lacks local writes, at least for now, so the node keeps its data.
     WaitForOtherPrimary,
 }
 

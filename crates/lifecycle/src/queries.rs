@@ -45,12 +45,7 @@ impl<Store> Lifecycle<Store> {
             _ if self.store.is_some() && self.progress.cursor.log_index < commit_index => {
                 FollowerAction::WaitForApplier
             }
-            Some(HistoryRelation::Superseded { fork_position }) => FollowerAction::FetchSnapshot {
-                fork_position: Some(fork_position),
-            },
-            _ => FollowerAction::FetchSnapshot {
-                fork_position: None,
-            },
+            _ => primary.plan_replacement(history),
         }
     }
 

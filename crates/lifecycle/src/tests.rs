@@ -490,3 +490,25 @@ fn report_voting_only_with_a_serving_and_recoverable_store() {
     node.send_event(Event::GraphDamaged("digest".into()));
     assert!(!node.lifecycle.is_voting());
 }
+
+#[test]
+fn keep_data_that_is_ahead_of_a_primary_with_the_same_lineage() {
+    let node = Fixture::start_serving(SyncMode::Resume, 20);
+    let primary = PrimaryView {
+        position: Position(19),
+        ..create_primary(&[(NONCE, 0, false)])
+    };
+    let action = node.get_follower_action(&primary, 20, true);
+    assert_eq!(action, FollowerAction::WaitForOtherPrimary);
+}
+
+#[test]
+fn reload_the_damaged_store_of_the_only_voter_once_for_each_verification() {
+    let mut node = Fixture::start_serving(SyncMode::Resume, 10);
+    for expected_state in [State::Restoring, State::ReplayingLog, State::Empty] {
+        node.send_event(Event::OnlyStoreDamaged("digest".into()));
+        assert_eq!(node.lifecycle.get_serving_store(), None);
+        assert_eq!(node.send_event(Event::Dropped), expected_state);
+        node.load_store(SyncMode::Resume, 10);
+    }
+}

@@ -268,6 +268,11 @@ impl Log {
         self.shared.purge_segments(&mut state, is_space_low);
     }
 
+    /// Keeps all remaining entries until the next [`Self::purge_before`].
+    pub fn cancel_purge(&self) {
+        self.shared.state.lock().retention.purge_index = 0;
+    }
+
     /// Estimates the bytes of the entries from `index` on.
     pub fn estimate_bytes_from(&self, index: LogIndex) -> u64 {
         self.shared.state.lock().estimate_bytes_from(index)
@@ -287,6 +292,11 @@ impl Log {
     /// Returns true shortly before [`Self::has_space`] turns false. A checkpoint is then urgent.
     pub fn is_space_low(&self) -> bool {
         self.shared.is_space_low()
+    }
+
+    /// Returns the free space below which [`Self::has_space`] is false without any reservation.
+    pub fn get_min_free_bytes(&self) -> u64 {
+        self.shared.options.min_free_bytes
     }
 
     pub fn get_usage(&self) -> LogUsage {

@@ -85,7 +85,7 @@ impl SyncProgress {
 pub struct NodeStatus {
     pub address: NodeAddress,
     pub role: NodeRole,
-    /// True for a voter that neither votes nor counts toward a commit yet.
+    /// True for a voter that does not yet vote, serve and have a recoverable store.
     pub is_recovering: bool,
     pub state: ServingState,
     /// True if the node serves with a lag within its `--ready-max-lag-ms`.
@@ -109,6 +109,8 @@ pub struct NodeStatus {
     pub memory_limit_bytes: u64,
     /// The node keeps data beyond its memory limit. If it is a voter, the primary adds no more.
     pub exceeds_memory_limit: bool,
+    /// The node has reached its disk reserve. The primary adds no data unless a quorum has space.
+    pub is_disk_low: bool,
     /// True if the cluster has two or more voters.
     pub is_durable: bool,
     pub primary_address: Option<NodeAddress>,

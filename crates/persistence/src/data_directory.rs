@@ -7,9 +7,10 @@ use crate::PersistenceError;
 use crate::backup::remove_unfinished_backups;
 use crate::manifest_file::is_chunk_file_name;
 use fs_err::{File, OpenOptions};
+use std::collections::HashMap;
 use std::fs::{Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use vecgraft_disk::{is_id_name, list_file_names, sync_directory};
@@ -102,6 +103,21 @@ fn check_ownership(directory: &Path) -> Result<(), PersistenceError> {
         }
         _ => Ok(()),
     }
+}
+
+/// Returns the disk space of the log, the checkpoint and the vector files in `directory`.
+pub fn count_replaceable_bytes(directory: &Path) -> io::Result<u64> {
+    const STAT_BLOCK_BYTES: u64 = 512;
+    // A vector file has two names in disk mode.
+    let mut bytes_by_inode = HashMap::new();
+    for (subdirectory, is_own_name) in SUBDIRECTORIES {
+        let subdirectory = directory.join(subdirectory);
+        let names = list_file_names(&subdirectory)?;
+        let files = (names.iter().filter(|name| is_own_name(name)))
+            .filter_map(|name| fs_err::metadata(subdirectory.join(name)).ok());
+        bytes_by_inode.extend(files.map(|file| (file.ino(), file.blocks() * STAT_BLOCK_BYTES)));
+    }
+    Ok(bytes_by_inode.values().sum())
 }
 
 /// Returns whether `name` is `TABLE_ID-ID.vectors`.

@@ -25,7 +25,9 @@ mod write;
 
 pub use backup::write_backup;
 pub use checkpoints::Checkpoints;
-pub use data_directory::{BACKUP_DIRECTORY, LOG_DIRECTORY, create_disk_storage};
+pub use data_directory::{
+    BACKUP_DIRECTORY, LOG_DIRECTORY, count_replaceable_bytes, create_disk_storage,
+};
 pub use error::PersistenceError;
 pub use manifest_file::CheckpointInfo;
 pub use pacing::WriteOptions;

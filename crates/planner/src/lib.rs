@@ -54,6 +54,8 @@ pub enum Maintenance {
         nonce: u64,
         is_forced: bool,
     },
+    /// Follows a forced `BeginLeadership`, if another node has shown this position of some history.
+    SkipHistory(Position),
     /// Precedes the first `BeginLeadership` on a backup, and separates it from the original cluster.
     BeginCluster {
         cluster_id: u64,
@@ -363,6 +365,27 @@ impl BatchPlan<'_> {
         self.position.0 += u64::from(take(&mut self.has_change));
     }
 
+    /// Makes the next position exceed all that a history which has shown `position` can have reached.
+    ///
+    /// Forced histories that know nothing of one another are ordered only by the clock, so the
+    /// position runs ahead of the clock only if the clock is evidently slow.
+    fn skip_history(&mut self, position: Position) {
+        const POSITIONS_PER_MS: u64 = 1024;
+        const MIN_GAP: u64 = 1 << 20;
+        const SLOW_CLOCK_GAP: u64 = 1 << 32;
+        /// The year 2004. An earlier clock has not been set.
+        const MIN_CLOCK_POSITION: u64 = 1 << 50;
+        let clock_position = self.now_unix_ms * POSITIONS_PER_MS;
+        let is_clock_slow = clock_position <= position.0.max(MIN_CLOCK_POSITION);
+        let gap = if is_clock_slow {
+            SLOW_CLOCK_GAP
+        } else {
+            MIN_GAP
+        };
+        let next_position = clock_position.max(position.0 + gap);
+        self.position.0 = self.position.0.max(next_position - 1);
+    }
+
     fn execute_maintenance(&mut self, request: &Maintenance) {
         match request {
             &Maintenance::BeginLeadership { nonce, is_forced } => {
@@ -373,10 +396,10 @@ impl BatchPlan<'_> {
                     is_forced,
                 });
                 if is_forced {
-                    self.position.0 =
-                        (parent_position.0 + (1 << 32)).max(self.now_unix_ms * 1024) - 1;
+                    self.skip_history(parent_position);
                 }
             }
+            &Maintenance::SkipHistory(position) => self.skip_history(position),
             &Maintenance::BeginCluster { cluster_id } => {
                 if self.overlay.catalog.lineage.get_cluster_id() != Some(cluster_id) {
                     let lineage = Lineage::for_new_cluster(cluster_id, self.position);

@@ -151,6 +151,17 @@ impl Manifest {
             .fold(0, u64::saturating_add)
     }
 
+    /// Estimates the size of a checkpoint of the loaded store, whatever the scope of this manifest.
+    pub fn estimate_stored_bytes(&self) -> u64 {
+        let mut complete = self.clone();
+        Arc::make_mut(&mut complete.0).scope = Scope::Complete;
+        let tables = self.0.tables.iter().zip(&self.0.released_slot_counts);
+        let released_bytes = tables
+            .map(|(table, count)| u64::from(table.vectors.row_bytes) * u64::from(*count))
+            .sum();
+        complete.get_total_bytes().saturating_sub(released_bytes)
+    }
+
     /// Returns a manifest for a [`LinkLoader`](super::LinkLoader).
     pub fn into_links_only(mut self) -> Self {
         Arc::make_mut(&mut self.0).scope = Scope::LinksOnly;

@@ -64,11 +64,21 @@ impl VectorTable {
         self.reserve_slots(slot_count);
         let rows = match &self.rows {
             Rows::Memory(rows) => rows,
-            Rows::Disk(rows) => return rows.save_file(path, slot_count),
+            Rows::Disk(rows) => {
+                let has_sync_failed = rows.buffer.pause_flushes().is_some();
+                if let Some(file) = rows.buffer.file.get_file().filter(|_| has_sync_failed) {
+                    self.check_file(file, slot_count, control)?;
+                    *rows.buffer.pause_flushes() = None;
+                }
+                return rows.save_file(path, slot_count);
+            }
         };
         let block_count = (slot_count as usize * self.layout.vector_bytes).div_ceil(BLOCK_BYTES);
         let file = if fs_err::exists(path)? {
-            BlockFile::open(path)?
+            let file = BlockFile::open(path)?;
+            // A failed save may have created the file, and lost its header with the writeback.
+            self.layout.write_header(&file)?;
+            file
         } else {
             list_word_masks(block_count)
                 .for_each(|(word_index, mask)| rows.mark_dirty(word_index, mask));
@@ -91,15 +101,26 @@ impl VectorTable {
         Ok(())
     }
 
-    /// Writes slots `0..slot_count` to a new file that this table never changes afterwards.
-    pub fn write_copy(
+    /// Finds out whether a failed fsync has lost writes to the `file` of a table in disk mode. A
+    /// lost vector is damage, which a redo of the log since the last checkpoint repairs.
+    fn check_file(
         &self,
-        path: &Path,
+        file: &BlockFile,
         slot_count: u32,
         control: &mut dyn SaveControl,
     ) -> Result<(), VectorError> {
-        let file = self.layout.create_file(path)?;
-        file.allocate_bytes(self.layout.get_slot_offset(slot_count))?;
+        self.layout.write_header(file)?;
+        file.sync_data()?;
+        file.evict_cached_pages()?;
+        self.visit_steps(slot_count, |_, bytes| Ok(control.pace_write(bytes.len())?))
+    }
+
+    /// Calls `visit` with the file offset and the vectors of consecutive runs of `0..slot_count`.
+    fn visit_steps(
+        &self,
+        slot_count: u32,
+        mut visit: impl FnMut(u64, &[u8]) -> Result<(), VectorError>,
+    ) -> Result<(), VectorError> {
         // Elements have at least 2 bytes, so every step starts at a block boundary.
         let step_slot_count = (MAX_WRITE_BLOCK_COUNT * BLOCK_BYTES)
             .div_ceil(self.layout.vector_bytes)
@@ -110,14 +131,29 @@ impl VectorTable {
             let end_slot = first_slot
                 .saturating_add(step_slot_count as u32)
                 .min(slot_count);
-            let mut offset = self.layout.get_slot_offset(first_slot);
             let bytes = self.export_chunk(first_slot..end_slot, &mut buffer)?;
+            visit(self.layout.get_slot_offset(first_slot), bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Writes slots `0..slot_count` to a new file that this table never changes afterwards.
+    pub fn write_copy(
+        &self,
+        path: &Path,
+        slot_count: u32,
+        control: &mut dyn SaveControl,
+    ) -> Result<(), VectorError> {
+        let file = self.layout.create_file(path)?;
+        file.allocate_bytes(self.layout.get_slot_offset(slot_count))?;
+        self.visit_steps(slot_count, |mut offset, bytes| {
             for part in bytes.chunks(MAX_WRITE_BLOCK_COUNT * BLOCK_BYTES) {
                 file.write_uncached(part, offset)?;
                 control.pace_write(part.len())?;
                 offset += part.len() as u64;
             }
-        }
+            Ok(())
+        })?;
         Ok(file.sync_data()?)
     }
 

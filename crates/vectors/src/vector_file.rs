@@ -40,15 +40,22 @@ impl FileLayout {
 
     pub fn create_file(self, path: &Path) -> Result<BlockFile, VectorError> {
         let file = BlockFile::create(path)?;
+        self.write_header(&file)?;
+        Ok(file)
+    }
+
+    pub fn write_header(self, file: &BlockFile) -> Result<(), VectorError> {
         let mut header = self.encode_header();
         header.resize(BLOCK_BYTES, 0);
-        file.write_cached(&header, 0)?;
-        Ok(file)
+        Ok(file.write_cached(&header, 0)?)
     }
 
     /// Opens a file that must hold at least `slot_count` slots.
     pub fn open_file(self, path: &Path, slot_count: u32) -> Result<BlockFile, VectorError> {
         let file = BlockFile::open(path)?;
+        // A redo repairs only what it sees to be wrong, so it must see what the disk holds.
+        let _ = file.sync_data();
+        file.evict_cached_pages()?;
         let expected_header = self.encode_header();
         let mut header = vec![0; expected_header.len()];
         file.read_cached(&mut header, 0)?;

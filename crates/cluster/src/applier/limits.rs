@@ -8,6 +8,7 @@
 
 use super::{Applier, IDLE_INTERVAL, Outcome, report_data_damage};
 use crate::local_state::Event;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use vecgraft_consensus::Role;
 use vecgraft_log::LogEntry;
@@ -25,6 +26,8 @@ const MAX_GROWTH_FACTOR: u64 = 64;
 const MIN_UNMEASURED_BYTES: u64 = 1 << 20;
 /// How often the primary reads its followers' reports, and a node over its limit measures again.
 const EXCESS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// With the polls' interval, it bounds how much of a follower's reserve writes can use up.
+const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct MemoryWatch {
@@ -48,6 +51,16 @@ fn has_larger_quorum(
             && get_capacity(node) > get_capacity(own_status)
     });
     larger_voters.count() > voters.len() / 2
+}
+
+/// Names a follower at its disk reserve, unless a majority of the voters runs and has space.
+fn describe_disk_shortage(nodes: &[NodeStatus]) -> Option<String> {
+    let voters: Vec<_> = nodes.iter().filter(|node| node.is_voter()).collect();
+    let has_space = |node: &&&NodeStatus| node.is_voting() && !node.is_disk_low;
+    let has_quorum = voters.iter().filter(has_space).count() > voters.len() / 2;
+    let follower = (voters.iter())
+        .find(|node| node.role == NodeRole::Voter && node.is_reachable() && node.is_disk_low)?;
+    (!has_quorum).then(|| format!("the disk of the voter {} is full", follower.address))
 }
 
 /// Returns true if the limit of `primary` keeps the data within what `own_status` was sized for.
@@ -116,6 +129,21 @@ impl Applier {
         Err(Event::MemoryExceeded(reason))
     }
 
+    /// Publishes whether this node has reached its disk reserve. On the primary, stops the growth of
+    /// the data once too many followers have, so that a quorum can still store deletes.
+    pub(super) fn check_disk(&mut self) {
+        if self.disk_check_time.elapsed() < DISK_CHECK_INTERVAL {
+            return;
+        }
+        self.disk_check_time = Instant::now();
+        let context = &self.context;
+        (context.local.is_disk_low).store(!context.log.has_space(), Relaxed);
+        let shortage = (context.is_leader())
+            .then(|| describe_disk_shortage(&context.list_nodes()))
+            .flatten();
+        *context.local.follower_disk_shortage.lock() = shortage;
+    }
+
     fn check_follower_memory(&self) {
         let local = &self.context.local;
         *local.memory_excess.lock() = None;
@@ -131,22 +159,13 @@ impl Applier {
     pub(super) fn check_store(&self, store: &Store) -> Outcome<()> {
         let context = &self.context;
         loop {
-            let lifecycle = context.local.get_lifecycle();
-            if lifecycle.state != self.state {
+            if context.local.get_lifecycle().state != self.state {
                 return Err(Event::Tick);
             }
             if let Some(error) = store.get_damage() {
                 return Err(report_data_damage(error));
             }
-            if let Err(error) = store.check_memory_damage() {
-                // The only voter has no node to fetch from, and may hold the only copy.
-                if !context.is_only_voter() {
-                    return Err(report_data_damage(error));
-                } else if lifecycle.damage.is_none() {
-                    let detail = format!("{error}; restart the node to load its data directory");
-                    context.handle_event(Event::DamageDescribed(detail));
-                }
-            }
+            store.check_memory_damage().map_err(report_data_damage)?;
             let failure = store.get_write_failure();
             let problem = (failure.as_ref()).map(|failure| failure.error.to_string());
             context.local.diagnostics.lock().disk_problem = problem;

@@ -6,15 +6,15 @@ mod damaged_graphs;
 mod limits;
 mod redo;
 mod restore;
-mod stored_history;
 
 use crate::context::Context;
 use crate::local_state::Event;
+use crate::stored_history::read_stored_history;
 use limits::MemoryWatch;
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use vecgraft_lifecycle::{Action, Progress, State};
 use vecgraft_log::{LogBounds, LogEntry};
 use vecgraft_model::{LogIndex, SyncMode};
@@ -34,6 +34,9 @@ pub(crate) struct Applier {
     /// Outlives the lifecycle's reference, so that no lock is held while the memory is freed.
     store: Option<Arc<Store>>,
     memory_watch: MemoryWatch,
+    disk_check_time: Instant,
+    /// The bounds of the log before consensus started, or when a verified store was last dropped.
+    stored_bounds: LogBounds,
 }
 
 /// `bounds` are those of the log before consensus started. The follower delivers `snapshots`.
@@ -47,11 +50,19 @@ pub(crate) fn run_applier(
         state: State::Restoring,
         store: None,
         memory_watch: MemoryWatch::default(),
+        disk_check_time: Instant::now(),
+        stored_bounds: bounds,
     };
     loop {
-        let (Ok(event) | Err(event)) = applier.run_action(bounds, &snapshots);
-        if let Event::DataDamaged(reason) = &event {
-            tracing::error!(%reason, "the local data is unusable");
+        let (Ok(mut event) | Err(mut event)) = applier.run_action(&snapshots);
+        if let Event::DataDamaged(reason) = event {
+            if reason != restore::INTERRUPTED_SYNC_REASON {
+                tracing::error!(%reason, "the local data is unusable");
+            }
+            event = match context.is_only_voter() {
+                true => Event::OnlyStoreDamaged(reason),
+                false => Event::DataDamaged(reason),
+            };
         }
         context.handle_event(event);
         // This follows the event, so that the progress of a damaged store cannot start serving.
@@ -62,13 +73,13 @@ pub(crate) fn run_applier(
 }
 
 impl Applier {
-    fn run_action(&mut self, bounds: LogBounds, snapshots: &Receiver<LoadedStore>) -> Outcome {
+    fn run_action(&mut self, snapshots: &Receiver<LoadedStore>) -> Outcome {
         let lifecycle = self.context.local.get_lifecycle();
         let damage = lifecycle.damage.as_deref().unwrap_or_default();
         self.state = lifecycle.state;
         match lifecycle.get_action() {
-            Action::RestoreCheckpoint => self.restore_checkpoint(bounds),
-            Action::ReplayLog => self.replay_log(bounds, damage),
+            Action::RestoreCheckpoint => self.restore_checkpoint(),
+            Action::ReplayLog => self.replay_log(damage),
             Action::ReceiveSnapshot => {
                 let loaded = snapshots.recv().expect("consensus holds the sender");
                 Ok(self.install_store(loaded, SyncMode::Graph))
@@ -86,8 +97,12 @@ impl Applier {
                 }
                 self.context.local.diagnostics.lock().disk_problem = None;
                 self.store = None;
+                if lifecycle.needs_reload {
+                    self.keep_log();
+                }
                 if needs_resync {
-                    self.read_stored_history(&lifecycle);
+                    let history = read_stored_history(&self.context, &lifecycle);
+                    (self.context).handle_event(Event::StoredHistoryChanged(history));
                 }
                 Ok(Event::Dropped)
             }
@@ -117,6 +132,7 @@ impl Applier {
             (store.apply_group(&mut records, report_skipped)).map_err(classify_error)?;
             self.report_progress(store);
         }
+        self.check_disk();
         self.check_memory(store, &entries)?;
         Ok(Event::Tick)
     }

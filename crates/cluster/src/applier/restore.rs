@@ -8,8 +8,19 @@ use vecgraft_log::LogBounds;
 use vecgraft_model::{LogIndex, SyncMode};
 use vecgraft_store::{LoadedStore, Store};
 
+pub(super) const INTERRUPTED_SYNC_REASON: &str =
+    "the last sync ended before its checkpoint, so it starts again";
+
 impl Applier {
-    pub(super) fn restore_checkpoint(&mut self, bounds: LogBounds) -> Outcome {
+    /// Stops the purge of the log, because the checkpoint that allowed it is about to be reloaded.
+    pub(super) fn keep_log(&mut self) {
+        // The lock waits for a checkpoint that would allow the purge again.
+        let _checkpoints = self.context.checkpoints.lock();
+        self.context.log.cancel_purge();
+        self.stored_bounds = self.context.log.get_bounds();
+    }
+
+    pub(super) fn restore_checkpoint(&mut self) -> Outcome {
         let context = &self.context;
         let set_progress = |progress| context.local.diagnostics.lock().restore_progress = progress;
         let restored = context.checkpoints.lock().as_ref().map(|checkpoints| {
@@ -26,9 +37,12 @@ impl Applier {
             first_index,
             last_index,
             ..
-        } = bounds;
+        } = self.stored_bounds;
         let Some(loaded) = restored.flatten() else {
             return match (first_index, last_index) {
+                (2.., _) if !context.is_only_voter() => {
+                    Err(report_data_damage(INTERRUPTED_SYNC_REASON))
+                }
                 (2.., _) => Err(Event::DataDamaged(format!(
                     "there is no checkpoint, and the log starts at index {first_index}"
                 ))),
@@ -47,11 +61,11 @@ impl Applier {
         Ok(self.install_store(loaded, SyncMode::Resume))
     }
 
-    pub(super) fn replay_log(&mut self, bounds: LogBounds, reason: &str) -> Outcome {
+    pub(super) fn replay_log(&mut self, reason: &str) -> Outcome {
         let checkpoint = (self.context.checkpoints.lock().as_ref()).and_then(|c| c.get_latest());
         let redo_until = checkpoint.map_or(0, |checkpoint| checkpoint.redo_until);
         // The log must reach the checkpoint, or the replay would silently lose writes.
-        if redo_until > bounds.last_index {
+        if self.stored_bounds.first_index > 1 || redo_until > self.stored_bounds.last_index {
             return Err(report_data_damage(reason));
         }
         tracing::error!(%reason, "the checkpoint is unusable; replaying the whole log");

@@ -7,18 +7,20 @@ use super::upstream::stream_from_upstream;
 use crate::NodeError;
 use crate::context::Context;
 use crate::local_data::discard_local_data;
-use crate::local_state::Event;
+use crate::local_state::{Event, Lifecycle};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 use tokio::task::block_in_place;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use vecgraft_lifecycle::{FollowerAction, State};
 use vecgraft_model::{Lineage, Position};
 use vecgraft_store::LoadedStore;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const MAX_SYNC_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A log that has failed for this long is replaced, if a snapshot fits in its place.
+const FAILED_LOG_SYNC_DELAY: Duration = Duration::from_secs(5);
 
 /// Where a snapshot that is being fetched starts.
 struct SnapshotStart {
@@ -28,22 +30,22 @@ struct SnapshotStart {
 
 pub(crate) async fn run_follower(context: Arc<Context>, snapshots: Sender<LoadedStore>) {
     let local = &context.local;
-    let lifecycle = local
-        .wait_for_lifecycle(|lifecycle| {
-            lifecycle.store.is_some() || lifecycle.state == State::Empty
-        })
-        .await;
-    let (has_store, generation) = (lifecycle.store.is_some(), lifecycle.generation);
-    drop(lifecycle);
-    if has_store && context.log.get_bounds().last_index > 0 {
-        tokio::select! {
-            () = follow_history(&context, None) => {}
-            _ = local.wait_for_lifecycle(|lifecycle| lifecycle.generation != generation) => {}
-        }
-    }
-    let mut retry_delay = RECONNECT_DELAY;
+    let (mut retry_delay, mut may_resume) = (RECONNECT_DELAY, true);
     loop {
-        if let Err(error) = sync_and_follow(&context, &snapshots).await {
+        let is_loaded = |l: &Lifecycle| l.store.is_some() || l.state == State::Empty;
+        let lifecycle = local.wait_for_lifecycle(is_loaded).await;
+        let (has_store, generation) = (lifecycle.store.is_some(), lifecycle.generation);
+        drop(lifecycle);
+        if may_resume && has_store && context.log.get_bounds().last_index > 0 {
+            tokio::select! {
+                () = follow_history(&context, None) => {}
+                _ = local.wait_for_lifecycle(|lifecycle| lifecycle.generation != generation) => {}
+            }
+        }
+        let result = sync_and_follow(&context, &snapshots).await;
+        // The reason for the sync may have passed while the store remains.
+        may_resume = result.is_err();
+        if let Err(error) = result {
             report_problem(
                 &context,
                 format!("the sync failed and will be retried: {error}"),
@@ -64,7 +66,7 @@ async fn sync_and_follow(
         context.get_transfer().scrub_donors().await;
         context.handle_event(Event::DonorsScrubbed);
     }
-    let primary = context.topology.wait_for_primary().await;
+    context.topology.wait_for_primary().await;
     let fetch = context
         .get_transfer()
         .begin_fetch(context.get_store_options(), context.get_loader_options())
@@ -74,12 +76,8 @@ async fn sync_and_follow(
         lineage: fetch.get_manifest().get_lineage().clone(),
         position: cursor.position,
     };
-    if !primary.accepts_snapshot(&start.lineage, start.position) {
-        let primary = primary.address.clone();
-        return Err(NodeError::ForeignSnapshot { primary });
-    }
+    let generation = discard_local_data(context, fetch.get_manifest()).await?;
     tracing::info!(position = %cursor.position, "fetching a snapshot");
-    let generation = discard_local_data(context, &primary, cursor.log_index).await?;
 
     let load_snapshot = async {
         let loaded = fetch.run().await?;
@@ -113,6 +111,19 @@ async fn follow_history(context: &Context, snapshot: Option<&SnapshotStart>) {
     let history = snapshot.map(|start| (&start.lineage, start.position));
     let mut is_log_refused = false;
     loop {
+        if context.log.get_failure().is_some() {
+            let is_repaired = async {
+                while context.log.get_failure().is_some() {
+                    sleep(RECONNECT_DELAY).await;
+                }
+            };
+            // Deletes that the log cannot store may have made the data small enough for the disk.
+            if timeout(FAILED_LOG_SYNC_DELAY, is_repaired).await.is_err()
+                && context.log.is_space_exhausted()
+            {
+                return;
+            }
+        }
         let primary = context.topology.wait_for_primary().await;
         let commit_index = context.log.get_bounds().commit_index;
         let action = (local.get_lifecycle()).get_follower_action(

@@ -204,6 +204,7 @@ async fn probe_node(context: &Context, address: &str) -> Result<PrimaryLink, Pol
     };
     let poll = Poll {
         needs_nodes: true,
+        position: context.local.get_cursor().position,
         ..Poll::default()
     };
     link.send_poll(context, &poll).await?;
@@ -250,6 +251,7 @@ async fn poll_primary(
             report: Some(build_report(context, link.round_trip)),
             // Sentinel clients wait for the list in which a new primary accepts writes.
             needs_nodes: !accepts_writes || node_list_time.elapsed() >= node_list_interval,
+            position: context.local.get_cursor().position,
             query_samples: store.map_or_else(Vec::new, |store| store.take_query_samples()),
         };
         if let Err(error) = link.send_poll(context, &poll).await {

@@ -10,6 +10,8 @@ pub(super) struct Poll {
     /// Absent until the node has accepted the primary's history.
     pub report: Option<Report>,
     pub needs_nodes: bool,
+    /// The sender's position, in whatever history.
+    pub position: Position,
     /// Queries that the node received, for search-effort calibration.
     pub query_samples: Vec<QuerySample>,
 }

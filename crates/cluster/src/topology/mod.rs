@@ -6,6 +6,7 @@
 mod client;
 mod directory;
 mod messages;
+mod positions;
 mod registry;
 mod server;
 mod tree;
@@ -14,6 +15,7 @@ mod tree_tests;
 mod upstream;
 
 pub(crate) use client::run_client;
+pub(crate) use positions::find_max_position;
 pub(crate) use server::answer_polls;
 
 use crate::context::Context;
@@ -21,6 +23,7 @@ use directory::Directory;
 use parking_lot::Mutex;
 use registry::Registry;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use upstream::UpstreamAssignment;
@@ -53,6 +56,8 @@ pub(crate) struct Topology {
     /// The shortest time that a poll took on the latest connection to a primary.
     round_trip: Mutex<Duration>,
     problem: Mutex<Option<String>>,
+    /// The highest position in a poll that this node has received.
+    max_polled_position: AtomicU64,
 }
 
 impl Topology {
@@ -65,6 +70,7 @@ impl Topology {
             lag: Mutex::new(LagTracker::new(Instant::now())),
             round_trip: Mutex::default(),
             problem: Mutex::default(),
+            max_polled_position: AtomicU64::default(),
         }
     }
 

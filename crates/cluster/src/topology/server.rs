@@ -4,6 +4,7 @@ use super::messages::{Poll, PollReply, PrimaryReply, Redirect};
 use super::{copy_history, get_cluster_id};
 use crate::NodeError;
 use crate::context::Context;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
 use vecgraft_model::{Cursor, LogIndex, NodeAddress};
@@ -42,6 +43,7 @@ pub(crate) async fn answer_polls(
 
 async fn answer_poll(context: &Context, peer: &mut PeerRecord, poll: Poll) -> PollReply {
     let topology = &context.topology;
+    (topology.max_polled_position).fetch_max(poll.position.0, Relaxed);
     let get_history = || {
         let is_primary = context.is_leader() && !context.is_forced_history_pending();
         copy_history(context).filter(|_| is_primary)

@@ -32,6 +32,10 @@ impl UpstreamAssignment {
         UpstreamRequest(self)
     }
 
+    pub fn request_poll(&self) {
+        self.poll_request.notify_one();
+    }
+
     pub fn report_failure(&self, address: &str) {
         *self.failed_address.lock() = Some(address.to_owned());
         self.poll_request.notify_one();

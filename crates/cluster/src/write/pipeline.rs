@@ -9,6 +9,7 @@ use super::backlog::Batch;
 use crate::context::Context;
 use crate::local_state::{Event, Lifecycle};
 use crate::status::describe_missing_quorum;
+use crate::topology::find_max_position;
 use bytes::Bytes;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -72,7 +73,7 @@ impl<'a> Pipeline<'a> {
             let log_index = confirmed_index.max(first_index);
             context.handle_event(Event::LeadershipConfirmed(Some(log_index)));
             local.wait_for_cursor(|c| c.log_index >= log_index).await;
-            Some(local.wait_for_lifecycle(Lifecycle::is_complete).await)
+            Some(local.wait_for_lifecycle(Lifecycle::may_accept_writes).await)
         };
         let lifecycle = context.runtime.block_on(async {
             tokio::select! {
@@ -92,8 +93,14 @@ impl<'a> Pipeline<'a> {
         let nonce = rand::random();
         let new_cluster = new_cluster_id.map(|cluster_id| Maintenance::BeginCluster { cluster_id });
         let leadership = Maintenance::BeginLeadership { nonce, is_forced };
+        let max_position = is_forced.then(|| context.runtime.block_on(find_max_position(context)));
+        let skip = max_position.map(Maintenance::SkipHistory);
         let batch = Batch {
-            maintenance: new_cluster.into_iter().chain([leadership]).collect(),
+            maintenance: new_cluster
+                .into_iter()
+                .chain([leadership])
+                .chain(skip)
+                .collect(),
             ..Batch::default()
         };
         pipeline.commit_batch(batch).then_some(pipeline)
@@ -161,7 +168,8 @@ impl<'a> Pipeline<'a> {
             quorum_error: quorum.err().map(|error| self.describe_error(error)),
             shortage: (failure.map(|failure| failure.error.to_string()))
                 .or_else(|| context.local.memory_shortage.lock().clone())
-                .or_else(|| context.local.follower_memory_excess.lock().clone()),
+                .or_else(|| context.local.follower_memory_excess.lock().clone())
+                .or_else(|| context.local.follower_disk_shortage.lock().clone()),
         };
         resources.decide_admission(&context.directory)
     }

@@ -3,6 +3,7 @@
 mod commands;
 mod expiry;
 pub(crate) mod fixture;
+mod forced_positions;
 mod index_lifecycle;
 mod limits;
 mod lookahead;
