@@ -1,5 +1,6 @@
 //! The public handle. Its methods can be awaited from any tokio runtime.
 
+use crate::cached_log::CachedLog;
 use crate::context::{Command, Context, Environment};
 use crate::durable_state::DurableState;
 use crate::identity::{check_cluster_id, resolve_start};
@@ -40,7 +41,7 @@ impl Consensus {
         host: Arc<dyn Host>,
     ) -> Result<Arc<Self>, StartError> {
         let environment = Environment {
-            log: Arc::new(DiskLog(log)),
+            log: Arc::new(CachedLog::new(Arc::new(DiskLog(log)))),
             state_file: Arc::new(DiskStateFile(config.directory.clone())),
             network: Arc::new(TcpNetwork(transport.clone(), Handle::current())),
             host,
@@ -55,9 +56,15 @@ impl Consensus {
         environment: Environment,
     ) -> Result<Self, StartError> {
         let stored_bytes = environment.state_file.read_state().await?;
-        let last_header = environment.log.read_last_header().await?;
+        let (commit_header, last_header) = environment.log.read_end_headers().await?;
         let state = resolve_start(stored_bytes.as_deref(), &config, last_header.as_ref())?;
-        let commit_header = environment.log.read_commit_header().await?;
+        if let Some(reason) = environment
+            .log
+            .get_damage()
+            .filter(|_| state.is_lone_primary(None))
+        {
+            return Err(std::io::Error::other(reason).into());
+        }
         check_cluster_id(&state, &config, commit_header.as_ref())?;
         let stored = stored_bytes
             .as_deref()
@@ -118,6 +125,12 @@ impl Consensus {
     /// leader until it lost its quorum returns `NoQuorum`, although its role is `Follower`.
     pub fn check_write_quorum(&self) -> Result<(), ProposeError> {
         proposal::check_write_quorum(&self.context)
+    }
+
+    /// Returns when this node, as the leader, last heard from a quorum.
+    pub fn get_quorum_contact_time(&self) -> Option<std::time::Instant> {
+        let time = self.context.get_session()?.get_quorum_contact_time();
+        time.map(tokio::time::Instant::into_std)
     }
 
     /// Appends a record, if this node still has `leadership_id`. Resolves once

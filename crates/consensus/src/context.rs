@@ -2,6 +2,7 @@
 //!
 //! Invariant: only the supervisor changes `session` and `is_following`, and never has both.
 
+use crate::cached_log::CachedLog;
 use crate::control_channels::ControlChannels;
 use crate::durable_state::DurableState;
 use crate::error::OperatorError;
@@ -13,7 +14,7 @@ use crate::network::{CallResult, Network, describe_failure};
 use crate::peer_state::PeerState;
 use crate::session::Session;
 use crate::status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role};
-use crate::storage::{EntryLog, StateFile};
+use crate::storage::StateFile;
 use parking_lot::Mutex;
 use std::io;
 use std::mem::replace;
@@ -38,7 +39,7 @@ pub enum Command {
 }
 
 pub struct Environment {
-    pub log: Arc<dyn EntryLog>,
+    pub log: Arc<CachedLog>,
     pub state_file: Arc<dyn StateFile>,
     pub network: Arc<dyn Network>,
     pub host: Arc<dyn Host>,
@@ -46,7 +47,7 @@ pub struct Environment {
 
 pub struct Context {
     pub config: ConsensusConfig,
-    pub log: Arc<dyn EntryLog>,
+    pub log: Arc<CachedLog>,
     pub network: Arc<dyn Network>,
     pub host: Arc<dyn Host>,
     pub commands: mpsc::Sender<Command>,
@@ -158,8 +159,7 @@ impl Context {
         if let Some(failure) = self.log.get_failure() {
             return Err(io::Error::other(format!("the log has failed: {failure}")));
         }
-        let commit_header = self.log.read_commit_header().await?;
-        let last_header = self.log.read_last_header().await?;
+        let (commit_header, last_header) = self.log.read_end_headers().await?;
         let last_header = last_header.as_ref();
         let last_log_id = last_header.map(|header| header.log_id);
         let durable = self.get_durable_state();
@@ -179,7 +179,7 @@ impl Context {
             has_directory: self.config.directory.is_some(),
             session: session.map(|session| session.get_state(self.log.get_bounds())),
             is_following: volatile.is_following,
-            needs_following: volatile.needs_following,
+            needs_following: volatile.needs_following || self.log.get_damage().is_some(),
             max_term: (durable.promised_term)
                 .max(session.map_or(0, |session| session.get_leader_id().term))
                 .max(last_log_id.map_or(0, |log_id| log_id.leader_id.term)),

@@ -66,7 +66,7 @@ impl Supervisor {
             }
         });
         update.await?;
-        if !self.context.volatile.lock().needs_following {
+        if !own.needs_following && !self.context.volatile.lock().needs_following {
             self.start_session(generate_id(), get_generation(term))
                 .await?;
         }
@@ -173,6 +173,8 @@ impl Supervisor {
 
     /// Step 3.
     pub async fn start_group(&mut self, header: Header) -> io::Result<()> {
+        // A failed attempt must not raise the rank of this log.
+        self.context.log.load_headers().await?;
         let entry = LogEntry {
             index: header.log_id.index,
             header: header.encode(),

@@ -157,7 +157,7 @@ fn check_new_cluster(own: &PeerState, peers: &[PeerState]) -> Result<(), String>
         let address = &node.address;
         if node.known_commit.is_some() || (own.last_log_id.is_none() && node.last_index > 0) {
             return Err(format!(
-                "{address} belongs to a cluster whose log no voter holds; to start a new cluster, empty its data directory"
+                "{address} has belonged to a cluster of which no voter has a usable log; start a voter that has one, or restore a backup into an empty directory"
             ));
         }
         if !node.is_voter {

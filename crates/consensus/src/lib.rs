@@ -18,6 +18,7 @@
 
 mod admission;
 mod announcement;
+mod cached_log;
 mod consensus;
 mod context;
 mod control_channels;

@@ -24,7 +24,10 @@ pub async fn run_supervisor(context: Arc<Context>, mut commands: mpsc::Receiver<
             .run_step()
             .await
             .unwrap_or_else(|error| error.to_string());
-        context.volatile.lock().detail = detail;
+        context.volatile.lock().detail = match context.log.get_damage() {
+            Some(damage) if damage != detail => format!("{damage}; {detail}"),
+            _ => detail,
+        };
         context.publish_status();
         let deadline = Instant::now() + TICK_INTERVAL;
         while let Ok(Some(command)) = timeout_at(deadline, commands.recv()).await {
@@ -58,6 +61,10 @@ impl Supervisor {
             self.stop_session().await;
             context.volatile.lock().leader_address = None;
             return Ok(format!("the log has failed: {failure}"));
+        }
+        if context.log.get_damage().is_some() {
+            context.volatile.lock().needs_following = true;
+            self.stop_session().await;
         }
         if !context.is_voter() {
             self.start_following().await;

@@ -3,11 +3,11 @@
 //! Invariants: the vote is kept in memory only, because its Raft id ends with the session. Raft
 //! sees the entry before its first one as purged: the log's first entry, or a virtual entry 0.
 
+use crate::cached_log::CachedLog;
 use crate::entry::{
     Entry, Header, LogId, Membership, Payload, RaftTypes, StoredMembership, Vote, create_log_id,
 };
 use crate::runtime::Task;
-use crate::storage::EntryLog;
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -21,7 +21,9 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::sync::mpsc;
+use vecgraft_log::LogEntry;
 use vecgraft_model::LogIndex;
 
 /// Bytes in one read and one replication message, unless a single entry is larger.
@@ -32,12 +34,14 @@ pub type Raft = openraft::Raft<RaftTypes, StateMachine>;
 
 #[derive(Clone)]
 pub struct LogReader {
-    log: Arc<dyn EntryLog>,
+    log: Arc<CachedLog>,
     vote: Arc<Mutex<Vote>>,
+    /// Raft reads only log ids and memberships while it starts, so it gets no records.
+    pub is_starting: Arc<AtomicBool>,
 }
 
 pub struct LogStorage {
-    reader: LogReader,
+    pub reader: LogReader,
     purged_log_id: LogId,
     /// Index and header of the last entry, from which a leader derives the next header.
     last_header: Option<(LogIndex, Bytes)>,
@@ -48,15 +52,16 @@ pub struct LogStorage {
 #[derive(Clone)]
 pub struct StateMachine {
     /// `None` once the session has ended: openraft's worker may outlive it briefly.
-    log: Arc<Mutex<Option<Arc<dyn EntryLog>>>>,
+    log: Arc<Mutex<Option<Arc<CachedLog>>>>,
     applied: SnapshotMetaOf<RaftTypes>,
 }
 
 /// Opens `log`, which must start at index 1 or hold an entry. The vote is at least `min_term`.
 pub async fn open_storage(
-    log: Arc<dyn EntryLog>,
+    log: Arc<CachedLog>,
     min_term: u64,
 ) -> io::Result<(LogStorage, StateMachine)> {
+    log.load_headers().await?;
     let bounds = log.get_bounds();
     // openraft takes the entries that it finds at startup to be durable.
     log.wait_for_sync(bounds.last_index).await?;
@@ -80,6 +85,7 @@ pub async fn open_storage(
         reader: LogReader {
             log: log.clone(),
             vote: Arc::new(Mutex::new(Vote::new(leader_id.term, leader_id.node_id))),
+            is_starting: Arc::new(AtomicBool::new(true)),
         },
         purged_log_id,
         last_header: None,
@@ -97,7 +103,7 @@ pub async fn open_storage(
 }
 
 async fn report_syncs(
-    log: Arc<dyn EntryLog>,
+    log: Arc<CachedLog>,
     mut pending_syncs: mpsc::Receiver<(LogIndex, IOFlushed<RaftTypes>)>,
 ) {
     while let Some((index, callback)) = pending_syncs.recv().await {
@@ -113,10 +119,7 @@ impl LogReader {
         entries.await?.into_iter().map(Entry::decode).collect()
     }
 
-    fn stream_entries(
-        &self,
-        range: impl RangeBounds<u64>,
-    ) -> BoxStream<'static, io::Result<Entry>> {
+    fn resolve_range(&self, range: impl RangeBounds<u64>) -> Range<LogIndex> {
         let start = match range.start_bound() {
             Bound::Included(&index) => index,
             Bound::Excluded(&index) => index + 1,
@@ -127,7 +130,14 @@ impl LogReader {
             Bound::Excluded(&index) => index,
             Bound::Unbounded => u64::MAX,
         };
-        let end = end.min(self.log.get_bounds().last_index + 1);
+        start..end.min(self.log.get_bounds().last_index + 1)
+    }
+
+    fn stream_entries(
+        &self,
+        range: impl RangeBounds<u64>,
+    ) -> BoxStream<'static, io::Result<Entry>> {
+        let Range { start, end } = self.resolve_range(range);
         let batches =
             stream::try_unfold((self.clone(), start), move |(reader, start)| async move {
                 if start >= end {
@@ -146,7 +156,20 @@ impl RaftLogReader<RaftTypes> for LogReader {
     where
         R: RangeBounds<u64> + Clone + Debug + Send,
     {
-        self.stream_entries(range).try_collect().await
+        if !self.is_starting.load(Ordering::Relaxed) {
+            return self.stream_entries(range).try_collect().await;
+        }
+        let mut entries = Vec::new();
+        for index in self.resolve_range(range) {
+            let header = self.log.read_encoded_header(index).await?;
+            let record = Bytes::new();
+            entries.push(Entry::decode(LogEntry {
+                index,
+                header,
+                record,
+            })?);
+        }
+        Ok(entries)
     }
 
     async fn entries_stream<R>(&mut self, range: R) -> impl Stream<Item = io::Result<Entry>> + Send

@@ -77,6 +77,10 @@ impl Supervisor {
         if !failures.is_empty() || previous_probe_time.elapsed() > MAX_PROBE_GAP {
             self.progressed_at = Instant::now();
         }
+        // A formation has timeouts, and must not append to a log that Raft cannot start on.
+        if !own.is_following && context.log.get_damage().is_none() {
+            context.log.load_headers().await?;
+        }
         // A leader at an address that is not required belongs to some other group.
         let other_voter_count = own
             .voters
@@ -140,6 +144,7 @@ impl Supervisor {
         }
         if own.is_voter && own.is_following && context.host.get_state().may_stop_following {
             self.release_log().await;
+            context.log.forget_damage();
             context.volatile.lock().needs_following = !context.host.get_state().has_store;
         }
         if own.needs_following {

@@ -3,6 +3,7 @@
 //! Invariant: once `stop` has returned, the id never votes, acknowledges or writes to the log
 //! again, and no later session takes it.
 
+use crate::cached_log::CachedLog;
 use crate::control_channels::ControlChannels;
 use crate::entry::{LeaderId, SessionId, StoredMembership};
 use crate::error::ProposeError;
@@ -13,13 +14,13 @@ use crate::peer_state::SessionState;
 use crate::raft_network::{RaftNetwork, Report, Reports};
 use crate::raft_storage::{Raft, StateMachine, open_storage};
 use crate::status::Role;
-use crate::storage::EntryLog;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Config, Instant as _, ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::sync::{RwLock, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -89,7 +90,7 @@ fn create_raft_config() -> Config {
 
 impl Session {
     pub async fn start(
-        log: &Arc<dyn EntryLog>,
+        log: &Arc<CachedLog>,
         network: &Arc<dyn Network>,
         id: SessionId,
         generation: u32,
@@ -104,7 +105,9 @@ impl Session {
             reports: reports.clone(),
         };
         let config = Arc::new(create_raft_config().validate().map_err(io::Error::other)?);
+        let is_starting = storage.reader.is_starting.clone();
         let raft = Raft::new(id, config, network, storage, state_machine.clone()).await;
+        is_starting.store(false, Ordering::Relaxed);
         Ok(Self {
             id,
             generation,
@@ -208,13 +211,16 @@ impl Session {
 
     /// True if this node is Raft's leader and has recently heard from a quorum that can commit.
     pub fn is_leading(&self) -> bool {
-        if self.is_stalled() {
-            return false;
-        }
+        let has_contact = |time: Instant| time.elapsed() < CONTACT_TIMEOUT;
+        !self.is_stalled() && self.get_quorum_contact_time().is_some_and(has_contact)
+    }
+
+    /// Returns when a quorum last answered this node as the leader of the current term.
+    pub fn get_quorum_contact_time(&self) -> Option<Instant> {
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
         if metrics.running_state.is_err() || !metrics.state.is_leader() {
-            return false;
+            return None;
         }
         let is_alone = is_raft_quorum(metrics.membership_config.get_joint_config(), |id| {
             id == self.id
@@ -228,9 +234,7 @@ impl Session {
         let mut contact = self.quorum_contact.lock();
         *contact =
             (*contact).max(silence.map(|silence| (metrics.current_term, Instant::now() - silence)));
-        contact.is_some_and(|(term, time)| {
-            term == metrics.current_term && time.elapsed() < CONTACT_TIMEOUT
-        })
+        contact.and_then(|(term, time)| (term == metrics.current_term).then_some(time))
     }
 
     /// Returns this node if it is leading, or the leader that it has recently heard from.

@@ -3,13 +3,12 @@
 //! Invariant: no method blocks the calling thread on the disk, unless the log's writer is more than
 //! `max_unsynced_bytes` behind.
 
-use crate::entry::Header;
 use futures_util::future::BoxFuture;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tokio::task::spawn_blocking;
-use vecgraft_log::{Log, LogBounds, LogEntry};
+use vecgraft_log::{Log, LogBounds, LogEntry, LogError};
 use vecgraft_model::LogIndex;
 
 pub const STATE_FILE_NAME: &str = "consensus.state";
@@ -17,10 +16,12 @@ pub const STATE_FILE_NAME: &str = "consensus.state";
 pub trait EntryLog: Send + Sync + 'static {
     fn get_bounds(&self) -> LogBounds;
     fn get_failure(&self) -> Option<String>;
+    /// Increases whenever an index can get another entry.
+    fn get_rewrite_count(&self) -> u64;
     fn set_commit_index(&self, index: LogIndex);
     /// The entries are readable, but not durable, when this resolves.
     fn append_entries(&self, entries: Vec<LogEntry>) -> BoxFuture<'_, io::Result<()>>;
-    /// Returns at least entry `first_index`, or an error.
+    /// Returns at least entry `first_index`, or an error, whose kind is `InvalidData` for damage.
     fn read_entries(
         &self,
         first_index: LogIndex,
@@ -29,39 +30,6 @@ pub trait EntryLog: Send + Sync + 'static {
     ) -> BoxFuture<'_, io::Result<Vec<LogEntry>>>;
     fn truncate_after(&self, index: LogIndex) -> BoxFuture<'_, io::Result<()>>;
     fn wait_for_sync(&self, index: LogIndex) -> BoxFuture<'_, io::Result<()>>;
-}
-
-impl dyn EntryLog {
-    pub async fn read_header(&self, index: LogIndex) -> io::Result<Header> {
-        let entries = self.read_entries(index, index, 0).await?;
-        Header::decode(index, &entries[0].header)
-    }
-
-    pub async fn read_last_header(&self) -> io::Result<Option<Header>> {
-        self.find_header(self.get_bounds().last_index).await
-    }
-
-    /// Returns the header of the last entry that is known to be committed.
-    pub async fn read_commit_header(&self) -> io::Result<Option<Header>> {
-        let bounds = self.get_bounds();
-        // Only a snapshot or a purge moves `first_index`, and both imply a commit.
-        let min_index = if bounds.first_index > 1 {
-            bounds.first_index
-        } else {
-            0
-        };
-        self.find_header(bounds.commit_index.min(bounds.last_index).max(min_index))
-            .await
-    }
-
-    /// Returns `None` if `index` is outside the log.
-    pub async fn find_header(&self, index: LogIndex) -> io::Result<Option<Header>> {
-        let bounds = self.get_bounds();
-        if !(bounds.first_index..=bounds.last_index).contains(&index) {
-            return Ok(None);
-        }
-        self.read_header(index).await.map(Some)
-    }
 }
 
 pub trait StateFile: Send + Sync + 'static {
@@ -79,6 +47,10 @@ impl EntryLog for DiskLog {
 
     fn get_failure(&self) -> Option<String> {
         self.0.get_failure().map(|failure| failure.to_string())
+    }
+
+    fn get_rewrite_count(&self) -> u64 {
+        self.0.get_rewrite_count()
     }
 
     fn set_commit_index(&self, index: LogIndex) {
@@ -105,11 +77,14 @@ impl EntryLog for DiskLog {
             }
             let log = self.0.clone();
             let result = spawn_blocking(move || log.read(first_index, last_index, max_bytes));
-            match result.await?? {
-                entries if entries.is_empty() => Err(io::Error::other(format!(
+            match result.await? {
+                Err(error @ LogError::Damaged { .. }) => {
+                    Err(io::Error::new(io::ErrorKind::InvalidData, error))
+                }
+                Ok(entries) if entries.is_empty() => Err(io::Error::other(format!(
                     "the log has no entry {first_index}"
                 ))),
-                entries => Ok(entries),
+                result => Ok(result?),
             }
         })
     }

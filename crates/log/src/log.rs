@@ -202,6 +202,11 @@ impl Log {
         state.retention.purge_index < end_index && end_index <= index
     }
 
+    /// Increases with each truncation and reset, after which an index can get another entry.
+    pub fn get_rewrite_count(&self) -> u64 {
+        self.shared.state.lock().rewrite_count
+    }
+
     /// Like [`Self::read`], but never touches the disk. Returns `None` if it would have to.
     pub fn read_cached(
         &self,

@@ -23,6 +23,8 @@ pub(super) enum StreamEnd {
     NotReady,
     #[error("its log differs from this node's")]
     Conflict,
+    #[error("this node needs a snapshot: {0}")]
+    DamagedLog(LogError),
     #[error("its reply does not match the request")]
     UnexpectedReply,
     #[error(transparent)]
@@ -113,7 +115,11 @@ fn append_committed(context: &Context, mut entries: Vec<LogEntry>) -> Result<(),
     let bounds = log.get_bounds();
     let mut equal_count = 0;
     for entry in entries.iter().take_while(|e| e.index <= bounds.last_index) {
-        let local_entries = block_in_place(|| log.read(entry.index, entry.index, usize::MAX))?;
+        let local_entries = match block_in_place(|| log.read(entry.index, entry.index, usize::MAX))
+        {
+            Err(error @ LogError::Damaged { .. }) => return Err(StreamEnd::DamagedLog(error)),
+            result => result?,
+        };
         if local_entries.first() == Some(entry) {
             equal_count += 1;
         } else if entry.index <= bounds.commit_index

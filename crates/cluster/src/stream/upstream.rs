@@ -104,5 +104,9 @@ fn report_end(context: &Context, upstream: &str, primary: &PrimaryView, end: &St
     if !matches!(end, StreamEnd::NotReady | StreamEnd::LocalLog(_)) {
         context.topology.upstream.report_failure(upstream);
     }
-    upstream == primary.address && matches!(end, StreamEnd::Purged | StreamEnd::Conflict)
+    upstream == primary.address
+        && matches!(
+            end,
+            StreamEnd::Purged | StreamEnd::Conflict | StreamEnd::DamagedLog(_)
+        )
 }

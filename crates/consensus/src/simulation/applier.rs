@@ -125,6 +125,9 @@ impl Process {
             sleep(draw_duration(if is_slow { 100..1500 } else { 0..2 })).await;
         }
         for index in (applied_index + 1..=get_end_index()).take(draw_number(1..200)) {
+            if self.disk.image.lock().get_damaged_index() == Some(index) {
+                return Event::DataDamaged("cannot read the log".to_owned());
+            }
             let entry = self.disk.image.lock().get_entry(index).cloned();
             (store.lock()).apply_entry(entry.expect("the log lacks the entry after the store's"));
         }

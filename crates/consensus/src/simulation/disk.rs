@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use vecgraft_log::{LogBounds, LogEntry};
@@ -27,6 +28,11 @@ pub struct DiskImage {
     commit_index: LogIndex,
     synced_commit_index: LogIndex,
     has_failed: bool,
+    rewrite_count: u64,
+    /// Reading this entry fails.
+    damaged_index: Option<LogIndex>,
+    /// The entries through this index are not in memory, and each read of them takes this long.
+    pub uncached: (LogIndex, Duration),
     /// The history of the primary that the host last followed. The log reaches it only later.
     pub followed_history: u64,
     state_bytes: Option<Vec<u8>>,
@@ -47,6 +53,21 @@ impl DiskImage {
         self.state_bytes
             .iter_mut()
             .for_each(|bytes| bytes.truncate(3));
+    }
+
+    /// Damages the entry `offset` entries before the last one, or the first.
+    pub fn damage_entry(&mut self, offset: u64) {
+        self.damaged_index = Some(
+            self.get_last_index()
+                .saturating_sub(offset)
+                .max(self.purged_index + 1),
+        );
+        self.damaged_index.take_if(|_| self.entries.is_empty());
+    }
+
+    pub fn get_damaged_index(&self) -> Option<LogIndex> {
+        self.damaged_index
+            .filter(|index| *index > self.purged_index)
     }
 
     pub fn remove_state_file(&mut self) {
@@ -108,6 +129,8 @@ impl Disk {
     pub fn reset_log(&self, next_index: LogIndex) {
         self.update_image(|image| {
             image.entries.clear();
+            image.rewrite_count += 1;
+            (image.damaged_index, image.uncached.0) = (None, 0);
             image.purged_index = next_index - 1;
             image.synced_index = image.purged_index;
             image.commit_index = image.purged_index;
@@ -136,6 +159,8 @@ impl Disk {
                 .entries
                 .truncate((index - image.purged_index) as usize);
             image.synced_index = image.synced_index.min(index);
+            image.rewrite_count += 1;
+            image.damaged_index.take_if(|damaged| *damaged > index);
         });
     }
 
@@ -212,6 +237,10 @@ impl EntryLog for Disk {
             .then(|| "simulated I/O error".to_owned())
     }
 
+    fn get_rewrite_count(&self) -> u64 {
+        self.image.lock().rewrite_count
+    }
+
     fn set_commit_index(&self, index: LogIndex) {
         self.update_image(|image| {
             while image.commit_index < index.min(image.get_last_index()) {
@@ -237,10 +266,23 @@ impl EntryLog for Disk {
             if self.settings.has_slow_io && draw_bool(0.05) {
                 sleep(draw_duration(1..10)).await;
             }
+            let (uncached_index, read_duration) = self.image.lock().uncached;
+            if first_index <= uncached_index {
+                sleep(read_duration).await;
+            }
             let image = self.image.lock();
             let entries =
                 (first_index..=last_index).map_while(|index| image.get_entry(index).cloned());
             let entries: Vec<_> = entries.take(draw_number(1..40)).collect();
+            if entries
+                .iter()
+                .any(|entry| Some(entry.index) == image.damaged_index)
+            {
+                return Err(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    "simulated damage",
+                ));
+            }
             match entries.is_empty() {
                 true => Err(io::Error::other(format!(
                     "the log has no entry {first_index}"

@@ -261,7 +261,8 @@ impl Process {
                 entry.index,
                 self.disk.image.lock().get_entry(entry.index) == Some(&entry),
             );
-            if !is_equal && index <= bounds.commit_index {
+            let is_damaged = self.disk.image.lock().get_damaged_index() == Some(index);
+            if is_damaged || (!is_equal && index <= bounds.commit_index) {
                 return StreamResult::Refused;
             }
             self.disk.image.lock().followed_history = leader.get_history();

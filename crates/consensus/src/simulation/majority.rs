@@ -17,6 +17,7 @@ fn find_intact_session(process: &Process) -> Option<SessionId> {
     let volatile = context.volatile.lock();
     let is_intact = session.get_joined_index().is_some()
         && process.disk.get_failure().is_none()
+        && process.disk.image.lock().get_damaged_index().is_none()
         && process.get_state().may_vote
         && !(volatile.needs_following || process.memory.lock().is_terminating);
     is_intact.then_some(session.id)

@@ -16,6 +16,7 @@ mod follower;
 mod formation_scenarios;
 mod host;
 mod lifecycle_scenarios;
+mod log_scenarios;
 mod majority;
 mod majority_scenarios;
 mod network;

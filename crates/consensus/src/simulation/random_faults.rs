@@ -183,8 +183,14 @@ impl FaultInjector {
 
     fn lose_data(&mut self, node: usize) {
         let world = &self.world;
-        self.unrecovered_nodes
-            .retain(|node, index| !world.has_recovered(*node, *index + 1));
+        self.unrecovered_nodes.retain(|node, index| {
+            let is_damaged = world.disks[*node]
+                .image
+                .lock()
+                .get_damaged_index()
+                .is_some();
+            is_damaged || !world.has_recovered(*node, *index + 1)
+        });
         let max_count = match self.profile {
             Profile::DiskLoss => world.settings.voter_count / 2,
             Profile::DiskLossAndMembership | Profile::Replacement => 1,
@@ -197,14 +203,16 @@ impl FaultInjector {
         self.unrecovered_nodes
             .insert(node, world.get_commit_index());
         let images = &self.old_images[node];
-        match draw_number(0..8) {
+        match draw_number(0..9) {
             0 => return self.damage_store(node, Damage::Data),
             1 | 2 if !images.is_empty() && self.profile != Profile::Replacement => {
                 world.replace_disk(node, images[draw_number(0..images.len())].clone())
             }
-            5 | 6 => {
+            5..=7 => {
                 let mut image = world.copy_disk(node);
-                match draw_number(0..3) {
+                match draw_number(0..5) {
+                    3 => image.damage_entry(draw_number(0..3) as u64),
+                    4 => image.damage_entry(draw_number(0..300) as u64),
                     0 => image.damage_state_file(),
                     1 => image.remove_state_file(),
                     _ => image.remove_log(),

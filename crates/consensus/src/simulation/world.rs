@@ -6,6 +6,7 @@ use super::host::Process;
 use super::network::Endpoint;
 use super::scheduler::{self, create_id, draw_bool, get_elapsed, run_in, spawn_in};
 use super::store::Damage;
+use crate::cached_log::CachedLog;
 use crate::context::Environment;
 use crate::entry::get_generation;
 use crate::runtime::spawn_detached;
@@ -180,7 +181,7 @@ impl World {
             requires_durable: false,
         };
         let environment = Environment {
-            log: disk.clone(),
+            log: Arc::new(CachedLog::new(disk.clone())),
             state_file: disk.clone(),
             network: Arc::new(Endpoint {
                 world: self.clone(),
