@@ -10,7 +10,8 @@ session, not to the leadership.
 
 **Fix.** An interrupted command replies `TIMEOUT`, which means an unknown outcome. Invitations end with the leadership.
 `VOTER REMOVE` counts only reports that arrive after the command: the simulation removed a healthy voter just after
-another had crashed, whose last report still looked recent.
+another had crashed, whose last report still looked recent. For a like reason, a formation now cancels an interrupted
+removal instead of completing it: the simulation completed one that left a damaged voter and a stale one.
 
 **Cost.** `VOTER REMOVE` takes one heartbeat, up to 50 ms, longer.
 

@@ -150,7 +150,9 @@ impl Context {
             state.record_commit(own.known_commit.as_ref());
             // The session acknowledges entries of which only the log is evidence.
             let has_session = own.session.is_some() && self.get_session().is_some();
-            (state.witnessed_cluster_id).take_if(|id| has_session && own.holds_entry_of(*id));
+            let restored_index = state.restored_until.map_or(0, |(_, index)| index);
+            let may_acknowledge = has_session && self.log.get_bounds().synced_index > restored_index;
+            (state.witnessed_cluster_id).take_if(|id| may_acknowledge && own.holds_entry_of(*id));
         });
         update.await
     }

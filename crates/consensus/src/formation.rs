@@ -16,7 +16,7 @@ use crate::entry::{
 };
 use crate::formation_rules::{check_logs, find_continued_cluster};
 use crate::log_relation::{LogRelation, compare_log};
-use crate::membership::{create_membership, finish_change, list_addresses};
+use crate::membership::create_membership;
 use crate::message::{Formation, Request};
 use crate::peer_state::PeerState;
 use crate::runtime::generate_id;
@@ -133,14 +133,6 @@ impl Supervisor {
         }
         check_logs(&own, &confirmed).map_err(io::Error::other)?;
 
-        let last_header = context
-            .log
-            .read_last_header()
-            .await?
-            .filter(|_| !own.is_restored);
-        let addresses = last_header.map_or(own.voters.clone(), |header| {
-            list_addresses(&finish_change(header.membership.membership()))
-        });
         // An interrupted first formation leaves entries on this node alone. Without the empty
         // peers, it would be the only Raft voter, and commit entries that one disk holds.
         let is_first_formation =
@@ -148,10 +140,8 @@ impl Supervisor {
         let own_id = generate_id();
         let mut nodes = BTreeMap::from([(own_id, own.address.clone())]);
         let mut voter_ids = BTreeSet::from([own_id]);
-        for peer in confirmed
-            .iter()
-            .filter(|peer| addresses.contains(&peer.address))
-        {
+        // A voter whose removal was interrupted stays: it may hold the only other current log.
+        for peer in &confirmed {
             let is_continuable = (is_first_formation && peer.last_index == 0)
                 || compare_log(&context, &own, peer).await? == LogRelation::Continuable;
             let session_id = peer
