@@ -29,9 +29,16 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
         )));
     }
     let relation = compare_log(context, &own, peer).await?;
-    // A peer that is alone in its log of this history has formed a group of its own.
-    let has_forked =
-        peer.is_alone() && peer.history == own.history && relation != LogRelation::Continuable;
+    // A running session that this log does not name belongs to a group that the peer has formed.
+    let has_other_group = peer.is_alone()
+        || relation == LogRelation::Diverged
+        || (peer.counts_as_voter(peer)
+            && !own.counts_as_voter(peer)
+            && own.knows_voter(&peer.address));
+    let has_forked = has_other_group
+        && !peer.voters.contains(&own.address)
+        && peer.history == own.history
+        && relation != LogRelation::Continuable;
     let is_diverged = relation == LogRelation::Diverged || has_forked;
     if is_diverged && !(has_forked && peer.is_voter) {
         return Ok(Verdict::Diverged);
@@ -46,7 +53,7 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
         false => relation == LogRelation::Disconnected,
     };
     let verdict = match peer.session {
-        _ if is_diverged => Verdict::Diverged,
+        _ if is_diverged => Verdict::Forked,
         _ if !is_expected() => Verdict::NotVoter,
         _ if peer.is_following => return Ok(Verdict::Follow),
         _ if peer.needs_following || is_disconnected => Verdict::Follow,

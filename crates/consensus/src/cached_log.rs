@@ -107,6 +107,14 @@ impl CachedLog {
         self.log.get_failure()
     }
 
+    pub fn has_space(&self) -> bool {
+        self.log.has_space()
+    }
+
+    pub fn is_space_low(&self) -> bool {
+        self.log.is_space_low()
+    }
+
     /// Returns why the log ranks as empty.
     pub fn get_damage(&self) -> Option<String> {
         let (index, reason) = self.lock_cache().damage.clone()?;

@@ -4,6 +4,7 @@
 
 use crate::cached_log::CachedLog;
 use crate::control_channels::ControlChannels;
+use crate::disk_health::DiskHealth;
 use crate::durable_state::DurableState;
 use crate::error::OperatorError;
 use crate::host::Host;
@@ -34,6 +35,7 @@ pub enum Command {
         reply: oneshot::Sender<io::Result<PeerState>>,
     },
     ContactLeader(Box<PeerState>),
+    HandleClaim(Box<PeerState>),
     ForceNewHistory(oneshot::Sender<Result<ForcedHistory, OperatorError>>),
     Stop(oneshot::Sender<()>),
 }
@@ -66,6 +68,9 @@ pub struct VolatileState {
     pub is_following: bool,
     pub needs_following: bool,
     pub is_stopping: bool,
+    pub disk: DiskHealth,
+    /// Voters that other nodes have named. This node's own log may be too old to know them.
+    pub discovered_voters: Addresses,
     /// A lone primary was restarted with several `--voters`.
     pub ignores_flags: bool,
     /// What to report while the node has no session that knows better.
@@ -108,11 +113,14 @@ impl Context {
     pub fn get_fitness(&self, session: &Session) -> Fitness {
         let (host, bounds) = (self.host.get_state(), self.log.get_bounds());
         let volatile = self.volatile.lock();
-        session.get_fitness(
-            host,
-            bounds,
-            volatile.needs_following || volatile.is_stopping,
-        )
+        let is_leaving = volatile.needs_following || volatile.is_stopping;
+        Fitness {
+            readiness: session.get_readiness(host, bounds, is_leaving),
+            holds_shared_graph: host.holds_shared_graph,
+            first_index: bounds.first_index,
+            is_space_low: volatile.disk.is_space_low,
+            is_disk_suspect: volatile.disk.is_suspect(),
+        }
     }
 
     pub fn end_leadership(&self, session: &Session, id: u64) {
@@ -148,10 +156,15 @@ impl Context {
         let own = self.read_peer_state().await?;
         let update = self.update_durable_state(|state| {
             state.record_commit(own.known_commit.as_ref());
+            // The host has replaced the log with that of the other voters, or the node was forced.
+            let has_followed =
+                own.history.is_some() && !own.voters.is_disjoint(&state.announced_voters);
+            state.is_fenced &= !state.is_voter && !has_followed;
             // The session acknowledges entries of which only the log is evidence.
             let has_session = own.session.is_some() && self.get_session().is_some();
             let restored_index = state.restored_until.map_or(0, |(_, index)| index);
-            let may_acknowledge = has_session && self.log.get_bounds().synced_index > restored_index;
+            let may_acknowledge =
+                has_session && self.log.get_bounds().synced_index > restored_index;
             (state.witnessed_cluster_id).take_if(|id| may_acknowledge && own.holds_entry_of(*id));
         });
         update.await
@@ -232,11 +245,14 @@ impl Context {
     /// fail the call, and the handshake does not count toward `PROBE_TIMEOUT`.
     pub async fn probe_peer_once(&self, address: &str) -> Result<PeerState, String> {
         let channel = self.network.open_channel(address);
-        extract_peer_state(address, channel.call(Request::Probe, PROBE_TIMEOUT).await)
+        extract_peer_state(
+            address,
+            channel.call(Request::Probe(None), PROBE_TIMEOUT).await,
+        )
     }
 
     pub fn publish_status(&self) {
-        let is_voter = self.is_voter();
+        let (is_voter, is_fenced) = (self.is_voter(), self.durable.lock().is_fenced);
         let volatile = self.volatile.lock();
         let status = match volatile
             .session
@@ -254,6 +270,7 @@ impl Context {
                 voters: list_addresses(&finish_change(session.get_membership().membership()))
                     .into_iter()
                     .collect(),
+                is_fenced: false,
                 detail: volatile.detail.clone(),
             },
             None => ConsensusStatus {
@@ -263,6 +280,7 @@ impl Context {
                     Role::Observer
                 },
                 joined_index: None,
+                is_fenced,
                 leader_address: volatile.leader_address.clone().filter(|_| is_voter),
                 voters: volatile.voters.iter().cloned().collect(),
                 detail: volatile.detail.clone(),

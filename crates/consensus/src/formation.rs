@@ -36,6 +36,9 @@ impl Supervisor {
     pub async fn prepare_formation(&mut self, formation: &Formation) -> io::Result<PeerState> {
         let (term, history) = (formation.term, Some(formation.history));
         let own = self.context.read_peer_state().await?;
+        if self.context.get_durable_state().is_fenced {
+            return Ok(own.hide_log());
+        }
         if own.conflicts_with(history) || own.supersedes(history) {
             return Err(io::Error::other(format!(
                 "{} follows another history",
@@ -108,7 +111,7 @@ impl Supervisor {
             PREPARE_TIMEOUT,
         )
         .await?;
-        let confirmed = ask_peers(&context, peers, |_| Request::Probe, PROBE_TIMEOUT).await?;
+        let confirmed = ask_peers(&context, peers, |_| Request::Probe(None), PROBE_TIMEOUT).await?;
         let get_identity = |node: &PeerState| {
             (
                 node.is_voter,

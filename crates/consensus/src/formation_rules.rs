@@ -12,6 +12,9 @@ use std::time::Duration;
 /// Running sessions that look like a quorum get this long to elect a leader by themselves.
 const ELECTION_GRACE_PERIOD: Duration = Duration::from_secs(4);
 
+/// Exceeds an election and an announcement of its winner.
+const ANNOUNCEMENT_PERIOD: Duration = Duration::from_secs(3);
+
 fn is_running(nodes: &[&PeerState], id: SessionId) -> bool {
     nodes
         .iter()
@@ -68,6 +71,38 @@ pub fn check_formation(
     }
 }
 
+/// Returns why `own` and `peers` may not be all the voters of their cluster. `other_nodes` are the
+/// other nodes that have answered, and `uptime` is that of this process.
+pub fn check_other_voters(
+    own: &PeerState,
+    peers: &[PeerState],
+    other_nodes: &[PeerState],
+    uptime: Duration,
+) -> Result<(), String> {
+    if own.is_restored {
+        return Ok(());
+    }
+    check_commits(own, other_nodes)?;
+    let names_own_address = |node: &&PeerState| node.is_voter && node.knows_voter(&own.address);
+    if let Some(node) = other_nodes
+        .iter()
+        .find(names_own_address)
+        .filter(|_| own.history.is_none())
+    {
+        return Err(format!(
+            "waiting for the cluster of {}, in which this node is a voter",
+            node.address
+        ));
+    }
+    // Two of five voters may return with empty or old disks, on which they are the only voters.
+    match peers {
+        [peer] if !own.counts_as_voter(peer) && uptime < ANNOUNCEMENT_PERIOD => {
+            Err("waiting briefly for a primary that has added other voters".to_owned())
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Returns why the log of `own` must not be the log of the new group.
 pub fn check_logs(own: &PeerState, peers: &[PeerState]) -> Result<(), String> {
     if own.supersedes(own.history) {
@@ -120,7 +155,7 @@ pub fn find_continued_cluster(own: &PeerState, peers: &[PeerState]) -> Option<u6
 }
 
 /// Fails if one of `nodes` knows of a commit in the cluster of `own` that the log of `own` lacks.
-pub fn check_commits<'a>(
+fn check_commits<'a>(
     own: &PeerState,
     nodes: impl IntoIterator<Item = &'a PeerState>,
 ) -> Result<(), String> {

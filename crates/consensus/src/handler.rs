@@ -30,13 +30,22 @@ async fn dispatch_request(context: &Context, request: Request) -> HandlerResult 
             request,
         } => handle_raft_request(context, session_id, request).await?,
         Request::Ping => Response::Pong,
-        Request::Probe => Response::State(context.read_peer_state().await?.into()),
-        Request::Announce(leader) => {
-            // The leader repeats it, so it must not take the capacity of other commands.
-            if context.commands.capacity() == context.commands.max_capacity() {
-                drop(context.commands.try_send(Command::ContactLeader(leader)));
+        Request::Probe(voter_address) => {
+            let mut own = context.read_peer_state().await?;
+            if context.get_durable_state().is_fenced {
+                own = own.hide_log();
+            } else if own.is_voter && !own.is_leading() {
+                (context.volatile.lock().discovered_voters).extend(voter_address);
             }
+            Response::State(own.into())
+        }
+        Request::Announce(leader) => {
+            send_repeated_command(context, Command::ContactLeader(leader));
             Response::State(context.read_peer_state().await?.into())
+        }
+        Request::Claim(claimant) => {
+            send_repeated_command(context, Command::HandleClaim(claimant));
+            Response::Pong
         }
         Request::Join(peer) => Response::Verdict(admit_voter(context, &peer).await?),
         Request::Prepare(formation) => {
@@ -54,6 +63,13 @@ async fn dispatch_request(context: &Context, request: Request) -> HandlerResult 
             Response::Outcome(remove_voter(context, address).await)
         }
     })
+}
+
+/// The other node repeats its request, so `command` must not take the capacity of other commands.
+fn send_repeated_command(context: &Context, command: Command) {
+    if context.commands.capacity() == context.commands.max_capacity() {
+        drop(context.commands.try_send(command));
+    }
 }
 
 async fn handle_raft_request(

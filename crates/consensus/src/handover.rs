@@ -1,9 +1,10 @@
 //! Planned changes of the leader: by an operator, at shutdown, or to a fitter voter.
 //!
 //! Invariant: proposals in flight finish first and new ones are refused, so that a handover
-//! leaves no write with an unknown outcome unless a voter fails during it.
+//! leaves no write with an unknown outcome unless a voter or this one's disk fails.
 
 use crate::context::Context;
+use crate::disk_health::DiskFault;
 use crate::entry::SessionId;
 use crate::error::OperatorError;
 use crate::membership::finish_change;
@@ -14,6 +15,8 @@ use tokio::time::{Instant, timeout};
 use vecgraft_model::NodeAddress;
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a leader whose disk is at fault waits for the proposals in flight.
+const FAULTY_DISK_DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 /// After a restart of all voters, the leader's own state is usually verified within this time.
 const VERIFICATION_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// After this time, apply lag is no reason to hand over: one large record can cause it.
@@ -28,7 +31,8 @@ const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 pub enum Plan {
     Lead,
     Wait,
-    HandOver(SessionId),
+    /// With the fault of this node's disk, if that is the reason.
+    HandOver(SessionId, Option<DiskFault>),
 }
 
 /// Returns the voters other than this one, with their recently reported fitness.
@@ -45,6 +49,8 @@ fn choose_successor(session: &Session) -> Option<(SessionId, bool)> {
         let report = session.get_report(id)?;
         let rank = (
             report.fitness.holds_shared_graph,
+            !report.fitness.is_space_low,
+            !report.fitness.is_disk_suspect,
             report.synced_index,
             report.received_at,
         );
@@ -53,18 +59,34 @@ fn choose_successor(session: &Session) -> Option<(SessionId, bool)> {
     candidates.max().map(|(rank, id)| (id, rank.0))
 }
 
+/// True if a voter would keep the leadership that this one gives up because of `fault`.
+fn is_fitter(other: Fitness, own: Fitness, fault: DiskFault) -> bool {
+    let would_hand_back = own.holds_shared_graph && !other.holds_shared_graph;
+    let may_be_as_slow = fault == DiskFault::Slow && other.is_disk_suspect;
+    !would_hand_back && !may_be_as_slow && !other.is_space_low
+}
+
 /// Decides whether this node should lead, `elapsed` after its election.
 pub fn plan_handover(context: &Context, session: &Session, elapsed: Duration) -> Plan {
     let own = context.get_fitness(session);
     let is_available = own.readiness != Readiness::Unavailable;
-    match choose_successor(session) {
+    let successor = choose_successor(session);
+    let disk_fault = context.volatile.lock().disk.fault;
+    if let (Some(fault), Some((id, _))) = (disk_fault, successor)
+        && (session.get_report(id)).is_some_and(|report| is_fitter(report.fitness, own, fault))
+    {
+        return Plan::HandOver(id, Some(fault));
+    }
+    match successor {
         Some((id, _)) if !is_available && elapsed >= VERIFICATION_GRACE_PERIOD => {
-            return Plan::HandOver(id);
+            return Plan::HandOver(id, None);
         }
-        Some((id, true)) if is_available && !own.holds_shared_graph => return Plan::HandOver(id),
+        Some((id, true)) if is_available && !own.holds_shared_graph => {
+            return Plan::HandOver(id, None);
+        }
         // Raft elects by the log alone, but writes resume only once the leader has applied it.
         Some((id, true)) if own.readiness == Readiness::Lagging && elapsed < NEW_LEADER_PERIOD => {
-            return Plan::HandOver(id);
+            return Plan::HandOver(id, None);
         }
         _ if !is_available || own.holds_shared_graph => return Plan::Lead,
         _ => {}
@@ -162,20 +184,30 @@ pub async fn transfer_leadership(
             "the successor has rebuilt its graph and would hand leadership back".to_owned(),
         );
     }
-    hand_over(context, &session, id).await
+    hand_over(context, &session, id, None).await
 }
 
 pub async fn hand_over(
     context: &Context,
     session: &Session,
     id: SessionId,
+    disk_fault: Option<DiskFault>,
 ) -> Result<NodeAddress, OperatorError> {
+    let mut drain_timeout = HANDOVER_TIMEOUT;
+    if let Some(fault) = disk_fault {
+        tracing::warn!(
+            ?fault,
+            "this voter's disk holds writes back; handing leadership over"
+        );
+        context.volatile.lock().disk.record_handover(fault);
+        drain_timeout = FAULTY_DISK_DRAIN_TIMEOUT;
+    }
     let end_leadership = || {
         session.leadership.send_replace(None);
         context.publish_status();
     };
     // A proposal that is stuck on this node's disk must not prevent the handover.
-    let _guard = match timeout(HANDOVER_TIMEOUT, session.proposal_lock.write()).await {
+    let _guard = match timeout(drain_timeout, session.proposal_lock.write()).await {
         Ok(guard) => guard,
         Err(_) => {
             end_leadership();

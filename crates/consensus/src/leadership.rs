@@ -30,14 +30,14 @@ pub async fn run_leadership(context: Arc<Context>, session: Arc<Session>) {
         while is_leading {
             let may_hand_over = Instant::now() >= handover_retry_at;
             match plan_handover(&context, &session, elected_at.elapsed()) {
-                Plan::HandOver(id) if may_hand_over => {
-                    if let Err(error) = hand_over(&context, &session, id).await {
+                Plan::HandOver(id, disk_fault) if may_hand_over => {
+                    if let Err(error) = hand_over(&context, &session, id, disk_fault).await {
                         tracing::warn!(%error, "cannot hand leadership to a fitter voter");
                         handover_retry_at = Instant::now() + HANDOVER_RETRY_INTERVAL;
                     }
                 }
                 Plan::Wait => {}
-                Plan::HandOver(_) | Plan::Lead => drop(begin_leadership(&context, &session).await),
+                Plan::HandOver(..) | Plan::Lead => drop(begin_leadership(&context, &session).await),
             }
             if let Ok(_guard) = session.membership_lock.try_lock() {
                 drop(timeout(CONTACT_TIMEOUT, finish_membership_change(&session)).await);

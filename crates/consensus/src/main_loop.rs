@@ -8,6 +8,8 @@ use std::sync::Arc;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
+const FENCED_DETAIL: &str = "this voter returned with an old or empty disk and formed a group \
+    without the other voters; it keeps that group's data: empty its data directory to make it rejoin";
 const IGNORED_FLAGS_DETAIL: &str =
     "--voters is ignored, because this node is a lone primary already; use VOTER ADD";
 
@@ -17,7 +19,7 @@ pub async fn run_supervisor(context: Arc<Context>, mut commands: mpsc::Receiver<
         session_tasks: Vec::new(),
         progressed_at: Instant::now(),
         probed_at: Instant::now(),
-        discovered_voters: Default::default(),
+        started_at: Instant::now(),
     };
     loop {
         let detail = supervisor
@@ -40,6 +42,7 @@ pub async fn run_supervisor(context: Arc<Context>, mut commands: mpsc::Receiver<
                 Command::ContactLeader(leader) => {
                     drop(supervisor.handle_announcement(&leader).await)
                 }
+                Command::HandleClaim(claimant) => drop(supervisor.handle_claim(&claimant).await),
                 Command::ForceNewHistory(reply) => {
                     drop(reply.send(supervisor.force_new_history().await))
                 }
@@ -68,7 +71,10 @@ impl Supervisor {
         }
         if !context.is_voter() {
             self.start_following().await;
-            return Ok(String::new());
+            return Ok(match context.get_durable_state().is_fenced {
+                true => FENCED_DETAIL.to_owned(),
+                false => String::new(),
+            });
         }
         if let Some(session) = context.get_session() {
             let leader_address = session.get_leader_address().filter(|_| session.is_member());
@@ -83,7 +89,7 @@ impl Supervisor {
             } else if leader_address.is_some() && !session.needs_snapshot(context.log.get_bounds())
             {
                 self.progressed_at = Instant::now();
-                self.discovered_voters.clear();
+                context.volatile.lock().discovered_voters.clear();
                 let is_alone = session.get_membership().nodes().count() == 1;
                 return Ok(match is_alone && context.volatile.lock().ignores_flags {
                     true => IGNORED_FLAGS_DETAIL.to_owned(),

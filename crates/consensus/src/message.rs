@@ -16,10 +16,12 @@ pub enum Request {
         session_id: SessionId,
         request: RaftRequest,
     },
-    /// Asks for `Response::State`.
-    Probe,
+    /// Asks for `Response::State`. A voter gives its address if it knows the receiver as another.
+    Probe(Option<NodeAddress>),
     /// A leader asks the receiver to send it `Join`. Answered with `Response::State`.
     Announce(Box<PeerState>),
+    /// Tells the receiver that its group keeps the sender's from forming. Answered with `Response::Pong`.
+    Claim(Box<PeerState>),
     /// Asks a leader for a `Response::Verdict` on the sender.
     Join(Box<PeerState>),
     /// Asks the receiver to end its session, to refuse formations up to this one, and to start a
@@ -93,6 +95,10 @@ pub struct Fitness {
     pub holds_shared_graph: bool,
     /// Of the voter's log.
     pub first_index: LogIndex,
+    /// As the leader it would soon refuse writes.
+    pub is_space_low: bool,
+    /// It has recently handed leadership over because its disk was slow.
+    pub is_disk_suspect: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -116,4 +122,6 @@ pub enum Verdict {
     NotVoter,
     /// The sender has committed entries of this history that the leader lacks.
     Diverged,
+    /// The sender has formed another group, from a disk that is older than the leader's membership.
+    Forked,
 }

@@ -60,6 +60,15 @@ impl PeerState {
         self.session.is_some_and(|session| session.is_leading)
     }
 
+    /// Returns the state of an empty read replica at this address.
+    pub fn hide_log(self) -> Self {
+        Self {
+            address: self.address,
+            has_directory: self.has_directory,
+            ..Self::default()
+        }
+    }
+
     pub fn needs_snapshot(&self) -> bool {
         self.session.is_some_and(|session| session.needs_snapshot)
     }
@@ -89,6 +98,11 @@ impl PeerState {
     /// acknowledged, unless its disk is old. A node that has lost its log proves nothing.
     pub fn is_witness(&self, cluster_id: u64) -> bool {
         self.holds_entry_of(cluster_id) || self.witnessed_cluster_id == Some(cluster_id)
+    }
+
+    /// True if `address` is a voter according to the latest commit that this node knows of.
+    pub fn knows_voter(&self, address: &str) -> bool {
+        (self.known_commit.as_ref()).is_some_and(|commit| commit.voters.contains(address))
     }
 
     pub fn find_commit(&self, cluster_id: u64) -> Option<&KnownCommit> {

@@ -172,6 +172,14 @@ async fn commit_record(
     let synced_at = Instant::now();
     if origin == Origin::Client {
         wait_for_caught_up_quorum(session, index).await;
+        // The last other voter may have been removed since the write was admitted.
+        let membership = session.get_membership();
+        let is_alone_since = membership
+            .log_id()
+            .is_some_and(|log_id| log_id.index < index);
+        if context.config.requires_durable && membership.nodes().count() == 1 && is_alone_since {
+            return Err(ProposeError::Unknown);
+        }
     }
     if started_at.elapsed() > SLOW_COMMIT_THRESHOLD {
         tracing::warn!(

@@ -289,6 +289,8 @@ mod tests {
             readiness,
             holds_shared_graph: true,
             first_index: 1,
+            is_space_low: false,
+            is_disk_suspect: false,
         };
         Report::new(term, synced_index, fitness)
     }

@@ -1,7 +1,8 @@
 //! A voter without a leader: it finds one and obeys its verdict, or else starts a formation.
 
 use crate::context::PROBE_TIMEOUT;
-use crate::formation_rules::{check_commits, check_formation};
+use crate::fencing::{is_claimed, send_claims};
+use crate::formation_rules::{check_formation, check_other_voters};
 use crate::message::{Request, Response, Verdict};
 use crate::network::describe_failure;
 use crate::peer_state::PeerState;
@@ -33,35 +34,44 @@ impl Supervisor {
                 .into_iter()
                 .flat_map(|commit| commit.voters),
         );
-        addresses.extend(self.discovered_voters.iter().cloned());
+        addresses.extend(context.volatile.lock().discovered_voters.iter().cloned());
         addresses.remove(&own.address);
         let probe_peer = async |address: String| {
+            let request = Request::Probe(own.knows_voter(&address).then(|| own.address.clone()));
             let result = context
-                .fetch_peer_state(&address, Request::Probe, PROBE_TIMEOUT)
+                .fetch_peer_state(&address, request, PROBE_TIMEOUT)
                 .await;
             (address, result)
         };
         let mut probes: FuturesUnordered<_> = addresses.into_iter().map(probe_peer).collect();
         let (mut peers, mut failures, mut refusal) = (Vec::new(), Vec::new(), None);
-        let mut other_nodes = Vec::new();
+        let (mut other_nodes, mut refusing_leaders) = (Vec::new(), Vec::new());
         let previous_probe_time = std::mem::replace(&mut self.probed_at, Instant::now());
         while let Some((address, result)) = probes.next().await {
             let is_required = own.voters.contains(&address);
             match result {
                 Ok(peer) if peer.is_leading() => match self.contact_leader(&peer).await {
                     Ok(detail) => return Ok(detail),
-                    Err(error) => refusal = Some(error),
+                    Err(error) => {
+                        refusal = Some(error);
+                        refusing_leaders.extend(is_required.then_some(peer));
+                    }
                 },
                 Ok(peer) => {
                     if !own.conflicts_with(peer.history) && peer.get_log_rank() > own.get_log_rank()
                     {
-                        self.discovered_voters.extend(peer.voters.iter().cloned());
+                        context
+                            .volatile
+                            .lock()
+                            .discovered_voters
+                            .extend(peer.voters.iter().cloned());
                     }
                     let commit = (peer.known_commit.as_ref()).filter(|commit| {
                         !own.conflicts_with(Some(commit.history))
                             && commit.get_rank() > own.get_log_rank()
                     });
-                    (self.discovered_voters).extend(commit.iter().flat_map(|c| c.voters.clone()));
+                    (context.volatile.lock().discovered_voters)
+                        .extend(commit.iter().flat_map(|c| c.voters.clone()));
                     match is_required {
                         true => peers.push(peer),
                         false => other_nodes.push(peer),
@@ -81,13 +91,11 @@ impl Supervisor {
         if !own.is_following && context.log.get_damage().is_none() {
             context.log.load_headers().await?;
         }
+        if failures.is_empty() {
+            send_claims(&context, &own, peers.iter().chain(&refusing_leaders)).await;
+        }
         // A leader at an address that is not required belongs to some other group.
-        let other_voter_count = own
-            .voters
-            .iter()
-            .filter(|address| **address != own.address)
-            .count();
-        if let Some(error) = refusal.filter(|_| peers.len() + failures.len() < other_voter_count) {
+        if let Some(error) = refusal.filter(|_| !refusing_leaders.is_empty()) {
             return Err(error);
         }
         if !failures.is_empty() {
@@ -107,21 +115,27 @@ impl Supervisor {
             return Ok(String::new());
         }
         check_formation(&own, &peers, self.progressed_at.elapsed()).map_err(io::Error::other)?;
-        if !own.is_restored {
-            check_commits(&own, &other_nodes).map_err(io::Error::other)?;
-        }
+        check_other_voters(&own, &peers, &other_nodes, self.started_at.elapsed())
+            .map_err(io::Error::other)?;
         self.form_group(&own, &peers).await?;
         Ok(String::new())
     }
 
     pub async fn handle_announcement(&mut self, leader: &PeerState) -> io::Result<()> {
         let own = self.context.read_peer_state().await?;
-        // A leader yields only to a forced history, or if it leads alone because its disk is from
-        // before the cluster had other voters.
-        let has_old_disk = own.is_alone() && own.history == leader.history;
+        if !own.has_directory || !leader.is_leading() {
+            return Ok(());
+        }
+        if own.conflicts_with(leader.history) {
+            return self.handle_claim(leader).await;
+        }
+        // A leader yields only to a forced history, or if its disk is from before the cluster had
+        // other voters.
+        let has_old_disk =
+            (own.is_alone() || is_claimed(&own, leader)) && own.history == leader.history;
         let is_superseded =
             has_old_disk || leader.get_forced_at_unix_ms() > own.get_forced_at_unix_ms();
-        if own.has_directory && leader.is_leading() && (is_superseded || !own.is_leading()) {
+        if is_superseded || !own.is_leading() {
             self.contact_leader(leader).await?;
         }
         Ok(())
@@ -136,6 +150,9 @@ impl Supervisor {
             return Err(io::Error::other(format!(
                 "the primary {address} belongs to another cluster"
             )));
+        }
+        if context.get_durable_state().is_fenced && own.history == leader.history {
+            return Ok(String::new());
         }
         if own.supersedes(leader.history) {
             return Err(io::Error::other(format!(
@@ -164,10 +181,6 @@ impl Supervisor {
                 .await?;
             verdict = self.request_verdict(leader).await?;
         }
-        if verdict == Verdict::Diverged && own.is_alone() {
-            // As a read replica it keeps its data, and its host reports the divergence.
-            verdict = Verdict::NotVoter;
-        }
         self.progressed_at = Instant::now();
         match verdict {
             Verdict::Diverged => {
@@ -175,10 +188,11 @@ impl Supervisor {
                     "the primary {address} lacks entries that this node has committed"
                 )));
             }
+            Verdict::Forked => return self.fence_node(&own, leader).await.map(|()| String::new()),
             Verdict::Follow | Verdict::NotVoter => {
                 self.stop_session().await;
                 let update = context.update_durable_state(|state| {
-                    state.is_voter = verdict == Verdict::Follow;
+                    (state.is_voter, state.is_fenced) = (verdict == Verdict::Follow, false);
                     state.announced_voters = leader.voters.clone();
                     state.min_forced_at_unix_ms = leader.get_forced_at_unix_ms();
                     state.superseded_voters = leader.superseded_voters.clone();

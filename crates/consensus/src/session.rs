@@ -8,7 +8,7 @@ use crate::control_channels::ControlChannels;
 use crate::entry::{LeaderId, SessionId, StoredMembership};
 use crate::error::ProposeError;
 use crate::membership::{Addresses, is_joint, is_raft_quorum, list_addresses};
-use crate::message::{Fitness, Readiness};
+use crate::message::Readiness;
 use crate::network::Network;
 use crate::peer_state::SessionState;
 use crate::raft_network::{RaftNetwork, Report, Reports};
@@ -258,7 +258,7 @@ impl Session {
         (is_recent && report.term == self.get_leader_id().term).then_some(report)
     }
 
-    pub fn get_fitness(&self, host: HostState, bounds: LogBounds, is_leaving: bool) -> Fitness {
+    pub fn get_readiness(&self, host: HostState, bounds: LogBounds, is_leaving: bool) -> Readiness {
         let samples = self.bounds_samples.lock();
         let (oldest_time, oldest_bounds) = samples[0];
         let is_stalled = oldest_time.elapsed() >= STALL_TIMEOUT
@@ -269,15 +269,10 @@ impl Session {
             confirmed_index: Some(oldest_bounds.commit_index),
             recent_index: Some(recent_sample.unwrap_or(&samples[0]).1.commit_index),
         };
-        let readiness = match target.is_caught_up(host.applied_index) {
+        match target.is_caught_up(host.applied_index) {
             _ if !host.may_vote || is_leaving || is_stalled => Readiness::Unavailable,
             true => Readiness::CaughtUp,
             false => Readiness::Lagging,
-        };
-        Fitness {
-            readiness,
-            holds_shared_graph: host.holds_shared_graph,
-            first_index: bounds.first_index,
         }
     }
 

@@ -60,6 +60,8 @@ pub struct ConsensusStatus {
     pub voters: Vec<NodeAddress>,
     /// A committed entry that names this voter's current session, so it postdates the process.
     pub joined_index: Option<LogIndex>,
+    /// The node's data belong to a group that was formed by mistake, so it must not answer reads.
+    pub is_fenced: bool,
     /// What the node is waiting for, for operators. Empty in normal operation.
     pub detail: String,
 }

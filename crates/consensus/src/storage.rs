@@ -1,7 +1,7 @@
 //! The seams between consensus and the disk, and their production implementations.
 //!
 //! Invariant: no method blocks the calling thread on the disk, unless the log's writer is more than
-//! `max_unsynced_bytes` behind.
+//! `max_unsynced_bytes` behind. The free space comes from `statvfs`, which does no I/O on a local disk.
 
 use futures_util::future::BoxFuture;
 use std::io::{self, Write};
@@ -18,6 +18,10 @@ pub trait EntryLog: Send + Sync + 'static {
     fn get_failure(&self) -> Option<String>;
     /// Increases whenever an index can get another entry.
     fn get_rewrite_count(&self) -> u64;
+    /// False if the primary would refuse writes that add data.
+    fn has_space(&self) -> bool;
+    /// Turns true shortly before `has_space` turns false.
+    fn is_space_low(&self) -> bool;
     fn set_commit_index(&self, index: LogIndex);
     /// The entries are readable, but not durable, when this resolves.
     fn append_entries(&self, entries: Vec<LogEntry>) -> BoxFuture<'_, io::Result<()>>;
@@ -51,6 +55,14 @@ impl EntryLog for DiskLog {
 
     fn get_rewrite_count(&self) -> u64 {
         self.0.get_rewrite_count()
+    }
+
+    fn has_space(&self) -> bool {
+        self.0.has_space()
+    }
+
+    fn is_space_low(&self) -> bool {
+        self.0.is_space_low()
     }
 
     fn set_commit_index(&self, index: LogIndex) {

@@ -5,9 +5,9 @@
 
 use crate::announcement::run_announcements;
 use crate::context::Context;
+use crate::disk_health::watch_disk;
 use crate::entry::SessionId;
 use crate::leadership::run_leadership;
-use crate::membership::Addresses;
 use crate::monitor::{monitor_session, run_pings};
 use crate::runtime::Task;
 use crate::session::Session;
@@ -22,8 +22,7 @@ pub struct Supervisor {
     pub progressed_at: Instant,
     /// When this node last began to probe the voters.
     pub probed_at: Instant,
-    /// Voters that other nodes have named. This node's own log may be too old to know them.
-    pub discovered_voters: Addresses,
+    pub started_at: Instant,
 }
 
 impl Supervisor {
@@ -49,6 +48,7 @@ impl Supervisor {
             Task::spawn(run_pings(context.clone(), session.clone())),
             Task::spawn(run_leadership(context.clone(), session.clone())),
             Task::spawn(run_announcements(context.clone(), session.clone())),
+            Task::spawn(watch_disk(context.clone(), session.clone())),
         ];
         Ok(session)
     }

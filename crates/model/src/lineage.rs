@@ -28,7 +28,8 @@ pub struct Lineage {
 pub enum HistoryRelation {
     /// The state is a prefix of the other history, or can be one.
     Prefix,
-    /// The state has writes after `fork_position` that `FAILOVER FORCE` abandoned.
+    /// The state has writes after `fork_position` that `FAILOVER FORCE` abandoned, or that are
+    /// older than every recent leadership of the other history and so cannot be checked.
     Superseded {
         fork_position: Position,
     },
@@ -99,11 +100,16 @@ impl Lineage {
             .first()
             .map_or(own_end, |leadership| leadership.parent_position);
         let fork_position = own_end.min(primary_end);
+        // The primary no longer keeps the leaderships that would show whether the state is a prefix.
+        let has_expired = primary_index == 0
+            && primary.leaderships.len() > MAX_RECENT_LEADERSHIP_COUNT
+            && position <= primary_end;
         if own_successor.is_none() && position <= primary_end {
             HistoryRelation::Prefix
-        } else if primary_successors
-            .iter()
-            .any(|leadership| leadership.is_forced)
+        } else if has_expired
+            || primary_successors
+                .iter()
+                .any(|leadership| leadership.is_forced)
         {
             HistoryRelation::Superseded { fork_position }
         } else {
@@ -156,6 +162,19 @@ mod tests {
             fork_position: Position(40),
         };
         assert_eq!(replica.compare_history(Position(45), &primary), expected);
+    }
+
+    #[test]
+    fn replace_a_state_whose_leadership_has_expired() {
+        let leaderships: Vec<_> = (0..5000).map(|index| (index + 1, index, false)).collect();
+        let (replica, primary) = (
+            create_lineage(&leaderships[..3]),
+            create_lineage(&leaderships),
+        );
+        let relation = replica.compare_history(Position(3), &primary);
+        assert!(matches!(relation, HistoryRelation::Superseded { .. }));
+        let relation = replica.compare_history(Position(4000), &primary);
+        assert!(matches!(relation, HistoryRelation::Diverged { .. }));
     }
 
     #[test]

@@ -102,9 +102,24 @@ impl DiskImage {
     }
 }
 
+/// A fault that loses no data and returns no error.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub enum DiskCondition {
+    #[default]
+    Healthy,
+    /// Each operation takes up to a quarter more than this.
+    Slow {
+        duration_ms: usize,
+    },
+    Frozen,
+    /// Only the reserve for deletes is left.
+    Full,
+}
+
 pub struct Disk {
     pub node: usize,
     pub image: Mutex<DiskImage>,
+    pub condition: Mutex<DiskCondition>,
     pub changes: watch::Sender<()>,
     pub checker: Arc<Mutex<Checker>>,
     pub settings: Settings,
@@ -120,6 +135,24 @@ impl Disk {
     async fn wait_for_io(&self) {
         let is_slow = self.settings.has_slow_io && draw_bool(0.02);
         sleep(draw_duration(if is_slow { 20..800 } else { 1..4 })).await;
+        let mut changes = self.changes.subscribe();
+        while self.get_condition() == DiskCondition::Frozen {
+            changes.changed().await.unwrap();
+        }
+        if let DiskCondition::Slow { duration_ms } = self.get_condition() {
+            sleep(draw_duration(duration_ms..duration_ms * 5 / 4)).await;
+        }
+    }
+
+    pub fn get_condition(&self) -> DiskCondition {
+        *self.condition.lock()
+    }
+
+    pub fn set_condition(&self, condition: DiskCondition) {
+        if std::mem::replace(&mut *self.condition.lock(), condition) != condition {
+            tracing::info!(self.node, ?condition, "FAULT: disk");
+            self.changes.send_replace(());
+        }
     }
 
     pub fn set_log_failed(&self, has_failed: bool) {
@@ -239,6 +272,14 @@ impl EntryLog for Disk {
 
     fn get_rewrite_count(&self) -> u64 {
         self.image.lock().rewrite_count
+    }
+
+    fn has_space(&self) -> bool {
+        self.get_condition() != DiskCondition::Full
+    }
+
+    fn is_space_low(&self) -> bool {
+        !self.has_space()
     }
 
     fn set_commit_index(&self, index: LogIndex) {

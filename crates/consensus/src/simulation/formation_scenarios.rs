@@ -127,6 +127,46 @@ fn form_no_group_while_a_node_in_the_flags_knows_a_later_commit() {
     expect_safety_failure(settings, Defect::IgnoreKnownCommits, scenario);
 }
 
+/// Grows the cluster to five voters, and gives the first ones empty disks or their earlier ones.
+async fn replace_the_disks_of_two_founders(world: &Arc<World>, is_empty: bool) {
+    let images = [0, 1].map(|node| world.copy_disk(node));
+    for node in 2..5 {
+        add_voter(world, node).await;
+    }
+    world.check_recovery(0).await;
+    for (node, image) in images.into_iter().enumerate() {
+        world.replace_disk(
+            node,
+            if is_empty {
+                DiskImage::default()
+            } else {
+                image
+            },
+        );
+    }
+}
+
+#[test]
+fn form_no_second_cluster_from_two_founders_that_the_others_can_reach() {
+    async fn restart_founders<const IS_EMPTY: bool, const RESTARTS_ALL: bool>(
+        world: Arc<World>,
+        _: usize,
+    ) {
+        replace_the_disks_of_two_founders(&world, IS_EMPTY).await;
+        if RESTARTS_ALL {
+            // The others have no leader, and cannot form a group before the last one runs.
+            (2..5).for_each(|node| world.crash_node(node));
+            (0..4).for_each(|node| world.start_node(node));
+            expect_no_writes(&world, OBSERVATION_PERIOD).await;
+        }
+    }
+    let settings = create_settings(2, 3);
+    run_scenario(settings, restart_founders::<true, false>);
+    run_scenario(settings, restart_founders::<false, false>);
+    run_scenario(settings, restart_founders::<true, true>);
+    run_scenario(settings, restart_founders::<false, true>);
+}
+
 #[test]
 fn restart_with_the_latest_log_on_an_added_voter_without_its_state() {
     run_scenario(create_settings(1, 2), |world, _| async move {

@@ -1,5 +1,6 @@
 //! The availability property: an intact, connected majority writes while the other faults last.
 
+use super::disk::DiskCondition;
 use super::host::Process;
 use super::scheduler::{self, draw_duration};
 use super::world::World;
@@ -17,6 +18,7 @@ fn find_intact_session(process: &Process) -> Option<SessionId> {
     let volatile = context.volatile.lock();
     let is_intact = session.get_joined_index().is_some()
         && process.disk.get_failure().is_none()
+        && process.disk.get_condition() != DiskCondition::Frozen
         && process.disk.image.lock().get_damaged_index().is_none()
         && process.get_state().may_vote
         && !(volatile.needs_following || process.memory.lock().is_terminating);

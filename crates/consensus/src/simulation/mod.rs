@@ -12,6 +12,7 @@
 mod applier;
 mod checker;
 mod disk;
+mod disk_scenarios;
 mod follower;
 mod formation_scenarios;
 mod host;

@@ -113,7 +113,7 @@ impl SimulatedChannel {
             return None;
         }
         match (defect, request) {
-            (Defect::FormWithoutAllVoters, Request::Probe | Request::Prepare(_)) => {
+            (Defect::FormWithoutAllVoters, Request::Probe(_) | Request::Prepare(_)) => {
                 let address = world.addresses[self.target].clone();
                 Some(Response::State(
                     PeerState {
@@ -136,6 +136,8 @@ impl SimulatedChannel {
                     readiness: Readiness::Unavailable,
                     holds_shared_graph: true,
                     first_index: 1,
+                    is_space_low: false,
+                    is_disk_suspect: false,
                 },
             }),
             _ => None,

@@ -3,7 +3,7 @@
 //! The faults stay within the fault model: a disk loses data only while the disks that lost data
 //! before, and have not recovered, leave a holder of every committed entry.
 
-use super::disk::DiskImage;
+use super::disk::{DiskCondition, DiskImage};
 use super::majority::check_intact_majority;
 use super::scheduler::{
     ROOT_PROCESS, draw_bool, draw_duration, draw_number, get_elapsed, run_simulation, spawn_in,
@@ -83,7 +83,14 @@ impl FaultInjector {
                 }));
             }
             9 => world.faults.lock().has_unreliable_network = true,
-            10 => world.disks[node].set_log_failed(true),
+            10 if draw_bool(0.5) => world.disks[node].set_log_failed(true),
+            10 => {
+                let slow = DiskCondition::Slow {
+                    duration_ms: draw_number(20..500),
+                };
+                let conditions = [slow, DiskCondition::Frozen, DiskCondition::Full];
+                world.disks[node].set_condition(conditions[draw_number(0..conditions.len())]);
+            }
             11 if draw_bool(0.5) => self.damage_store(node, Damage::Graph),
             11 => world
                 .get_process(node)

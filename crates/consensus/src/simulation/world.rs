@@ -1,7 +1,7 @@
 //! The simulated machines, and the operations with which a test starts, breaks and inspects them.
 
 use super::checker::{Checker, decode_header};
-use super::disk::{Disk, DiskImage};
+use super::disk::{Disk, DiskCondition, DiskImage};
 use super::host::Process;
 use super::network::Endpoint;
 use super::scheduler::{self, create_id, draw_bool, get_elapsed, run_in, spawn_in};
@@ -106,6 +106,7 @@ impl World {
             Arc::new(Disk {
                 node,
                 image: Mutex::default(),
+                condition: Mutex::default(),
                 changes: Default::default(),
                 checker: checker.clone(),
                 settings,
@@ -275,6 +276,7 @@ impl World {
                 self.crash_node(node);
             }
             self.disks[node].set_log_failed(false);
+            self.disks[node].set_condition(DiskCondition::Healthy);
             self.set_paused(node, false);
             self.start_node(node);
         }

@@ -1,0 +1,87 @@
+//! Ends a group that voters have formed by mistake.
+//!
+//! The first voters of a cluster that has grown can return with empty or old disks, on which they
+//! are the only voters. They cannot tell that from an ordinary start. The others *claim* them: by a
+//! leader's announcement, or by `Request::Claim` if they would form a group but for those voters.
+//!
+//! Invariant: a fenced node neither leads, votes nor answers reads, and keeps its files. The side
+//! that names the other as a voter wins; a term would not tell, since either can be higher.
+
+use crate::context::{Context, PROBE_TIMEOUT};
+use crate::formation_rules::check_logs;
+use crate::log_relation::{LogRelation, compare_log};
+use crate::message::Request;
+use crate::peer_state::PeerState;
+use crate::supervisor::Supervisor;
+use std::io;
+
+/// True if `node` is a voter for `claimant`, but `claimant` is none for `node`.
+pub fn is_claimed(node: &PeerState, claimant: &PeerState) -> bool {
+    node.is_voter && claimant.knows_voter(&node.address) && !node.voters.contains(&claimant.address)
+}
+
+/// Claims those of `peers`, all the other voters, whose own group alone prevents a formation.
+pub async fn send_claims<'a>(
+    context: &Context,
+    own: &PeerState,
+    peers: impl Iterator<Item = &'a PeerState>,
+) {
+    let has_other_group = |peer: &&PeerState| {
+        let is_obstacle = peer.conflicts_with(own.history)
+            || peer.is_leading()
+            || peer.get_log_rank() > own.get_log_rank();
+        is_obstacle && is_claimed(peer, own)
+    };
+    let (claimed_peers, others): (Vec<_>, Vec<_>) = peers.partition(has_other_group);
+    let hidden_peers = claimed_peers.iter().map(|peer| (*peer).clone().hide_log());
+    let peers: Vec<_> = hidden_peers.chain(others.into_iter().cloned()).collect();
+    if check_logs(own, &peers).is_ok() {
+        for peer in claimed_peers {
+            let request = Request::Claim(own.clone().into());
+            // The next round of probes repeats it.
+            drop(
+                context
+                    .call_peer(&peer.address, request, PROBE_TIMEOUT)
+                    .await,
+            );
+        }
+    }
+}
+
+impl Supervisor {
+    /// Fences this node if its log contradicts that of `claimant`.
+    pub async fn handle_claim(&mut self, claimant: &PeerState) -> io::Result<()> {
+        let context = self.context.clone();
+        let (own, durable) = (
+            context.read_peer_state().await?,
+            context.get_durable_state(),
+        );
+        let is_mistake = match own.conflicts_with(claimant.history) {
+            // Only the flags start a cluster by mistake; a restore or a move is deliberate.
+            true => {
+                durable.configured_voters.contains(&own.address) && durable.restored_until.is_none()
+            }
+            false => compare_log(&context, &own, claimant).await? == LogRelation::Diverged,
+        };
+        match is_mistake && is_claimed(&own, claimant) {
+            true => self.fence_node(&own, claimant).await,
+            false => Ok(()),
+        }
+    }
+
+    pub async fn fence_node(&mut self, own: &PeerState, claimant: &PeerState) -> io::Result<()> {
+        tracing::error!(
+            claimant.address,
+            "this node is a voter of the claimant's cluster, but its old or empty disk names other voters"
+        );
+        self.stop_session().await;
+        let update = self.context.update_durable_state(|state| {
+            (state.is_voter, state.is_fenced) = (false, true);
+            state.announced_voters = &claimant.voters - &own.voters;
+            state.witnessed_cluster_id = None;
+        });
+        update.await?;
+        self.context.volatile.lock().voters = claimant.voters.clone();
+        Ok(())
+    }
+}
