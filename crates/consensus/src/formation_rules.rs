@@ -45,8 +45,8 @@ pub fn check_formation(
         .iter()
         .flatten()
         .any(|id| !is_running(&nodes, *id));
-    let has_restarted_voter =
-        has_ended_session || nodes.iter().any(|node| !own.counts_as_voter(node));
+    let has_restarted_voter = has_ended_session
+        || (nodes.iter()).any(|node| !own.counts_as_voter(node) || node.needs_snapshot());
     if !has_restarted_voter
         || (has_running_quorum(&nodes) && leaderless_duration < ELECTION_GRACE_PERIOD)
     {

@@ -97,7 +97,7 @@ pub async fn remove_voter(context: &Context, address: NodeAddress) -> Result<(),
     let is_available = |id| {
         let report = session
             .get_report(id)
-            .filter(|report| report.received_at > started_at);
+            .filter(|report| report.received_at > started_at && !report.needs_snapshot);
         id == session.id || report.is_some_and(|r| r.fitness.readiness != Readiness::Unavailable)
     };
     let deadline = started_at + CONTACT_TIMEOUT;
