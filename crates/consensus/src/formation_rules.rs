@@ -190,7 +190,8 @@ fn check_witnesses(own: &PeerState, peers: &[PeerState], cluster_id: u64) -> Res
 fn check_new_cluster(own: &PeerState, peers: &[PeerState]) -> Result<(), String> {
     for node in peers.iter().chain([own]) {
         let address = &node.address;
-        if node.known_commit.is_some() || (own.last_log_id.is_none() && node.last_index > 0) {
+        // Entry 1 alone is that of an interrupted first formation.
+        if node.known_commit.is_some() || (own.last_log_id.is_none() && node.last_index > 1) {
             return Err(format!(
                 "{address} has belonged to a cluster of which no voter has a usable log; start a voter that has one, or restore a backup into an empty directory"
             ));

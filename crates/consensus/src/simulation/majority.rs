@@ -25,7 +25,7 @@ fn find_intact_session(process: &Process) -> Option<SessionId> {
     is_intact.then_some(session.id)
 }
 
-/// Returns the intact voters, if they are a majority that needs no snapshot and no formation.
+/// Returns the intact voters, if they are a majority that needs no formation.
 fn find_intact_majority(world: &World) -> Option<Vec<usize>> {
     let header = world.checker.lock().get_latest_header()?;
     let processes = (world.list_nodes()).filter_map(|node| world.get_process(node));
@@ -43,20 +43,23 @@ fn find_intact_majority(world: &World) -> Option<Vec<usize>> {
         })
     };
     let membership = header.membership.membership();
-    // Checkpoints go on purging, so the longest log must retain what the most distant voter lacks.
-    let retained_index = (header.log_id.index).saturating_sub(world.settings.retained_entry_count);
-    let first_indexes = (intact.values()).map(|process| process.disk.get_bounds().first_index);
-    let first_index = first_indexes.min()?.max(retained_index);
-    let is_continuable =
-        |id| (intact.get(&id)).is_some_and(|p| p.disk.get_bounds().commit_index >= first_index);
     let is_majority = !is_joint(membership)
-        && is_write_quorum(membership, is_continuable)
+        && is_write_quorum(membership, |id| intact.contains_key(&id))
         && !processes.iter().any(is_changing);
     is_majority.then(|| intact.values().map(|process| process.node).collect())
 }
 
+/// True if one of `nodes` lacks an entry that all the others have purged or lack too.
+fn needs_snapshot(world: &World, nodes: &[usize]) -> bool {
+    let bounds: Vec<_> = (nodes.iter().map(|node| world.disks[*node].get_bounds())).collect();
+    let commit_index = bounds.iter().map(|bounds| bounds.commit_index).max();
+    let current = (bounds.iter()).filter(|bounds| Some(bounds.last_index) >= commit_index);
+    let first_index = current.map(|bounds| bounds.first_index).min();
+    (bounds.iter()).any(|bounds| Some(bounds.commit_index.max(1)) < first_index)
+}
+
 /// Connects the intact voters if they are a majority, and later crashes all other nodes. The
-/// majority must then acknowledge writes.
+/// majority must then acknowledge writes, unless one of them has fallen behind the retained logs.
 pub async fn check_intact_majority(world: &World) {
     let Some(majority) = find_intact_majority(world) else {
         return;
@@ -75,8 +78,7 @@ pub async fn check_intact_majority(world: &World) {
     others.for_each(|node| world.crash_node(node));
     let expected_count = world.count_acknowledged() + 3;
     let description = format!("the intact majority {majority:?} acknowledges writes");
-    (world.wait_until(&description, || {
-        world.count_acknowledged() >= expected_count
-    }))
-    .await;
+    let has_ended =
+        || world.count_acknowledged() >= expected_count || needs_snapshot(world, &majority);
+    world.wait_until(&description, has_ended).await;
 }
