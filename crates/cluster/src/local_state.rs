@@ -67,6 +67,7 @@ let consensus = self.get_consensus_status();
             let cluster = ClusterView {joined_index: consensus.joined_index,
                 primary: self.topology.get_primary(),
                 recent_index: self.topology.get_recent_index(),
+                is_fenced: consensus.is_fenced,
                 has_role: consensus.role != Role::Recovering && !self.is_forced_history_pending(),
             };
             let get_summary = |Lifecycle { state, progress, is_recoverable, .. }: &Lifecycle| {

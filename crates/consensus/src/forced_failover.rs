@@ -104,6 +104,10 @@ impl Supervisor {
         if !is_prepared(&context) {
             return Err(OperatorError::Unprepared);
         }
+        // The new history would be another cluster to the old nodes, which would never follow it.
+        if !context.host.get_state().has_lineage {
+            return Err(describe_incomplete_copy());
+        }
         // The new history commits the entries after the commit index, so they must be readable.
         let bounds = context.log.get_bounds();
         let mut next_index = bounds.commit_index + 1;

@@ -32,6 +32,7 @@ impl Host for InstantHost {
         HostState {
             applied_index: self.0.get_bounds().commit_index,
             has_store: true,
+            has_lineage: true,
             redo_until: 0,
             may_vote: true,
             may_stop_following: false,

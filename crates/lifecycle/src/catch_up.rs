@@ -35,6 +35,8 @@ pub struct ClusterView {
     /// False on a voter that does not vote yet, because operators restart the next voter once this
     /// one serves. Also false between `FAILOVER FORCE` and the record that starts its history.
     pub has_role: bool,
+    /// The store belongs to a group that was formed by mistake, so it must stop serving.
+    pub is_fenced: bool,
 }
 
 /// The primary's latest reply to this node.

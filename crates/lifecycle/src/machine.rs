@@ -229,6 +229,10 @@ impl<Store> Lifecycle<Store> {
 
     /// Makes the transitions that wait for the store to be caught up.
     fn advance_store(&mut self, cluster: &ClusterView) {
+        if cluster.is_fenced && self.is_verified() {
+            self.state = State::CatchingUp;
+            return;
+        }
         let cursor = self.progress.cursor;
         if let (State::Redoing { redo_until }, Some(index)) = (self.state, self.promotion_index)
             && cursor.log_index >= redo_until.max(index)

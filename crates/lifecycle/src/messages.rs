@@ -103,6 +103,8 @@ pub struct HostState {
     pub applied_index: LogIndex,
     /// A store, which may be empty or unverified, is being fed from the log and has all vectors.
     pub has_store: bool,
+    /// The store has applied the cluster's first record, which identifies its lineage.
+    pub has_lineage: bool,
     /// The store is a torn copy until the log has been redone through this entry.
     pub redo_until: LogIndex,
     /// The store is complete, and the checkpoint and the log rebuild it after a crash.

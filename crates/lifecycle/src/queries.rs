@@ -66,6 +66,7 @@ impl<Store> Lifecycle<Store> {
         HostState {
             applied_index: self.progress.cursor.log_index,
             has_store: self.store.is_some() && self.progress.has_all_vectors(),
+            has_lineage: self.progress.lineage.get_cluster_id().is_some(),
             redo_until: match self.state {
                 State::Redoing { redo_until } => redo_until,
                 _ => 0,

@@ -56,6 +56,7 @@ impl Fixture {
             recent_index: Some(CONFIRMED_INDEX),
             joined_index: None,
             has_role: true,
+            is_fenced: false,
         };
         Self {
             lifecycle: Lifecycle::new(true, may_replay_log),

@@ -4,6 +4,7 @@ use super::disk::DiskImage;
 use super::scenarios::{create_settings, expect_no_writes, run_scenario, try_scenario};
 use super::scheduler::{draw_duration, run_simulation};
 use super::world::{Defect, Settings, World};
+use crate::OperatorError;
 use crate::storage::EntryLog;
 use futures_util::FutureExt;
 use std::sync::Arc;
@@ -217,4 +218,21 @@ fn start_a_new_cluster_after_an_interrupted_first_formation() {
         };
         run_simulation(seed as u64, scenario).unwrap_or_else(|failure| panic!("{failure}"));
     }
+}
+
+#[test]
+fn refuse_to_force_a_replica_whose_log_ends_before_the_first_record() {
+    run_scenario(create_settings(1, 1), |world, _| async move {
+        world.replace_disk(1, DiskImage::default());
+        world.isolate_node(1);
+        let (source, disk) = (world.copy_disk(0), &world.disks[1]);
+        let entries = (1..).map_while(|index| source.get_entry(index).cloned());
+        let first_entries = entries.take_while(|entry| entry.record.is_empty());
+        disk.append_now(first_entries.collect()).unwrap();
+        disk.set_commit_index(disk.get_bounds().last_index);
+        world.start_node(1);
+        sleep(Duration::from_secs(2)).await;
+        let result = world.call_node(1, |consensus| consensus.force_new_history().boxed());
+        assert!(matches!(result.await, Some(Err(OperatorError::Refused(_)))));
+    });
 }

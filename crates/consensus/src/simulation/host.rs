@@ -141,6 +141,7 @@ impl Process {
             joined_index: self.get_consensus().watch_status().borrow().joined_index,
             primary,
             recent_index: self.lag.lock().find_recent_index(Instant::now().into_std()),
+            is_fenced: self.get_consensus().watch_status().borrow().is_fenced,
             has_role: self.get_role() != Role::Recovering && !self.is_forced_history_pending(),
         };
         self.lifecycle.send_if_modified(|lifecycle| {
