@@ -1,8 +1,8 @@
 //! Keeps a window of recent measurements for each table, within a CPU budget.
 
 use crate::probe::{Measurement, Prober};
+use crate::query_window::QueryWindow;
 use crate::selection::{Evidence, MIN_MEASUREMENT_COUNT};
-use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
@@ -18,9 +18,8 @@ use vecgraft_state::search_cost::is_traversal_useful;
 use vecgraft_state::table::Table;
 use vecgraft_state::value_check::check_vector;
 
-/// Measurements kept of each kind. The mean recall of 1,024 has a standard error of about 0.003.
+/// Measurements kept of stored vectors.
 const STORED_WINDOW_LENGTH: usize = 512;
-const QUERY_WINDOW_LENGTH: usize = 1024;
 /// A measurement is urgent to repeat once the table's size has changed by this factor.
 const URGENT_SIZE_RATIO: f64 = 1.25;
 /// With more than one dead node per this many live ones, the repair of a mass delete is under way. A
@@ -51,9 +50,9 @@ struct Observation {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-struct GraphVersion {
-    digest: u64,
-    counts: SlotCounts,
+pub(crate) struct GraphVersion {
+    pub digest: u64,
+    pub counts: SlotCounts,
 }
 
 impl GraphVersion {
@@ -66,19 +65,17 @@ impl GraphVersion {
     }
 }
 
-struct Probe {
-    /// Empty for a stored vector, which is replaced and not measured again.
-    query: Bytes,
+/// A stored vector is replaced by another one, and not measured again.
+struct StoredProbe {
     version: GraphVersion,
     measurement: Measurement,
 }
 
-/// Each queue has its oldest element first.
 #[derive(Default)]
 struct TableState {
-    stored_probes: VecDeque<Probe>,
-    query_probes: VecDeque<Probe>,
-    new_queries: VecDeque<Bytes>,
+    /// Oldest first.
+    stored_probes: VecDeque<StoredProbe>,
+    queries: QueryWindow,
     last_step_time: Option<Instant>,
 }
 
@@ -116,7 +113,7 @@ impl Calibrator {
                 && check_vector(&table.options, &sample.vector).is_ok()
             {
                 let state = self.tables.entry(table.id).or_default();
-                state.add_query(sample.vector);
+                (state.queries).add_sample(sample.vector.into(), sample.weight, &mut self.random);
             }
         }
         let (priority, _, observation) = (observations.into_values())
@@ -175,43 +172,35 @@ impl Calibrator {
         };
         let (end_cpu_time, mut buffer) = (get_thread_cpu_time() + STEP_DURATION, Vec::new());
         while get_thread_cpu_time() < end_cpu_time {
-            let query = state.take_due_query(version);
+            let has_query = (state.queries)
+                .measure_due_query(version, |vector| prober.measure_vector(vector, None));
             // The first queries say more than further stored vectors.
-            let defers_stored_probe = query.is_some()
+            let defers_stored_probe = has_query
                 && priority != Priority::First
-                && state.query_probes.len() < MIN_MEASUREMENT_COUNT;
+                && state.queries.count_distinct_queries() < MIN_MEASUREMENT_COUNT;
             let needs_stored_probe = !defers_stored_probe && state.needs_stored_probe(version);
-            if query.is_none() && !needs_stored_probe {
+            if !has_query && !needs_stored_probe {
                 break;
-            }
-            let create_probe = |query, measurement| Probe {
-                query,
-                version,
-                measurement,
-            };
-            if let Some(query) = query
-                && let Some(measurement) = prober.measure_vector(&query, None)
-            {
-                let probe = create_probe(query, measurement);
-                push_bounded(&mut state.query_probes, probe, QUERY_WINDOW_LENGTH);
             }
             if needs_stored_probe
                 && let Some(node) = draw_node(table, &mut self.random)
                 && let vector = table.read_vector(node, &mut buffer).to_vec()
                 && let Some(measurement) = prober.measure_vector(&vector, Some(node))
             {
-                let probe = create_probe(Bytes::new(), measurement);
+                let probe = StoredProbe {
+                    version,
+                    measurement,
+                };
                 push_bounded(&mut state.stored_probes, probe, STORED_WINDOW_LENGTH);
             }
         }
         state.last_step_time = Some(Instant::now());
-        let list_measurements =
-            |probes: &VecDeque<Probe>| probes.iter().map(|probe| probe.measurement).collect();
         let evidence = Evidence {
             table_id: table.id,
             target_recall,
-            stored: list_measurements(&state.stored_probes),
-            queries: list_measurements(&state.query_probes),
+            stored: (state.stored_probes.iter().map(|probe| probe.measurement)).collect(),
+            queries: state.queries.list_distinct_measurements(),
+            traffic: state.queries.list_traffic_measurements(),
             precedes_mass_delete: state.precedes_mass_delete(version),
         };
         evidence.select_calibration(model)
@@ -219,30 +208,14 @@ impl Calibrator {
 }
 
 impl TableState {
-    /// A repeated query counts once.
-    fn add_query(&mut self, query: Bytes) {
-        let measured_queries = self.query_probes.iter().map(|probe| &probe.query);
-        if !(measured_queries.chain(&self.new_queries)).any(|other| *other == query) {
-            push_bounded(&mut self.new_queries, query, QUERY_WINDOW_LENGTH);
-        }
-    }
-
-    /// Returns the newest query that is not measured, or else the oldest one if it is outdated.
-    fn take_due_query(&mut self, version: GraphVersion) -> Option<Bytes> {
-        self.new_queries.pop_back().or_else(|| {
-            let probe = (self.query_probes).pop_front_if(|probe| probe.version != version)?;
-            Some(probe.query)
-        })
-    }
-
     fn needs_stored_probe(&self, version: GraphVersion) -> bool {
         self.stored_probes.len() < STORED_WINDOW_LENGTH || self.stored_probes[0].version != version
     }
 
     /// Lists the graph versions of the oldest measurement of each kind.
     fn list_oldest_versions(&self) -> impl Iterator<Item = GraphVersion> {
-        let probes = [&self.stored_probes, &self.query_probes].map(VecDeque::front);
-        probes.into_iter().flatten().map(|probe| probe.version)
+        let stored_version = self.stored_probes.front().map(|probe| probe.version);
+        (stored_version.into_iter()).chain(self.queries.get_oldest_version())
     }
 
     /// Returns whether some measurements are from before the end of a mass delete and its repair.
@@ -254,9 +227,9 @@ impl TableState {
 
     /// Returns `None` if there is nothing to measure.
     fn compute_priority(&self, observation: &Observation) -> Option<Priority> {
-        let (version, has_new_queries) = (observation.version, !self.new_queries.is_empty());
+        let (version, has_new_queries) = (observation.version, self.queries.has_backlog());
         let is_window_open = self.stored_probes.len() < STORED_WINDOW_LENGTH
-            || has_new_queries && self.query_probes.len() < QUERY_WINDOW_LENGTH;
+            || has_new_queries && !self.queries.is_full();
         let has_graph_changed = self.list_oldest_versions().any(|old| old != version);
         let has_grown = (self.list_oldest_versions()).any(|old| version.has_more_nodes(old));
         if observation.model.calibration.is_none() {

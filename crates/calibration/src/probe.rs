@@ -6,7 +6,6 @@
 use vecgraft_graph::{Graph, Neighbor, SearchQuery, SearchScratch};
 use vecgraft_model::NodeId;
 use vecgraft_state::effort::*;
-use vecgraft_state::search_cost::{get_nominal_width, is_traversal_useful};
 use vecgraft_state::table::Table;
 
 /// The ground truth is a scan of all codes up to this size, which takes about 6 ms.
@@ -61,10 +60,8 @@ impl Prober<'_> {
             distance: true_neighbors.get(MEASURED_NEIGHBOR_COUNT - 1)?.distance,
             ..Measurement::default()
         };
-        let live_count = self.graph.get_counts().live_count;
-        let queries = (self.first_level..).map_while(create_query);
-        let traversals = queries
-            .take_while(|query| is_traversal_useful(table, live_count, get_nominal_width(query)));
+        // This includes the levels that a scan replaces, which are traversals once the table grows.
+        let traversals = (self.first_level..).map_while(create_query);
         for (level, query) in (self.first_level..).zip(traversals) {
             (self.pause)();
             let found = self.graph.search(query, table, self.scratch);

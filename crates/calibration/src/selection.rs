@@ -3,6 +3,7 @@
 //! Invariant: any measurements can raise the level. Only as many sampled queries as the current
 //! level rests on can lower it.
 
+use crate::groups::{Group, find_outlier_groups};
 use crate::probe::Measurement;
 use vecgraft_model::TableId;
 use vecgraft_state::effort::*;
@@ -32,12 +33,18 @@ const HYSTERESIS: f64 = 1.0;
 /// A change of `measured_recall` alone is published only if it exceeds this, about a standard error.
 const RECALL_TOLERANCE: f32 = 0.003;
 
+/// A measurement, and the number of queries that it stands for.
+pub(crate) type WeightedMeasurement = (Measurement, u64);
+
 /// The latest measurements of one table, oldest first.
 pub(crate) struct Evidence {
     pub table_id: TableId,
     pub target_recall: f32,
     pub stored: Vec<Measurement>,
+    /// Each distinct query once.
     pub queries: Vec<Measurement>,
+    /// Each sample, so a frequent query occurs several times.
+    pub traffic: Vec<WeightedMeasurement>,
     /// The queries of deleted documents become the hardest ones, and the repair then removes the
     /// paths that they took.
     pub precedes_mass_delete: bool,
@@ -59,12 +66,19 @@ impl Evidence {
         };
         let has_mean = decisive.len() >= MIN_MEASUREMENT_COUNT;
         let mean_recall = |level| has_mean.then(|| estimate_recall(decisive, level));
+        let traffic = self.limit_traffic_weights();
+        let traffic_recall = |level| Some(estimate_weighted_recall(traffic.as_deref()?, level));
+        let outlier_groups = self.find_outlier_groups();
+        let group_target = compute_group_target(self.target_recall);
         let is_sufficient = |level: usize, strictness: f64| {
-            let reaches_target = |(mean, standard_error): (f64, f64)| {
-                mean - strictness * standard_error >= self.target_recall.into()
+            let reaches_target = |(mean, standard_error): (f64, f64), target: f64| {
+                mean - strictness * standard_error >= target
             };
-            mean_recall(level).is_none_or(reaches_target)
+            let mut means = mean_recall(level).into_iter().chain(traffic_recall(level));
+            means.all(|mean| reaches_target(mean, self.target_recall.into()))
                 && self.do_groups_pass(level, GROUP_TOLERANCE - strictness)
+                && (outlier_groups.iter())
+                    .all(|group| reaches_target(estimate_recall(group, level), group_target))
         };
         let find_level = |first_level| {
             ((first_level..EXACT_LEVEL).find(|&level| is_sufficient(level, HYSTERESIS)))
@@ -78,8 +92,11 @@ impl Evidence {
         if min_level < EXACT_LEVEL {
             min_level = (min_level + margin).min(EXACT_LEVEL - 1);
         }
+        // The level may rest on the weights of a few frequent queries.
+        let lacks_weights = traffic.is_none() && self.traffic.len() > self.queries.len();
         let may_lower = has_mean
-            && (is_starting || decisive.len() == query_count)
+            && self.queries.len() == query_count
+            && !lacks_weights
             && !self.precedes_mass_delete
             && !model.is_from_other_graph;
         let level = match current_level.map(|level| level.max(min_level)) {
@@ -92,7 +109,8 @@ impl Evidence {
         if model.is_from_other_graph && current_level == Some(level) {
             return None;
         }
-        let measured_recall = (mean_recall(level).map(|(mean, _)| mean as f32))
+        let measured_recall = (traffic_recall(level).or(mean_recall(level)))
+            .map(|(mean, _)| mean as f32)
             .or(current.map(|current| current.measured_recall))?;
         let is_unchanged = current.is_some_and(|current| {
             current_level == Some(level)
@@ -105,6 +123,31 @@ impl Evidence {
             measured_recall,
             query_count: query_count as u16,
         })
+    }
+
+    /// Returns `traffic` with its largest weights made equal, so that its mean is as precise as that
+    /// of `MIN_MEASUREMENT_COUNT` queries, or `None` if it has fewer samples.
+    fn limit_traffic_weights(&self) -> Option<Vec<WeightedMeasurement>> {
+        let mut weights = Vec::from_iter(self.traffic.iter().map(|&(_, weight)| weight));
+        let rank = weights.len().checked_sub(MIN_MEASUREMENT_COUNT)?;
+        let max_weight = *weights.select_nth_unstable(rank).1;
+        let limit_weight =
+            |&(measurement, weight): &WeightedMeasurement| (measurement, weight.min(max_weight));
+        Some(self.traffic.iter().map(limit_weight).collect())
+    }
+
+    /// Lists the groups of queries that are harder than the others. They get no `GROUP_TOLERANCE`.
+    fn find_outlier_groups(&self) -> Vec<Group> {
+        let traffic = Vec::from_iter(self.traffic.iter().map(|&(measurement, _)| measurement));
+        let orders = [
+            self.queries.clone(),
+            sort_by_distance(&self.queries),
+            sort_by_distance(&traffic),
+        ];
+        let min_level = get_min_level(self.target_recall);
+        (orders.into_iter())
+            .flat_map(|measurements| find_outlier_groups(measurements, min_level))
+            .collect()
     }
 
     /// Returns whether no group is more than `tolerance` standard errors below its target.
@@ -122,11 +165,15 @@ impl Evidence {
         [(&self.stored, stored_level), (&self.queries, level)]
             .into_iter()
             .all(|(by_time, level)| {
-                let mut by_distance = by_time.to_vec();
-                by_distance.sort_by(|left, right| left.distance.total_cmp(&right.distance));
-                do_runs_pass(by_time, level) && do_runs_pass(&by_distance, level)
+                do_runs_pass(by_time, level) && do_runs_pass(&sort_by_distance(by_time), level)
             })
     }
+}
+
+fn sort_by_distance(measurements: &[Measurement]) -> Vec<Measurement> {
+    let mut by_distance = measurements.to_vec();
+    by_distance.sort_by(|left, right| left.distance.total_cmp(&right.distance));
+    by_distance
 }
 
 fn compute_group_target(target_recall: f32) -> f64 {
@@ -135,13 +182,33 @@ fn compute_group_target(target_recall: f32) -> f64 {
 
 /// Returns the mean recall of `measurements` at `level`, and its standard error.
 fn estimate_recall(measurements: &[Measurement], level: usize) -> (f64, f64) {
-    let miss_rates = (measurements.iter()).map(|measurement| {
-        f64::from(measurement.miss_counts[level]) / MEASURED_NEIGHBOR_COUNT as f64
+    estimate_from_weights(
+        measurements.iter().map(|measurement| (measurement, 1)),
+        level,
+    )
+}
+
+fn estimate_weighted_recall(traffic: &[WeightedMeasurement], level: usize) -> (f64, f64) {
+    estimate_from_weights(
+        traffic
+            .iter()
+            .map(|(measurement, weight)| (measurement, *weight)),
+        level,
+    )
+}
+
+fn estimate_from_weights<'a>(
+    measurements: impl Iterator<Item = (&'a Measurement, u64)> + Clone,
+    level: usize,
+) -> (f64, f64) {
+    let miss_rates = measurements.map(|(measurement, weight)| {
+        let miss_count = f64::from(measurement.miss_counts[level]);
+        (miss_count / MEASURED_NEIGHBOR_COUNT as f64, weight as f64)
     });
-    let count = measurements.len() as f64;
-    let mean = miss_rates.clone().sum::<f64>() / count;
-    let square_sum: f64 = miss_rates.map(|rate| (rate - mean) * (rate - mean)).sum();
-    (1.0 - mean, square_sum.sqrt() / count)
+    let total_weight: f64 = miss_rates.clone().map(|(_, weight)| weight).sum();
+    let mean = (miss_rates.clone().map(|(rate, weight)| rate * weight)).sum::<f64>() / total_weight;
+    let square_sum: f64 = (miss_rates.map(|(rate, weight)| ((rate - mean) * weight).powi(2))).sum();
+    (1.0 - mean, square_sum.sqrt() / total_weight)
 }
 
 #[cfg(test)]
@@ -179,6 +246,7 @@ mod tests {
             target_recall: TARGET_RECALL,
             stored: stored.to_vec(),
             queries: queries.to_vec(),
+            traffic: queries.iter().map(|&query| (query, 1)).collect(),
             precedes_mass_delete: false,
         }
     }
@@ -268,6 +336,55 @@ mod tests {
         );
         let calibration = create_evidence(&easy, &hard).select_calibration(&model);
         assert_eq!(calibration.unwrap().level, 9);
+    }
+
+    #[test]
+    fn raise_the_level_for_a_minority_whose_queries_miss_all_or_nothing() {
+        let easy = create_measurements(1024, 0, 0.0);
+        let current = Some((get_min_level(TARGET_RECALL), 1024));
+        // The group has recall 0.875, and lies among the others or beyond them.
+        for group_distance in [500.5, 2000.0] {
+            let mut queries = easy.clone();
+            for (index, query) in queries.iter_mut().enumerate() {
+                query.distance = index as f32;
+                if index % 32 == 0 {
+                    query.distance = group_distance;
+                }
+                if index % 256 == 0 {
+                    query.miss_counts[..9].fill(10);
+                }
+            }
+            assert_eq!(select_level(current, &easy, &queries), Some(9));
+        }
+    }
+
+    #[test]
+    fn weigh_queries_by_their_frequency() {
+        let easy = create_measurements(1000, 0, 0.0);
+        let hard = create_measurements(1, 9, 0.0)[0];
+        let min_level = get_min_level(TARGET_RECALL);
+        // Every eighth sample is the hard query. With equal weights the mean is 0.975.
+        for (hard_weight, expected_level, expected_recall) in [(1, min_level, 0.975), (5, 9, 1.0)] {
+            let mut evidence = create_evidence(&easy, &easy);
+            evidence.queries.push(hard);
+            for sample in evidence.traffic.iter_mut().step_by(8) {
+                *sample = (hard, hard_weight);
+            }
+            let model = create_model(Some((min_level, 1001)));
+            let calibration = evidence.select_calibration(&model).unwrap();
+            assert_eq!(usize::from(calibration.level), expected_level);
+            assert!((calibration.measured_recall - expected_recall).abs() < 1e-6);
+        }
+    }
+
+    #[test]
+    fn keep_the_level_of_a_few_frequent_queries_after_a_failover() {
+        let easy = create_measurements(512, 0, 0.0);
+        assert_eq!(select_level(Some((10, 16)), &easy, &[]), Some(10));
+        let mut evidence = create_evidence(&easy, &easy[..16]);
+        evidence.traffic.extend_from_within(..);
+        let calibration = evidence.select_calibration(&create_model(Some((10, 16))));
+        assert_eq!(calibration.unwrap().level, 10);
     }
 
     #[test]

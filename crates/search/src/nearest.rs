@@ -49,9 +49,6 @@ impl Search<'_> {
             result_count,
             Some(knn),
         );
-        if knn.ef_runtime.is_none() {
-            self.store.query_sampler.offer_query(table, &clause.vector);
-        }
         let query = NearestQuery {
             clause,
             result_count,
@@ -64,6 +61,10 @@ impl Search<'_> {
             self.find_nearest(query, &mut neighbors)?;
         } else {
             self.find_nearest_matches(query, &mut neighbors)?;
+        }
+        // A search that is restarted, or repeated on a pool thread, counts once.
+        if knn.ef_runtime.is_none() && self.attempt.spare_factor == 0 {
+            self.store.query_sampler.offer_query(table, &clause.vector);
         }
         for neighbor in &neighbors {
             table.prefetch_label(neighbor.node);

@@ -1,15 +1,25 @@
-//! Collects a bounded sample of the query vectors that a node receives.
+//! Collects a bounded, unbiased sample of the query vectors that a node receives for each table.
+//!
+//! Every query enters its table's reservoir. The rate limit applies when the reservoirs are emptied,
+//! and the tables take turns, so the time of a query's arrival does not affect its chance.
+
+mod reservoir;
+
+pub use reservoir::Reservoir;
 
 use crate::Store;
+use crate::search_cost::is_traversal_useful;
 use crate::table::Table;
 use bytes::Bytes;
+use hashbrown::HashMap;
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::mem::{replace, take};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
-use vecgraft_model::{TableId, VectorAlgorithm};
+use vecgraft_model::TableId;
 
 /// The sustained rate: about what a tenth of a core measures on a million vectors.
 const SAMPLES_PER_SECOND: f64 = 32.0;
@@ -17,14 +27,26 @@ const SAMPLES_PER_SECOND: f64 = 32.0;
 const MAX_BURST_SAMPLE_COUNT: usize = 512;
 /// The latest samples that wait for the calibrator: enough to fill one table's window.
 const MAX_WAITING_SAMPLE_COUNT: usize = 1024;
+/// Queries get this many samples beyond the rate, times their share of the recent traffic. So a
+/// short peak that dominates the mean recall has enough samples, and steady traffic gets none.
+pub const PEAK_SAMPLE_COUNT: usize = 128;
+/// The time constant of the recent traffic.
+const RECENT_TRAFFIC_SECONDS: f64 = 16.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct QuerySample {
     pub table_id: TableId,
     pub vector: Bytes,
+    /// The number of queries that it stands for.
+    pub weight: u64,
 }
 
 struct Queues {
+    /// This node's searches that are not yet in the queues below.
+    reservoirs: HashMap<TableId, Reservoir>,
+    /// The keys of `reservoirs`, oldest first.
+    table_ids: VecDeque<TableId>,
+    random: SmallRng,
     /// Of this node's searches, for the primary.
     outgoing: VecDeque<QuerySample>,
     /// Of all nodes, for this node's calibrator. On a replica they wait for a promotion or rebuild.
@@ -32,23 +54,28 @@ struct Queues {
     /// A token bucket that is refilled when samples are taken, so searches never read the clock.
     token_count: f64,
     refill_time: Instant,
+    /// The queries since `refill_time`, and an exponentially decaying count of the earlier ones.
+    new_query_count: f64,
+    recent_query_count: f64,
 }
 
 pub struct QuerySampler {
-    /// Mirrors `token_count >= 1`. It is all that most searches read.
-    has_tokens: AtomicBool,
     queues: Mutex<Queues>,
 }
 
 impl Default for QuerySampler {
     fn default() -> Self {
         Self {
-            has_tokens: AtomicBool::new(true),
             queues: Mutex::new(Queues {
+                reservoirs: HashMap::new(),
+                table_ids: VecDeque::new(),
+                random: SmallRng::seed_from_u64(0),
                 outgoing: VecDeque::new(),
                 for_calibration: VecDeque::new(),
                 token_count: MAX_BURST_SAMPLE_COUNT as f64,
                 refill_time: Instant::now(),
+                new_query_count: 0.0,
+                recent_query_count: 0.0,
             }),
         }
     }
@@ -62,44 +89,73 @@ pub fn push_bounded<Element>(queue: &mut VecDeque<Element>, element: Element, ma
     queue.push_back(element);
 }
 
+impl Queues {
+    fn count_allowed_samples(&self, traffic_share: f64) -> usize {
+        let peak_count = (traffic_share * PEAK_SAMPLE_COUNT as f64) as usize;
+        (self.token_count as usize + peak_count).min(MAX_BURST_SAMPLE_COUNT)
+    }
+
+    fn add_query(&mut self, table_id: TableId, vector: &[u8]) {
+        let sample_count = self.count_allowed_samples(1.0);
+        let reservoir = self.reservoirs.entry(table_id).or_insert_with(|| {
+            self.table_ids.push_back(table_id);
+            Reservoir::default()
+        });
+        let max_length = sample_count / self.table_ids.len();
+        reservoir.add_query(vector, max_length, &mut self.random);
+        self.new_query_count += 1.0;
+    }
+
+    /// Refills the tokens, and moves as many reservoirs to the queues as they allow.
+    fn drain_reservoirs(&mut self, now: Instant) {
+        let elapsed_seconds = (now - replace(&mut self.refill_time, now)).as_secs_f64();
+        self.token_count = (self.token_count + elapsed_seconds * SAMPLES_PER_SECOND)
+            .min(MAX_BURST_SAMPLE_COUNT as f64);
+        let new_query_count = take(&mut self.new_query_count);
+        self.recent_query_count *= (-elapsed_seconds / RECENT_TRAFFIC_SECONDS).exp();
+        self.recent_query_count += new_query_count;
+        let traffic_share = new_query_count / self.recent_query_count.max(1.0);
+        let mut remaining_count = self.count_allowed_samples(traffic_share);
+        while remaining_count > 0
+            && let Some(table_id) = self.table_ids.pop_front()
+            && let Some(mut reservoir) = self.reservoirs.remove(&table_id)
+        {
+            let max_length = remaining_count / (self.table_ids.len() + 1);
+            reservoir.shrink_to_length(max_length, &mut self.random);
+            for (vector, weight) in reservoir.into_samples() {
+                let sample = QuerySample {
+                    table_id,
+                    vector: vector.into(),
+                    weight,
+                };
+                push_bounded(&mut self.outgoing, sample.clone(), MAX_BURST_SAMPLE_COUNT);
+                push_bounded(&mut self.for_calibration, sample, MAX_WAITING_SAMPLE_COUNT);
+                remaining_count -= 1;
+                if self.token_count >= 1.0 {
+                    self.token_count -= 1.0;
+                }
+            }
+        }
+    }
+}
+
 impl QuerySampler {
-    #[inline]
+    /// Never waits: a query that finds the lock held is left out, whichever query it is.
     pub fn offer_query(&self, table: &Table, vector: &[u8]) {
-        if self.has_tokens.load(Ordering::Relaxed)
-            && table.options.algorithm == VectorAlgorithm::Graph
+        if is_traversal_useful(table, table.count_live_nodes(), 0.0)
+            && let Some(mut queues) = self.queues.try_lock()
         {
-            self.store_sample(table.id, vector);
+            queues.add_query(table.id, vector);
         }
     }
 
-    #[cold]
-    fn store_sample(&self, table_id: TableId, vector: &[u8]) {
-        if let Some(mut queues) =
-            (self.queues.try_lock()).filter(|queues| queues.token_count >= 1.0)
-        {
-            let vector = Bytes::copy_from_slice(vector);
-            let sample = QuerySample { table_id, vector };
-            push_bounded(&mut queues.outgoing, sample.clone(), MAX_BURST_SAMPLE_COUNT);
-            push_bounded(
-                &mut queues.for_calibration,
-                sample,
-                MAX_WAITING_SAMPLE_COUNT,
-            );
-            queues.token_count -= 1.0;
-            (self.has_tokens).store(queues.token_count >= 1.0, Ordering::Relaxed);
-        }
-    }
-
-    /// Refills the tokens, and empties the queue that `get_queue` selects.
+    /// Empties the queue that `get_queue` selects.
     fn take_samples(
         &self,
         get_queue: fn(&mut Queues) -> &mut VecDeque<QuerySample>,
     ) -> VecDeque<QuerySample> {
-        let (mut queues, now) = (self.queues.lock(), Instant::now());
-        let elapsed_seconds = (now - replace(&mut queues.refill_time, now)).as_secs_f64();
-        queues.token_count = (queues.token_count + elapsed_seconds * SAMPLES_PER_SECOND)
-            .min(MAX_BURST_SAMPLE_COUNT as f64);
-        (self.has_tokens).store(queues.token_count >= 1.0, Ordering::Relaxed);
+        let mut queues = self.queues.lock();
+        queues.drain_reservoirs(Instant::now());
         take(get_queue(&mut queues))
     }
 
@@ -123,5 +179,64 @@ impl Store {
         for sample in samples {
             push_bounded(queue, sample, MAX_WAITING_SAMPLE_COUNT);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    const TAKES_PER_SECOND: u32 = 20;
+
+    /// Returns the samples of `take_count` intervals, each with one query for each of `table_ids`.
+    fn sample_pipelines(
+        queues: &mut Queues,
+        table_ids: &[TableId],
+        take_count: u32,
+    ) -> Vec<QuerySample> {
+        let mut samples = Vec::new();
+        for _ in 0..take_count {
+            (table_ids.iter()).for_each(|&table_id| queues.add_query(table_id, &[]));
+            queues.drain_reservoirs(queues.refill_time + Duration::from_secs(1) / TAKES_PER_SECOND);
+            samples.extend(queues.outgoing.drain(..));
+        }
+        samples
+    }
+
+    /// Returns queues whose first burst has been spent on `table_ids`.
+    fn create_busy_queues(table_ids: &[TableId]) -> Queues {
+        let mut queues = QuerySampler::default().queues.into_inner();
+        sample_pipelines(&mut queues, table_ids, 60 * TAKES_PER_SECOND);
+        queues
+    }
+
+    #[test]
+    fn share_the_rate_among_the_tables_of_a_pipeline() {
+        for table_count in [2, 40] {
+            let mut table_ids = vec![TableId(0); 20];
+            table_ids.extend((1..table_count).map(TableId));
+            let mut queues = create_busy_queues(&table_ids);
+            let samples = sample_pipelines(&mut queues, &table_ids, 50 * TAKES_PER_SECOND);
+            assert!(samples.len().abs_diff(1600) <= 1, "{}", samples.len());
+            let is_last = |sample: &&QuerySample| Some(&sample.table_id) == table_ids.last();
+            let last_samples = samples.iter().filter(is_last);
+            let (sample_count, fair_count) = (last_samples.clone().count(), 1600 / table_count);
+            assert!(
+                sample_count >= fair_count as usize * 2 / 3,
+                "{sample_count}"
+            );
+            let total_weight: u64 = last_samples.map(|sample| sample.weight).sum();
+            assert!(total_weight.abs_diff(1000) <= 30, "{total_weight}");
+        }
+    }
+
+    #[test]
+    fn take_more_samples_of_a_short_peak() {
+        let mut queues = create_busy_queues(&[TableId(0); 3]);
+        let samples = sample_pipelines(&mut queues, &[TableId(0); 10_000], 1);
+        assert!(samples.len() >= 100, "{}", samples.len());
+        let total_weight: u64 = samples.iter().map(|sample| sample.weight).sum();
+        assert_eq!(total_weight, 10_000);
     }
 }

@@ -1,5 +1,6 @@
 //! Search and calibration, through the store's public API.
 
+mod calibration;
 mod concurrency;
 mod fixture;
 mod recall;

@@ -1,0 +1,136 @@
+//! What the calibration samples and reports, and which effort follows from it.
+
+use crate::fixture::*;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use std::ops::Range;
+use vecgraft_model::*;
+use vecgraft_store::{Calibration, Maintenance};
+use vecgraft_vectors::StorageConfig;
+
+const DIMENSION: u32 = 24;
+/// The least number of vectors of `DIMENSION` that exceed 512 KiB.
+const MIN_TRAVERSED_COUNT: u32 = 5462;
+/// Its effort is cheaper than a scan of `MIN_TRAVERSED_COUNT` vectors, and misses some neighbors.
+const LOW_TARGET_RECALL: f32 = 0.8;
+
+fn generate_vector(seed: u32) -> Vec<f32> {
+    let mut random = SmallRng::seed_from_u64(seed.into());
+    Vec::from_iter((0..DIMENSION).map(|_| random.random_range(-1.0..1.0)))
+}
+
+fn generate_queries(count: u32) -> Vec<Vec<f32>> {
+    Vec::from_iter((0..count).map(|number| generate_vector(u32::MAX - number)))
+}
+
+fn insert_vectors(fixture: &mut Fixture, key_numbers: Range<u32>) {
+    fixture.commit_writes(key_numbers.map(|number| {
+        let vector = encode_vector(&generate_vector(number));
+        create_write(&format!("d:{number}"), [("v", vector)])
+    }));
+}
+
+fn create_fixture(document_count: u32, target_recall: f32) -> Fixture {
+    let options = VectorOptions {
+        target_recall,
+        ..create_vector_options(VectorAlgorithm::Graph, DIMENSION)
+    };
+    let mut fixture = Fixture::new(options, StorageConfig::Memory);
+    insert_vectors(&mut fixture, 0..document_count);
+    fixture
+}
+
+fn measure_recall(fixture: &Fixture, vector: &[f32]) -> f32 {
+    let [keys, expected_keys] = [None, Some(KnnClause::EXACT_EFFORT)].map(|ef_runtime| {
+        let request = create_knn_request(Filter::All, vector, 10, ef_runtime);
+        list_keys(&fixture.search(&request).unwrap())
+    });
+    let found_keys = keys.iter().filter(|key| expected_keys.contains(key));
+    found_keys.count() as f32 / 10.0
+}
+
+#[test]
+fn sample_the_end_of_a_burst_like_its_start() {
+    let mut fixture = create_fixture(MIN_TRAVERSED_COUNT, LOW_TARGET_RECALL);
+    fixture.commit_calibration();
+    let queries = generate_queries(2);
+    for vector in &queries {
+        let request = create_knn_request(Filter::All, vector, 10, None);
+        (0..1024).for_each(|_| drop(fixture.search(&request).unwrap()));
+    }
+    let (samples, last_vector) = (
+        fixture.store.take_query_samples(),
+        encode_vector(&queries[1]),
+    );
+    let last_samples = samples.iter().filter(|sample| sample.vector == last_vector);
+    let share = last_samples.count() as f64 / samples.len() as f64;
+    assert!((share - 0.5).abs() < 0.1, "{share}");
+}
+
+#[test]
+fn report_the_recall_of_traffic_with_a_frequent_query() {
+    let mut fixture = create_fixture(15_000, LOW_TARGET_RECALL);
+    fixture.commit_calibration();
+    let queries = generate_queries(100);
+    let measure_recalls = |fixture: &Fixture| {
+        Vec::from_iter(queries.iter().map(|query| measure_recall(fixture, query)))
+    };
+    // These samples end the starting effort.
+    measure_recalls(&fixture);
+    fixture.commit_due_calibrations();
+    let recalls = measure_recalls(&fixture);
+    let frequent_index = recalls.iter().position(|&recall| recall == 0.9).unwrap();
+    let frequent_recalls = (0..300).map(|_| measure_recall(&fixture, &queries[frequent_index]));
+    let true_recall = (2.0 * recalls.iter().sum::<f32>() + frequent_recalls.sum::<f32>()) / 500.0;
+    fixture.commit_due_calibrations();
+    let measured_recall = fixture.get_vector_info().measured_recall.unwrap();
+    assert!(
+        (measured_recall - true_recall).abs() < 0.005,
+        "measured_recall is {measured_recall}: expected {true_recall}"
+    );
+}
+
+#[test]
+fn search_up_to_512_kib_of_short_vectors_exactly() {
+    let mut fixture = create_fixture(MIN_TRAVERSED_COUNT - 1, LOW_TARGET_RECALL);
+    fixture.commit_due_calibrations();
+    assert_eq!(fixture.get_vector_info().search_effort, None);
+    insert_vectors(&mut fixture, MIN_TRAVERSED_COUNT - 1..MIN_TRAVERSED_COUNT);
+    fixture.commit_calibration();
+    assert!(fixture.get_vector_info().search_effort.is_some());
+}
+
+#[test]
+fn measure_a_level_that_a_scan_replaces_until_the_table_grows() {
+    const GROWN_COUNT: u32 = 6000;
+    let mut fixture = create_fixture(MIN_TRAVERSED_COUNT, 0.96);
+    fixture.commit_calibration();
+    assert_eq!(fixture.get_vector_info().search_effort, None);
+    insert_vectors(&mut fixture, MIN_TRAVERSED_COUNT..GROWN_COUNT);
+    let info = fixture.get_vector_info();
+    assert!(
+        info.search_effort.is_some() && info.measured_recall < Some(1.0),
+        "{info:?}"
+    );
+}
+
+#[test]
+fn follow_a_later_raise_of_the_primary_on_a_rebuilt_graph() {
+    let mut fixture = create_fixture(2000, LOW_TARGET_RECALL);
+    let table = fixture.store.state.read().tables[0].clone();
+    let create_calibration = |level| Calibration {
+        table_id: table.id,
+        level,
+        measured_recall: 1.0,
+        query_count: 0,
+    };
+    for (primary_level, expected_level) in [(2, 4), (6, 6)] {
+        let maintenance = Maintenance::Calibration(create_calibration(primary_level));
+        fixture.commit_batch(Vec::new(), &[maintenance]);
+        fixture.store.rebuild_graphs();
+        assert!(!fixture.store.holds_shared_graph());
+        fixture.store.apply_local_calibration(create_calibration(4));
+        let model = fixture.store.state.read().get_effort_model(&table);
+        assert_eq!(model.get_level(LOW_TARGET_RECALL), Some(expected_level));
+    }
+}
