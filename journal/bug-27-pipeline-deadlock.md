@@ -12,6 +12,8 @@ Reading everything at once was rejected on paper: a bulk loader that reads while
 
 What remains: a pipeline beyond `--max-client-memory` is disconnected with the reason, and redis-py then resends it.
 
-**Cost.** A client that streams requests which execute at under 2 MiB/s can fill half of the client budget.
+An independent tester (a model) who attacked the fix showed that 2 MiB/s is too slow for `redis.asyncio`, whose 5 s timeout covers sending the whole pipeline: 32 MB applied 11 times. A connection that has begun to write now reads at any rate while under 3/8 of the budget is used (`test_read_whole_pipeline_that_has_begun_to_write`). A larger pipeline that executes slowly can still time out.
+
+**Cost.** A client that streams writes faster than they execute fills 3/8 of the client budget, or half if they execute at under 2 MiB/s.
 
 **Test.** `test_read_pipeline_whose_unread_replies_exceed_the_output_limit`, `test_read_requests_while_an_earlier_one_waits` and `test_name_the_limit_for_pipeline_that_exceeds_the_client_budget` in `tests/server/test_pipeline_safety.py`.

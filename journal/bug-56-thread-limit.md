@@ -8,6 +8,8 @@ Found by an independent tester (a model): stress and guards.
 
 **Fix.** Each runtime starts one blocking thread when it is created and ends none, so a task waits in the queue instead. A node's first request to or from a holder still starts that runtime, and tokio panics if its workers cannot start.
 
+An independent tester (a model) who attacked the fix found a second site: `spawn_task` dropped its new runtime in an asynchronous caller if the thread could not start, so a new replica aborted the primary. The thread now starts first.
+
 **Cost.** Idle blocking threads keep their stacks.
 
 **Test.** `tests/server/test_process_limits.py`.

@@ -4,6 +4,7 @@ import contextlib
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 
 import pytest
 import redis
@@ -210,3 +211,49 @@ def test_drop_queued_reads_of_clients_that_left(cluster: Cluster) -> None:
                 client.execute("PING")
                 client.send_bytes(b"KEYS *\n")
         wait_until(lambda: get_client_field(primary, "connected_clients") == 3, "closes", 20)
+
+
+def test_read_whole_pipeline_that_has_begun_to_write(primary: Node) -> None:
+    """redis.asyncio has one timeout for sending a whole pipeline."""
+    with RawClient(primary.port) as client:
+        # At the minimum rate this would take 100 s.
+        client.send_bytes(INCREMENT + b"WAIT 1 0\n" + encode_request("EXISTS", bytes(MIB)) * 200)
+        assert client.read_reply() == 1
+
+
+@pytest.mark.parametrize("is_shutdown", [False, True])
+def test_keep_pipeline_that_pauses_whole_across_a_handover(
+    cluster: Cluster, is_shutdown: bool
+) -> None:
+    primary, *_ = cluster.start_voters()
+    with RawClient(primary.port) as client, RawClient(primary.port) as operator:
+        client.execute("ROLE")
+        piece_times = []
+        for piece_index in range(20):
+            client.send_bytes(INCREMENT * 200)
+            piece_times.append(time.monotonic())
+            if piece_index == 0:
+                assert client.read_reply() == 1
+                operator.send_bytes(b"SHUTDOWN\n" if is_shutdown else b"FAILOVER\n")
+            time.sleep(0.04)
+        if max(later - earlier for earlier, later in pairwise(piece_times)) > 0.2:
+            pytest.skip("the machine paused this client for longer than a pipeline may pause")
+        replies = [client.read_reply() for _ in range(20 * 200 - 1)]
+    assert all(isinstance(r, int) or r.message.startswith("NOREPLICAS") for r in replies)
+
+
+def test_refuse_rest_of_pipeline_whose_start_was_refused(cluster: Cluster) -> None:
+    primary, follower, _ = cluster.start_voters()
+    with RawClient(follower.port) as client:
+        start_time = time.monotonic()
+        # The incomplete request keeps the pipeline open while the follower becomes the primary.
+        client.send_bytes(INCREMENT + INCREMENT[:-1])
+        assert client.read_reply().message.startswith("READONLY")
+        primary.execute("FAILOVER", "TO", "127.0.0.1", follower.port)
+        cluster.wait_for_primary([follower])
+        client.send_bytes(INCREMENT[-1:])
+        reply = client.read_reply()
+        if time.monotonic() - start_time > 1:
+            pytest.skip("the failover took longer than a refusal lasts")
+        assert isinstance(reply, ErrorReply)
+        assert client.execute("HINCRBY", "counter", "n", 1) == 1

@@ -42,7 +42,7 @@ def test_keep_descriptors_for_clients_in_disk_mode(cluster: Cluster) -> None:
         assert client.execute("DEL", "0:1") == 1
 
 
-def test_write_checkpoint_when_no_thread_can_start(primary: Node) -> None:
+def test_keep_running_when_no_thread_can_start(cluster: Cluster, primary: Node) -> None:
     assert primary.process
     lines = Path("/proc/self/cgroup").read_text().splitlines()
     own_paths = [line.split(":")[2] for line in lines if line.split(":")[1] == "pids"]
@@ -55,6 +55,10 @@ def test_write_checkpoint_when_no_thread_can_start(primary: Node) -> None:
         (cgroup / "cgroup.procs").write_text(str(primary.process.pid))
         (cgroup / "pids.max").write_text("1")
         assert primary.execute("SAVE") == b"OK"
+        replica = cluster.start_replica(primary)
+        wait_until(lambda: "the sync failed" in replica.read_log(), "an attempt to sync")
+        (cgroup / "pids.max").write_text("max")
+        assert replica.wait_until_serving().execute("HGET", "k", "f") == b"1"
     finally:
         primary.kill()
         cgroup.rmdir()

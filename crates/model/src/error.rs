@@ -39,6 +39,10 @@ impl CommandError {
         matches!(self, Self::Loading(_) | Self::LoadingData(_))
     }
 
+    pub fn provokes_resend(&self) -> bool {
+        matches!(self, Self::Loading(_) | Self::ReadOnly(_))
+    }
+
     /// Replaces an error after which stock clients resend their whole pipeline by one that they
     /// report. Both mean that this request was not applied.
     pub fn prevent_resend(self) -> Self {

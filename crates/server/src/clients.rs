@@ -191,6 +191,11 @@ impl ClientRegistry {
         self.get_buffer_bytes() >= self.max_buffer_bytes / 2
     }
 
+    /// Returns true while input may be read ahead without making the budget low.
+    pub fn is_budget_ample(&self) -> bool {
+        self.get_buffer_bytes() < self.max_buffer_bytes / 8 * 3
+    }
+
     pub fn exceeds_budget(&self) -> bool {
         self.get_buffer_bytes() > self.max_buffer_bytes
     }

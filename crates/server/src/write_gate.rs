@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 /// Longest wait for the bursts in progress. The writes of other clients wait meanwhile, so with the
 /// handover it stays below the 5 s socket timeout of redis-py.
-const BURST_TIMEOUT: Duration = Duration::from_secs(2);
+const BURST_TIMEOUT: Duration = Duration::from_secs(4);
 const BURST_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Default)]

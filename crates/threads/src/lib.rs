@@ -63,9 +63,15 @@ impl ThreadRole {
 
     /// Runs `task` to completion on a new thread, and returns that thread's runtime.
     pub fn spawn_task(self, task: impl Future<Output = ()> + Send + 'static) -> io::Result<Handle> {
+        // The thread comes first, because dropping a runtime in an asynchronous caller panics.
+        let (sender, receiver) = std::sync::mpsc::channel::<Runtime>();
+        self.spawn(move || receiver.recv().map_or((), |runtime| runtime.block_on(task)))?;
         let runtime = self.build_runtime(&mut runtime::Builder::new_current_thread())?;
         let handle = runtime.handle().clone();
-        self.spawn(move || runtime.block_on(task)).map(|_| handle)
+        sender
+            .send(runtime)
+            .expect("the thread waits for its runtime");
+        Ok(handle)
     }
 
     /// Starts a runtime that lasts as long as the process. A `Background` thread must not call its

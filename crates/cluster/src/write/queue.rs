@@ -20,13 +20,20 @@ type WriteResult = Result<TransactionResult, CommandError>;
 pub(super) type ReplySender = oneshot::Sender<WriteResult>;
 
 /// Resolves once a transaction is committed and searchable here, or has failed.
-pub struct PendingWrite(oneshot::Receiver<WriteResult>);
+pub struct PendingWrite(oneshot::Receiver<WriteResult>, Option<Box<CommandError>>);
 
 impl PendingWrite {
-    pub(crate) fn from_error(error: CommandError) -> Self {
+    pub fn from_error(error: CommandError) -> Self {
         let (sender, receiver) = oneshot::channel();
-        sender.send(Err(error)).expect("the receiver is alive");
-        Self(receiver)
+        sender
+            .send(Err(error.clone()))
+            .expect("the receiver is alive");
+        Self(receiver, Some(Box::new(error)))
+    }
+
+    /// Returns the error of a write that was refused without being queued.
+    pub fn get_refusal(&self) -> Option<&CommandError> {
+        self.1.as_deref()
     }
 }
 
@@ -123,7 +130,7 @@ impl WriteQueue {
         if pending.backlog.is_batch_ready() {
             self.work_added.notify_one();
         }
-        PendingWrite(receiver)
+        PendingWrite(receiver, None)
     }
 
     pub fn push_maintenance(&self, maintenance: Maintenance) {

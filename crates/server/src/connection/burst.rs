@@ -1,20 +1,35 @@
 //! Finds where a client's pipeline with writes begins and ends, and whether its client is still there.
 //!
-//! RESP does not mark pipelines. A burst lasts from a write until the connection has neither input
-//! nor pending writes, so it contains the rest of that write's pipeline.
+//! RESP does not mark pipelines. A small one arrives at once, and a large one in pieces with pauses.
+//! So a burst lasts from a write until the connection has neither input nor pending writes, and no
+//! piece of a large pipeline has arrived lately.
 
 use super::CloseReason;
 use super::channel::Channel;
 use crate::write_gate::WritePermit;
+use futures_util::FutureExt;
 use std::future::poll_fn;
+use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout_at};
+use vecgraft_model::CommandError;
 
-/// A client that gets no replies and sends nothing for this long has sent its whole pipeline.
+/// Requests that arrive together and have this size can be a piece of a pipeline. redis-py sends the
+/// smallest pieces.
+pub(super) const MIN_PIECE_BYTES: usize = 6000;
+/// The longest pause between two pieces, such as a garbage collection in the client.
+const MAX_PIECE_INTERVAL: Duration = Duration::from_millis(300);
+/// Any other client that gets no replies and sends nothing for this long has sent all.
 const QUIET_TIME: Duration = Duration::from_millis(20);
-/// Cuts the burst of a client that sends without a pause, whatever replies it gets.
+/// Cuts the input of a client that sends without a pause, whatever replies it gets.
 const MAX_LAST_INPUT_TIME: Duration = Duration::from_millis(100);
+/// The same if it sends pieces. It leaves time to execute them before a handover stops waiting.
+const MAX_LAST_PIECE_TIME: Duration = Duration::from_millis(1500);
+/// A connection that must close answers further pieces for this long.
+const MAX_DRAIN_TIME: Duration = Duration::from_secs(3);
+/// Refusals are immediate, so the rest of a refused pipeline arrives within this time.
+const MAX_REFUSAL_TIME: Duration = Duration::from_secs(1);
 /// Time for the reset with which a closed socket, unlike a half-closed one, answers a reply.
 const RESET_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -37,6 +52,45 @@ impl Burst {
     }
 }
 
+/// What a connection knows of the requests since it was last idle, whether or not they write.
+#[derive(Default)]
+pub(super) struct PipelineState {
+    /// Expires when no further piece is expected.
+    piece_timer: Option<Pin<Box<Sleep>>>,
+    /// An error that makes the client resend its pipeline, and until when later writes get it too.
+    refusal: Option<(CommandError, Instant)>,
+    drain_deadline: Option<Instant>,
+    /// A request has waited for an index, a holder or a position.
+    pub has_waited_for_data: bool,
+}
+
+impl PipelineState {
+    pub fn record_piece(&mut self) {
+        let deadline = Instant::now() + MAX_PIECE_INTERVAL;
+        match &mut self.piece_timer {
+            Some(timer) => timer.as_mut().reset(deadline),
+            None => self.piece_timer = Some(Box::pin(sleep_until(deadline))),
+        }
+    }
+
+    /// The client may get `error` before the node starts to accept writes in the same pipeline.
+    pub fn record_refusal(&mut self, error: &CommandError) {
+        if error.provokes_resend() {
+            self.refusal = Some((error.clone(), Instant::now() + MAX_REFUSAL_TIME));
+        }
+    }
+
+    /// Returns the error for a write that the client is going to resend anyway.
+    pub fn get_refusal(&self) -> Option<CommandError> {
+        let (error, deadline) = self.refusal.as_ref()?;
+        (Instant::now() < *deadline).then(|| error.clone())
+    }
+
+    fn poll_last_piece(&mut self, context: &mut Context) -> Poll<()> {
+        (self.piece_timer.as_mut()).map_or(Poll::Ready(()), |timer| timer.poll_unpin(context))
+    }
+}
+
 impl Channel {
     /// Call it directly before a write is submitted. Fails if the client has given up meanwhile: it
     /// may have sent a later write on another connection, which this one would overwrite.
@@ -48,7 +102,7 @@ impl Channel {
                 last_input: None,
             });
         }
-        if self.has_waited_for_data {
+        if self.pipeline.has_waited_for_data {
             self.check_open()?;
         }
         if self.read_ahead.has_ended() && !std::mem::replace(&mut self.has_probed_client, true) {
@@ -62,7 +116,7 @@ impl Channel {
 
     /// The connection must have no pending writes.
     pub fn end_burst(&mut self) {
-        (self.burst, self.has_waited_for_data) = (None, false);
+        (self.burst, self.pipeline) = Default::default();
         self.replies.has_applied_write = false;
     }
 
@@ -88,25 +142,33 @@ impl Channel {
         if self.get_client().is_closing() {
             return Poll::Ready(Err(CloseReason::CloseRequested));
         }
-        let is_awaited = self.server.write_gate.is_paused() || self.get_client().is_draining();
+        let is_draining = self.get_client().is_draining();
         match self.burst.as_ref().map(|burst| burst.last_input) {
-            Some(None) if is_awaited => {
+            Some(None) if is_draining || self.server.write_gate.is_paused() => {
                 match has_pending_writes || self.replies.has_applied_write {
                     true => return Poll::Ready(Ok(false)),
+                    false => self.burst = None,
+                }
+            }
+            Some(Some(_)) if self.read_ahead.is_empty() && has_pending_writes => {
+                return Poll::Pending;
+            }
+            Some(Some(last_input)) if self.read_ahead.is_empty() => {
+                let is_cut = last_input == LastInput::Cut || !self.input.is_empty();
+                match is_cut && !(is_draining && self.has_drained_for_too_long()) {
+                    // The handover goes ahead, but the rest still belongs to the applied writes.
+                    true => self.burst = None,
                     false => self.end_burst(),
                 }
             }
-            Some(Some(last_input)) if self.read_ahead.is_empty() => match last_input {
-                _ if has_pending_writes => return Poll::Pending,
-                _ if self.server.shutdown.is_cancelled() => self.end_burst(),
-                LastInput::Complete if self.input.is_empty() => self.end_burst(),
-                // The handover goes ahead, but the rest still belongs to the applied writes.
-                _ => self.burst = None,
-            },
             _ => {}
         }
         let result = self.poll_receive(context)?;
-        if result.is_pending() && !has_pending_writes && self.input.is_empty() {
+        if result.is_pending()
+            && !has_pending_writes
+            && (self.input.is_empty() || self.server.shutdown.is_cancelled())
+            && self.pipeline.poll_last_piece(context).is_ready()
+        {
             self.end_burst();
         }
         if self.must_close() {
@@ -118,17 +180,31 @@ impl Channel {
         })
     }
 
+    fn has_drained_for_too_long(&mut self) -> bool {
+        let now = Instant::now();
+        now > *(self.pipeline.drain_deadline).get_or_insert(now + MAX_DRAIN_TIME)
+    }
+
     /// Reads the rest of the pipeline. It sends no replies, which would make the client send more.
     async fn receive_last_input(&mut self) -> Result<(), CloseReason> {
-        let deadline = Instant::now() + MAX_LAST_INPUT_TIME;
-        let mut last_input = LastInput::Cut;
-        while Instant::now() < deadline && !self.server.clients.is_budget_low() {
-            let chunk = poll_fn(|context| self.poll_read_ahead_chunk(context));
-            if !timeout(QUIET_TIME, chunk).await.unwrap_or(Ok(false))? {
-                last_input = LastInput::Complete;
-                break;
+        let start_time = Instant::now();
+        let last_input = loop {
+            let now = Instant::now();
+            let piece_deadline = (self.pipeline.piece_timer.as_ref())
+                .map(|timer| timer.deadline())
+                .filter(|deadline| *deadline > now);
+            let max_time = piece_deadline.map_or(MAX_LAST_INPUT_TIME, |_| MAX_LAST_PIECE_TIME);
+            if now > start_time + max_time || self.server.clients.is_budget_low() {
+                break LastInput::Cut;
             }
-        }
+            let deadline = piece_deadline.unwrap_or(now).max(now + QUIET_TIME);
+            let chunk = poll_fn(|context| self.poll_read_ahead_chunk(context));
+            match timeout_at(deadline, chunk).await.unwrap_or(Ok(0))? {
+                0 => break LastInput::Complete,
+                MIN_PIECE_BYTES.. => self.pipeline.record_piece(),
+                _ => {}
+            }
+        };
         if let Some(burst) = &mut self.burst {
             burst.last_input = Some(last_input);
         }

@@ -5,7 +5,7 @@
 //! send a whole pipeline before they read. The connection's charge to the client budget is updated
 //! after each request and before each wait.
 
-use super::burst::Burst;
+use super::burst::{Burst, PipelineState};
 use super::read_ahead::ReadAhead;
 use super::reply_queue::ReplyQueue;
 use super::socket::{self, Socket};
@@ -58,8 +58,7 @@ pub struct Channel {
     pub(super) server: Arc<Server>,
     pub(super) read_ahead: ReadAhead,
     pub(super) burst: Option<Burst>,
-    /// A request has waited for an index, a holder or a position since the connection was idle.
-    pub(super) has_waited_for_data: bool,
+    pub(super) pipeline: PipelineState,
     /// The client's input has ended, and it has had the time to reset the connection.
     pub(super) has_probed_client: bool,
     socket: Socket,
@@ -87,7 +86,7 @@ impl Channel {
             output_timer: None,
             read_ahead: ReadAhead::default(),
             burst: None,
-            has_waited_for_data: false,
+            pipeline: PipelineState::default(),
             has_probed_client: false,
             external_bytes: 0,
             has_input_buffer: false,
@@ -290,12 +289,13 @@ impl Channel {
         let is_output_stalled = (self.output_timer.as_ref())
             .is_some_and(|(start_time, _)| start_time.elapsed() >= OUTPUT_STALL_TIME);
         let has_last_input = self.burst.as_ref().is_some_and(Burst::has_last_input);
+        let may_write = self.burst.is_some() || self.pipeline.has_waited_for_data;
         while self.is_authenticated() {
-            let is_due = self.read_ahead.poll_minimum_rate(context)
-                && !has_last_input
-                && !self.server.clients.is_budget_low();
-            if !(is_due || is_output_stalled || self.is_draining)
-                || self.poll_read_ahead_chunk(context)? != Poll::Ready(true)
+            let clients = &self.server.clients;
+            let is_due = (self.read_ahead.poll_minimum_rate(context) && !clients.is_budget_low())
+                || (may_write && clients.is_budget_ample());
+            if !((is_due && !has_last_input) || is_output_stalled || self.is_draining)
+                || !matches!(self.poll_read_ahead_chunk(context)?, Poll::Ready(1..))
             {
                 break;
             }
@@ -303,16 +303,16 @@ impl Channel {
         Ok(())
     }
 
-    /// Returns false at the end of the input.
+    /// Returns 0 at the end of the input.
     pub(super) fn poll_read_ahead_chunk(
         &mut self,
         context: &mut Context,
-    ) -> Poll<Result<bool, CloseReason>> {
-        let has_chunk = ready!(self.read_ahead.poll_chunk(&mut self.socket, context))?;
+    ) -> Poll<Result<usize, CloseReason>> {
+        let byte_count = ready!(self.read_ahead.poll_chunk(&mut self.socket, context))?;
         if self.is_draining {
             self.read_ahead.discard_chunks();
         }
-        Poll::Ready(self.update_charge().map(|()| has_chunk))
+        Poll::Ready(self.update_charge().map(|()| byte_count))
     }
 
     pub(super) fn poll_until<T>(

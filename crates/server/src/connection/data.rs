@@ -12,6 +12,7 @@ use futures_util::FutureExt;
 use std::cell::RefCell;
 use std::pin::pin;
 use std::time::{Duration, Instant};
+use vecgraft_cluster::PendingWrite;
 use vecgraft_model::{
     DataCommand, Position, ReadCommand, Reply, SearchResponse, Transaction, TransactionResult,
 };
@@ -70,7 +71,7 @@ impl Connection {
         let result = match wait.as_mut().now_or_never() {
             Some(result) => result,
             None => {
-                self.channel.has_waited_for_data = true;
+                self.channel.pipeline.has_waited_for_data = true;
                 self.channel.wait_for(wait).await?
             }
         };
@@ -100,7 +101,15 @@ impl Connection {
         if is_writing_to_former_primary(&self.server, client) {
             client.request_drain();
         }
-        let write = self.server.node.submit(transaction, byte_count);
+        let (node, pipeline) = (&self.server.node, &mut self.channel.pipeline);
+        let write = match pipeline.get_refusal() {
+            Some(error) => PendingWrite::from_error(error),
+            None => {
+                let write = node.submit(transaction, byte_count);
+                (write.get_refusal()).inspect(|error| pipeline.record_refusal(error));
+                write
+            }
+        };
         self.channel.replies.push_write(write, shape, size);
         Ok(())
     }
@@ -139,7 +148,7 @@ impl Connection {
             if !is_loading(&result) || start_time.elapsed() > LOADING_TIMEOUT {
                 break Ok(result);
             }
-            self.channel.has_waited_for_data = true;
+            self.channel.pipeline.has_waited_for_data = true;
             self.channel
                 .wait_for(tokio::time::sleep(LOADING_POLL_INTERVAL))
                 .await?;

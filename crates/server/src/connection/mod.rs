@@ -200,7 +200,11 @@ impl Connection {
 
     async fn execute_buffered_requests(&mut self) -> Result<(), CloseReason> {
         let mut slice_start = Instant::now();
+        let mut may_be_piece = self.channel.input.len() >= burst::MIN_PIECE_BYTES;
         while self.parse_request()? {
+            if std::mem::take(&mut may_be_piece) && !self.channel.input.is_empty() {
+                self.channel.pipeline.record_piece();
+            }
             self.execute_request().await?;
             self.charge_session_state(0);
             self.channel.wait_for_reply_capacity().await?;
@@ -357,6 +361,9 @@ impl Connection {
         result: Result<TransactionResult, CommandError>,
     ) {
         let accepts_writes = self.server.node.is_accepting_writes();
+        if let (Err(error), false) = (&result, accepts_writes) {
+            self.channel.pipeline.record_refusal(error);
+        }
         (self.channel.replies).write_result(shape, result, accepts_writes);
     }
 

@@ -2,10 +2,11 @@
 //!
 //! A client that sends a whole pipeline before it reads blocks while the node does not read, times
 //! out, and resends writes that were applied. A client that reads while it sends must be slowed down
-//! instead. So a waiting connection reads at a minimum rate, and at any rate only while its client
-//! takes no replies.
+//! instead, but the two look alike. So a waiting connection reads at a minimum rate; at any rate if it
+//! has begun to write and the client budget is ample; and up to that budget while its client takes
+//! no replies.
 
-use super::socket::Socket;
+use super::socket::{Socket, get_tcp_stream};
 use bytes::{BufMut, BytesMut};
 use futures_util::FutureExt;
 use std::collections::VecDeque;
@@ -50,15 +51,16 @@ impl ReadAhead {
         self.missing_bytes > 0
     }
 
-    /// Reads at most one chunk. Returns false at the end of the input.
+    /// Reads at most one chunk. Returns its length, which is 0 at the end of the input.
     pub fn poll_chunk(
         &mut self,
         socket: &mut Socket,
         context: &mut Context,
-    ) -> Poll<io::Result<bool>> {
+    ) -> Poll<io::Result<usize>> {
         if self.has_ended {
-            return Poll::Ready(Ok(false));
+            return Poll::Ready(Ok(0));
         }
+        ready!(get_tcp_stream(socket).poll_read_ready(context))?;
         let mut chunk = (self.chunks.pop_back_if(|chunk| chunk.len() < CHUNK_BYTES))
             .unwrap_or_else(|| Vec::with_capacity(CHUNK_BYTES));
         let free_bytes = CHUNK_BYTES - chunk.len();
@@ -70,7 +72,7 @@ impl ReadAhead {
         let byte_count = ready!(result)?;
         self.missing_bytes = self.missing_bytes.saturating_sub(byte_count);
         self.has_ended = byte_count == 0;
-        Poll::Ready(Ok(!self.has_ended))
+        Poll::Ready(Ok(byte_count))
     }
 
     /// Appends the oldest chunk to `input`, and returns its length.
