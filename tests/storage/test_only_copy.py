@@ -208,3 +208,25 @@ def test_resume_after_a_clean_stop_during_the_first_checkpoint(
     assert replica.terminate() == 0
     keys.check_node(replica.start())
     assert replica.get_info()["last_sync_mode"] == "resume"
+
+
+@pytest.mark.parametrize("fault", ["damaged log", "missing log", "damaged checkpoint"])
+def test_treat_the_only_voter_as_a_lone_primary_whatever_its_flags(
+    cluster: Cluster, fault: str
+) -> None:
+    primary, follower = cluster.start_voters((4, 2))
+    primary.execute("VOTER", "REMOVE", "127.0.0.1", follower.port)
+    follower.kill()
+    keys = StoredKeys(primary, key_count=200)
+    primary.execute("SAVE")
+    assert primary.terminate() == 0
+    if fault == "damaged checkpoint":
+        overwrite_bytes(find_file(primary, "checkpoint/manifest"), 20)
+        keys.check_node(primary.start())
+    elif fault == "damaged log":
+        overwrite_bytes(find_file(primary, "log/*.segment"), 4096)
+        assert primary.spawn().wait_for_exit(10) != 0
+    else:
+        shutil.rmtree(primary.data_directory / "log")
+        for _ in range(5):
+            wait_for_detail(primary.restart(), "the log holds 1..=0")
