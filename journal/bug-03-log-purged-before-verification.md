@@ -12,6 +12,10 @@ size, so the retention was exceeded early.
 **Fix.** Only the checkpointer releases the log: up to the current checkpoint, and only while the
 store is verified. A finished segment counts with a lower bound of its content.
 
+**What failed.** The first version kept a node from starting on a full disk. It could not append, so it
+never caught up, never verified, and never purged the log that it only retained. A node whose log has
+failed now [verifies at its stored commit index](bug-02-forced-primary-without-checkpoint.md).
+
 **Audit of the other deletions.**
 
 | Deletion | Result |
@@ -24,4 +28,5 @@ store is verified. A finished segment counts with a lower bound of its content.
 
 **Cost.** None.
 
-**Test.** `test_keep_the_log_until_a_checkpoint_is_verified` in `tests/storage/test_only_copy.py`.
+**Tests.** `test_keep_the_log_until_a_checkpoint_is_verified` in `tests/storage/test_only_copy.py`, and
+`test_purge_the_retained_log_to_start_on_a_full_disk` in `tests/storage/test_full_disk.py`.

@@ -19,5 +19,6 @@ shorter log is an old disk, which the fault model allows.
 went from 0.95, 0.89, 0.91 and 1.08 ms to 1.29, 1.24, 1.47 and 1.56 ms. That is one more fsync for each
 batch, about 1.45 times the latency here.
 
-**Tests.** `test_detect_damage_to_the_last_write_before_a_power_loss` and
+**Tests.** `test_treat_the_only_voter_as_a_lone_primary_whatever_its_flags`,
+`test_detect_damage_to_the_last_write_before_a_power_loss` and
 `test_refuse_a_lone_primary_whose_log_is_older_than_its_checkpoint` in `tests/storage/test_only_copy.py`.

@@ -3,6 +3,7 @@
 import errno
 import itertools
 import os
+import shutil
 import subprocess
 import time
 from collections.abc import Iterator
@@ -294,3 +295,18 @@ def test_keep_the_reserve_of_a_follower_that_the_quorum_needs(
     assert primary.execute("DEL", "key") == 1
     filler_path.unlink()
     wait_until(is_write_accepted, "an accepted write")
+
+
+def test_purge_the_retained_log_to_start_on_a_full_disk(small_disk: Path, cluster: Cluster) -> None:
+    primary = cluster.start_primary(log_retention="160mb")
+    for _ in range(100):
+        primary.execute("HSET", "key", "value", os.urandom(1 << 20))
+    primary.execute("SAVE")
+    assert primary.terminate() == 0
+    shutil.copytree(primary.data_directory, small_disk / "data")
+    # Without this, the start would gain space by truncating the last segment to its entries.
+    with max(small_disk.glob("data/log/*.segment")).open("r+b") as file:
+        file.truncate(len(file.read().rstrip(b"\0")) + 64)
+    fill_disk(small_disk)
+    primary.start(data_dir=small_disk / "data")
+    assert primary.wait_until_serving(timeout_s=20).execute("DBSIZE") == 1

@@ -21,7 +21,13 @@ impl Applier {
 
     /// Redoes one batch after another, and reads the next one from the disk meanwhile.
     pub(super) fn redo_log(&mut self, store: &Store) -> Outcome {
-        let batch_bytes = self.get_redo_batch_bytes();
+        let (context, batch_bytes) = (&self.context, self.get_redo_batch_bytes());
+        // A log that has filled the disk cannot catch up until it is purged, which needs a verified
+        // store. So the store is verified without a primary, as for a promotion.
+        if context.log.get_failure().is_some() && context.local.get_lifecycle().is_recoverable {
+            let commit_index = context.log.get_bounds().commit_index;
+            context.handle_event(Event::PromotionRequested(commit_index));
+        }
         self.wait_for_entries(store, pending::<()>());
         let mut entries = self.read_entries(store, batch_bytes)?;
         while let Some(last_index) = entries.last().map(|entry| entry.index) {
