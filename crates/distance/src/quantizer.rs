@@ -9,6 +9,7 @@ use crate::kernels::{InputQuad, KernelTask, Kernels, LINE_COMPONENT_COUNT, Matri
 use crate::lanes::{compute_dot, divide_or_zero, round_to_integer};
 use crate::{CodeLine, CodeQuery, Measure};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use vecgraft_model::{Metric, VectorFormat};
 
 /// The largest magnitude of an integer input or matrix entry. Rounding the inputs adds under 1% to
@@ -28,8 +29,8 @@ pub struct Quantizer {
     center: Vec<f32>,
     /// The value of a matrix entry of 1.
     matrix_unit: f32,
-    /// For each line of a code, one block per four vector elements.
-    blocks: Vec<MatrixBlock>,
+    /// For each line of a code, one block per four vector elements. Clones share it.
+    blocks: Arc<Vec<MatrixBlock>>,
 }
 
 /// The serialized form of a [`Quantizer`].
@@ -103,7 +104,7 @@ impl TryFrom<QuantizerParameters> for Quantizer {
             format,
             center,
             matrix_unit,
-            blocks,
+            blocks: Arc::new(blocks),
         })
     }
 }
@@ -150,7 +151,7 @@ impl Quantizer {
             format,
             center,
             matrix_unit,
-            blocks,
+            blocks: Arc::new(blocks),
         }
     }
 

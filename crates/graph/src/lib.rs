@@ -35,6 +35,6 @@ pub use plan::{
 pub use rows::SlotState;
 pub use search::filtered::NodeFilter;
 pub use search::{Neighbor, Ranking, SearchCosts, SearchQuery, SearchScratch};
-pub use snapshot::CodeSection;
+pub use snapshot::{CapturedHeader, CodeSection};
 pub use source::VectorSource;
 pub use training::TrainingOutcome;

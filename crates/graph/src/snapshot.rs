@@ -3,6 +3,7 @@
 //! A chunk of rows is the link words of each slot, little-endian, followed by one state byte per
 //! slot. A chunk may be torn by a concurrent `apply`; redoing the overlapping deltas repairs it.
 
+use crate::code_digests::CodeDigests;
 use crate::codes::CodeTable;
 use crate::graph::View;
 use crate::header::{Header, decode_versioned, encode_versioned};
@@ -24,13 +25,47 @@ pub struct CodeSection {
     pub slot_count: u32,
 }
 
+/// A graph's header at one time. It shares the quantizers' matrices with the graph.
+pub struct CapturedHeader {
+    header: Header,
+    entry_points: Arc<[u32]>,
+    quantizers: [Option<Quantizer>; 2],
+    code_digests: CodeDigests,
+    matrix_bytes: usize,
+}
+
+impl CapturedHeader {
+    /// Returns the size of the quantizers' matrices, which are most of the encoded header.
+    pub fn get_matrix_bytes(&self) -> usize {
+        self.matrix_bytes
+    }
+
+    pub fn encode_header(&self) -> Vec<u8> {
+        let header = (self.header, &*self.entry_points, &self.quantizers);
+        encode_versioned(&(header, self.code_digests))
+    }
+}
+
 impl Graph {
     pub fn export_header(&self) -> Vec<u8> {
+        self.capture_header().encode_header()
+    }
+
+    /// Like [`Self::export_header`], it must not overlap a change of the graph.
+    pub fn capture_header(&self) -> CapturedHeader {
         let view = self.view.load();
-        let quantizers = [&view.codes, &view.next_codes]
-            .map(|codes| codes.as_ref().map(|codes| &codes.quantizer));
-        let header = (view.header, &*view.entry_points, quantizers);
-        encode_versioned(&(header, self.get_code_digests()))
+        let code_bytes: usize = view
+            .list_code_tables()
+            .map(|codes| codes.get_code_bytes())
+            .sum();
+        CapturedHeader {
+            header: view.header,
+            entry_points: view.entry_points.clone(),
+            quantizers: [&view.codes, &view.next_codes]
+                .map(|codes| codes.as_ref().map(|codes| codes.quantizer.clone())),
+            code_digests: self.get_code_digests(),
+            matrix_bytes: 2 * code_bytes * self.config.format.dimension as usize,
+        }
     }
 
     /// Creates a graph whose rows and codes are still to be loaded, in any order and in parallel.

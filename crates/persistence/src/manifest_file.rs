@@ -8,8 +8,9 @@
 
 use crate::PersistenceError;
 use crate::section_file::{ChunkLocation, Section};
+use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use vecgraft_disk::{is_id_name, sync_directory};
 use vecgraft_model::{Cursor, LogIndex, TableId};
@@ -72,6 +73,26 @@ pub(crate) struct CheckpointManifest {
     pub vector_files: Vec<VectorFile>,
 }
 
+/// Lets a manifest, which holds every quantizer, reach its file without a copy in memory.
+struct ChecksumWriter {
+    file: fs_err::File,
+    digest: Digest,
+    /// Postcard does not pass on the error of a write.
+    error: Option<io::Error>,
+}
+
+impl Write for ChecksumWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.digest.update(bytes);
+        let result = self.file.write_all(bytes).map(|()| bytes.len());
+        result.map_err(|error| self.error.insert(error).kind().into())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 impl CheckpointManifest {
     pub fn get_info(&self) -> CheckpointInfo {
         CheckpointInfo {
@@ -120,11 +141,25 @@ impl CheckpointManifest {
 
     /// Makes the manifest and the names of all files durable, without changing the checkpoint.
     pub fn stage(&self, directory: &Path) -> io::Result<()> {
-        let prefix = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
-        let mut bytes = postcard::to_extend(self, prefix).map_err(io::Error::other)?;
-        bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
-        let mut file = fs_err::File::create(directory.join(STAGED_MANIFEST_NAME))?;
-        file.write_all(&bytes)?;
+        let file = fs_err::File::create(directory.join(STAGED_MANIFEST_NAME))?;
+        let mut writer = BufWriter::new(ChecksumWriter {
+            file,
+            digest: Digest::new(CrcAlgorithm::Crc32Iscsi),
+            error: None,
+        });
+        writer.write_all(&[&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat())?;
+        let encoding = postcard::to_io(self, &mut writer).map(drop);
+        let (
+            ChecksumWriter {
+                mut file,
+                digest,
+                error,
+            },
+            _,
+        ) = writer.into_parts();
+        encoding
+            .map_err(|encoding_error| error.unwrap_or_else(|| io::Error::other(encoding_error)))?;
+        file.write_all(&(digest.finalize() as u32).to_le_bytes())?;
         file.sync_all()?;
         sync_directory(directory)
     }

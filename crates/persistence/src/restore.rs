@@ -6,6 +6,7 @@
 use crate::PersistenceError;
 use crate::manifest_file::CheckpointManifest;
 use crate::section_file::{ChunkLocation, Section};
+use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
@@ -20,6 +21,8 @@ use vecgraft_threads::roles::RESTORE;
 
 /// Chunks between progress reports, so that threads seldom contend for the status.
 const PROGRESS_CHUNK_INTERVAL: usize = 64;
+/// Twice the largest ordinary chunk. Those with large documents take turns with one buffer.
+const MAX_BUFFERED_BYTES: u64 = 4 << 20;
 
 enum ChunkSource<'a> {
     Section(&'a BlockFile, ChunkLocation),
@@ -45,6 +48,7 @@ pub(crate) fn restore_checkpoint(
     let (next_index, loaded_bytes) = (AtomicUsize::new(0), AtomicU64::new(0));
     let (data_error, graph_error) = (OnceLock::new(), OnceLock::new());
     let total_bytes = snapshot.get_total_bytes();
+    let large_buffer = Mutex::new(AlignedBuffer::default());
     let load_chunks = || {
         let mut buffer = AlignedBuffer::default();
         while data_error.get().is_none() {
@@ -52,7 +56,19 @@ pub(crate) fn restore_checkpoint(
             let Some((chunk_id, source)) = chunks.get(index) else {
                 break;
             };
-            if let Err(error) = load_chunk(&loader, *chunk_id, source, manifest, &mut buffer) {
+            let result = match source {
+                ChunkSource::Section(_, location) if location.byte_count > MAX_BUFFERED_BYTES => {
+                    load_chunk(
+                        &loader,
+                        *chunk_id,
+                        source,
+                        manifest,
+                        &mut large_buffer.lock(),
+                    )
+                }
+                _ => load_chunk(&loader, *chunk_id, source, manifest, &mut buffer),
+            };
+            if let Err(error) = result {
                 let first_error = match chunk_id {
                     ChunkId::Labels { .. } | ChunkId::Links { .. } => &graph_error,
                     _ => &data_error,

@@ -39,7 +39,8 @@ impl LinkLoader {
         let mut graphs = HashMap::new();
         for (entry, table) in manifest.0.catalog.tables.iter().zip(&manifest.0.tables) {
             if let Some(layout) = &table.graph {
-                let graph = Graph::from_header(&entry.options, &layout.header);
+                let graph =
+                    Graph::from_header(&entry.options, &bytes::Bytes::from(layout.header.clone()));
                 graphs.insert(entry.id, graph.map_err(create_failure)?);
             }
         }

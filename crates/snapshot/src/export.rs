@@ -6,8 +6,7 @@
 use crate::chunk::Extent;
 use crate::manifest::{DocumentLayout, GraphLayout, ManifestData, Scope, TableLayout};
 use crate::sections::{LABEL_BYTES, export_table_chunk};
-use crate::{ChunkId, ChunkPart, Manifest, SnapshotError};
-use bytes::Bytes;
+use crate::{ChunkId, ChunkPart, GraphHeader, Manifest, SnapshotError};
 use parking_lot::RwLockReadGuard;
 use std::ops::{Deref, Range};
 use std::sync::Arc;
@@ -45,10 +44,6 @@ pub trait ExportSnapshot {
 
     /// Like [`Self::begin_snapshot`], with chunks of at most about `chunk_bytes`.
     fn begin_snapshot_with(&self, chunk_bytes: u32) -> Manifest;
-
-    /// Like [`Self::begin_snapshot`], without the graph headers, which hold the quantizers and can
-    /// be large. An outline gives sizes and reads chunks, but no graph can be loaded with it.
-    fn outline_snapshot(&self) -> Manifest;
 
     /// Returns a manifest with the same cursor, vector chunks and link chunks as `manifest`, whose
     /// documents and labels are to come from this store.
@@ -91,11 +86,7 @@ impl ExportSnapshot for Store {
     }
 
     fn begin_snapshot_with(&self, chunk_bytes: u32) -> Manifest {
-        describe_store(self, chunk_bytes, true)
-    }
-
-    fn outline_snapshot(&self) -> Manifest {
-        describe_store(self, choose_chunk_bytes(self), false)
+        describe_store(self, chunk_bytes)
     }
 
     fn reissue_manifest(&self, manifest: &Manifest) -> Result<Manifest, SnapshotError> {
@@ -159,12 +150,12 @@ fn choose_chunk_bytes(store: &Store) -> u32 {
     chunk_bytes.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) as u32
 }
 
-fn describe_store(store: &Store, chunk_bytes: u32, has_headers: bool) -> Manifest {
+fn describe_store(store: &Store, chunk_bytes: u32) -> Manifest {
     let _gate = store.apply_gate.read();
     let state = store.state.read();
     let has_shared_graph = state.holds_shared_graph();
     let tables: Vec<_> = (state.tables.iter())
-        .map(|table| describe_table(table, has_shared_graph, has_headers, chunk_bytes as usize))
+        .map(|table| describe_table(table, has_shared_graph, chunk_bytes as usize))
         .collect();
     let resident_vector_bytes: u64 = (state.tables.iter().zip(&tables))
         .filter(|(table, _)| table.vectors.is_resident())
@@ -283,12 +274,7 @@ fn check_graph(state: &State, manifest: &Manifest) -> Result<(), SnapshotError> 
     Ok(())
 }
 
-fn describe_table(
-    table: &Table,
-    has_shared_graph: bool,
-    has_header: bool,
-    chunk_bytes: usize,
-) -> TableLayout {
+fn describe_table(table: &Table, has_shared_graph: bool, chunk_bytes: usize) -> TableLayout {
     let slot_count = table.get_slot_count();
     let graph = table
         .graph
@@ -298,10 +284,7 @@ fn describe_table(
             let row_count = graph.get_counts().slot_count;
             let links = Extent::new(row_count, graph.get_row_bytes(), chunk_bytes);
             GraphLayout {
-                header: match has_header {
-                    true => graph.export_header().into_boxed_slice().into(),
-                    false => Bytes::new(),
-                },
+                header: GraphHeader::Captured(Arc::new(graph.capture_header())),
                 links,
             }
         });

@@ -9,6 +9,7 @@ use crate::sections::{
     import_vectors,
 };
 use crate::{ChunkId, ChunkPart, Manifest, SnapshotError, VectorTableHandle};
+use bytes::Bytes;
 use std::sync::{Arc, OnceLock};
 use vecgraft_graph::{Graph, GraphError};
 use vecgraft_model::{LogIndex, TableId};
@@ -108,18 +109,19 @@ impl Loader {
             graph_damage.get_or_init(|| "the snapshot has no links".to_owned());
         }
         let mut tables = Vec::new();
+        // Each header is freed before the next graph takes its memory.
+        let mut headers = manifest.take_graph_headers().into_iter().map(Bytes::from);
         for (entry, table_layout) in manifest.0.catalog.tables.iter().zip(&manifest.0.tables) {
             let table = Table::new(entry, &store_options.vector_storage);
             table.reserve_slots(table_layout.vectors.row_count);
-            if let Some(graph_layout) = &table_layout.graph {
-                match Graph::from_header(&entry.options, &graph_layout.header) {
+            if let Some(header) = table_layout.graph.as_ref().and_then(|_| headers.next()) {
+                match Graph::from_header(&entry.options, &header) {
                     Ok(graph) => table.graph.store(Some(Arc::new(graph))),
                     Err(error) => _ = graph_damage.set(error.to_string()),
                 }
             }
             tables.push(Arc::new(table));
         }
-        manifest.take_graph_headers();
         Ok(Self {
             store_options,
             options,

@@ -8,9 +8,8 @@
 
 use crate::chunk::Extent;
 use crate::sections::CHECKSUM_BYTES;
-use crate::{ChunkId, SnapshotError};
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use crate::{ChunkId, GraphHeader, SnapshotError};
+use serde::{Deserialize, Serialize, Serializer};
 use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_graph::CodeSection;
@@ -42,7 +41,7 @@ pub(crate) struct TableLayout {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct GraphLayout {
     /// Empty in an outline.
-    pub header: Bytes,
+    pub header: GraphHeader,
     pub links: Extent,
 }
 
@@ -84,8 +83,8 @@ pub(crate) struct ManifestData {
 }
 
 /// Cloning is cheap.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(into = "Vec<u8>", try_from = "Vec<u8>")]
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "&[u8]")]
 pub struct Manifest(pub(crate) Arc<ManifestData>);
 
 impl Manifest {
@@ -180,19 +179,19 @@ impl Manifest {
         self
     }
 
-    /// Turns the manifest into an outline, and returns the header of each of its graphs.
-    pub fn take_graph_headers(&mut self) -> Vec<Bytes> {
+    /// Returns the header of each graph, and leaves an *outline*, which gives sizes and reads chunks.
+    pub fn take_graph_headers(&mut self) -> Vec<GraphHeader> {
         self.iterate_graph_headers().map(std::mem::take).collect()
     }
 
     /// Reverses [`Self::take_graph_headers`]. A graph without a header counts as damaged.
-    pub fn put_graph_headers(&mut self, headers: Vec<Bytes>) {
+    pub fn put_graph_headers(&mut self, headers: Vec<GraphHeader>) {
         for (target, header) in self.iterate_graph_headers().zip(headers) {
             *target = header;
         }
     }
 
-    fn iterate_graph_headers(&mut self) -> impl Iterator<Item = &mut Bytes> {
+    fn iterate_graph_headers(&mut self) -> impl Iterator<Item = &mut GraphHeader> {
         let tables = Arc::make_mut(&mut self.0).tables.iter_mut();
         tables.filter_map(|table| Some(&mut table.graph.as_mut()?.header))
     }
@@ -401,16 +400,21 @@ fn decode_version_1(body: &[u8]) -> postcard::Result<ManifestData> {
     postcard::from_bytes(&[&prefix, remainder, &[0, 0]].concat())
 }
 
-impl From<Manifest> for Vec<u8> {
-    fn from(manifest: Manifest) -> Self {
-        manifest.encode()
+/// In postcard this equals the byte string that [`Manifest::encode`] returns, which is never built.
+impl Serialize for Manifest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let content = (FORMAT_VERSION, &*self.0);
+        let counter = postcard::ser_flavors::Size::default();
+        let byte_count = postcard::serialize_with_flavor(&content, counter);
+        let byte_count: usize = byte_count.map_err(serde::ser::Error::custom)?;
+        (byte_count, content).serialize(serializer)
     }
 }
 
-impl TryFrom<Vec<u8>> for Manifest {
+impl TryFrom<&[u8]> for Manifest {
     type Error = SnapshotError;
 
-    fn try_from(bytes: Vec<u8>) -> Result<Self, SnapshotError> {
-        Self::decode(&bytes)
+    fn try_from(bytes: &[u8]) -> Result<Self, SnapshotError> {
+        Self::decode(bytes)
     }
 }

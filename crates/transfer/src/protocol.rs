@@ -10,8 +10,8 @@
 //! probe connection:       Hello::Probe, then repeatedly the receiver's rate: u64 -> ()
 //! ```
 //!
-//! Every manifest in a message is an outline. A `JoinReply` and a `ChunkReply` are sent as `Some`,
-//! after a `None` for each `HEARTBEAT_INTERVAL` for which the sender is busy with the request.
+//! Every manifest in a message is an outline. A `JoinReply`, a graph header's `Payload` and a
+//! `ChunkReply` are sent as `Some`, after a `None` for each `HEARTBEAT_INTERVAL` for which the sender is busy with the request.
 
 use crate::TransferError;
 use serde::de::DeserializeOwned;
@@ -68,8 +68,8 @@ pub enum JoinRequest {
 pub struct JoinGrant {
     pub swarm_id: SwarmId,
     pub manifest: Manifest,
-    /// Describes the graph headers that follow. There are none unless the member loads graphs anew.
-    pub graph_headers: Vec<Payload>,
+    /// Each follows as a `Payload` and its bytes. There are none unless the member loads graphs anew.
+    pub graph_header_count: usize,
     /// The members that joined earlier. Later ones introduce themselves with [`Hello::Read`].
     pub members: Vec<NodeAddress>,
 }

@@ -185,7 +185,7 @@ mod tests {
     #[test]
     fn suspect_only_a_source_that_is_not_behind() {
         let store = Source::new(1, 4, 10).store;
-        let manifest = store.outline_snapshot().into_vectors_only();
+        let manifest = store.begin_snapshot().into_vectors_only();
         let (chunk_id, start_index) = (manifest.list_chunks()[0], store.get_cursor().log_index);
         let table = store
             .get_vector_table(chunk_id.get_table_id().unwrap())

@@ -14,6 +14,7 @@ use crate::protocol::{
 use crate::round::Round;
 use crate::swarm::{Membership, Swarm};
 use crate::{Transfer, TransferError};
+use bytes::Bytes;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit, oneshot};
@@ -27,9 +28,9 @@ use vecgraft_transport::{IncomingPeer, PeerConnection};
 pub const MAX_DONOR_CONNECTION_COUNT: usize = 64;
 /// Connections that second stages leave to first stages, whose nodes do not serve yet.
 const FIRST_STAGE_CONNECTION_COUNT: usize = 16;
-/// For the copies of documents above `MAX_PART_BYTES`, on all connections. A document above this
-/// size takes all of it.
-pub const LARGE_DOCUMENT_BUDGET_BYTES: usize = 64 << 20;
+/// For the copies of graph headers and of documents above `MAX_PART_BYTES`, on all connections. One
+/// above this size takes all of it.
+pub const COPY_BUDGET_BYTES: usize = 64 << 20;
 /// `TC_PRIO_BULK`, which `pfifo_fast`, `prio` and `fq` map to their lowest band.
 const BULK_SOCKET_PRIORITY: u32 = 2;
 /// The log stays pinned this long after a member has left, while it starts following the stream.
@@ -103,7 +104,7 @@ async fn serve_member(
         member_count = grant.members.len() + 1,
         "sending {}", describe_content(&grant.manifest)
     );
-    let result = send_grant(&mut connection, &membership).await;
+    let result = send_grant(transfer, &mut connection, &membership).await;
     if result.is_ok() {
         // A member that is paused sends no heartbeat, and then no longer pins the log.
         while (connection.receive_unless_idle::<()>(SEND_TIMEOUT).await).is_ok() {}
@@ -116,16 +117,29 @@ async fn serve_member(
 }
 
 async fn send_grant(
+    transfer: &Transfer,
     connection: &mut PeerConnection,
     membership: &Membership,
 ) -> Result<(), TransferError> {
     let reply = Some(Ok::<_, Refusal>(&membership.grant));
     connection.send_unless_idle(&reply, SEND_TIMEOUT).await?;
     for header in &membership.graph_headers {
-        send_chunk_bytes(connection, header, usize::MAX).await?;
+        let reservation = reserve_memory(transfer, header.estimate_encoding_bytes());
+        let _permit = run_with_heartbeats(connection, reservation).await?;
+        let bytes = Bytes::from(header.clone());
+        let payload = Some(Payload::describe_bytes(&bytes));
+        connection.send_unless_idle(&payload, SEND_TIMEOUT).await?;
+        send_chunk_bytes(connection, &bytes, usize::MAX).await?;
         membership.swarm.record_activity();
     }
     Ok(())
+}
+
+/// Waits for a share of `COPY_BUDGET_BYTES`.
+async fn reserve_memory(transfer: &Transfer, byte_count: usize) -> SemaphorePermit<'_> {
+    let share = byte_count.min(COPY_BUDGET_BYTES) as u32;
+    let permit = transfer.copy_budget.acquire_many(share).await;
+    permit.expect("the budget is never closed")
 }
 
 async fn open_source(
@@ -255,12 +269,7 @@ async fn read_requested_part<'transfer>(
             Err(TransferError::Snapshot(SnapshotError::LargeDocument { byte_count })) => {
                 // The document can grow again meanwhile. No share is held while another is awaited.
                 drop(permit.take());
-                let share = byte_count.min(LARGE_DOCUMENT_BUDGET_BYTES) as u32;
-                permit = transfer
-                    .large_document_budget
-                    .acquire_many(share)
-                    .await
-                    .ok();
+                permit = Some(reserve_memory(transfer, byte_count).await);
                 part.max_bytes = byte_count;
             }
             Err(TransferError::Refused(refusal)) => return Err(refusal),

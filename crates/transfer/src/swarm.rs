@@ -3,15 +3,14 @@
 //! Invariant: a swarm holds one manifest and no other data, and pins the log from its manifest's cursor unless that lists
 //! vectors only. It ends when its last connection does.
 
-use crate::protocol::{JoinGrant, JoinRequest, Payload, Refusal, SwarmId};
-use bytes::Bytes;
+use crate::protocol::{JoinGrant, JoinRequest, Refusal, SwarmId};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use vecgraft_log::{Lease, Log};
 use vecgraft_model::NodeAddress;
-use vecgraft_store::{ExportSnapshot, Manifest, Store};
+use vecgraft_store::{ExportSnapshot, GraphHeader, Manifest, Store};
 
 /// Every member connects to every other, so a further joiner starts another swarm.
 const MAX_MEMBER_COUNT: usize = 32;
@@ -24,18 +23,12 @@ const MAX_JOINABLE_IDLE_TIME: Duration = Duration::from_secs(2);
 /// the log since its start. Its members may only be short of CPU time, or dropping their old data.
 const MIN_SNAPSHOT_TO_REDO_RATIO: u64 = 10;
 
-/// The part of a manifest that only a new member needs.
-struct GraphHeaders {
-    headers: Vec<Bytes>,
-    payloads: Vec<Payload>,
-}
-
 pub struct Swarm {
     pub id: SwarmId,
     /// An outline.
     pub manifest: Manifest,
     /// Freed with the last member, and absent from the start if the manifest was reissued.
-    graph_headers: Mutex<Option<GraphHeaders>>,
+    graph_headers: Mutex<Option<Vec<GraphHeader>>>,
     /// Document ids are valid only for this instance of the store.
     store: Weak<Store>,
     is_shared: bool,
@@ -52,16 +45,16 @@ impl Swarm {
 
     fn add_member(self: Arc<Self>, address: &str, needs_headers: bool) -> Option<Membership> {
         let mut members = self.members.lock();
-        let (headers, payloads) = match (needs_headers, &*self.graph_headers.lock()) {
+        let headers = match (needs_headers, &*self.graph_headers.lock()) {
             (false, _) => Default::default(),
-            (true, Some(GraphHeaders { headers, payloads })) => (headers.clone(), payloads.clone()),
+            (true, Some(headers)) => headers.clone(),
             (true, None) => return None,
         };
         self.record_activity();
         let grant = JoinGrant {
             swarm_id: self.id,
             manifest: self.manifest.clone(),
-            graph_headers: payloads,
+            graph_header_count: headers.len(),
             members: members.clone(),
         };
         members.push(address.to_owned());
@@ -100,8 +93,7 @@ pub struct Membership {
     pub swarm: Arc<Swarm>,
     address: NodeAddress,
     pub grant: JoinGrant,
-    /// Shared with the swarm, so they cost no memory for each member.
-    pub graph_headers: Vec<Bytes>,
+    pub graph_headers: Vec<GraphHeader>,
 }
 
 impl Drop for Membership {
@@ -193,16 +185,15 @@ fn start_swarm(
     let lease = log.acquire_lease(store.get_cursor().log_index.max(1));
     let mut manifest = match request {
         JoinRequest::Snapshot => store.begin_snapshot().into_first_stage(),
-        JoinRequest::Vectors { .. } => store.outline_snapshot().into_vectors_only(),
+        JoinRequest::Vectors { .. } => store.begin_snapshot().into_vectors_only(),
         JoinRequest::Links => store.begin_snapshot().into_links_only(),
         JoinRequest::Resume(manifest) => store.reissue_manifest(manifest)?,
     };
     store.check_manifest(&manifest)?;
     let headers = manifest.take_graph_headers();
-    let payloads = Vec::from_iter(headers.iter().map(|header| Payload::describe_bytes(header)));
     let has_headers = matches!(request, JoinRequest::Snapshot | JoinRequest::Links);
     Ok(Swarm {
-        graph_headers: Mutex::new(has_headers.then_some(GraphHeaders { headers, payloads })),
+        graph_headers: Mutex::new(has_headers.then_some(headers)),
         id: rand::random(),
         _lease: lease.filter(|_| !manifest.is_vectors_only()),
         manifest,

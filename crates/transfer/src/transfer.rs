@@ -6,9 +6,10 @@ use crate::protocol::{
     receive_chunk_bytes,
 };
 use crate::round::{ChunkSink, Round};
-use crate::serve::{LARGE_DOCUMENT_BUDGET_BYTES, MAX_DONOR_CONNECTION_COUNT, serve_peer};
+use crate::serve::{COPY_BUDGET_BYTES, MAX_DONOR_CONNECTION_COUNT, serve_peer};
 use crate::swarm::SwarmRegistry;
 use crate::{Fetch, TransferError};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -38,7 +39,7 @@ pub struct Transfer {
     pub(crate) swarms: SwarmRegistry,
     pub(crate) connection_permits: Arc<Semaphore>,
     /// One permit for each byte.
-    pub(crate) large_document_budget: Semaphore,
+    pub(crate) copy_budget: Semaphore,
     pub(crate) document_export_pool: rayon::ThreadPool,
     pub(crate) pacer: Pacer,
     pub(crate) scrub_lock: Mutex<()>,
@@ -56,10 +57,11 @@ impl JoinedSwarm {
     /// Receives the graph headers that follow the grant, and returns its manifest with them.
     pub async fn receive_manifest(&mut self) -> Result<Manifest, TransferError> {
         let mut headers = Vec::new();
-        for payload in std::mem::take(&mut self.grant.graph_headers) {
+        for _ in 0..self.grant.graph_header_count {
+            let payload = receive_after_heartbeats(&mut self.connection, || {}).await?;
             let mut header = Vec::new();
             receive_chunk_bytes(&mut self.connection, payload, &mut header, || {}).await?;
-            headers.push(header.into());
+            headers.push(Bytes::from(header).into());
         }
         let mut manifest = self.grant.manifest.clone();
         manifest.put_graph_headers(headers);
@@ -84,7 +86,7 @@ impl Transfer {
             host,
             swarms: SwarmRegistry::default(),
             connection_permits: Arc::new(Semaphore::new(MAX_DONOR_CONNECTION_COUNT)),
-            large_document_budget: Semaphore::new(LARGE_DOCUMENT_BUDGET_BYTES),
+            copy_budget: Semaphore::new(COPY_BUDGET_BYTES),
             document_export_pool: export_pool.expect("cannot start the document export threads"),
             scrub_lock: Mutex::default(),
             round: Mutex::new((Weak::new(), Instant::now())),

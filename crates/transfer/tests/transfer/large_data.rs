@@ -3,9 +3,10 @@
 use crate::Cluster;
 use crate::node::Fault;
 use crate::source::{Source, create_options};
+use bytes::Bytes;
 use vecgraft_model::WriteCommand;
 use vecgraft_store::{
-    ChunkId, ChunkPart, ExportSnapshot, Loader, LoaderOptions, Manifest, SnapshotError,
+    ChunkId, ChunkPart, ExportSnapshot, GraphHeader, Loader, LoaderOptions, Manifest, SnapshotError,
 };
 
 const MIB: usize = 1 << 20;
@@ -136,7 +137,7 @@ async fn send_no_graph_header_to_a_donor() {
     let mut source = Source::with_dimension(1, 4, 2000, 256);
     source.finish_background_work();
     let headers = source.store.begin_snapshot().take_graph_headers();
-    let header_bytes = headers[0].len() as u64;
+    let header_bytes = Bytes::from(headers[0].clone()).len() as u64;
     assert!(header_bytes > 50_000, "header_bytes {header_bytes}");
     let cluster = Cluster::start_with(source, 2).await;
     // The other donor then also gets a request to reissue the manifest.
@@ -149,4 +150,15 @@ async fn send_no_graph_header_to_a_donor() {
         received_bytes < header_bytes,
         "received_bytes {received_bytes}"
     );
+}
+
+#[test]
+fn encode_a_graph_header_on_demand_as_it_was_when_the_snapshot_began() {
+    let mut source = Source::with_dimension(1, 4, 2000, 256);
+    source.finish_background_work();
+    let header = source.store.begin_snapshot().take_graph_headers().remove(0);
+    assert!(matches!(header, GraphHeader::Captured(_)));
+    let expected = Bytes::from(header.clone());
+    source.commit_batch(vec![WriteCommand::FlushAll], &[]);
+    assert!(Bytes::from(header) == expected);
 }
