@@ -47,8 +47,6 @@ pub struct PrimaryView {
     pub position: Position,
     /// A commit index of this history that a quorum confirmed after this process started.
     pub confirmed_index: Option<LogIndex>,
-    /// The node from which this one should receive the stream.
-    pub upstream: NodeAddress,
 }
 
 impl PrimaryView {

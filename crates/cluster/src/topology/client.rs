@@ -294,7 +294,6 @@ impl PrimaryLink {
         let previous_lineage = self.view.take().map(|view| view.lineage);
         let lineage = reply.lineage.map(Arc::new).or(previous_lineage);
         let view = PrimaryView {
-            upstream: reply.address.clone(),
             address: reply.address,
             lineage: lineage.unwrap_or_default(),
             position: reply.position,

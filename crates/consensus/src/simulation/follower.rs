@@ -85,7 +85,6 @@ impl Process {
         };
         sleep(draw_duration(1..30)).await;
         let view = PrimaryView {
-            upstream: address.clone(),
             address,
             lineage: progress.lineage,
             position: progress.cursor.position,
