@@ -13,6 +13,11 @@ use vecgraft_model::{ElementType, VectorFormat};
 
 /// Bytes of [`LANE_COUNT`] of the widest elements.
 const MAX_BLOCK_BYTES: usize = LANE_COUNT * size_of::<f32>();
+/// A dot product has an error of about 1e-7, so a smaller cosine distance is computed from the
+/// difference of the unit vectors.
+const MIN_DOT_COSINE_DISTANCE: f32 = 1e-3;
+/// Rounding can cause a smaller one between multiples of one vector.
+const MIN_COSINE_DISTANCE: f32 = 1e-12;
 
 /// A decoded query. It is reusable without allocation.
 pub struct ExactQuery {
@@ -159,9 +164,16 @@ impl ExactQuery {
         if !is_safe_squared_norm(squared_norm) || !is_safe_squared_norm(self.squared_norm) {
             return f32::NAN;
         }
-        // In `f64`, equal vectors give exactly 0.
         let norm_product = (f64::from(squared_norm) * f64::from(self.squared_norm)).sqrt();
-        ((1.0 - f64::from(dot) / norm_product) as f32).clamp(0.0, 2.0)
+        let distance = (1.0 - f64::from(dot) / norm_product) as f32;
+        if distance >= MIN_DOT_COSINE_DISTANCE {
+            return distance.min(2.0);
+        }
+        let [query_scale, scale] = [self.squared_norm, squared_norm].map(|norm| 1.0 / norm.sqrt());
+        convert_to_cosine_distance(vector.sum_terms(&self.values, |value, bytes| {
+            let difference = value * query_scale - decode(bytes) * scale;
+            difference * difference
+        }))
     }
 
     #[cold]
@@ -178,9 +190,23 @@ impl ExactQuery {
             .sum();
         match self.measure {
             Measure::InnerProduct if !dot.is_nan() => (1.0 - dot) as f32,
+            Measure::Cosine if 1.0 - dot < MIN_DOT_COSINE_DISTANCE.into() => {
+                let differences =
+                    (query_values.iter().zip(&values)).map(|(left, right)| left - right);
+                convert_to_cosine_distance(differences.map(|value| value * value).sum())
+            }
             Measure::Cosine if !dot.is_nan() => (1.0 - dot).clamp(0.0, 2.0) as f32,
             _ => f32::INFINITY,
         }
+    }
+}
+
+/// Takes the squared Euclidean distance of two unit vectors.
+#[inline(always)]
+fn convert_to_cosine_distance(squared_distance: f32) -> f32 {
+    match 0.5 * squared_distance {
+        distance if distance < MIN_COSINE_DISTANCE => 0.0,
+        distance => distance,
     }
 }
 

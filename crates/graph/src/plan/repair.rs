@@ -29,6 +29,9 @@ const MIN_TASK_ROW_COUNT: usize = 128;
 const MIN_PREPARED_TASK_ROW_COUNT: usize = 2048;
 /// A row with more empty words than this is sparse.
 const MAX_GAP_COUNT: usize = 4;
+/// The nodes beyond dead links that a sparse row is offered. With this many, a graph that has lost
+/// half of its clusters keeps about as many links between the others as a new graph has.
+const BRIDGED_NODE_COUNT: usize = 6;
 /// A row was emptied if linking it again gives it this many more links, and half as many more.
 const MIN_REGAINED_LINK_COUNT: usize = 10;
 /// Each check costs as much as an insert.
@@ -191,6 +194,17 @@ pub fn has_central_link(graph: &Graph, view: &View, node: u32) -> bool {
         .any(|(target, distance)| is_central(codes.get_code(target), measure, distance))
 }
 
+/// Lists live nodes to which `row` was linked through dead ones. A search near the row's node
+/// misses those in other clusters, so without these candidates the links between clusters would become fewer.
+fn list_bridged_nodes(batch: &Batch<'_>, row: &RowCopy) -> impl Iterator<Item = u32> {
+    let rows = &batch.graph.rows;
+    let dead_links = row.find_links(|target| DEAD_STATES.contains(&rows.get_state(target)));
+    (row.list_targets(dead_links))
+        .flat_map(|node| rows.list_neighbors(node))
+        .filter(|&node| batch.is_linkable(node))
+        .take(BRIDGED_NODE_COUNT)
+}
+
 fn relink_row(
     batch: &Batch<'_>,
     node: u32,
@@ -204,6 +218,7 @@ fn relink_row(
     let vector = (batch.vectors).read_vector(NodeId(node), &mut workspace.buffer);
     let node = Endpoint::from_stored(node);
     (workspace.finder).find_candidates(batch, node, vector, &mut workspace.neighbors);
+    (workspace.neighbors).extend(list_bridged_nodes(batch, row).map(Endpoint::from_stored));
     (workspace.neighbors).retain(|&neighbor| batch.is_in_view(neighbor));
     workspace.create_choice(batch, node)
 }

@@ -49,6 +49,10 @@ const MAX_MARGIN: f32 = 4.0;
 const SCAN_WIDTH_PER_RESULT: usize = 4;
 const MIN_SCAN_WIDTH: usize = 256;
 const SCAN_WIDENINGS: [usize; 2] = [1, 16];
+/// The candidates that `scan_all_nodes` measures exactly if the codes cannot select among them.
+const MAX_MEASURED_COUNT: usize = 1 << 16;
+/// Slots that it scans between two calls of `pause`: about 0.3 ms.
+const SLOTS_PER_PAUSE: u32 = 1 << 16;
 
 #[derive(Clone, Copy, Default)]
 pub struct SearchQuery<'a> {
@@ -141,6 +145,42 @@ impl Graph {
         &scratch.ranking.neighbors
     }
 
+    /// Like `scan` for all nodes but `query.excluded`, without reading a link. If there are codes it
+    /// reads a bounded number of vectors. It calls `pause` at short intervals.
+    pub fn scan_all_nodes<'s>(
+        &self,
+        query: SearchQuery<'_>,
+        vectors: &dyn VectorSource,
+        scratch: &'s mut SearchScratch,
+        pause: fn(),
+    ) -> &'s [Neighbor] {
+        let (view, rows) = (self.view.load_full(), &self.rows);
+        let nodes = (0..view.header.counts.slot_count).filter(|&node| {
+            if node % SLOTS_PER_PAUSE == 0 {
+                pause();
+            }
+            rows.is_live(node) && Some(NodeId(node)) != query.excluded
+        });
+        let Some(codes) = view.codes.as_ref().filter(|_| query.result_count > 0) else {
+            self.scan_nodes(query, nodes, vectors, scratch);
+            return &scratch.ranking.neighbors;
+        };
+        if !self.select_scanned(query, nodes.clone(), scratch)
+            || !self.measure_selected(vectors, scratch)
+        {
+            self.prepare_query(&view, query.vector, self.config.metric, scratch);
+            let probe = &mut CodeProbe {
+                rows,
+                codes,
+                query: &scratch.code_query,
+            };
+            (scratch.scan).scan_nodes(probe, rows, nodes, MAX_MEASURED_COUNT);
+            let nodes = Vec::from_iter(scratch.scan.candidates.iter().map(|node| node.get_node()));
+            self.scan_vectors(query, nodes.into_iter(), vectors, scratch);
+        }
+        &scratch.ranking.neighbors
+    }
+
     /// Like `scan`. It leaves the results in the ranking.
     fn scan_nodes(
         &self,
@@ -154,16 +194,27 @@ impl Graph {
         } else if !self.select_scanned(query, nodes.clone(), scratch)
             || !self.measure_selected(vectors, scratch)
         {
-            scratch.is_exact = true;
-            let (rows, scan) = (&self.rows, &mut scratch.scan);
-            let probe = &mut ExactProbe {
-                rows,
-                vectors,
-                scratch: &mut scratch.exact,
-            };
-            scan.scan_nodes(probe, rows, nodes, query.result_count);
-            (scratch.ranking).take_candidates(&scan.candidates, query.result_count, probe);
+            self.scan_vectors(query, nodes, vectors, scratch);
         }
+    }
+
+    /// Like `scan_nodes` by exact distances alone, for a prepared query.
+    fn scan_vectors(
+        &self,
+        query: SearchQuery<'_>,
+        nodes: impl Iterator<Item = u32>,
+        vectors: &dyn VectorSource,
+        scratch: &mut SearchScratch,
+    ) {
+        scratch.is_exact = true;
+        let (rows, scan) = (&self.rows, &mut scratch.scan);
+        let probe = &mut ExactProbe {
+            rows,
+            vectors,
+            scratch: &mut scratch.exact,
+        };
+        scan.scan_nodes(probe, rows, nodes, query.result_count);
+        (scratch.ranking).take_candidates(&scan.candidates, query.result_count, probe);
     }
 
     /// Does the part of `scan` that needs no full vector. Returns `false` if the codes cannot select

@@ -1,11 +1,13 @@
 //! Tests of the graph through its public interface.
 
 mod audit;
+mod clusters;
 mod filtered;
 mod harness;
 mod hints;
 mod hubs;
 mod minorities;
+mod precision;
 mod recall;
 mod replication;
 mod small_cases;
