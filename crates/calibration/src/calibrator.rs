@@ -10,13 +10,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use vecgraft_graph::{Graph, SearchScratch, SlotCounts, VectorSource};
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{Filter, NodeId, TableId};
+use vecgraft_search::SearchContext;
 use vecgraft_state::Store;
 use vecgraft_state::effort::{Calibration, EffortModel, get_min_level};
-use vecgraft_state::query_sampler::push_bounded;
+use vecgraft_state::query_sampler::{decode_query, push_bounded};
 use vecgraft_state::search_cost::is_traversal_useful;
 use vecgraft_state::table::Table;
-use vecgraft_state::value_check::check_vector;
 
 /// Measurements kept of stored vectors.
 const STORED_WINDOW_LENGTH: usize = 512;
@@ -30,6 +30,9 @@ const STEP_DURATION: Duration = Duration::from_millis(20);
 /// The pause after a step, as a multiple of its CPU time: half a core, or a tenth.
 const URGENT_PAUSE_FACTOR: u32 = 1;
 const ROUTINE_PAUSE_FACTOR: u32 = 9;
+/// On a table whose scan takes long, a pause is cut to this or to the step's CPU time. Otherwise it
+/// would take hours to notice a change.
+const LONG_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Priority {
@@ -91,6 +94,7 @@ pub struct Calibrator {
     tables: BTreeMap<TableId, TableState>,
     random: SmallRng,
     scratch: SearchScratch,
+    context: SearchContext,
 }
 
 impl Default for Calibrator {
@@ -99,6 +103,7 @@ impl Default for Calibrator {
             tables: BTreeMap::new(),
             random: SmallRng::seed_from_u64(0),
             scratch: SearchScratch::default(),
+            context: SearchContext::default(),
         }
     }
 }
@@ -110,10 +115,10 @@ impl Calibrator {
         self.tables.retain(|id, _| observations.contains_key(id));
         for sample in store.query_sampler.take_calibration_samples() {
             if let Some(Observation { table, .. }) = observations.get(&sample.table_id)
-                && check_vector(&table.options, &sample.vector).is_ok()
+                && decode_query(table, &sample.query).is_some()
             {
                 let state = self.tables.entry(table.id).or_default();
-                (state.queries).add_sample(sample.vector.into(), sample.weight, &mut self.random);
+                (state.queries).add_sample(sample.query.into(), sample.weight, &mut self.random);
             }
         }
         let (priority, _, observation) = (observations.into_values())
@@ -126,12 +131,13 @@ impl Calibrator {
             })
             .min_by_key(|(priority, time, _)| (*priority != Priority::First, *time))?;
         let start_cpu_time = get_thread_cpu_time();
-        let result = self.measure_table(&observation, priority);
+        let result = self.measure_table(store, &observation, priority);
         let pause_factor = match priority {
             Priority::Routine => ROUTINE_PAUSE_FACTOR,
             _ => URGENT_PAUSE_FACTOR,
         };
-        let pause = get_thread_cpu_time().saturating_sub(start_cpu_time) * pause_factor;
+        let cpu_time = get_thread_cpu_time().saturating_sub(start_cpu_time);
+        let pause = (cpu_time * pause_factor).min(cpu_time.max(LONG_PAUSE));
         if let Some(calibration) = result
             && observation.model.calibration.map(|old| old.level) != Some(calibration.level)
         {
@@ -145,6 +151,7 @@ impl Calibrator {
 
     fn measure_table(
         &mut self,
+        store: &Store,
         observation: &Observation,
         priority: Priority,
     ) -> Option<Calibration> {
@@ -158,10 +165,11 @@ impl Calibrator {
         let target_recall = table.options.target_recall;
         let min_level = get_min_level(target_recall);
         let mut prober = Prober {
+            store,
             table,
             graph,
             first_level: min_level,
-            current_level: model.get_level(target_recall).unwrap_or(min_level),
+            context: &mut self.context,
             scratch: &mut self.scratch,
             // A thread that does not yield keeps a core for a whole scheduler slice, which shows in
             // the tail latency of searches. One that does gets almost no time on a saturated machine.
@@ -172,8 +180,10 @@ impl Calibrator {
         };
         let (end_cpu_time, mut buffer) = (get_thread_cpu_time() + STEP_DURATION, Vec::new());
         while get_thread_cpu_time() < end_cpu_time {
-            let has_query = (state.queries)
-                .measure_due_query(version, |vector| prober.measure_vector(vector, None));
+            let has_query = (state.queries).measure_due_query(version, |query| {
+                let (vector, filter) = decode_query(table, query)?;
+                prober.measure_query(vector, filter, None)
+            });
             // The first queries say more than further stored vectors.
             let defers_stored_probe = has_query
                 && priority != Priority::First
@@ -185,7 +195,7 @@ impl Calibrator {
             if needs_stored_probe
                 && let Some(node) = draw_node(table, &mut self.random)
                 && let vector = table.read_vector(node, &mut buffer).to_vec()
-                && let Some(measurement) = prober.measure_vector(&vector, Some(node))
+                && let Some(measurement) = prober.measure_query(&vector, Filter::All, Some(node))
             {
                 let probe = StoredProbe {
                     version,

@@ -1,39 +1,34 @@
-//! Measures the recall of one vector at every effort level.
+//! Measures the recall of one query at every effort level.
 //!
-//! The ground truth is computed for each measurement and then dropped, so later writes cannot
-//! invalidate it.
+//! The ground truth is a scan of codes, which follows no link. It is computed for each measurement and
+//! then dropped, so later writes cannot invalidate it.
 
 use vecgraft_graph::{Graph, Neighbor, SearchQuery, SearchScratch};
-use vecgraft_model::NodeId;
+use vecgraft_model::{Filter, KnnClause, NodeId, Projection, SearchRequest, SearchResponse};
+use vecgraft_search::{ExecuteReads, SearchContext};
+use vecgraft_state::Store;
 use vecgraft_state::effort::*;
 use vecgraft_state::table::Table;
 
-/// The ground truth is a scan of all codes up to this size, which takes about 6 ms.
-const MAX_SCAN_BYTES: usize = 128 << 20;
-/// Slots that are scanned between two calls of `pause`: about 0.3 ms.
-const SCAN_BATCH_SLOT_COUNT: u32 = 1 << 16;
-/// On a larger table it is a fixed beam this many times as wide as the nodes that the current level
-/// expands, within bounds: a narrower one stays in local minima, and a wider one is too slow.
-const REFERENCE_WIDTH_FACTOR: usize = 16;
-const REFERENCE_WIDTHS: [usize; 2] = [2048, 16_384];
-
-/// The result for one vector.
+/// The result for one query.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Measurement {
     /// The true neighbors that a search misses, for each level from `Prober::first_level`.
     pub miss_counts: [u8; EXACT_LEVEL + 1],
     /// To the last true neighbor. Hard queries tend to be far from the data.
     pub distance: f32,
+    pub is_filtered: bool,
 }
 
-/// Measures vectors on one graph.
+/// Measures queries on one graph.
 pub(crate) struct Prober<'a> {
+    pub store: &'a Store,
     pub table: &'a Table,
     pub graph: &'a Graph,
     pub first_level: usize,
-    pub current_level: usize,
     pub scratch: &'a mut SearchScratch,
-    /// Called every few hundred microseconds.
+    pub context: &'a mut SearchContext,
+    /// Called every few hundred microseconds, except within a filtered search.
     pub pause: fn(),
 }
 
@@ -41,10 +36,11 @@ impl Prober<'_> {
     /// `vector` must be valid for the table. If it was taken from `source_node`, searches do not see
     /// that node: its links lead straight to the answer, which is true of no real query.
     ///
-    /// Returns `None` if the table has too few nodes.
-    pub fn measure_vector(
+    /// Returns `None` if too few nodes match, or if `filter` does not fit the index.
+    pub fn measure_query(
         &mut self,
         vector: &[u8],
+        filter: Filter,
         source_node: Option<NodeId>,
     ) -> Option<Measurement> {
         let table = self.table;
@@ -54,17 +50,21 @@ impl Prober<'_> {
                 ..create_level_query(table, level, vector)?
             })
         };
-        let current_query = create_query(self.current_level.min(EXACT_LEVEL - 1))?;
-        let true_neighbors = self.find_true_neighbors(current_query);
+        let mut request = match filter {
+            Filter::All => None,
+            filter => Some(self.create_request(vector, filter)?),
+        };
+        let first_query = create_query(self.first_level.min(EXACT_LEVEL - 1))?;
+        let true_neighbors = self.find_neighbors(first_query, request.as_mut(), true)?;
         let mut measurement = Measurement {
             distance: true_neighbors.get(MEASURED_NEIGHBOR_COUNT - 1)?.distance,
+            is_filtered: request.is_some(),
             ..Measurement::default()
         };
         // This includes the levels that a scan replaces, which are traversals once the table grows.
         let traversals = (self.first_level..).map_while(create_query);
         for (level, query) in (self.first_level..).zip(traversals) {
-            (self.pause)();
-            let found = self.graph.search(query, table, self.scratch);
+            let found = self.find_neighbors(query, request.as_mut(), false)?;
             // A tie with the last true neighbor counts as found.
             let is_found = |neighbor: &&Neighbor| neighbor.distance <= measurement.distance;
             // A neighbor that was deleted since the ground truth was computed is not missed.
@@ -79,30 +79,54 @@ impl Prober<'_> {
         Some(measurement)
     }
 
-    /// Returns the nearest nodes, nearest first.
-    fn find_true_neighbors(&mut self, mut query: SearchQuery) -> Vec<Neighbor> {
+    /// Returns the search that a client sends, or `None` if the table's index is dropped.
+    fn create_request(&self, vector: &[u8], filter: Filter) -> Option<SearchRequest> {
+        let state = self.store.state.read();
+        let (definition, field_index) = state.catalog.indexes.iter().find_map(|index| {
+            let field_index = (index.table_ids.iter()).position(|&id| id == Some(self.table.id))?;
+            Some((&index.definition, field_index))
+        })?;
+        Some(SearchRequest {
+            index_name: definition.name.clone(),
+            filter,
+            knn: Some(KnnClause {
+                attribute: definition.fields[field_index].attribute.clone(),
+                neighbor_count: MEASURED_NEIGHBOR_COUNT,
+                vector: vector.to_vec().into(),
+                score_field: None,
+                ef_runtime: None,
+                epsilon: 0.0,
+            }),
+            projection: Projection::KeysOnly,
+            sort_order: None,
+            offset: 0,
+            limit: 0,
+        })
+    }
+
+    /// Returns the results of `query`, nearest first, among the matches of `request` if there is one.
+    fn find_neighbors(
+        &mut self,
+        query: SearchQuery<'_>,
+        request: Option<&mut SearchRequest>,
+        is_scan: bool,
+    ) -> Option<Vec<Neighbor>> {
         let (table, graph) = (self.table, self.graph);
-        let node_bytes = match graph.get_code_bytes() {
-            0 => table.vectors.get_vector_bytes(),
-            code_bytes => code_bytes,
+        (self.pause)();
+        let Some(request) = request else {
+            return Some(Vec::from(match is_scan {
+                true => graph.scan_all_nodes(query, table, self.scratch, self.pause),
+                false => graph.search(query, table, self.scratch),
+            }));
         };
-        if graph.get_counts().live_count as usize * node_bytes > MAX_SCAN_BYTES {
-            graph.search(query, table, self.scratch);
-            let width = REFERENCE_WIDTH_FACTOR * self.scratch.get_costs().expansion_count;
-            query.effort = width.clamp(REFERENCE_WIDTHS[0], REFERENCE_WIDTHS[1]) as u32;
-            query.slack = 0.0;
-            (self.pause)();
-            return graph.search(query, table, self.scratch).to_vec();
-        }
-        let (mut neighbors, mut nodes) = (Vec::new(), Vec::new());
-        for slots in table.split_slots(SCAN_BATCH_SLOT_COUNT) {
-            (self.pause)();
-            table.list_labeled_nodes(slots, &mut nodes);
-            nodes.retain(|&node| Some(node) != query.excluded);
-            neighbors.extend_from_slice(graph.scan(query, &nodes, table, self.scratch));
-        }
+        let knn = request.knn.as_mut()?;
+        (knn.ef_runtime, knn.epsilon) = (Some(query.effort), query.slack);
+        self.context.scans_matches = is_scan;
+        let response = &mut SearchResponse::default();
+        self.store.search(request, self.context, response).ok()?;
+        let mut neighbors = self.context.get_neighbors().to_vec();
         neighbors.sort_by(|left, right| left.distance.total_cmp(&right.distance));
         neighbors.truncate(MEASURED_NEIGHBOR_COUNT);
-        neighbors
+        Some(neighbors)
     }
 }

@@ -1,4 +1,6 @@
 //! The sampled queries of one table: those that wait for a measurement, and the latest measured ones.
+//!
+//! A vector here includes the filter that follows it.
 
 use crate::calibrator::GraphVersion;
 use crate::probe::Measurement;

@@ -68,15 +68,36 @@ impl Evidence {
         let mean_recall = |level| has_mean.then(|| estimate_recall(decisive, level));
         let traffic = self.limit_traffic_weights();
         let traffic_recall = |level| Some(estimate_weighted_recall(traffic.as_deref()?, level));
-        let outlier_groups = self.find_outlier_groups();
+        // Filtered and unfiltered queries must not hide each other's misses.
+        let kinds = [false, true].map(|is_filtered| self.select_queries(is_filtered));
+        let kind_traffic = kinds.each_ref().map(Self::limit_traffic_weights);
+        let list_kind_recalls = |level| {
+            (kind_traffic.iter().flatten())
+                .map(move |traffic| estimate_weighted_recall(traffic, level))
+        };
+        // The stored vectors stand for the queries that have not come yet.
+        let stored_recall = |level| {
+            (self.stored.len() >= MIN_MEASUREMENT_COUNT)
+                .then(|| estimate_recall(&self.stored, level))
+        };
+        let outlier_groups = Vec::from_iter(kinds.iter().flat_map(Self::find_outlier_groups));
         let group_target = compute_group_target(self.target_recall);
         let is_sufficient = |level: usize, strictness: f64| {
             let reaches_target = |(mean, standard_error): (f64, f64), target: f64| {
                 mean - strictness * standard_error >= target
             };
-            let mut means = mean_recall(level).into_iter().chain(traffic_recall(level));
+            let mut means = [
+                mean_recall(level),
+                traffic_recall(level),
+                stored_recall(level),
+            ]
+            .into_iter()
+            .flatten()
+            .chain(list_kind_recalls(level));
             means.all(|mean| reaches_target(mean, self.target_recall.into()))
-                && self.do_groups_pass(level, GROUP_TOLERANCE - strictness)
+                && kinds
+                    .iter()
+                    .all(|kind| kind.do_groups_pass(level, GROUP_TOLERANCE - strictness))
                 && (outlier_groups.iter())
                     .all(|group| reaches_target(estimate_recall(group, level), group_target))
         };
@@ -109,8 +130,10 @@ impl Evidence {
         if model.is_from_other_graph && current_level == Some(level) {
             return None;
         }
-        let measured_recall = (traffic_recall(level).or(mean_recall(level)))
+        let measured_recall = (traffic_recall(level).or(mean_recall(level)).into_iter())
+            .chain(list_kind_recalls(level))
             .map(|(mean, _)| mean as f32)
+            .reduce(f32::min)
             .or(current.map(|current| current.measured_recall))?;
         let is_unchanged = current.is_some_and(|current| {
             current_level == Some(level)
@@ -123,6 +146,22 @@ impl Evidence {
             measured_recall,
             query_count: query_count as u16,
         })
+    }
+
+    /// Returns the evidence of the filtered queries, or of the others and the stored vectors.
+    fn select_queries(&self, is_filtered: bool) -> Self {
+        let is_selected = |measurement: &Measurement| measurement.is_filtered == is_filtered;
+        Self {
+            stored: self.stored.iter().copied().filter(is_selected).collect(),
+            queries: self.queries.iter().copied().filter(is_selected).collect(),
+            traffic: (self
+                .traffic
+                .iter()
+                .copied()
+                .filter(|sample| is_selected(&sample.0)))
+            .collect(),
+            ..*self
+        }
     }
 
     /// Returns `traffic` with its largest weights made equal, so that its mean is as precise as that
@@ -223,6 +262,7 @@ mod tests {
         let measurement = Measurement {
             miss_counts,
             distance,
+            is_filtered: false,
         };
         vec![measurement; count]
     }
@@ -385,6 +425,33 @@ mod tests {
         evidence.traffic.extend_from_within(..);
         let calibration = evidence.select_calibration(&create_model(Some((10, 16))));
         assert_eq!(calibration.unwrap().level, 10);
+    }
+
+    #[test]
+    fn keep_the_level_that_the_stored_vectors_need_while_the_queries_are_easy() {
+        let easy = create_measurements(512, 0, 0.0);
+        let mut stored = easy.clone();
+        // The recall is 0.95, so no group falls short.
+        for measurement in stored.iter_mut().step_by(2) {
+            measurement.miss_counts[..9].fill(1);
+        }
+        assert_eq!(select_level(Some((10, 512)), &stored, &easy), Some(9));
+    }
+
+    #[test]
+    fn judge_and_report_filtered_queries_apart_from_the_others() {
+        let easy = create_measurements(1000, 0, 0.0);
+        let mut queries = easy.clone();
+        for (index, query) in queries.iter_mut().step_by(5).enumerate() {
+            query.is_filtered = true;
+            query.miss_counts[..9].fill(u8::from(index % 5 < 2));
+            query.miss_counts[9] = u8::from(index % 5 == 0);
+        }
+        let model = create_model(Some((get_min_level(TARGET_RECALL), 0)));
+        let calibration = create_evidence(&easy, &queries)
+            .select_calibration(&model)
+            .unwrap();
+        assert_eq!((calibration.level, calibration.measured_recall), (9, 0.98));
     }
 
     #[test]

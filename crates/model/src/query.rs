@@ -27,7 +27,7 @@ pub fn remove_escapes(escaped: &[u8]) -> Vec<u8> {
 }
 
 /// Predicate over the documents of an index. `attribute` names a field of its schema.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum Filter {
     All,
     And(Vec<Filter>),

@@ -44,7 +44,9 @@ impl Search<'_> {
         query: NearestQuery,
         neighbors: &mut Vec<Neighbor>,
     ) -> Result<(), Interruption> {
-        if let Some((graph, traversal)) = query.approximation {
+        if let Some((graph, traversal)) =
+            query.approximation.filter(|_| !self.context.scans_matches)
+        {
             let (store, plan, ranges) = (self.store, self.plan, &self.ranges[..]);
             let match_count = (plan.filter)
                 .estimate_match_count(&mut PartitionReader::open_reader(store, plan, ranges)?);

@@ -48,6 +48,8 @@ pub struct SearchContext {
     /// Whether an unfiltered traversal that turns out to be long fails with `LOADING`. An event loop
     /// sets it, and repeats such a search on a pool thread.
     pub rejects_long_search: bool,
+    /// Whether a filtered `KNN` search scans its matches instead of traversing, as a ground truth.
+    pub scans_matches: bool,
     graph_scratch: SearchScratch,
     exact_query: ExactQuery,
     vector_buffer: AlignedBuffer,

@@ -4,7 +4,7 @@ use crate::exact::NearestCollector;
 use crate::plan::VectorClause;
 use crate::resolve::Proposal;
 use crate::source::ClauseSource;
-use crate::{Hit, Interruption, Search};
+use crate::{Hit, Interruption, Search, SearchContext};
 use vecgraft_graph::{Graph, Neighbor, SearchQuery};
 use vecgraft_model::{CommandError, KnnClause};
 
@@ -20,6 +20,13 @@ pub(crate) struct NearestQuery<'a> {
     pub live_count: u32,
     /// `None` for an exact search.
     pub approximation: Option<(&'a Graph, SearchQuery<'a>)>,
+}
+
+impl SearchContext {
+    /// Returns the nodes that the last `KNN` search proposed, in no particular order.
+    pub fn get_neighbors(&self) -> &[Neighbor] {
+        &self.neighbors
+    }
 }
 
 impl Search<'_> {
@@ -63,8 +70,9 @@ impl Search<'_> {
             self.find_nearest_matches(query, &mut neighbors)?;
         }
         // A search that is restarted, or repeated on a pool thread, counts once.
-        if knn.ef_runtime.is_none() && self.attempt.spare_factor == 0 {
-            self.store.query_sampler.offer_query(table, &clause.vector);
+        // A `VECTOR_RANGE` term is sampled by itself.
+        if knn.ef_runtime.is_none() && self.attempt.spare_factor == 0 && self.ranges.is_empty() {
+            (self.store.query_sampler).offer_query(table, &clause.vector, &self.request.filter);
         }
         for neighbor in &neighbors {
             table.prefetch_label(neighbor.node);

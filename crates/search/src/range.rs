@@ -7,7 +7,7 @@ use crate::{Interruption, Search};
 use hashbrown::HashMap;
 use vecgraft_filter::RangeClause;
 use vecgraft_graph::{Neighbor, SearchQuery};
-use vecgraft_model::CommandError;
+use vecgraft_model::{CommandError, Filter};
 use vecgraft_state::keyspace::DocumentId;
 use vecgraft_state::pin::ReadError;
 use vecgraft_state::search_cost::compute_traversal_budget;
@@ -95,7 +95,7 @@ impl Search<'_> {
         let Some(graph) = graph.as_deref().filter(|_| !is_exact) else {
             return context.measure_all_nodes(self.store, clause, visit);
         };
-        self.store.query_sampler.offer_query(table, &clause.vector);
+        (self.store.query_sampler).offer_query(table, &clause.vector, &Filter::All);
         let live_count = graph.get_counts().live_count;
         let plan_query = |result_count| {
             (clause.effort_model).plan_traversal(

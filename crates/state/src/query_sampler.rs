@@ -1,4 +1,4 @@
-//! Collects a bounded, unbiased sample of the query vectors that a node receives for each table.
+//! Collects a bounded, unbiased sample of the queries that a node receives for each table.
 //!
 //! Every query enters its table's reservoir. The rate limit applies when the reservoirs are emptied,
 //! and the tables take turns, so the time of a query's arrival does not affect its chance.
@@ -10,6 +10,7 @@ pub use reservoir::Reservoir;
 use crate::Store;
 use crate::search_cost::is_traversal_useful;
 use crate::table::Table;
+use crate::value_check::check_vector;
 use bytes::Bytes;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
@@ -19,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::mem::{replace, take};
 use std::time::Instant;
-use vecgraft_model::TableId;
+use vecgraft_model::{Filter, TableId};
 
 /// The sustained rate: about what a tenth of a core measures on a million vectors.
 const SAMPLES_PER_SECOND: f64 = 32.0;
@@ -32,13 +33,26 @@ const MAX_WAITING_SAMPLE_COUNT: usize = 1024;
 pub const PEAK_SAMPLE_COUNT: usize = 128;
 /// The time constant of the recent traffic.
 const RECENT_TRAFFIC_SECONDS: f64 = 16.0;
+/// A query is not sampled if its vector and its encoded filter are longer.
+const MAX_QUERY_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct QuerySample {
     pub table_id: TableId,
-    pub vector: Bytes,
+    /// The vector, followed by the filter in postcard encoding unless that is `Filter::All`.
+    pub query: Bytes,
     /// The number of queries that it stands for.
     pub weight: u64,
+}
+
+/// Returns the vector and the filter of [`QuerySample::query`], or `None` if either is invalid.
+pub fn decode_query<'a>(table: &Table, query: &'a [u8]) -> Option<(&'a [u8], Filter)> {
+    let (vector, filter) = query.split_at_checked(table.vectors.get_vector_bytes())?;
+    check_vector(&table.options, vector).ok()?;
+    match filter {
+        [] => Some((vector, Filter::All)),
+        bytes => Some((vector, postcard::from_bytes(bytes).ok()?)),
+    }
 }
 
 struct Queues {
@@ -47,6 +61,8 @@ struct Queues {
     /// The keys of `reservoirs`, oldest first.
     table_ids: VecDeque<TableId>,
     random: SmallRng,
+    /// Holds a filtered query while it is encoded.
+    buffer: Vec<u8>,
     /// Of this node's searches, for the primary.
     outgoing: VecDeque<QuerySample>,
     /// Of all nodes, for this node's calibrator. On a replica they wait for a promotion or rebuild.
@@ -70,6 +86,7 @@ impl Default for QuerySampler {
                 reservoirs: HashMap::new(),
                 table_ids: VecDeque::new(),
                 random: SmallRng::seed_from_u64(0),
+                buffer: Vec::new(),
                 outgoing: VecDeque::new(),
                 for_calibration: VecDeque::new(),
                 token_count: MAX_BURST_SAMPLE_COUNT as f64,
@@ -106,6 +123,19 @@ impl Queues {
         self.new_query_count += 1.0;
     }
 
+    fn add_filtered_query(&mut self, table_id: TableId, vector: &[u8], filter: &Filter) {
+        let mut buffer = take(&mut self.buffer);
+        buffer.resize(MAX_QUERY_BYTES, 0);
+        if let Some((vector_bytes, rest)) = buffer.split_at_mut_checked(vector.len())
+            && let Ok(filter_bytes) = postcard::to_slice(filter, rest)
+        {
+            vector_bytes.copy_from_slice(vector);
+            let length = vector.len() + filter_bytes.len();
+            self.add_query(table_id, &buffer[..length]);
+        }
+        self.buffer = buffer;
+    }
+
     /// Refills the tokens, and moves as many reservoirs to the queues as they allow.
     fn drain_reservoirs(&mut self, now: Instant) {
         let elapsed_seconds = (now - replace(&mut self.refill_time, now)).as_secs_f64();
@@ -122,10 +152,10 @@ impl Queues {
         {
             let max_length = remaining_count / (self.table_ids.len() + 1);
             reservoir.shrink_to_length(max_length, &mut self.random);
-            for (vector, weight) in reservoir.into_samples() {
+            for (query, weight) in reservoir.into_samples() {
                 let sample = QuerySample {
                     table_id,
-                    vector: vector.into(),
+                    query: query.into(),
                     weight,
                 };
                 push_bounded(&mut self.outgoing, sample.clone(), MAX_BURST_SAMPLE_COUNT);
@@ -141,11 +171,14 @@ impl Queues {
 
 impl QuerySampler {
     /// Never waits: a query that finds the lock held is left out, whichever query it is.
-    pub fn offer_query(&self, table: &Table, vector: &[u8]) {
+    pub fn offer_query(&self, table: &Table, vector: &[u8], filter: &Filter) {
         if is_traversal_useful(table, table.count_live_nodes(), 0.0)
             && let Some(mut queues) = self.queues.try_lock()
         {
-            queues.add_query(table.id, vector);
+            match filter {
+                Filter::All => queues.add_query(table.id, vector),
+                filter => queues.add_filtered_query(table.id, vector, filter),
+            }
         }
     }
 

@@ -173,6 +173,13 @@ fn link_the_rows_again_that_an_earlier_release_emptied() {
     table.graph = Graph::from_header(&table.options, &header).unwrap();
     table.graph.import_rows(slots, &rows).unwrap();
     table.graph.compute_codes(&table.vectors);
+    // The ground truth of a calibration must not depend on these links, even among ties.
+    for vector in [catalog.generate_listing(), catalog.axis.clone()] {
+        let (query, scratch) = (create_query(&vector, 10, 64), &mut SearchScratch::default());
+        let expected = table.rank_exactly(&vector, &table.list_live_nodes());
+        let actual = (table.graph).scan_all_nodes(query, &table.vectors, scratch, || {});
+        assert_eq!(actual, &expected[..10]);
+    }
     table.finish_pending_work();
     catalog.check_table("repaired", &table, is_placeholder);
 }

@@ -1,4 +1,4 @@
-//! A weighted random sample of query vectors.
+//! A weighted random sample of queries. A vector here includes the filter that follows it.
 //!
 //! Invariant: the weights add up to the number of queries, and the expected weight of a vector is the
 //! number of queries that had it. Two samples are merged by keeping either one in proportion to its

@@ -62,7 +62,7 @@ fn sample_the_end_of_a_burst_like_its_start() {
         fixture.store.take_query_samples(),
         encode_vector(&queries[1]),
     );
-    let last_samples = samples.iter().filter(|sample| sample.vector == last_vector);
+    let last_samples = samples.iter().filter(|sample| sample.query == last_vector);
     let share = last_samples.count() as f64 / samples.len() as f64;
     assert!((share - 0.5).abs() < 0.1, "{share}");
 }
@@ -88,6 +88,26 @@ fn report_the_recall_of_traffic_with_a_frequent_query() {
         (measured_recall - true_recall).abs() < 0.005,
         "measured_recall is {measured_recall}: expected {true_recall}"
     );
+}
+
+#[test]
+fn report_the_recall_of_filtered_traffic() {
+    let mut fixture = create_fixture(15_000, LOW_TARGET_RECALL);
+    let add_tag = |number| create_write(&format!("d:{number}"), [("t", "rare".into())]);
+    fixture.commit_writes((0..200).map(add_tag));
+    fixture.commit_calibration();
+    assert!(fixture.get_vector_info().measured_recall < Some(0.99));
+    let filter = Filter::Tag {
+        attribute: "t".into(),
+        tags: vec!["rare".into()],
+    };
+    // So few matches are scanned, which misses none.
+    for vector in generate_queries(200) {
+        let request = create_knn_request(filter.clone(), &vector, 10, None);
+        fixture.search(&request).unwrap();
+    }
+    fixture.commit_calibration();
+    assert_eq!(fixture.get_vector_info().measured_recall, Some(1.0));
 }
 
 #[test]
