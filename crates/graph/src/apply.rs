@@ -180,7 +180,6 @@ impl Graph {
             delta.preamble.update_view(&mut view, &self.config)?;
         }
         self.reserve_slots(&view);
-        (deltas.iter()).for_each(|delta| self.rows.save_old_cells(&delta.edits));
         self.apply_row_edits(deltas, view.header.counts.slot_count);
         recode_steps
             .retain(|step| (view.list_code_tables()).any(|codes| Arc::ptr_eq(codes, &step.codes)));

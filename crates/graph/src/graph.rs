@@ -86,17 +86,6 @@ impl Graph {
         }
     }
 
-    /// Returns a graph for searches that later deltas do not change. Call it between two deltas.
-    pub fn pin_version(&self) -> Self {
-        Self {
-            config: self.config,
-            rows: self.rows.pin_version(),
-            view: self.view.load_full().into(),
-            code_digests: Mutex::default(),
-            audit_queue: Mutex::default(),
-        }
-    }
-
     pub fn get_counts(&self) -> SlotCounts {
         self.view.load().header.counts
     }

@@ -6,12 +6,10 @@
 //! Invariant: the digest is the sum of the hashes of all stored words and states, whatever wrote
 //! them, because every write subtracts the hash of the value that it replaced.
 
-use crate::config::{LINE_WORD_COUNT, MAX_ROW_WIDTH};
-use arc_swap::ArcSwap;
+use crate::config::LINE_WORD_COUNT;
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, fence};
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 use vecgraft_distance::run_vectorized;
 use vecgraft_memory::{AtomicTable, prefetch_cache_line};
 
@@ -80,28 +78,10 @@ pub fn hash_cell(node: u32, column: u8, value: u32) -> u64 {
     if value == 0 { 0 } else { hash }
 }
 
-/// The rows after one delta. `next_step` has the cells that the next delta overwrites, by node.
-#[derive(Default)]
-struct RowVersion {
-    next_step: OnceLock<(Vec<Edit>, Arc<RowVersion>)>,
-}
-
-impl Drop for RowVersion {
-    fn drop(&mut self) {
-        let mut step = self.next_step.take();
-        while let Some(mut version) = step.and_then(|(_, next)| Arc::into_inner(next)) {
-            step = version.next_step.take();
-        }
-    }
-}
-
 pub struct Rows {
     width: usize,
-    links: Arc<AtomicTable<AtomicU32>>,
-    states: Arc<AtomicTable<AtomicU8>>,
-    newest_version: ArcSwap<RowVersion>,
-    /// Set in a read-only copy, which undoes all later edits.
-    pinned_version: Option<Arc<RowVersion>>,
+    links: AtomicTable<AtomicU32>,
+    states: AtomicTable<AtomicU8>,
     digest: AtomicU64,
 }
 
@@ -109,78 +89,10 @@ impl Rows {
     pub fn new(width: usize) -> Self {
         Self {
             width,
-            links: AtomicTable::new(width.max(1)).into(),
-            states: AtomicTable::new(1).into(),
-            newest_version: ArcSwap::default(),
-            pinned_version: None,
+            links: AtomicTable::new(width.max(1)),
+            states: AtomicTable::new(1),
             digest: AtomicU64::new(0),
         }
-    }
-
-    pub fn pin_version(&self) -> Self {
-        Self {
-            width: self.width,
-            links: self.links.clone(),
-            states: self.states.clone(),
-            newest_version: ArcSwap::default(),
-            pinned_version: Some(self.newest_version.load_full()),
-            digest: AtomicU64::new(self.get_digest()),
-        }
-    }
-
-    /// Records what `edits`, which are sorted by node, will overwrite.
-    pub fn save_old_cells(&self, edits: &[Edit]) {
-        let mut old_cells = Vec::with_capacity(edits.len());
-        for &edit in edits {
-            let (node, words) = (edit.node, self.get_words(edit.node));
-            let save_word = |column: u8| Edit {
-                node,
-                column,
-                value: words[usize::from(column)].load(Relaxed),
-            };
-            if edit.column != STATE_COLUMN {
-                old_cells.push(save_word(edit.column));
-                continue;
-            }
-            old_cells.push(Edit::new_state(node, self.get_state(node)));
-            if edit.value == u32::from(FREE) {
-                old_cells.extend((0..self.width as u8).map(save_word));
-            }
-        }
-        let next_version = Arc::<RowVersion>::default();
-        let version = self.newest_version.swap(next_version.clone());
-        version.next_step.get_or_init(|| (old_cells, next_version));
-        fence(Release);
-    }
-
-    /// Visits the old cells of `node`, oldest first. Call it after reading the current ones.
-    #[inline(always)]
-    fn visit_old_cells(&self, node: u32, mut visit: impl FnMut(Edit)) {
-        let Some(mut version) = self.pinned_version.as_ref() else {
-            return;
-        };
-        fence(Acquire);
-        while let Some((cells, next_version)) = version.next_step.get() {
-            let cells = &cells[cells.partition_point(|cell| cell.node < node)..];
-            (cells.iter().take_while(|cell| cell.node == node)).for_each(|&cell| visit(cell));
-            version = next_version;
-        }
-    }
-
-    /// Copies the link words of `node` at the pinned version.
-    #[inline(always)]
-    pub fn copy_words<'a>(&self, node: u32, buffer: &'a mut [u32; MAX_ROW_WIDTH]) -> &'a [u32] {
-        for (copy, word) in buffer.iter_mut().zip(self.get_words(node)) {
-            *copy = word.load(Relaxed);
-        }
-        let mut restored_columns = 0_u64;
-        self.visit_old_cells(node, |cell| {
-            if cell.column != STATE_COLUMN && restored_columns >> cell.column & 1 == 0 {
-                restored_columns |= 1 << cell.column;
-                buffer[usize::from(cell.column)] = cell.value;
-            }
-        });
-        &buffer[..self.width]
     }
 
     pub fn reserve_slots(&self, slot_count: u32) {
@@ -240,13 +152,7 @@ impl Rows {
     #[inline(always)]
     pub fn get_state(&self, node: u32) -> u8 {
         if (node as usize) < self.get_capacity() {
-            let (state, mut old_state) = (self.get_state_cell(node).load(Acquire), None);
-            self.visit_old_cells(node, |cell| {
-                if cell.column == STATE_COLUMN {
-                    old_state.get_or_insert(cell.value as u8);
-                }
-            });
-            old_state.unwrap_or(state)
+            self.get_state_cell(node).load(Acquire)
         } else {
             FREE
         }

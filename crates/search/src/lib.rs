@@ -55,8 +55,6 @@ pub struct SearchContext {
     vector_buffer: AlignedBuffer,
     node_ids: Vec<NodeId>,
     neighbors: Vec<Neighbor>,
-    /// Whether `neighbors` is the answer of the graph at the pinned position.
-    has_pinned_neighbors: bool,
     hits: Vec<Hit>,
     changed_ids: Vec<DocumentId>,
     /// For each clause in turn, the distance of each of `changed_ids`.
@@ -159,7 +157,6 @@ fn search_at_pin(
 impl Search<'_> {
     fn run_attempt(&mut self, response: &mut SearchResponse) -> Result<(), Interruption> {
         self.context.changed_ids.clear();
-        self.context.has_pinned_neighbors = false;
         if !self.plan.clauses.is_empty() {
             (self.context.changed_ids).extend(self.undo.list_unlinked_ids());
         }

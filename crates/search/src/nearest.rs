@@ -47,10 +47,6 @@ impl Search<'_> {
         let table = &*clause.table;
         let graph = table.graph.load();
         let graph = graph.as_deref().ok_or(Interruption::Restart)?;
-        let pinned_graph = (self.plan.filter.matches_all_documents())
-            .then(|| self.undo.wait_for_graph(table))
-            .flatten();
-        let graph = pinned_graph.as_deref().unwrap_or(graph);
         let result_count = self.attempt.add_spare_hits(knn.neighbor_count);
         let live_count = graph.get_counts().live_count;
         let traversal = clause.effort_model.plan_traversal(
@@ -94,7 +90,6 @@ impl Search<'_> {
                 })
             }));
         self.context.neighbors = neighbors;
-        self.context.has_pinned_neighbors = pinned_graph.is_some() && traversal.is_some();
         Ok(Proposal::Nearest {
             neighbor_count: knn.neighbor_count,
             max_distance,

@@ -101,11 +101,6 @@ impl Search<'_> {
                 |index, document, _| {
                     if let Some(node_id) =
                         document.and_then(|document| document.find_node_id(table.id))
-                        && (!context.has_pinned_neighbors
-                            || context
-                                .neighbors
-                                .iter()
-                                .any(|neighbor| neighbor.node == node_id))
                     {
                         context.node_ids.push(node_id);
                         change_indexes.push(index);

@@ -164,15 +164,6 @@ impl UndoReader {
         step.old_documents.get_document(change_index)
     }
 
-    /// Waits for the links of the position, and returns the graph there if it is known.
-    pub fn wait_for_graph(&self, table: &Table) -> Option<Arc<vecgraft_graph::Graph>> {
-        while self.pinned_version.awaits_links.load(Ordering::Acquire) {
-            std::thread::yield_now();
-        }
-        let graphs = self.pinned_version.graphs.get()?;
-        Some(graphs.iter().find(|(id, _)| *id == table.id)?.1.clone())
-    }
-
     /// Lists the documents of the position whose nodes the graphs do not have yet. A search that
     /// starts afterwards finds every other document of the position in the graphs.
     pub fn list_unlinked_ids(&self) -> impl Iterator<Item = &DocumentId> {

@@ -15,8 +15,7 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering, fence};
 use std::sync::{Arc, OnceLock, Weak};
-use vecgraft_graph::Graph;
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::NodeId;
 use vecgraft_vectors::{AlignedBuffer, Fingerprint, VectorError};
 
 /// The log may use the store's memory limit divided by this, within the two bounds below.
@@ -37,8 +36,6 @@ pub struct Version {
     pub earlier_unlinked_ids: Vec<DocumentId>,
     /// True from the publication of the record until the graphs have its nodes.
     pub awaits_links: AtomicBool,
-    /// The graphs at this version. Set before `awaits_links` is cleared.
-    pub graphs: OnceLock<Vec<(TableId, Arc<Graph>)>>,
     /// The vectors that the next record overwrites. Set before it writes them.
     pub overwritten_vectors: OnceLock<Vec<(VectorReference, OldVector)>>,
     /// Set when the next record is published. `None` if the list ends here.
@@ -239,7 +236,6 @@ impl UndoLog {
             changed_ids: builder.changed_ids,
             earlier_unlinked_ids: self.newest_version.list_unlinked_ids().concat(),
             awaits_links: AtomicBool::new(true),
-            graphs: OnceLock::new(),
             overwritten_vectors: OnceLock::new(),
             next_step: OnceLock::new(),
         });
@@ -287,11 +283,7 @@ impl UndoLog {
     }
 
     /// Notes that the graphs have the nodes of all records.
-    pub(crate) fn mark_linked(&self, tables: &[Arc<Table>]) {
-        let pin_graph = |table: &Arc<Table>| {
-            Some((table.id, table.graph.load().as_ref()?.pin_version().into()))
-        };
-        (self.newest_version.graphs).get_or_init(|| tables.iter().filter_map(pin_graph).collect());
+    pub(crate) fn mark_linked(&self) {
         (self.newest_version.awaits_links).store(false, Ordering::Release);
     }
 }

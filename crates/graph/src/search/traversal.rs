@@ -8,8 +8,9 @@
 use super::beam::{Beam, BeamLimits, Candidate};
 use super::dead_frontier::DeadFrontier;
 use super::probe::Probe;
-use crate::config::{LINE_WORD_COUNT, MAX_ROW_WIDTH};
+use crate::config::LINE_WORD_COUNT;
 use crate::rows::Rows;
+use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_distance::{MAX_SELECTION_LENGTH, run_vectorized};
 
 /// The number of nearest entry points from which a traversal starts.
@@ -180,17 +181,13 @@ impl Traversal {
         // The slack can widen the beam far beyond the width for which the cache was sized.
         let min_cells_per_candidate =
             VISITED_CELLS_PER_CANDIDATE / 2 / if is_cheap { MEASURED_PER_ADMITTED } else { 1 };
-        let mut row = [0; MAX_ROW_WIDTH];
         loop {
             visited.grow_cells(self.beam.get_candidates().len() * min_cells_per_candidate);
             let mut requested_count = 0;
             for &node in &self.expanded_nodes[followed_count..] {
-                for words in rows
-                    .copy_words(node, &mut row)
-                    .as_chunks::<LINE_WORD_COUNT>()
-                    .0
-                {
-                    for &word in words {
+                for words in rows.get_words(node).as_chunks::<LINE_WORD_COUNT>().0 {
+                    for word in words {
+                        let word = word.load(Relaxed);
                         let neighbor = word.wrapping_sub(1);
                         requested[requested_count % MAX_SELECTION_LENGTH] = neighbor;
                         let is_new = is_cheap || visited.insert_word(word);

@@ -85,12 +85,12 @@ impl Store {
         };
         let damage = state.get_damage();
         if graph_mode == state.graph_mode {
-            state.undo_log.mark_linked(&state.tables);
+            state.undo_log.mark_linked();
         } else {
             drop(state);
             let mut state = self.state.write();
             state.graph_mode = graph_mode;
-            state.undo_log.mark_linked(&state.tables);
+            state.undo_log.mark_linked();
         }
         damage.map_or(Ok(()), Err)?;
         graph_result.map_err(|source| ApplyError::GraphDiverged { log_index, source })
