@@ -3,6 +3,7 @@
 mod calibration;
 mod concurrency;
 mod fixture;
+mod pinned_links;
 mod recall;
 mod reference;
 mod replies;
