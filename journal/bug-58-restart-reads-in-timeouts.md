@@ -12,6 +12,9 @@ bisects the log for every change of term. A retry began all over.
 the two ends of each such run in memory. A voter without a leader loads them before it takes part in anything, under no
 timeout. Probes and the start of Raft then read nothing from the disk.
 
+The timeout of `Prepare` also covers two fsyncs, so a voter that takes 3 s for each kept all down. It now doubles each time that it expires.
+
 Rejected: timeouts that restart with each read. Every failed formation would have repeated the reads.
 
-**Test.** `restart_all_voters_when_each_read_outlasts_a_probe` in `simulation/log_scenarios.rs`.
+**Tests.** `restart_all_voters_when_each_read_outlasts_a_probe` in `simulation/log_scenarios.rs`, and
+`restart_all_voters_when_one_takes_seconds_for_each_fsync` in `simulation/disk_scenarios.rs`.

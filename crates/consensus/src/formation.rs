@@ -29,7 +29,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 use vecgraft_log::LogEntry;
 
-const PREPARE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A voter fsyncs its promise and its log first. The timeout doubles each time that it expires, so
+/// that a slow disk delays a formation but does not prevent it.
+pub const MIN_PREPARE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_PREPARE_TIMEOUT: Duration = Duration::from_secs(80);
 
 impl Supervisor {
     /// Step 1 at a participant.
@@ -99,6 +102,7 @@ impl Supervisor {
         if !peers.is_empty() || formation.is_from_backup {
             (context.update_durable_state(|state| store_promise(state, &formation))).await?;
         }
+        let started_at = Instant::now();
         let prepared = ask_peers(
             &context,
             peers,
@@ -108,9 +112,13 @@ impl Supervisor {
                     ..formation.clone()
                 }))
             },
-            PREPARE_TIMEOUT,
+            self.prepare_timeout,
         )
-        .await?;
+        .await;
+        if started_at.elapsed() >= self.prepare_timeout {
+            self.prepare_timeout = MAX_PREPARE_TIMEOUT.min(2 * self.prepare_timeout);
+        }
+        let prepared = prepared?;
         let confirmed = ask_peers(&context, peers, |_| Request::Probe(None), PROBE_TIMEOUT).await?;
         let get_identity = |node: &PeerState| {
             (

@@ -1,6 +1,7 @@
 //! The supervisor's task: it moves the node toward its role, and executes commands in between.
 
 use crate::context::{Command, Context};
+use crate::formation::MIN_PREPARE_TIMEOUT;
 use crate::session::TICK_INTERVAL;
 use crate::supervisor::Supervisor;
 use std::io;
@@ -20,6 +21,7 @@ pub async fn run_supervisor(context: Arc<Context>, mut commands: mpsc::Receiver<
         progressed_at: Instant::now(),
         probed_at: Instant::now(),
         started_at: Instant::now(),
+        prepare_timeout: MIN_PREPARE_TIMEOUT,
     };
     loop {
         let detail = supervisor
@@ -89,6 +91,7 @@ impl Supervisor {
             } else if leader_address.is_some() && !session.needs_snapshot(context.log.get_bounds())
             {
                 self.progressed_at = Instant::now();
+                self.prepare_timeout = MIN_PREPARE_TIMEOUT;
                 context.volatile.lock().discovered_voters.clear();
                 let is_alone = session.get_membership().nodes().count() == 1;
                 return Ok(match is_alone && context.volatile.lock().ignores_flags {

@@ -13,6 +13,7 @@ use crate::runtime::Task;
 use crate::session::Session;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::time::Instant;
 
 pub struct Supervisor {
@@ -23,6 +24,7 @@ pub struct Supervisor {
     /// When this node last began to probe the voters.
     pub probed_at: Instant,
     pub started_at: Instant,
+    pub prepare_timeout: Duration,
 }
 
 impl Supervisor {

@@ -44,7 +44,9 @@ pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), Op
     if let Some(node) = [&own, &peer].into_iter().find(|node| !node.has_directory) {
         return Err(refuse(format!("{} runs without --data-dir", node.address)));
     }
-    if peer.conflicts_with(own.history) || peer.supersedes(own.history) {
+    // A primary on a copy of this one's directory has the same history.
+    let is_copy = peer.is_leading() && peer.history == own.history;
+    if is_copy || peer.conflicts_with(own.history) || peer.supersedes(own.history) {
         return Err(refuse(
             "it belongs to another cluster; start it empty, with --replica-of".to_owned(),
         ));

@@ -100,3 +100,15 @@ fn hand_over_ever_more_seldom_if_leading_makes_a_disk_slow() {
         assert!(later_count <= 6, "{later_count} handovers");
     });
 }
+
+#[test]
+fn restart_all_voters_when_one_takes_seconds_for_each_fsync() {
+    run_scenario(Settings::default(), |world, leader| async move {
+        world.isolate_node(leader);
+        sleep(Duration::from_millis(200)).await;
+        world.list_nodes().for_each(|node| world.crash_node(node));
+        world.end_faults();
+        world.disks[(leader + 1) % 3].set_condition(DiskCondition::Slow { duration_ms: 3000 });
+        world.wait_for_writes(3).await;
+    });
+}

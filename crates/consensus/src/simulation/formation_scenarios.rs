@@ -236,3 +236,26 @@ fn refuse_to_force_a_replica_whose_log_ends_before_the_first_record() {
         assert!(matches!(result.await, Some(Err(OperatorError::Refused(_)))));
     });
 }
+
+#[test]
+fn add_no_voter_while_most_voters_are_learners() {
+    run_scenario(create_settings(2, 1), |world, leader| async move {
+        world.replace_disk(1 - leader, DiskImage::default());
+        world.start_node(1 - leader);
+        let emptied = world.get_process(1 - leader).unwrap();
+        emptied.memory.lock().is_follower_stopped = true;
+        sleep(OBSERVATION_PERIOD).await;
+        let result = world.call_node(leader, |c| c.add_voter("node2".to_owned()).boxed());
+        assert!(matches!(result.await, Some(Err(OperatorError::Refused(_)))));
+        emptied.memory.lock().is_follower_stopped = false;
+    });
+}
+
+#[test]
+fn force_the_only_voter_with_a_log() {
+    run_scenario(Settings::default(), |world, leader| async move {
+        restart_first_voters(&world, &[(leader + 1) % 3, (leader + 2) % 3]).await;
+        let result = world.call_node(leader, |consensus| consensus.force_new_history().boxed());
+        result.await.unwrap().unwrap();
+    });
+}

@@ -157,3 +157,28 @@ fn forget_an_invited_voter_when_the_primary_changes() {
         assert_eq!(world.checker.lock().list_voters().len(), 3);
     });
 }
+
+#[test]
+fn acknowledge_no_write_on_one_disk_when_a_durable_primary_removes_its_last_follower() {
+    let settings = Settings {
+        requires_durable: true,
+        ..create_settings(2, 0)
+    };
+    run_scenario(settings, |world, leader| async move {
+        let process = world.get_process(leader).unwrap();
+        let session = process.get_consensus().context.get_session().unwrap();
+        // The next write is admitted, and then waits for this lock.
+        let guard = session.proposal_lock.write().await;
+        sleep(Duration::from_millis(300)).await;
+        let address = world.addresses[1 - leader].clone();
+        let result = world.call_node(leader, |c| c.remove_voter(address).boxed());
+        assert_eq!(result.await, Some(Ok(())));
+        let acknowledged_count = world.count_acknowledged();
+        drop(guard);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(world.count_acknowledged(), acknowledged_count);
+        let address = world.addresses[1 - leader].clone();
+        let result = world.call_node(leader, |c| c.add_voter(address).boxed());
+        assert_eq!(result.await, Some(Ok(())));
+    });
+}

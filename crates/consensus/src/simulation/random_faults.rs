@@ -338,6 +338,7 @@ async fn run_random_faults(defect: Option<Defect>) -> String {
         retained_entry_count: [0, 20, 100_000][draw_number(0..3)],
         max_write_interval_ms: [30, 100, 500][draw_number(0..3)],
         has_slow_io: draw_bool(0.5),
+        requires_durable: false,
         // A forced node has no other node to fetch from, so its damaged data would be lost data.
         copy_damages: match profile {
             Profile::Force => &[Damage::Graph],

@@ -50,6 +50,7 @@ pub struct Settings {
     pub retained_entry_count: u64,
     pub max_write_interval_ms: usize,
     pub has_slow_io: bool,
+    pub requires_durable: bool,
     /// What some snapshots arrive with. Some checkpoints have the graph damage too.
     pub copy_damages: &'static [Damage],
     pub defect: Option<Defect>,
@@ -63,6 +64,7 @@ impl Default for Settings {
             retained_entry_count: 100_000,
             max_write_interval_ms: 40,
             has_slow_io: false,
+            requires_durable: false,
             copy_damages: &[],
             defect: None,
         }
@@ -179,7 +181,7 @@ impl World {
             voters: (voters.iter().map(|voter| self.addresses[*voter].clone())).collect(),
             directory: Some("simulated".into()),
             seed_addresses: Vec::new(),
-            requires_durable: false,
+            requires_durable: self.settings.requires_durable,
         };
         let environment = Environment {
             log: Arc::new(CachedLog::new(disk.clone())),
