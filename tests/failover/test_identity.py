@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from failover_load import try_write, wait_for_voters
+from failover_load import copy_disk, replace_disk, try_write, wait_for_voters
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
 from harness.products import load_products
@@ -40,8 +40,17 @@ def test_start_a_new_cluster_from_a_backup_in_a_used_directory(cluster: Cluster)
     assert original.execute("DBSIZE") == 0
 
 
-def test_refuse_a_backup_without_a_state_in_a_used_directory(cluster: Cluster) -> None:
-    original, restored = cluster.start_primary(), cluster.start_primary()
+@pytest.mark.parametrize("has_formed", [True, False])
+def test_refuse_a_backup_without_a_state_in_a_used_directory(
+    cluster: Cluster, has_formed: bool
+) -> None:
+    original = cluster.start_primary()
+    if has_formed:
+        restored = cluster.start_primary()
+    else:
+        # Its state names no cluster, like those of earlier releases.
+        restored = cluster.create_node()
+        restored.start(voters=f"{restored.address},{cluster.create_node().address}")
     load_products(original)
     original.execute("BACKUP", "nightly")
     restored.kill()
@@ -170,3 +179,44 @@ def test_rejoin_as_the_first_node_of_a_grown_cluster(
 
     wait_for_voters([primary.start()])
     assert primary.execute("DBSIZE") == PRODUCT_COUNT + 1
+
+
+def test_keep_the_successor_of_a_removed_node_that_returns_with_an_old_disk(
+    cluster: Cluster, primary: Node
+) -> None:
+    image = copy_disk(primary)
+    successor = cluster.start_replica(primary)
+    primary.execute("VOTER", "ADD", "127.0.0.1", successor.port)
+    primary.execute("VOTER", "REMOVE", "127.0.0.1", primary.port)
+    load_products(cluster.wait_for_primary([successor]))
+    replace_disk(primary, image)
+    cluster.wait_for_primary([primary.start()])
+
+    assert cluster.wait_for_primary([successor.restart()]).execute("DBSIZE") == PRODUCT_COUNT
+
+
+def test_form_a_group_after_two_of_three_voters_have_moved(cluster: Cluster) -> None:
+    primary, *followers = cluster.start_voters()
+    load_products(primary)
+    wait_for_convergence(cluster.nodes)
+    followers[0].kill()
+    primary.execute("HSET", "latest", "field", "value")
+    moved = [copy_node(cluster, node) for node in (primary, followers[1])]
+
+    assert cluster.start_group([followers[0], *moved])[0].execute("DBSIZE") == PRODUCT_COUNT + 1
+
+
+def test_stay_in_the_cluster_after_a_force_on_a_replica_from_a_backup(
+    cluster: Cluster, primary: Node
+) -> None:
+    load_products(primary)
+    primary.execute("BACKUP", "nightly")
+    seeded = cluster.create_node(replica_of=primary.address)
+    copy_backup(primary, seeded)
+    state_path = seeded.data_directory / "consensus.state"
+    seeded.start().wait_until_serving()
+    wait_until(lambda: state_path.read_bytes().count(primary.address.encode()) > 1, "its voters")
+    primary.kill()
+    promote_replica(cluster, seeded).execute("HSET", "forced", "field", "value")
+
+    wait_for_convergence([seeded, primary.start()])

@@ -30,7 +30,7 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
     }
     let relation = compare_log(context, &own, peer).await?;
     // A running session that this log does not name belongs to a group that the peer has formed.
-    let has_other_group = peer.is_alone()
+    let has_other_group = (peer.is_alone() && !peer.is_restored)
         || relation == LogRelation::Diverged
         || (peer.counts_as_voter(peer)
             && !own.counts_as_voter(peer)
@@ -40,7 +40,8 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
         && peer.history == own.history
         && relation != LogRelation::Continuable;
     let is_diverged = relation == LogRelation::Diverged || has_forked;
-    if is_diverged && !(has_forked && peer.is_voter) {
+    // Unless this log names the peer, nothing shows which of the two has the old disk.
+    if is_diverged && !(has_forked && peer.is_voter && own.knows_voter(&peer.address)) {
         return Ok(Verdict::Diverged);
     }
     let is_expected = || {

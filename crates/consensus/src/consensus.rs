@@ -65,7 +65,6 @@ impl Consensus {
         {
             return Err(std::io::Error::other(reason).into());
         }
-        check_cluster_id(&state, &config, commit_header.as_ref())?;
         let stored = stored_bytes
             .as_deref()
             .map(DurableState::decode)
@@ -74,6 +73,9 @@ impl Consensus {
             tracing::warn!("the consensus state is damaged or missing; recreating it");
         }
         let stored = stored.flatten();
+        if let Some((stored, header)) = stored.as_ref().zip(commit_header) {
+            check_cluster_id(stored, &config, &header)?;
+        }
         let ignores_flags = state.is_lone_primary(last_header.as_ref())
             && state.configured_voters.len() > 1
             && (stored.as_ref())

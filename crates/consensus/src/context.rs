@@ -156,6 +156,10 @@ impl Context {
         let own = self.read_peer_state().await?;
         let update = self.update_durable_state(|state| {
             state.record_commit(own.known_commit.as_ref());
+            // A primary has confirmed the restored entries as those of its own cluster.
+            if own.is_following && self.host.get_state().may_stop_following {
+                (state.restored_until, state.is_backup) = (None, false);
+            }
             // The host has replaced the log with that of the other voters, or the node was forced.
             let has_followed =
                 own.history.is_some() && !own.voters.is_disjoint(&state.announced_voters);

@@ -60,6 +60,8 @@ pub fn check_formation(
         (
             node.get_log_rank(),
             is_member,
+            // The others still wait for its old address.
+            node.has_moved(),
             is_elected,
             !node.needs_following,
             Reverse(node.address.clone()),
@@ -137,11 +139,7 @@ pub fn check_logs(own: &PeerState, peers: &[PeerState]) -> Result<(), String> {
     match find_continued_cluster(own, peers) {
         Some(cluster_id) => {
             check_commits(own, peers.iter().chain([own]))?;
-            match own.is_restored && own.is_alone() {
-                // A lone primary that has moved is the witness of its old address.
-                true => Ok(()),
-                false => check_witnesses(own, peers, cluster_id),
-            }
+            check_witnesses(own, peers, cluster_id)
         }
         None => check_new_cluster(own, peers),
     }
@@ -178,7 +176,12 @@ fn check_witnesses(own: &PeerState, peers: &[PeerState], cluster_id: u64) -> Res
     };
     for addresses in &own.address_sets {
         let (witnesses, others): (Vec<_>, Vec<_>) = addresses.iter().partition(is_witness);
-        if witnesses.len() < others.len() {
+        // Each moved directory stands for one of the addresses that no longer answer.
+        let moved_count = (peers.iter().chain([own]))
+            .filter(|node| node.has_moved() && node.history == own.history)
+            .filter(|node| !addresses.contains(&node.address))
+            .count();
+        if 2 * (witnesses.len() + moved_count) < addresses.len() {
             return Err(format!(
                 "the voters {others:?} have lost their logs, so this node's log may be stale; waiting for a primary, or for FAILOVER FORCE"
             ));

@@ -185,17 +185,26 @@ fn recreate_state(
     Ok(state)
 }
 
-/// Fails if the state of a voter and the entries that its log has committed name two clusters.
+/// Fails if the `stored` state of a voter and the entries that its log has committed belong to two
+/// clusters.
 pub fn check_cluster_id(
-    state: &DurableState,
+    stored: &DurableState,
     config: &ConsensusConfig,
-    commit_header: Option<&Header>,
+    commit_header: &Header,
 ) -> Result<(), StartError> {
-    let commit_header = commit_header.filter(|header| state.is_voter && !state.is_restored(header));
-    let is_foreign = |(known, header): (&KnownCommit, &Header)| {
-        known.history.cluster_id != header.history.cluster_id
+    let is_foreign = match &stored.known_commit {
+        Some(commit) => commit.history.cluster_id != commit_header.history.cluster_id,
+        // The state is of version 1, or its voters have never formed a group. A voter that no
+        // primary has added is a voter from the first entry on.
+        None => {
+            stored.announced_voters.is_empty()
+                && !stored.configured_voters.is_empty()
+                && !stored
+                    .list_voters(Some(commit_header))
+                    .contains(&stored.address)
+        }
     };
-    match (state.known_commit.as_ref().zip(commit_header)).is_some_and(is_foreign) {
+    match is_foreign && stored.is_voter && !stored.is_restored(commit_header) {
         true => Err(StartError::MixedBackup {
             directory: config.directory.clone().unwrap_or_default(),
         }),

@@ -87,6 +87,10 @@ impl PeerState {
         (self.get_forced_at_unix_ms(), self.last_log_id)
     }
 
+    pub fn has_moved(&self) -> bool {
+        self.is_restored && !self.is_backup
+    }
+
     pub fn holds_entry_of(&self, cluster_id: u64) -> bool {
         !self.is_restored
             && self
@@ -109,11 +113,10 @@ impl PeerState {
         (self.known_commit.as_ref()).filter(|commit| commit.history.cluster_id == cluster_id)
     }
 
-    /// True if this node holds committed entries of a cluster other than that of `history`.
+    /// True if this node belongs to a cluster other than that of `history`.
     pub fn conflicts_with(&self, history: Option<History>) -> bool {
-        let is_established = self.commit_log_id.is_some() && !self.is_restored;
-        let both = self.history.zip(history);
-        is_established && both.is_some_and(|(own, other)| own.cluster_id != other.cluster_id)
+        let both = self.known_commit.as_ref().zip(history);
+        both.is_some_and(|(commit, other)| commit.history.cluster_id != other.cluster_id)
     }
 
     /// True if this node knows of a forced failover that abandoned `history`.

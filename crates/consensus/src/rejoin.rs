@@ -27,7 +27,10 @@ impl Supervisor {
         context.volatile.lock().voters = own.voters.clone();
         let mut addresses = own.voters.clone();
         addresses.extend(durable.configured_voters);
-        addresses.extend(durable.announced_voters);
+        // A lone primary asks no former voter, whose disk may be from before its removal.
+        if !own.is_alone() || own.is_restored || own.supersedes(own.history) {
+            addresses.extend(durable.announced_voters);
+        }
         addresses.extend(
             durable
                 .known_commit
@@ -54,7 +57,10 @@ impl Supervisor {
                     Ok(detail) => return Ok(detail),
                     Err(error) => {
                         refusal = Some(error);
-                        refusing_leaders.extend(is_required.then_some(peer));
+                        match is_required {
+                            true => refusing_leaders.push(peer),
+                            false => other_nodes.push(peer),
+                        }
                     }
                 },
                 Ok(peer) => {
