@@ -26,3 +26,6 @@ that was 0.12. And the calibrator dropped a sample whose vector it already had.
 **Tests.** `report_the_recall_of_traffic_with_a_frequent_query` in `crates/store/tests/search/calibration.rs`;
 `raise_the_level_for_a_minority_whose_queries_miss_all_or_nothing` and `weigh_queries_by_their_frequency` in
 `crates/calibration/src/selection.rs`; the unit tests of `groups.rs` and `query_window.rs`.
+
+**Result.** Before the graph's fix for hubs, in three seeds, the group got 0.985 to 0.998 at an effort of 288, and the frequent queries
+1.0 at 288 to 640. With that fix both reach 1.0 at the least effort, so those two cases no longer exercise this one.
