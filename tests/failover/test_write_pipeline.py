@@ -1,6 +1,8 @@
 """What the write pipeline does while its node has no write quorum."""
 
-from harness import Cluster, Node
+import time
+
+from harness import Cluster, Node, wait_until
 from harness.products import load_churned_products
 
 
@@ -20,3 +22,26 @@ def test_add_a_voter_to_a_durable_primary_that_rebuilt_its_graph(
     replica = cluster.start_replica(primary).wait_for_all_vectors()
     assert primary.execute("VOTER", "ADD", "127.0.0.1", replica.port) == b"OK"
     assert primary.execute("HSET", "probe", "value", 1) == 1
+
+
+def test_expire_keys_on_a_lone_primary_that_must_be_durable(primary: Node) -> None:
+    primary.execute("HSET", "session", "value", 1)
+    primary.execute("PEXPIRE", "session", 1500)
+    primary.restart(durability="durable").wait_until_serving()
+    wait_until(lambda: primary.execute("DBSIZE") == 0, "an expired key")
+
+
+def test_count_a_pause_as_lag_on_a_deposed_primary(cluster: Cluster) -> None:
+    primary, *followers = cluster.start_voters()
+    primary.pause()
+    cluster.wait_for_primary(followers).execute("HSET", "key", "value", 1)
+    write_time = time.monotonic()
+    # The lag must exceed the time for which a leader outlasts its last contact.
+    time.sleep(3)
+    for follower in followers:
+        follower.pause()
+    primary.resume()
+    wait_until(lambda: not primary.is_primary(), "a deposed primary")
+    min_lag_ms = 1000 * (time.monotonic() - write_time) - 100
+    info = primary.get_info()
+    assert int(info["lag_ms"]) >= min_lag_ms or primary.execute("EXISTS", "key")

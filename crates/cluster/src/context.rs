@@ -82,6 +82,7 @@ impl Context {
     pub fn get_loader_options(&self) -> LoaderOptions {
         LoaderOptions {
             fail_renumbering: self.config.fails_renumbering,
+            min_memory_limit_bytes: 0,
         }
     }
 }

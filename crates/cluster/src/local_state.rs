@@ -5,12 +5,12 @@ use arc_swap::{ArcSwapOption, Guard};
 use parking_lot::Mutex;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use tokio::sync::watch;
 use vecgraft_consensus::Role;
 use vecgraft_lifecycle::ClusterView;
 use vecgraft_model::{Cursor, NodeAddress, SyncProgress};
-use vecgraft_store::Store;
+use vecgraft_store::{NodeLimits, Store};
 
 pub(crate) type Lifecycle = vecgraft_lifecycle::Lifecycle<Arc<Store>>;
 pub(crate) type Event = vecgraft_lifecycle::Event<Arc<Store>>;
@@ -32,6 +32,8 @@ pub(crate) struct Diagnostics {
     pub restore_progress: Option<SyncProgress>,
     /// Why the store's new vectors cannot be written to their files.
     pub disk_problem: Option<String>,
+    /// Which limit keeps the primary from adding data.
+    pub write_limit: Option<String>,
     pub upstream: Option<NodeAddress>,
     pub stream_problem: Option<String>,
     /// Why the second stage of a sync is not advancing.
@@ -51,6 +53,9 @@ pub(crate) struct LocalState {
     pub memory_excess: Mutex<Option<String>>,
     /// Set on the primary while a follower does.
     pub follower_memory_excess: Mutex<Option<String>>,
+    /// On the primary, what the other nodes can take.
+    pub peer_limits: Mutex<NodeLimits>,
+    pub spare_disk_bytes: AtomicU64,
     /// Only the space that is reserved for deletes and the next checkpoint is left.
     pub is_disk_low: AtomicBool,
     /// Set on the primary while that holds on so many followers that no quorum has space.
@@ -98,6 +103,8 @@ impl LocalState {
             memory_shortage: Mutex::default(),
             memory_excess: Mutex::default(),
             follower_memory_excess: Mutex::default(),
+            peer_limits: Mutex::default(),
+            spare_disk_bytes: AtomicU64::new(u64::MAX),
             is_disk_low: AtomicBool::default(),
             follower_disk_shortage: Mutex::default(),
             is_stopping: AtomicBool::default(),

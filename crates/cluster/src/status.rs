@@ -96,6 +96,9 @@ impl Context {
             self.topology.get_problem(),
             Some(consensus.detail).filter(|detail| !detail.is_empty()),
             self.describe_refused_writes(),
+            diagnostics
+                .write_limit
+                .filter(|_| role == NodeRole::Primary),
         ];
         let lag = match role {
             NodeRole::Primary => Duration::ZERO,
@@ -140,6 +143,9 @@ impl Context {
             memory_limit_bytes: self.config.memory_limit_bytes,
             exceeds_memory_limit: memory_excess.is_some(),
             is_disk_low: self.local.is_disk_low.load(Relaxed),
+            free_memory_bytes: vecgraft_store::measure_free_memory(),
+            spare_disk_bytes: self.local.spare_disk_bytes.load(Relaxed),
+            is_memory_low: self.local.memory_shortage.lock().is_some(),
             is_durable: self.list_voters().len() >= 2,
             upstream_address: match consensus.role {
                 Role::Follower => primary_address.clone(),
@@ -154,9 +160,8 @@ impl Context {
         status.is_ready = readiness.is_ok();
         if let Err(reason) = readiness
             && status.detail.is_empty()
-            && status.sync_progress.is_none()
         {
-            status.detail = self.describe_wait(&lifecycle).unwrap_or(reason);
+            status.detail = self.describe_wait(&lifecycle, &status).unwrap_or(reason);
         }
         status
     }
@@ -167,12 +172,15 @@ impl Context {
     }
 
     /// Says what a node that reports no failure is waiting for, unless it serves.
-    fn describe_wait(&self, lifecycle: &Lifecycle) -> Option<String> {
+    fn describe_wait(&self, lifecycle: &Lifecycle, status: &NodeStatus) -> Option<String> {
         Some(
             match (lifecycle.get_serving_state(), self.topology.get_primary()) {
                 (ServingState::Serving, _) => return None,
                 (ServingState::Rebuilding, _) => "rebuilding the graph".to_owned(),
                 _ if lifecycle.state == State::Restoring => "loading the data directory".to_owned(),
+                (ServingState::Syncing, _) if status.sync_progress.is_some() => {
+                    "receiving a snapshot".to_owned()
+                }
                 _ if lifecycle.is_redoing() => {
                     "replaying the log and verifying the data".to_owned()
                 }

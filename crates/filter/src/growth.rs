@@ -18,6 +18,10 @@ const FIELD_HEAP_BYTES: usize = 256;
 /// With 2^26 bits, the count of up to 500 million distinct terms is within 1%.
 const BIT_COUNT: usize = 1 << 26;
 
+pub fn has_terms(definition: &FieldDefinition) -> bool {
+    matches!(definition.kind, FieldKind::Tag { .. } | FieldKind::Text)
+}
+
 /// Returns the memory of a segment with one row, without the terms of that row.
 pub fn estimate_segment_bytes(definitions: &[FieldDefinition]) -> usize {
     (definitions.len() + 1) * (size_of::<FieldIndex>() + FIELD_HEAP_BYTES)

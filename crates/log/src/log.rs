@@ -289,6 +289,11 @@ impl Log {
         self.shared.measure_space().usable_bytes > 0
     }
 
+    /// Returns the disk space that records may take while the next checkpoint and deletes still fit.
+    pub fn measure_record_space(&self) -> u64 {
+        self.shared.measure_space().record_bytes
+    }
+
     /// Returns true if the file system has too little space left even for deletes.
     pub fn is_space_exhausted(&self) -> bool {
         self.shared.is_space_exhausted()

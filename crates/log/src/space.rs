@@ -25,6 +25,8 @@ pub(crate) struct Reservation {
 pub(crate) struct Space {
     /// What writes that add data may still take.
     pub usable_bytes: u64,
+    /// What records may take before the next checkpoint, or deletes, would lack space.
+    pub record_bytes: u64,
     pub is_low: bool,
 }
 
@@ -33,7 +35,8 @@ impl Shared {
     pub fn measure_space(&self) -> Space {
         let (reservation, min_free_bytes) = (*self.reservation.lock(), self.options.min_free_bytes);
         let added_bytes = self.state.lock().appended_bytes - reservation.appended_bytes;
-        let spare_bytes = get_free_bytes(&self.directory)
+        let free_bytes = get_free_bytes(&self.directory);
+        let spare_bytes = free_bytes
             .saturating_sub(reservation.byte_count)
             .saturating_sub(added_bytes);
         let lent_bytes = reservation.reusable_bytes.min(min_free_bytes / 2);
@@ -41,6 +44,8 @@ impl Shared {
         self.has_small_segments.store(is_low, Relaxed);
         Space {
             usable_bytes: spare_bytes.saturating_sub(min_free_bytes - lent_bytes),
+            record_bytes: (spare_bytes.saturating_sub(min_free_bytes / 8))
+                .min(free_bytes.saturating_sub(min_free_bytes / 3)),
             is_low,
         }
     }

@@ -18,6 +18,15 @@ pub fn get_process_memory_limit() -> u64 {
     PROCESS.get().map_or(u64::MAX, |process| process.0)
 }
 
+/// Returns the free memory below which no data are added. It holds a request of the largest size and
+/// what a bulk load adds between two measurements, unless the machine is very small.
+pub fn get_spare_memory_bytes() -> u64 {
+    let limit_bytes = get_process_memory_limit();
+    (limit_bytes / 32)
+        .max((limit_bytes / 8).min(128 << 20))
+        .max((limit_bytes / 4).min(64 << 20))
+}
+
 /// Returns the limit minus the resident bytes.
 pub fn measure_free_memory() -> u64 {
     PROCESS.get().map_or(u64::MAX, |(limit_bytes, file)| {

@@ -111,6 +111,11 @@ pub struct NodeStatus {
     pub exceeds_memory_limit: bool,
     /// The node has reached its disk reserve. The primary adds no data unless a quorum has space.
     pub is_disk_low: bool,
+    /// What the node's process and its disk can still take. They bound the primary's next record.
+    pub free_memory_bytes: u64,
+    pub spare_disk_bytes: u64,
+    /// The process is close to the memory of its machine or cgroup.
+    pub is_memory_low: bool,
     /// True if the cluster has two or more voters.
     pub is_durable: bool,
     pub primary_address: Option<NodeAddress>,

@@ -8,7 +8,9 @@ use hashbrown::HashSet;
 use smallvec::SmallVec;
 use std::hash::BuildHasher;
 use std::ops::{Add, Range, Sub};
-use vecgraft_filter::growth::{TermCounter, VALUE_BYTES, bound_term_bytes, estimate_segment_bytes};
+use vecgraft_filter::growth::{
+    TermCounter, VALUE_BYTES, bound_term_bytes, estimate_segment_bytes, has_terms,
+};
 use vecgraft_model::{FieldDefinition, FieldKind, TableId, VectorAlgorithm};
 use vecgraft_state::catalog::{IndexEntry, IndexId};
 use vecgraft_state::decoded_document::DecodedDocument;
@@ -33,6 +35,8 @@ const GRAPH_MEMORY_BYTES: usize = 256 + 384;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Charge {
     pub record_bytes: usize,
+    /// The part of `record_bytes` that stores documents, as opposed to deleting them.
+    pub stored_bytes: usize,
     /// The memory that stays after `apply`. What the change frees is not subtracted.
     pub growth_bytes: usize,
     /// The TAG and TEXT values that `apply` splits into terms under the publish lock.
@@ -45,6 +49,7 @@ impl Charge {
     fn combine(self, other: Self, operation: fn(usize, usize) -> usize) -> Self {
         Self {
             record_bytes: operation(self.record_bytes, other.record_bytes),
+            stored_bytes: operation(self.stored_bytes, other.stored_bytes),
             growth_bytes: operation(self.growth_bytes, other.growth_bytes),
             text_bytes: operation(self.text_bytes, other.text_bytes),
             joined_index_count: operation(self.joined_index_count, other.joined_index_count),
@@ -192,9 +197,10 @@ impl BatchPlan<'_> {
                 charge = charge + self.estimate_row(entry.stored, document, index, row, shared);
             }
         }
-        let stored_bytes = entry.stored.map_or(0, |old| old.get_bytes().len());
+        let old_bytes = entry.stored.map_or(0, |old| old.get_bytes().len());
         charge.record_bytes += document_bytes;
-        charge.growth_bytes += KEY_MEMORY_BYTES + document_bytes.saturating_sub(stored_bytes);
+        charge.stored_bytes = charge.record_bytes;
+        charge.growth_bytes += KEY_MEMORY_BYTES + document_bytes.saturating_sub(old_bytes);
         charge
     }
 
@@ -254,10 +260,6 @@ impl BatchPlan<'_> {
             }
         }
     }
-}
-
-fn has_terms(definition: &FieldDefinition) -> bool {
-    matches!(definition.kind, FieldKind::Tag { .. } | FieldKind::Text)
 }
 
 fn count_text_bytes<'a>(

@@ -30,7 +30,7 @@ impl TableCursors {
                         |(evacuates, slot)| {
                             find_rewritten_document(state, table, slot, evacuates).is_none_or(
                                 |document| {
-                                    get_memory().has_peak_capacity(estimate_rewrite(document))
+                                    get_memory().has_record_capacity(estimate_rewrite(document))
                                 },
                             )
                         },
@@ -46,7 +46,10 @@ impl TableCursors {
         get_memory: impl FnOnce() -> MemoryUse,
     ) -> Option<(bool, u32)> {
         // The data limit does not stop it, because it frees more than it adds.
-        let evacuates = is_sparse(state, table) && !get_memory().is_growth_paused();
+        let evacuates = count_evacuated_bytes(state, table).is_some_and(|byte_count| {
+            let memory = get_memory();
+            !memory.is_growth_paused() && byte_count <= memory.max_evacuated_bytes
+        });
         let slot = self.0.get(&(table.id, evacuates)).copied().unwrap_or(0);
         (slot < table.get_slot_count()).then_some((evacuates, slot))
     }
@@ -56,13 +59,13 @@ fn is_unused(state: &State, table: &TableEntry) -> bool {
     !table.is_indexed && state.keyspace.count_references(table.id) == 0
 }
 
-/// Returns whether the vectors would take less memory in their documents. If they are on disk, that
-/// holds only for the last few.
-fn is_sparse(state: &State, table: &Table) -> bool {
+/// Returns the size of the vectors if they would take less memory in their documents. If they are on
+/// disk, that holds only for the last few.
+fn count_evacuated_bytes(state: &State, table: &Table) -> Option<u64> {
     let reference_count = state.keyspace.count_references(table.id);
     let inline_bytes = u64::from(reference_count) * table.vectors.get_vector_bytes() as u64;
-    (1..table.get_slot_count() / 2).contains(&reference_count)
-        && inline_bytes <= table.get_memory_bytes()
+    let is_sparse = (1..table.get_slot_count() / 2).contains(&reference_count);
+    (is_sparse && inline_bytes <= table.get_memory_bytes()).then_some(inline_bytes)
 }
 
 fn find_rewritten_document<'a>(
@@ -86,6 +89,7 @@ fn find_rewritten_document<'a>(
 fn estimate_rewrite(document: Document) -> Charge {
     Charge {
         record_bytes: document.get_bytes().len(),
+        stored_bytes: document.get_bytes().len(),
         ..Charge::default()
     }
 }
@@ -126,7 +130,7 @@ impl<'a> BatchPlan<'a> {
                 continue;
             };
             let charge = self.charge + estimate_rewrite(stored);
-            if !self.has_step_bytes(step) || !self.memory.has_peak_capacity(charge) {
+            if !self.has_step_bytes(step) || !self.memory.has_record_capacity(charge) {
                 return slot;
             }
             let entry_index = self.overlay.load_entry(stored.get_key());

@@ -2,11 +2,15 @@
 //!
 //! A few are deleted there. If they are more, the catalog's `expired_through_unix_ms` hides them, and
 //! later batches delete them in small steps.
+//!
+//! If the clock steps back meanwhile, a new expiry time can lie below that bound. It is then stored
+//! with `UNHIDDEN_EXPIRY_FLAG`, which is removed once the bound has fallen.
 
 use crate::BatchPlan;
+use crate::sweep::Step;
 use std::ops::RangeInclusive;
 use vecgraft_model::*;
-use vecgraft_state::document::Document;
+use vecgraft_state::document::{Document, UNHIDDEN_EXPIRY_FLAG};
 use vecgraft_state::store::State;
 
 /// Deleting a graph node costs as much as deleting this many keys, because it advances the repair.
@@ -22,7 +26,9 @@ const MAX_DUE_KEY_BYTES: usize = 256 << 10;
 const MAX_DUE_DOCUMENT_BYTES: usize = 2 << 20;
 
 pub fn has_expired_keys(state: &State, now_unix_ms: u64) -> bool {
-    state.catalog.has_expired_documents() || list_documents(state, 1..=now_unix_ms).next().is_some()
+    let mut documents = list_documents(state, 1..=now_unix_ms)
+        .chain(list_documents(state, UNHIDDEN_EXPIRY_FLAG..=u64::MAX));
+    state.catalog.has_expired_documents() || documents.next().is_some()
 }
 
 /// Lists the stored documents that expire within `times`.
@@ -104,6 +110,7 @@ impl<'a> BatchPlan<'a> {
     /// Deletes keys that an earlier record has hidden, bounded in number and in bytes.
     pub(crate) fn delete_expired_keys(&mut self, mut budget: StepBudget, has_clients: bool) {
         let (state, step) = (self.overlay.state, self.begin_step(has_clients));
+        self.resolve_flagged_expiries(budget, &step);
         for expired in list_documents(state, 1..=state.catalog.expired_through_unix_ms) {
             if self.overlay.is_flushed
                 || !self.has_step_bytes(&step)
@@ -113,6 +120,35 @@ impl<'a> BatchPlan<'a> {
             }
             self.remove_hidden_document(expired);
         }
+    }
+
+    /// Deletes the flagged keys that are due, and unflags those that the catalog would not hide.
+    fn resolve_flagged_expiries(&mut self, mut budget: StepBudget, step: &Step) {
+        let (state, flag) = (self.overlay.state, UNHIDDEN_EXPIRY_FLAG);
+        let last_due_time = flag | self.now_unix_ms;
+        let hidden_time = flag | self.overlay.catalog.expired_through_unix_ms;
+        let later_times = last_due_time.max(hidden_time).saturating_add(1)..=u64::MAX;
+        for stored in
+            list_documents(state, flag..=last_due_time).chain(list_documents(state, later_times))
+        {
+            if self.overlay.is_flushed
+                || !self.has_step_bytes(step)
+                || !budget.charge_document(stored)
+            {
+                break;
+            }
+            let entry_index = self.overlay.load_entry(stored.get_key());
+            let current = &mut self.overlay.entries[entry_index].current;
+            match (current.as_mut(), stored.get_expiry_unix_ms()) {
+                (Some(document), time) if document.expiry_unix_ms != time => continue,
+                (Some(document), Some(time)) if time > last_due_time => {
+                    document.expiry_unix_ms = Some(time & !flag);
+                }
+                _ => *current = None,
+            }
+            self.mark_written(entry_index);
+        }
+        self.take_position();
     }
 
     pub(crate) fn set_expiry(
@@ -137,7 +173,7 @@ impl<'a> BatchPlan<'a> {
         else {
             return Ok(Reply::Integer(0));
         };
-        let old_expiry = old_expiry.map(|unix_ms| unix_ms as i64);
+        let old_expiry = old_expiry.map(|unix_ms| (unix_ms & !UNHIDDEN_EXPIRY_FLAG) as i64);
         let is_allowed = match old_expiry {
             None => !conditions.if_present && !conditions.if_greater,
             Some(old_unix_ms) => {
@@ -149,9 +185,12 @@ impl<'a> BatchPlan<'a> {
         if is_allowed && expiry_unix_ms <= now_unix_ms {
             self.delete_key(key);
         } else if is_allowed {
-            // After the clock has stepped back, the key expires late instead of at once.
-            let min_unix_ms = self.overlay.catalog.expired_through_unix_ms + 1;
-            self.replace_expiry(key, Some(min_unix_ms.max(expiry_unix_ms as u64)));
+            let unix_ms = expiry_unix_ms as u64;
+            let needs_flag = unix_ms <= self.overlay.catalog.expired_through_unix_ms;
+            self.replace_expiry(
+                key,
+                Some(unix_ms | (UNHIDDEN_EXPIRY_FLAG * u64::from(needs_flag))),
+            );
         }
         Ok(Reply::Integer(is_allowed.into()))
     }

@@ -23,8 +23,11 @@ mod training;
 mod transaction;
 
 pub use lookahead::{NeighborFinder, NeighborHints};
+pub use memory::NodeLimits;
 pub use repairs::{RepairSteps, TableRepairs};
-pub use vecgraft_memory::{set_huge_page_budget, set_process_memory_limit};
+pub use vecgraft_memory::{
+    get_spare_memory_bytes, measure_free_memory, set_huge_page_budget, set_process_memory_limit,
+};
 
 use bytes::Bytes;
 use charge::Charge;
@@ -45,6 +48,9 @@ use vecgraft_vectors::StorageConfig;
 
 /// After a batch could not be planned, background work waits this long instead of failing in a loop.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
+
+/// While nothing is applied, the tables are examined for work only this often.
+const IDLE_SCAN_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A change that the node itself requests.
 #[derive(Clone, Debug, PartialEq)]
@@ -88,6 +94,8 @@ pub struct Planner {
     clearer: clearing::SlotClearer,
     memory: MemoryEstimator,
     last_failure_time: Option<Instant>,
+    /// The record hash and the time at which `poll_pending_work` last found none.
+    idle_scan: Option<(u64, Instant)>,
     pub limits: StepLimits,
 }
 
@@ -291,6 +299,15 @@ impl Planner {
         })
     }
 
+    pub fn describe_blocked_backfill(&self, store: &Store) -> Option<String> {
+        let peak_bytes = self
+            .find_sweep(&store.state.read())?
+            .find_oversized_peak()?;
+        Some(format!(
+            "a backfill waits at a document that needs {peak_bytes} or more bytes"
+        ))
+    }
+
     fn find_sweep(&self, state: &State) -> Option<&Sweep> {
         let mut sweeps = self.sweeps.iter().rev();
         Some(
@@ -298,6 +315,23 @@ impl Planner {
                 .find(|(hash, _)| *hash == state.cursor.record_hash)?
                 .1,
         )
+    }
+
+    /// Like [`Self::has_pending_work`], for a loop. It can be late for work that a limit has paused.
+    pub fn poll_pending_work(&mut self, store: &Store, now_unix_ms: u64) -> bool {
+        let record_hash = store.get_cursor().record_hash;
+        let is_recent = |(hash, time): (u64, Instant)| {
+            hash == record_hash && time.elapsed() < IDLE_SCAN_INTERVAL
+        };
+        if self.idle_scan.is_some_and(is_recent)
+            && self.trainer.is_idle()
+            && !expiry::has_expired_keys(&store.state.read(), now_unix_ms)
+        {
+            return false;
+        }
+        let has_pending_work = self.has_pending_work(store, now_unix_ms);
+        self.idle_scan = (!has_pending_work).then(|| (record_hash, Instant::now()));
+        has_pending_work
     }
 
     /// Returns whether an empty batch would make progress on repair, backfill, a drop or expiry.

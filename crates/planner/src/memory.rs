@@ -1,7 +1,8 @@
-//! Decides for each batch how much memory it may take.
+//! Decides for each batch how much memory and disk space it may take.
 //!
-//! Two budgets apply. What stays in the store is charged to its memory limit. The *peak*, which also
-//! has the overlay and the copies of the record, is charged to the free memory of the process.
+//! Three budgets apply. What stays in the store is charged to its memory limit. The *peak*, which also
+//! has the overlay and the copies of the record, is charged to the free memory of the process. The
+//! documents in the record are charged to the disk space that the next checkpoint does not need.
 //!
 //! Measuring the keyspace takes time in proportion to its size, so far from the limit a batch uses a
 //! high estimate that follows from the last measurement. A write is refused only on a measurement.
@@ -34,6 +35,31 @@ const RESERVE_DIVISOR: u64 = 16;
 const MAX_RESERVE_BYTES: u64 = 256 << 20;
 /// A batch with this peak is always planned, so that deletes go on however little is free.
 const MIN_PEAK_BYTES: u64 = 16 << 20;
+/// A document is written to the log, and to the next checkpoint.
+const DISK_COPY_COUNT: u64 = 2;
+/// Documents may take this much disk space in all while none is spare, so that some `HDEL`s succeed.
+const DISK_ALLOWANCE_BYTES: u64 = 8 << 20;
+
+/// What the planner cannot measure itself.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct NodeLimits {
+    /// The least free memory of the other processes that must apply each record.
+    pub free_memory_bytes: u64,
+    /// What the disks of this node and of a quorum can spare.
+    pub spare_disk_bytes: u64,
+    /// The vectors of a dropped table that nodes which do not keep vectors in memory can take there.
+    pub max_evacuated_bytes: u64,
+}
+
+impl Default for NodeLimits {
+    fn default() -> Self {
+        Self {
+            free_memory_bytes: u64::MAX,
+            spare_disk_bytes: u64::MAX,
+            max_evacuated_bytes: u64::MAX,
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct MemoryUse {
@@ -42,6 +68,8 @@ pub(crate) struct MemoryUse {
     pub limit_bytes: u64,
     /// What the process may still take.
     pub free_bytes: u64,
+    pub disk_bytes: u64,
+    pub max_evacuated_bytes: u64,
 }
 
 impl Planner {
@@ -50,15 +78,31 @@ impl Planner {
         self.memory.is_growth_paused = is_paused;
     }
 
-    /// Replaces the measurement of the process's free memory.
-    pub fn set_free_memory(&mut self, free_bytes: u64) {
-        self.memory.fixed_free_bytes = Some(free_bytes);
+    /// Gives the sizes if the store is at its memory limit.
+    pub fn describe_exhaustion(&mut self, store: &Store) -> Option<String> {
+        let memory = MemoryUse {
+            limit_bytes: store.options.memory_limit_bytes,
+            ..self.memory.estimate_memory(store, &store.state.read())
+        };
+        memory.is_exhausted().then(|| memory.describe_use())
+    }
+
+    pub fn set_node_limits(&mut self, limits: NodeLimits) {
+        self.memory.node_limits = limits;
+        if limits.spare_disk_bytes >= DISK_ALLOWANCE_BYTES {
+            self.memory.used_allowance_bytes = 0;
+        }
     }
 }
 
 impl MemoryUse {
     pub fn is_exhausted(self) -> bool {
         self.used_bytes >= self.limit_bytes
+    }
+
+    pub fn describe_use(self) -> String {
+        let (used_bytes, limit_bytes) = (self.used_bytes, self.limit_bytes);
+        format!("the store uses {used_bytes} bytes and its memory limit is {limit_bytes} bytes")
     }
 
     pub fn is_growth_paused(self) -> bool {
@@ -79,8 +123,13 @@ impl MemoryUse {
         self.free_bytes.max(MIN_PEAK_BYTES)
     }
 
-    pub fn has_peak_capacity(self, charge: Charge) -> bool {
-        compute_peak_bytes(charge) <= self.get_peak_limit()
+    /// Returns whether a record with `charge` fits the process and the disk.
+    pub fn has_record_capacity(self, charge: Charge) -> bool {
+        compute_peak_bytes(charge) <= self.get_peak_limit() && self.has_disk_capacity(charge)
+    }
+
+    pub fn has_disk_capacity(self, charge: Charge) -> bool {
+        DISK_COPY_COUNT * charge.stored_bytes as u64 <= self.disk_bytes
     }
 
     pub fn has_growth_capacity(self, growth_bytes: usize) -> bool {
@@ -122,6 +171,7 @@ impl BatchPlan<'_> {
             || exceeds_text_limit(self.charge)
             || self.exceeds_batch_growth()
             || self.exceeds_peak_share(50)
+            || !self.memory.has_disk_capacity(self.charge + self.charge)
     }
 
     /// Fails if the overlay and the record alone do not fit, which needs no count of terms.
@@ -133,12 +183,19 @@ impl BatchPlan<'_> {
     }
 
     fn check_peak(&self, charge: Charge) -> Result<(), CommandError> {
+        if !self.memory.has_disk_capacity(charge) {
+            return Err(CommandError::OutOfMemory(format!(
+                "the write stores {} or more bytes of documents twice, and the disk can spare {}; \
+                 it was not applied",
+                charge.stored_bytes, self.memory.disk_bytes
+            )));
+        }
         let (peak_bytes, free_bytes) = (self.compute_peak_bytes(charge), self.memory.free_bytes);
         match peak_bytes <= self.memory.get_peak_limit() {
             true => Ok(()),
             false => Err(CommandError::OutOfMemory(format!(
                 "the write needs {peak_bytes} or more bytes of memory while it is committed, and \
-                 the process can spare {free_bytes}; it was not applied"
+                 a voter can spare {free_bytes}; it was not applied"
             ))),
         }
     }
@@ -185,7 +242,8 @@ pub(crate) struct MemoryEstimator {
     keyspace_bytes: Option<u64>,
     unmeasured_bytes: u64,
     is_growth_paused: bool,
-    fixed_free_bytes: Option<u64>,
+    node_limits: NodeLimits,
+    used_allowance_bytes: u64,
 }
 
 impl MemoryEstimator {
@@ -194,17 +252,20 @@ impl MemoryEstimator {
     }
 
     fn add_tables(&self, store: &Store, state: &State, keyspace_bytes: u64) -> MemoryUse {
+        let limits = self.node_limits;
+        let reserve_bytes = (get_process_memory_limit() / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
         MemoryUse {
             used_bytes: keyspace_bytes + count_table_bytes(store, state),
             limit_bytes: match self.is_growth_paused {
                 true => 0,
                 false => store.options.memory_limit_bytes,
             },
-            free_bytes: self.fixed_free_bytes.unwrap_or_else(|| {
-                let reserve_bytes = get_process_memory_limit() / RESERVE_DIVISOR;
-                measure_free_memory()
-                    .saturating_sub(reserve_bytes.min(MAX_RESERVE_BYTES) + get_training_bytes())
-            }),
+            free_bytes: (measure_free_memory().saturating_sub(get_training_bytes()))
+                .min(limits.free_memory_bytes)
+                .saturating_sub(reserve_bytes),
+            disk_bytes: (DISK_ALLOWANCE_BYTES.saturating_sub(self.used_allowance_bytes))
+                .max(limits.spare_disk_bytes),
+            max_evacuated_bytes: limits.max_evacuated_bytes,
         }
     }
 
@@ -223,5 +284,8 @@ impl MemoryEstimator {
     pub fn add_record(&mut self, record: &[u8], charge: Charge) {
         self.unmeasured_bytes += MAX_GROWTH_FACTOR * record.len() as u64;
         self.unmeasured_bytes += charge.growth_bytes as u64;
+        if self.node_limits.spare_disk_bytes < DISK_ALLOWANCE_BYTES {
+            self.used_allowance_bytes += DISK_COPY_COUNT * charge.stored_bytes as u64;
+        }
     }
 }

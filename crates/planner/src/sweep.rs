@@ -1,8 +1,8 @@
 //! The background passes that make stored documents conform to the catalog.
 //!
 //! One pass deletes the documents of `FT.DROPINDEX … DD`, one empties the tables of dropped indexes
-//! (`dropped_tables`), and one backfills new indexes. Only the last adds documents to an index, and
-//! only it waits at a limit.
+//! (`dropped_tables`), and others backfill new indexes. Only those add documents to an index, and
+//! only they wait at a limit. They take turns, so a small index does not wait for a large one.
 //!
 //! Whether a document needs work follows from the document and the catalog alone, so the cursors are
 //! not replicated: a new primary starts again and skips what is done.
@@ -12,23 +12,33 @@ use crate::conform::{Writer, conform_document};
 use crate::dropped_tables::TableCursors;
 use crate::memory::exceeds_text_limit;
 use crate::{BatchPlan, MemoryUse};
-use vecgraft_state::catalog::{Catalog, CatalogVersion, IndexEntry};
+use std::collections::{BTreeSet, VecDeque};
+use vecgraft_state::catalog::{Catalog, CatalogVersion, IndexId};
 use vecgraft_state::document::Document;
 use vecgraft_state::keyspace::SlotAddress;
 use vecgraft_state::store::State;
 
 /// A step is this many times shorter when clients wait for its batch.
 const BUSY_STEP_DIVISOR: usize = 4;
+/// Each backfill scans all slots, so later indexes wait, and then share one.
+const MAX_STARTED_BACKFILL_COUNT: usize = 8;
 
 #[derive(Clone, Default)]
 pub struct Sweep {
     deletion: Option<Pass>,
     tables: TableCursors,
-    backfill: Option<Pass>,
+    /// In the order of their next steps.
+    backfills: VecDeque<Backfill>,
+}
+
+#[derive(Clone, Default)]
+struct Backfill {
+    index_ids: Vec<IndexId>,
+    next_address: SlotAddress,
     oversized_document: Option<OversizedDocument>,
 }
 
-/// A pass over all slots of the keyspace.
+/// The pass that deletes documents.
 #[derive(Clone, Copy)]
 struct Pass {
     /// The catalog version when the pass began.
@@ -41,7 +51,7 @@ struct Pass {
 struct OversizedDocument {
     /// The catalog's version, and the document's version and length, when it was charged.
     identity: (CatalogVersion, CatalogVersion, usize),
-    growth_bytes: usize,
+    charge: Charge,
     peak_bytes: u64,
 }
 
@@ -66,20 +76,12 @@ impl Step {
     }
 }
 
-impl Pass {
-    fn new(catalog: &Catalog) -> Self {
-        Self {
-            version: catalog.version,
-            next_address: SlotAddress::default(),
-        }
-    }
-}
-
 impl Sweep {
     /// Returns the progress of the pass that has the least.
     pub fn get_percent(&self, state: &State) -> u8 {
-        let passes = self.deletion.iter().chain(&self.backfill);
-        let stripe_index = passes.map(|pass| pass.next_address.stripe_index).min();
+        let addresses = (self.deletion.iter().map(|pass| pass.next_address))
+            .chain(self.backfills.iter().map(|backfill| backfill.next_address));
+        let stripe_index = addresses.map(|address| address.stripe_index).min();
         (100 * stripe_index.unwrap_or(0) as usize / state.keyspace.stripes.len()) as u8
     }
 
@@ -91,21 +93,78 @@ impl Sweep {
         let catalog = &*state.catalog;
         !catalog.deletions.is_empty()
             || self.tables.has_pending_work(state, &measure_memory)
-            || (list_backfilled_indexes(catalog).next().is_some()
-                && !self.is_backfill_paused(state, catalog, measure_memory()))
+            || (catalog
+                .indexes
+                .iter()
+                .any(|index| catalog.needs_backfill(index))
+                && {
+                    let mut sweep = self.clone();
+                    sweep.update_backfills(catalog);
+                    (sweep.find_next_backfill(state, catalog, measure_memory())).is_some()
+                })
     }
 
-    fn is_backfill_paused(&self, state: &State, catalog: &Catalog, memory: MemoryUse) -> bool {
-        let is_still_oversized = |(pass, oversized): (Pass, OversizedDocument)| {
-            let stripe = &state.keyspace.stripes[pass.next_address.stripe_index as usize];
-            let document = (stripe.get_documents()).get_document(pass.next_address.slot_index);
+    pub(crate) fn find_oversized_peak(&self) -> Option<u64> {
+        (self.backfills.iter()).find_map(|backfill| Some(backfill.oversized_document?.peak_bytes))
+    }
+
+    /// Forgets the indexes that need no backfill any more, and adds the new ones.
+    fn update_backfills(&mut self, catalog: &Catalog) {
+        let indexes = catalog
+            .indexes
+            .iter()
+            .filter(|index| catalog.needs_backfill(index));
+        let mut new_ids = BTreeSet::from_iter(indexes.map(|index| index.id));
+        self.backfills.retain_mut(|backfill| {
+            backfill.index_ids.retain(|id| new_ids.remove(id));
+            !backfill.index_ids.is_empty()
+        });
+        if !new_ids.is_empty() {
+            if self.backfills.iter().all(Backfill::is_started) {
+                self.backfills.push_front(Backfill::default());
+            }
+            let unstarted = self
+                .backfills
+                .iter_mut()
+                .find(|backfill| !backfill.is_started());
+            unstarted.expect("one was added").index_ids.extend(new_ids);
+        }
+    }
+
+    /// Returns the index of the first backfill that can take a step.
+    fn find_next_backfill(
+        &self,
+        state: &State,
+        catalog: &Catalog,
+        memory: MemoryUse,
+    ) -> Option<usize> {
+        let can_run = |backfill: &Backfill| !backfill.is_blocked(state, catalog, memory);
+        let started = self
+            .backfills
+            .iter()
+            .filter(|backfill| backfill.is_started() && can_run(backfill));
+        let may_start = started.count() < MAX_STARTED_BACKFILL_COUNT;
+        (self.backfills.iter())
+            .position(|backfill| (may_start || backfill.is_started()) && can_run(backfill))
+            .filter(|_| !memory.is_exhausted())
+    }
+}
+
+impl Backfill {
+    fn is_started(&self) -> bool {
+        self.next_address != SlotAddress::default() || self.oversized_document.is_some()
+    }
+
+    fn is_blocked(&self, state: &State, catalog: &Catalog, memory: MemoryUse) -> bool {
+        self.oversized_document.is_some_and(|oversized| {
+            let stripe = &state.keyspace.stripes[self.next_address.stripe_index as usize];
+            let document = (stripe.get_documents()).get_document(self.next_address.slot_index);
             document
                 .is_some_and(|document| identify_document(document, catalog) == oversized.identity)
-                && !(memory.has_growth_capacity(oversized.growth_bytes)
+                && !(memory.has_growth_capacity(oversized.charge.growth_bytes)
+                    && memory.has_disk_capacity(oversized.charge)
                     && oversized.peak_bytes <= memory.get_peak_limit())
-        };
-        memory.is_exhausted()
-            || (self.backfill.zip(self.oversized_document)).is_some_and(is_still_oversized)
+        })
     }
 }
 
@@ -115,12 +174,6 @@ fn identify_document(
 ) -> (CatalogVersion, CatalogVersion, usize) {
     let byte_count = document.get_bytes().len();
     (catalog.version, document.get_catalog_version(), byte_count)
-}
-
-fn list_backfilled_indexes(catalog: &Catalog) -> impl Iterator<Item = &IndexEntry> {
-    (catalog.indexes.iter().rev())
-        .take_while(|index| index.id.0 > catalog.swept_version)
-        .filter(|index| !index.definition.skips_initial_scan)
 }
 
 impl<'a> BatchPlan<'a> {
@@ -165,18 +218,22 @@ impl<'a> BatchPlan<'a> {
             *cursor = None;
             return;
         }
-        let pass = cursor.get_or_insert_with(|| Pass::new(&self.overlay.catalog));
-        let is_finished = self.sweep_slots(pass, step, |batch, step, document| {
-            if !batch.overlay.catalog.is_deleted(document) {
-                return true;
-            }
-            let has_bytes = batch.has_step_bytes(step);
-            if has_bytes {
-                batch.remove_hidden_document(document);
-                step.count_changed_document();
-            }
-            has_bytes
+        let pass = cursor.get_or_insert_with(|| Pass {
+            version: self.overlay.catalog.version,
+            next_address: SlotAddress::default(),
         });
+        let is_finished =
+            self.sweep_slots(&mut pass.next_address, step, |batch, step, document| {
+                if !batch.overlay.catalog.is_deleted(document) {
+                    return true;
+                }
+                let has_bytes = batch.has_step_bytes(step);
+                if has_bytes {
+                    batch.remove_hidden_document(document);
+                    step.count_changed_document();
+                }
+                has_bytes
+            });
         if is_finished {
             let deletions = &mut self.edit_catalog().deletions;
             deletions.retain(|deletion| deletion.dropped_version > pass.version);
@@ -191,55 +248,81 @@ impl<'a> BatchPlan<'a> {
     }
 
     fn backfill_indexes(&mut self, sweep: &mut Sweep, step: &mut Step) {
-        if sweep.oversized_document.is_some() {
+        sweep.update_backfills(&self.overlay.catalog);
+        if (sweep.backfills.iter()).any(|backfill| backfill.oversized_document.is_some()) {
             self.measure_used_bytes();
         }
         let (state, catalog) = (self.overlay.state, &*self.overlay.catalog);
-        let Some(oldest_index) = list_backfilled_indexes(catalog).last() else {
-            (sweep.backfill, sweep.oversized_document) = (None, None);
+        let next_index = sweep.find_next_backfill(state, catalog, self.memory);
+        let Some(mut backfill) = next_index.and_then(|index| sweep.backfills.remove(index)) else {
             return;
         };
-        if !self.overlay.is_flushed && sweep.is_backfill_paused(state, catalog, self.memory) {
-            return;
-        }
-        let mut pass = (sweep.backfill)
-            .filter(|pass| pass.version >= oldest_index.id.0)
-            .unwrap_or_else(|| Pass::new(catalog));
-        sweep.oversized_document = None;
-        let is_finished = self.sweep_slots(&mut pass, step, |batch, step, document| {
-            batch.backfill_document(document, step, &mut sweep.oversized_document)
-        });
-        sweep.backfill = (!is_finished).then_some(pass);
+        // Each index, and whether this step has met a document for it.
+        let mut indexes = Vec::from_iter(
+            (catalog.indexes.iter())
+                .filter(|index| backfill.index_ids.contains(&index.id))
+                .map(|index| (index.clone(), false)),
+        );
+        backfill.oversized_document = None;
+        let is_finished =
+            self.sweep_slots(&mut backfill.next_address, step, |batch, step, stored| {
+                let (key, version) = (stored.get_key(), stored.get_catalog_version());
+                let mut needs_change = false;
+                for (index, has_work) in &mut indexes {
+                    if index.id.0 > version && index.has_prefix_of(key) {
+                        (needs_change, *has_work) = (true, true);
+                    }
+                }
+                !needs_change
+                    || batch.backfill_document(stored, step, &mut backfill.oversized_document)
+            });
         if is_finished {
-            self.edit_catalog().swept_version = pass.version;
+            return self.edit_catalog().finish_backfills(&backfill.index_ids);
         }
+        let list_ids = |has_work| {
+            let selected = indexes.iter().filter(|entry| entry.1 == has_work);
+            Vec::from_iter(selected.map(|(index, _)| index.id))
+        };
+        let (busy_ids, idle_ids) = (list_ids(true), list_ids(false));
+        if !busy_ids.is_empty()
+            && !idle_ids.is_empty()
+            && sweep.backfills.len() < MAX_STARTED_BACKFILL_COUNT / 2
+        {
+            backfill.index_ids = busy_ids;
+            sweep.backfills.push_back(Backfill {
+                index_ids: idle_ids,
+                next_address: backfill.next_address,
+                oversized_document: None,
+            });
+        }
+        sweep.backfills.push_back(backfill);
     }
 
     /// Calls `visit` with one stored document after another, until it returns false for one, at which
     /// the next step starts. Returns true at the end of the keyspace.
     fn sweep_slots(
         &mut self,
-        pass: &mut Pass,
+        next_address: &mut SlotAddress,
         step: &mut Step,
         mut visit: impl FnMut(&mut Self, &mut Step, Document<'a>) -> bool,
     ) -> bool {
         let stripes = &self.overlay.state.keyspace.stripes;
         while !self.overlay.is_flushed
-            && let Some(stripe) = stripes.get(pass.next_address.stripe_index as usize)
+            && let Some(stripe) = stripes.get(next_address.stripe_index as usize)
         {
             let documents = stripe.get_documents();
-            for slot_index in pass.next_address.slot_index..documents.get_slot_count() {
+            for slot_index in next_address.slot_index..documents.get_slot_count() {
                 if !self.has_step_capacity(step)
                     || (documents.get_document(slot_index))
                         .is_some_and(|document| !visit(self, step, document))
                 {
-                    pass.next_address.slot_index = slot_index;
+                    next_address.slot_index = slot_index;
                     return false;
                 }
                 step.count_scanned_slot();
             }
-            pass.next_address = SlotAddress {
-                stripe_index: pass.next_address.stripe_index + 1,
+            *next_address = SlotAddress {
+                stripe_index: next_address.stripe_index + 1,
                 slot_index: 0,
             };
         }
@@ -254,16 +337,8 @@ impl<'a> BatchPlan<'a> {
         oversized_document: &mut Option<OversizedDocument>,
     ) -> bool {
         let (key, version) = (stored.get_key(), stored.get_catalog_version());
-        let (mut needs_change, mut inserts_vector) = (false, false);
-        for index in list_backfilled_indexes(&self.overlay.catalog) {
-            if index.id.0 > version && index.has_prefix_of(key) {
-                needs_change = true;
-                inserts_vector |= index.find_first_table().is_some();
-            }
-        }
-        if !needs_change {
-            return true;
-        }
+        let inserts_vector = (self.overlay.catalog.list_matching_indexes(key))
+            .any(|index| index.id.0 > version && index.find_first_table().is_some());
         if !self.has_step_bytes(step) || self.exceeds_batch_growth() {
             return false;
         }
@@ -291,7 +366,7 @@ impl<'a> BatchPlan<'a> {
         }
         *oversized_document = Some(OversizedDocument {
             identity: identify_document(stored, &self.overlay.catalog),
-            growth_bytes: (self.charge - old_charge).growth_bytes,
+            charge: self.charge - old_charge,
             peak_bytes: (self.compute_peak_bytes(self.charge)).saturating_sub(old_peak_bytes),
         });
         let entry = &mut self.overlay.entries[entry_index];

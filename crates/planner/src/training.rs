@@ -88,6 +88,10 @@ impl Trainer {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.jobs.is_empty()
+    }
+
     /// Returns whether `update_jobs` would start, admit or forget a training.
     pub fn has_pending_work(
         &self,

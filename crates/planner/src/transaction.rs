@@ -3,7 +3,7 @@
 //! As in Redis, a command with bad input fails alone. A resource limit fails the whole transaction.
 
 use crate::record_size::{MAX_BATCH_BYTES, check_record_bytes};
-use crate::{BatchPlan, MemoryUse, PlanError, refuse_transaction};
+use crate::{BatchPlan, PlanError, refuse_transaction};
 use bytes::Bytes;
 use vecgraft_model::*;
 use vecgraft_state::keyspace::PREFETCH_GROUP_SIZE;
@@ -116,18 +116,11 @@ impl<'a> BatchPlan<'a> {
     }
 
     fn describe_exhaustion(&self) -> CommandError {
-        let MemoryUse {
-            used_bytes,
-            limit_bytes,
-            ..
-        } = self.memory;
         CommandError::OutOfMemory(match self.memory.is_growth_paused() {
             true => {
                 "the write adds a document to an index while memory or disk is short".to_owned()
             }
-            false => format!(
-                "the store uses {used_bytes} bytes and its memory limit is {limit_bytes} bytes"
-            ),
+            false => self.memory.describe_use(),
         })
     }
 

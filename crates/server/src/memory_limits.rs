@@ -25,13 +25,7 @@ const MEMORY_MODE_DATA_SHARE: f64 = 0.85;
 const DISK_MODE_DATA_SHARE: f64 = 0.7;
 /// The unused parts of small tables' huge pages may take the data limit divided by this.
 const HUGE_PAGE_DIVISOR: u64 = 32;
-/// Whatever the data use, writes are refused when less than the memory divided by this is left.
-const SPARE_DIVISOR: u64 = 32;
-/// What a bulk load adds during a few `RESIDENT_POLL_INTERVAL`s.
-const MIN_SPARE_BYTES: u64 = 64 << 20;
-/// Overrides `MIN_SPARE_BYTES`, so that a very small machine still accepts writes.
-const MIN_SPARE_DIVISOR: u64 = 4;
-/// Short enough that `MIN_SPARE_BYTES` covers the growth between two polls.
+/// Short enough that the spare memory covers the growth between two polls.
 const RESIDENT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Eq, PartialEq)]
@@ -92,9 +86,7 @@ pub async fn watch_resident_memory(server: Arc<Server>) {
     let Some(total_bytes) = machine::read_memory_limit_bytes() else {
         return;
     };
-    let spare_bytes = (total_bytes / SPARE_DIVISOR)
-        .max(MIN_SPARE_BYTES)
-        .min(total_bytes / MIN_SPARE_DIVISOR);
+    let spare_bytes = vecgraft_store::get_spare_memory_bytes();
     loop {
         let resident_bytes = machine::read_resident_bytes();
         let is_short = resident_bytes > total_bytes - spare_bytes;

@@ -30,6 +30,8 @@ const OVERSHOOT_DIVISOR: u64 = 10;
 pub struct LoaderOptions {
     /// Makes renumbering fail, to exercise the rebuild fallback.
     pub fail_renumbering: bool,
+    /// A fetched snapshot of up to this size is accepted, even beyond the store's memory limit.
+    pub min_memory_limit_bytes: u64,
 }
 
 /// A torn copy. Redo the entries after its cursor through at least `redo_until`, then verify it.

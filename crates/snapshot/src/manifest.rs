@@ -19,7 +19,7 @@ use vecgraft_state::catalog::Catalog;
 use vecgraft_state::keyspace::ShardLayout;
 
 /// Covers the manifest and the chunks.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 /// 32 TiB in chunks of the largest size.
 const MAX_CHUNK_COUNT: u64 = 1 << 24;
 
@@ -233,7 +233,9 @@ impl Manifest {
             .split_first()
             .ok_or(malformed("it is empty".to_owned()))?;
         let data = match actual {
-            1 => decode_version_1(body),
+            // Version 1 also lacks the last two fields.
+            1 => decode_old_version::<vecgraft_state::version_1::Catalog>(body, &[0, 0]),
+            2 => decode_old_version::<vecgraft_state::version_2::Catalog>(body, &[]),
             FORMAT_VERSION => postcard::from_bytes(body),
             _ => {
                 return Err(SnapshotError::UnsupportedVersion {
@@ -392,12 +394,15 @@ impl Manifest {
     }
 }
 
-/// Version 1 has another encoding of the catalog, which follows the cursor, and lacks the last two fields.
-fn decode_version_1(body: &[u8]) -> postcard::Result<ManifestData> {
-    let ((cursor, catalog), remainder): ((Cursor, vecgraft_state::version_1::Catalog), _) =
+/// An old version has another encoding of the catalog, which follows the cursor.
+fn decode_old_version<OldCatalog: serde::de::DeserializeOwned + Into<Catalog>>(
+    body: &[u8],
+    suffix: &[u8],
+) -> postcard::Result<ManifestData> {
+    let ((cursor, catalog), remainder): ((Cursor, OldCatalog), _) =
         postcard::take_from_bytes(body)?;
-    let prefix = postcard::to_stdvec(&(cursor, Catalog::from(catalog)))?;
-    postcard::from_bytes(&[&prefix, remainder, &[0, 0]].concat())
+    let prefix = postcard::to_stdvec(&(cursor, catalog.into()))?;
+    postcard::from_bytes(&[&prefix, remainder, suffix].concat())
 }
 
 /// In postcard this equals the byte string that [`Manifest::encode`] returns, which is never built.

@@ -36,6 +36,8 @@ pub struct Catalog {
     /// Stored documents that expire at or before this time no longer exist for clients. It returns to
     /// 0 once they are deleted.
     pub expired_through_unix_ms: u64,
+    /// The indexes above `swept_version` whose backfill is complete too. Sorted.
+    pub backfilled_ids: Vec<IndexId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -137,11 +139,32 @@ impl Catalog {
         Some(&self.tables[index.ok()?])
     }
 
+    #[inline]
+    pub fn needs_backfill(&self, index: &IndexEntry) -> bool {
+        index.id.0 > self.swept_version
+            && !index.definition.skips_initial_scan
+            && self.backfilled_ids.binary_search(&index.id).is_err()
+    }
+
+    pub fn finish_backfills(&mut self, index_ids: &[IndexId]) {
+        self.backfilled_ids.extend(index_ids);
+        self.backfilled_ids.sort_unstable();
+        let oldest_index = self.indexes.iter().find(|index| self.needs_backfill(index));
+        self.swept_version = oldest_index.map_or(self.version, |index| index.id.0 - 1);
+        self.backfilled_ids.retain(|id| {
+            id.0 > self.swept_version
+                && self
+                    .indexes
+                    .binary_search_by_key(id, |index| index.id)
+                    .is_ok()
+        });
+    }
+
     /// Returns false while the index lacks older documents, or contains documents that another
     /// index's drop deleted. A search must then be refused with `LOADING`.
     #[inline]
     pub fn is_index_ready(&self, index: &IndexEntry) -> bool {
-        (index.id.0 <= self.swept_version || index.definition.skips_initial_scan)
+        !self.needs_backfill(index)
             && !self.deletions.iter().any(|deletion| {
                 index.id.0 < deletion.dropped_version
                     && have_common_keys(&deletion.prefixes, &index.definition.prefixes)
@@ -231,6 +254,7 @@ impl Catalog {
     pub(crate) fn decode_catalog(bytes: &[u8], format_version: u8) -> Result<Self, String> {
         let catalog = match format_version {
             1 => postcard::from_bytes::<crate::version_1::Catalog>(bytes).map(Self::from),
+            2 => postcard::from_bytes::<crate::version_2::Catalog>(bytes).map(Self::from),
             _ => postcard::from_bytes(bytes),
         };
         let catalog = catalog.map_err(|error| error.to_string())?;

@@ -19,6 +19,7 @@ pub mod query_sampler;
 pub mod read;
 pub mod record;
 pub mod record_check;
+mod record_growth;
 mod redo;
 pub mod replay;
 pub mod reply_budget;
@@ -32,6 +33,7 @@ pub mod value_check;
 pub mod varint;
 pub mod verify;
 pub mod version_1;
+pub mod version_2;
 
 pub use apply::{ApplyError, ApplyOutcome};
 pub use local_graph::Rebuild;

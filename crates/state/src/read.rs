@@ -2,6 +2,7 @@
 
 use crate::catalog::Catalog;
 use crate::decoded_document::{DecodedDocument, Field};
+use crate::document::UNHIDDEN_EXPIRY_FLAG;
 use crate::index_info::describe_index;
 use crate::keyspace::KeyHash;
 use crate::overlay::Overlay;
@@ -306,7 +307,7 @@ impl Reader {
     /// A key whose time has passed exists, with 0 left, until the primary's delete arrives.
     fn compute_time_to_live(&self, expiry_unix_ms: u64, in_milliseconds: bool) -> i64 {
         let now_unix_ms = self.now_unix_ms.unwrap_or_else(get_unix_ms);
-        let remaining_ms = expiry_unix_ms.saturating_sub(now_unix_ms);
+        let remaining_ms = (expiry_unix_ms & !UNHIDDEN_EXPIRY_FLAG).saturating_sub(now_unix_ms);
         (if in_milliseconds {
             remaining_ms
         } else {

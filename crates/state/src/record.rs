@@ -23,7 +23,7 @@ use std::sync::Arc;
 use vecgraft_model::{Cursor, Digests, LogIndex, NodeId, Position, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const CLEARS_KEYSPACE: u8 = 1;
 const BEGINS_GRAPH_EPOCH: u8 = 2;
 const HAS_CATALOG: u8 = 4;
@@ -144,6 +144,11 @@ impl<'a> Record<'a> {
             push_node_ids(&mut output, Vec::from_iter(bounds.map(NodeId)).into_iter());
         }
         output
+    }
+
+    /// Returns whether an encoded record has a catalog.
+    pub(crate) fn has_catalog(bytes: &[u8]) -> bool {
+        bytes.get(1).is_some_and(|flags| flags & HAS_CATALOG != 0)
     }
 
     /// Checks the syntax. Whether the record fits a store is checked when it is applied.

@@ -93,6 +93,7 @@ impl From<Catalog> for catalog::Catalog {
             graph_epoch: old.graph_epoch,
             lineage: old.lineage,
             expired_through_unix_ms: 0,
+            backfilled_ids: Vec::new(),
         }
     }
 }

@@ -17,7 +17,7 @@ use std::time::Instant;
 use tokio::sync::Semaphore;
 use vecgraft_log::Log;
 use vecgraft_model::{NodeAddress, NodeRole, NodeStatus, ServingState, SyncProgress};
-use vecgraft_store::{Loader, LoaderOptions, Manifest, Store, StoreOptions};
+use vecgraft_store::{Loader, LoaderOptions, Manifest, SnapshotError, Store, StoreOptions};
 use vecgraft_threads::roles;
 use vecgraft_transport::{IncomingPeer, PeerConnection, Service, Transport};
 
@@ -114,7 +114,11 @@ impl Transfer {
         loader_options: LoaderOptions,
     ) -> Result<Fetch, TransferError> {
         let mut swarm = self.join_swarm(JoinRequest::Snapshot, None).await?;
-        swarm.grant.manifest.check_memory_limit(&store_options)?;
+        let result = swarm.grant.manifest.check_memory_limit(&store_options);
+        if !matches!(result, Err(SnapshotError::InsufficientMemory { required_bytes, .. }) if required_bytes <= loader_options.min_memory_limit_bytes)
+        {
+            result?;
+        }
         let manifest = swarm.receive_manifest().await?;
         let loader = Loader::new(store_options, loader_options, manifest)?;
         Ok(Fetch::new(

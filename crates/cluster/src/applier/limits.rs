@@ -7,13 +7,16 @@
 //! that may not drop its store reports that, and the primary then refuses writes that add data.
 
 use super::{Applier, IDLE_INTERVAL, Outcome, report_data_damage};
+use crate::context::Context;
 use crate::local_state::Event;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use vecgraft_consensus::Role;
 use vecgraft_log::LogEntry;
 use vecgraft_model::{NodeAddress, NodeRole, NodeStatus, ServingState};
-use vecgraft_store::Store;
+use vecgraft_store::{
+    LoaderOptions, NodeLimits, Store, get_spare_memory_bytes, measure_free_memory,
+};
 
 /// A primary can exceed its limit by its free slots and one batch, and nodes with other shard
 /// counts measure the same data differently. So a node stops only when it is beyond its limit by
@@ -24,6 +27,8 @@ const MIN_MARGIN_BYTES: u64 = 32 << 20;
 /// size, so the next one is made when the records since then could have reached the limit.
 const MAX_GROWTH_FACTOR: u64 = 64;
 const MIN_UNMEASURED_BYTES: u64 = 1 << 20;
+/// A dropped table's vectors may take the limit of a node that holds none in memory, divided by this.
+const EVACUATION_DIVISOR: u64 = 16;
 /// How often the primary reads its followers' reports, and a node over its limit measures again.
 const EXCESS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// With the polls' interval, it bounds how much of a follower's reserve writes can use up.
@@ -69,10 +74,82 @@ fn is_bounded_by_primary(own_status: &NodeStatus, primary: &NodeStatus) -> bool 
         && (own_status.stores_vectors_on_disk || !primary.stores_vectors_on_disk)
 }
 
+/// Lists the followers that keep their stores whatever they hold, so that every record must fit them.
+fn list_bounding_followers<'a>(
+    nodes: &'a [NodeStatus],
+    voters: &[NodeAddress],
+) -> impl Iterator<Item = &'a NodeStatus> {
+    nodes.iter().filter(|node| {
+        node.role == NodeRole::Voter && node.is_voting() && !has_larger_quorum(node, nodes, voters)
+    })
+}
+
+fn compute_peer_limits(nodes: &[NodeStatus], voters: &[NodeAddress]) -> NodeLimits {
+    let running_voters = nodes.iter().filter(|node| node.is_voting());
+    // The pipeline measures its own disk.
+    let mut disk_sizes = Vec::from_iter(running_voters.map(|node| match node.role {
+        NodeRole::Primary => u64::MAX,
+        _ => node.spare_disk_bytes,
+    }));
+    disk_sizes.sort_unstable_by_key(|&bytes| std::cmp::Reverse(bytes));
+    let lacks_resident_vectors = |node: &&NodeStatus| {
+        node.state == ServingState::Serving
+            && (node.stores_vectors_on_disk || !node.has_all_vectors())
+    };
+    NodeLimits {
+        free_memory_bytes: (list_bounding_followers(nodes, voters)
+            .map(|node| node.free_memory_bytes))
+        .fold(u64::MAX, u64::min),
+        spare_disk_bytes: disk_sizes
+            .get(voters.len() / 2)
+            .copied()
+            .unwrap_or(u64::MAX),
+        max_evacuated_bytes: (nodes.iter().filter(lacks_resident_vectors))
+            .map(|node| node.memory_limit_bytes / EVACUATION_DIVISOR)
+            .fold(u64::MAX, u64::min),
+    }
+}
+
+impl Context {
+    /// A node that is sized like the primary must be able to sync whatever that has admitted, which
+    /// can exceed their limit. Only its process then bounds the snapshot.
+    pub(crate) fn get_sync_options(&self) -> LoaderOptions {
+        let primary = (self.list_nodes().into_iter()).find(|node| node.role == NodeRole::Primary);
+        let is_bounded =
+            primary.is_some_and(|node| is_bounded_by_primary(&self.get_status(), &node));
+        let free_bytes = measure_free_memory().saturating_sub(2 * get_spare_memory_bytes());
+        LoaderOptions {
+            min_memory_limit_bytes: u64::from(is_bounded) * free_bytes,
+            ..self.get_loader_options()
+        }
+    }
+}
+
 impl Applier {
+    /// Fails if the store must be dropped because `entries` would get the process killed.
+    pub(super) fn check_growth(&self, store: &Store, entries: &[LogEntry]) -> Outcome<()> {
+        if entries.is_empty() || self.context.is_leader() {
+            return Ok(());
+        }
+        let free_bytes = measure_free_memory().saturating_sub(get_spare_memory_bytes() / 2);
+        let records = entries.iter().map(|entry| &entry.record[..]);
+        let used_bytes = (store.find_excess_growth(records, free_bytes))
+            .map(|growth_bytes| store.get_memory_bytes() + growth_bytes)
+            .filter(|&used_bytes| used_bytes > self.get_max_memory_bytes());
+        used_bytes.map_or(Ok(()), |bytes| self.handle_memory_excess(store, bytes))
+    }
+
+    fn get_max_memory_bytes(&self) -> u64 {
+        let limit_bytes = self.context.config.memory_limit_bytes;
+        limit_bytes.saturating_add(limit_bytes / MARGIN_DIVISOR + MIN_MARGIN_BYTES)
+    }
+
     /// Fails if the store, which has just grown by `entries`, must be dropped.
     pub(super) fn check_memory(&mut self, store: &Store, entries: &[LogEntry]) -> Outcome<()> {
         let record_bytes: usize = entries.iter().map(|entry| entry.record.len()).sum();
+        // `check_growth` may have reported an excess that did not come about.
+        let is_suspected = self.context.local.memory_excess.lock().is_some();
+        let max_bytes = self.get_max_memory_bytes();
         let (watch, now) = (&mut self.memory_watch, Instant::now());
         watch.remaining_bytes = watch.remaining_bytes.saturating_sub(record_bytes as u64);
         if watch.next_check_time.is_some_and(|time| now < time) {
@@ -83,11 +160,9 @@ impl Applier {
             self.check_follower_memory();
             return Ok(());
         }
-        if watch.remaining_bytes > 0 {
+        if watch.remaining_bytes > 0 && !is_suspected {
             return Ok(());
         }
-        let limit_bytes = self.context.config.memory_limit_bytes;
-        let max_bytes = limit_bytes.saturating_add(limit_bytes / MARGIN_DIVISOR + MIN_MARGIN_BYTES);
         let used_bytes = store.get_memory_bytes();
         if used_bytes <= max_bytes {
             watch.remaining_bytes =
@@ -138,6 +213,7 @@ impl Applier {
         self.disk_check_time = Instant::now();
         let context = &self.context;
         (context.local.is_disk_low).store(!context.log.has_space(), Relaxed);
+        (context.local.spare_disk_bytes).store(context.log.measure_record_space(), Relaxed);
         let shortage = (context.is_leader())
             .then(|| describe_disk_shortage(&context.list_nodes()))
             .flatten();
@@ -147,11 +223,18 @@ impl Applier {
     fn check_follower_memory(&self) {
         let local = &self.context.local;
         *local.memory_excess.lock() = None;
-        let mut nodes = self.context.list_nodes().into_iter();
-        let follower =
-            nodes.find(|node| node.is_voter() && node.is_reachable() && node.exceeds_memory_limit);
-        *local.follower_memory_excess.lock() =
-            follower.map(|node| format!("the voter {} is over its --max-memory", node.address));
+        let (nodes, voters) = (self.context.list_nodes(), self.context.list_voters());
+        let excess = (nodes.iter())
+            .find(|node| node.is_voter() && node.is_reachable() && node.exceeds_memory_limit)
+            .map(|node| format!("the voter {} is over its --max-memory", node.address));
+        *local.follower_memory_excess.lock() = excess.or_else(|| {
+            let node = list_bounding_followers(&nodes, &voters).find(|node| node.is_memory_low)?;
+            Some(format!(
+                "the process of the voter {} is short of memory",
+                node.address
+            ))
+        });
+        *local.peer_limits.lock() = compute_peer_limits(&nodes, &voters);
     }
 
     /// Returns once the store's write buffers have room for another record. Fails if the store is

@@ -158,7 +158,9 @@ impl Applier {
     /// Returns committed entries that follow the cursor of `store`.
     fn read_entries(&self, store: &Store, max_bytes: usize) -> Outcome<Vec<LogEntry>> {
         self.check_store(store)?;
-        self.read_log(store.get_cursor().log_index, max_bytes)
+        let entries = self.read_log(store.get_cursor().log_index, max_bytes)?;
+        self.check_growth(store, &entries)?;
+        Ok(entries)
     }
 
     fn read_log(&self, applied_index: LogIndex, max_bytes: usize) -> Outcome<Vec<LogEntry>> {

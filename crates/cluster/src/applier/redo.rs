@@ -43,6 +43,7 @@ impl Applier {
             })?;
             self.check_memory(store, &entries)?;
             self.check_store(store)?;
+            self.check_growth(store, &next_entries)?;
             entries = next_entries;
         }
         Ok(Event::Tick)

@@ -69,7 +69,7 @@ async fn sync_and_follow(
     context.topology.wait_for_primary().await;
     let fetch = context
         .get_transfer()
-        .begin_fetch(context.get_store_options(), context.get_loader_options())
+        .begin_fetch(context.get_store_options(), context.get_sync_options())
         .await?;
     let cursor = fetch.get_manifest().get_cursor();
     let start = SnapshotStart {

@@ -94,10 +94,11 @@ impl Topology {
         result.await.expect("self holds the sender");
     }
 
-    /// Records that the cluster's commit index is `commit_index` now, as only a primary knows.
-    pub fn note_own_commit(&self, commit_index: LogIndex) {
+    /// Records that the cluster's commit index was at most `commit_index` at `time`, as only a primary
+    /// knows.
+    pub fn note_own_commit(&self, time: Instant, commit_index: LogIndex) {
         let mut lag = self.lag.lock();
-        lag.add_sample(Instant::now(), commit_index, commit_index);
+        lag.add_sample(time, commit_index, commit_index);
     }
 
     /// Returns the lag of a state or log that ends at `log_index`.

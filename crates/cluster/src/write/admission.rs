@@ -3,6 +3,8 @@
 use std::path::Path;
 use vecgraft_model::CommandError;
 
+pub(super) const REFUSAL_SUFFIX: &str = "; the write was not applied";
+
 #[derive(Debug, PartialEq)]
 pub(super) enum Admission {
     Everything,
@@ -23,8 +25,7 @@ pub(super) struct Resources {
 
 impl Resources {
     pub fn decide_admission(self, directory: &Path) -> Admission {
-        let refuse =
-            |reason| CommandError::OutOfMemory(format!("{reason}; the write was not applied"));
+        let refuse = |reason| CommandError::OutOfMemory(format!("{reason}{REFUSAL_SUFFIX}"));
         let refuse_for_disk = || {
             refuse(format!(
                 "the disk that holds {} is full",

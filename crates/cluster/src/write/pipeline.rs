@@ -4,7 +4,7 @@
 //! acknowledged only after its record is committed and has taken effect here. An error other than
 //! `TIMEOUT` is sent only for a write that can never take effect.
 
-use super::admission::{Admission, Resources};
+use super::admission::{Admission, REFUSAL_SUFFIX, Resources};
 use super::backlog::Batch;
 use crate::context::Context;
 use crate::local_state::{Event, Lifecycle};
@@ -22,6 +22,8 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(10);
 /// A batch without writes does more background work, and would delay a client's next write. It
 /// starts only this long after the last reply.
 const BACKGROUND_DELAY: Duration = Duration::from_millis(2);
+/// How often an idle pipeline updates the limit that the node's status names.
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// A batch that takes longer is logged, with the time of each stage.
 const SLOW_BATCH_THRESHOLD: Duration = Duration::from_millis(250);
 
@@ -34,11 +36,25 @@ pub(crate) fn run_pipeline(context: Arc<Context>) {
             while pipeline.is_current() && pipeline.process_batch() {}
             context.writes.set_accepting(false);
             tracing::info!("no longer accepting writes");
+            if !pipeline.is_leading() {
+                refuse_queued_writes(&context);
+            }
         } else {
             let batch = context.writes.take_batch(IDLE_INTERVAL);
             batch.fail_writes(context.describe_write_refusal());
         }
         context.handle_event(Event::LeadershipConfirmed(None));
+    }
+}
+
+/// This node may lead again already, and these writes must not follow another primary's.
+fn refuse_queued_writes(context: &Context) {
+    loop {
+        let batch = context.writes.take_batch(Duration::ZERO);
+        if batch.transactions.is_empty() {
+            return;
+        }
+        batch.fail_writes(context.describe_write_refusal());
     }
 }
 
@@ -51,6 +67,7 @@ struct Pipeline<'a> {
     generation: u64,
     planner: Planner,
     last_reply_time: Instant,
+    report_time: Instant,
 }
 
 impl<'a> Pipeline<'a> {
@@ -89,6 +106,7 @@ impl<'a> Pipeline<'a> {
             generation: lifecycle.generation,
             planner: Planner::with_background_training(),
             last_reply_time: Instant::now(),
+            report_time: Instant::now(),
         };
         let nonce = rand::random();
         let new_cluster = new_cluster_id.map(|cluster_id| Maintenance::BeginCluster { cluster_id });
@@ -106,26 +124,28 @@ impl<'a> Pipeline<'a> {
         pipeline.commit_batch(batch).then_some(pipeline)
     }
 
+    fn is_leading(&self) -> bool {
+        matches!(self.context.get_role(), Role::Leader { leadership_id, .. } if leadership_id == self.leadership_id)
+    }
+
     fn is_current(&self) -> bool {
         let lifecycle = self.context.local.get_lifecycle();
-        matches!(self.context.get_role(), Role::Leader { leadership_id, .. } if leadership_id == self.leadership_id)
-            && lifecycle.is_complete()
-            && lifecycle.generation == self.generation
+        self.is_leading() && lifecycle.is_complete() && lifecycle.generation == self.generation
     }
 
     /// Returns false if the pipeline must begin again before it plans.
     fn process_batch(&mut self) -> bool {
         let context = self.context;
         let has_pending_work = !matches!(self.decide_admission(), Admission::Nothing(_))
-            && self.planner.has_pending_work(&self.store, get_unix_ms());
+            && self.planner.poll_pending_work(&self.store, get_unix_ms());
         let timeout = match has_pending_work {
             true => BACKGROUND_DELAY.saturating_sub(self.last_reply_time.elapsed()),
             false => IDLE_INTERVAL,
         };
         let mut batch = context.writes.take_batch(timeout);
-        context
-            .topology
-            .note_own_commit(context.local.get_cursor().log_index);
+        if let Some(time) = context.get_consensus().get_quorum_contact_time() {
+            (context.topology).note_own_commit(time, context.local.get_cursor().log_index);
+        }
         let begins_graph_epoch = !self.store.holds_shared_graph();
         if begins_graph_epoch {
             batch.maintenance.insert(0, Maintenance::BeginGraphEpoch);
@@ -133,6 +153,20 @@ impl<'a> Pipeline<'a> {
         let admission = self.decide_admission();
         self.planner
             .set_growth_paused(admission != Admission::Everything);
+        let mut limits = *context.local.peer_limits.lock();
+        limits.spare_disk_bytes = (limits.spare_disk_bytes).min(context.log.measure_record_space());
+        self.planner.set_node_limits(limits);
+        if has_pending_work
+            || !batch.transactions.is_empty()
+            || self.report_time.elapsed() > REPORT_INTERVAL
+        {
+            self.report_limit(&admission);
+        }
+        if !matches!(admission, Admission::Nothing(_))
+            && let Err(error) = context.get_consensus().check_write_quorum()
+        {
+            batch.split_off(0).fail_writes(self.describe_error(error));
+        }
         match admission {
             Admission::Everything => {}
             Admission::NoGrowth(error) => batch.fail_writes_that_add_data(error),
@@ -153,6 +187,22 @@ impl<'a> Pipeline<'a> {
         self.commit_batch(batch)
     }
 
+    /// Publishes why data cannot be added, for the node's status.
+    fn report_limit(&mut self, admission: &Admission) {
+        self.report_time = Instant::now();
+        let shortage = match admission {
+            Admission::NoGrowth(CommandError::OutOfMemory(reason))
+            | Admission::Nothing(CommandError::OutOfMemory(reason)) => {
+                Some(reason.trim_end_matches(REFUSAL_SUFFIX).to_owned())
+            }
+            _ => None,
+        };
+        let refusal = self.planner.describe_exhaustion(&self.store).or(shortage);
+        self.context.local.diagnostics.lock().write_limit = refusal
+            .map(|reason| format!("writes that add data are refused: {reason}"))
+            .or_else(|| self.planner.describe_blocked_backfill(&self.store));
+    }
+
     fn decide_admission(&self) -> Admission {
         let (context, mut failure) = (self.context, self.store.get_write_failure());
         if failure.is_some() && context.log.has_space() {
@@ -160,12 +210,14 @@ impl<'a> Pipeline<'a> {
             self.store.retry_flushes();
             failure = self.store.get_write_failure();
         }
-        let quorum = context.get_consensus().check_write_quorum();
+        // A lone primary that must be durable refuses clients, but its background work can commit.
+        let quorum_error = (context.get_consensus().check_write_quorum().err())
+            .filter(|error| *error != ProposeError::NoQuorum || !context.is_only_voter());
         let resources = Resources {
             is_disk_full: context.log.is_space_exhausted()
                 || failure.as_ref().is_some_and(|f| f.is_buffer_full),
             is_disk_low: !context.log.has_space(),
-            quorum_error: quorum.err().map(|error| self.describe_error(error)),
+            quorum_error: quorum_error.map(|error| self.describe_error(error)),
             shortage: (failure.map(|failure| failure.error.to_string()))
                 .or_else(|| context.local.memory_shortage.lock().clone())
                 .or_else(|| context.local.follower_memory_excess.lock().clone())

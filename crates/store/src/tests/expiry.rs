@@ -116,16 +116,25 @@ fn neither_revive_nor_lose_a_key_when_the_clock_steps_back() {
     let mut primary = create_primary_with_due_keys();
     primary.run_batch(&[], &[]);
     primary.now_unix_ms -= 60_000;
-    primary.write_one(expire_key("p:1", 10));
+    primary.write_all([expire_key("p:1", 10), expire_key("p:2", 5000)]);
     assert_eq!(primary.store.get_key_count(), LIVE_KEY_COUNT);
-    primary.finish_background_work();
-    assert_eq!(primary.store.get_key_count(), LIVE_KEY_COUNT);
-    // Once the hidden keys are deleted, the earlier clock no longer delays an expiry.
-    primary.write_one(expire_key("p:2", 10));
+    let get_ttl = DataCommand::Read(ReadCommand::TimeToLive {
+        key: "p:2".into(),
+        in_milliseconds: true,
+    });
+    let results = primary.run_batch(&[vec![get_ttl]], &[]);
+    assert_eq!(results[0].replies, [Reply::Integer(5000)]);
+    // A key expires on time both before and after the hidden keys are deleted.
     primary.now_unix_ms += 10;
+    primary.run_batch(&[], &[]);
+    assert!(primary.store.state.read().catalog.has_expired_documents());
+    assert_eq!(primary.store.get_key_count(), LIVE_KEY_COUNT - 1);
+    primary.finish_background_work();
+    primary.now_unix_ms += 4989;
     primary.finish_background_work();
     assert_eq!(primary.store.get_key_count(), LIVE_KEY_COUNT - 1);
-    primary.now_unix_ms += 60_000;
-    primary.finish_background_work();
-    assert_eq!(primary.store.get_key_count(), LIVE_KEY_COUNT - 2);
+    primary.now_unix_ms += 1;
+    primary.write_one(set_field("p:1", "n", "1"));
+    assert_eq!(get_field(&primary.store, "p:2", "v"), Reply::Nil);
+    check_derived_state(&primary.store);
 }

@@ -54,6 +54,30 @@ fn continue_a_backfill_on_a_new_primary_and_count_invalid_documents() {
     );
 }
 
+#[test]
+fn finish_a_small_backfill_before_a_large_one() {
+    for is_same_batch in [false, true] {
+        let mut primary = create_unindexed_primary();
+        primary.planner.limits.scanned_slot_count = 64;
+        primary.write_one(set_field("q:1", "n", "1"));
+        let commands = [create_index("large", "p:"), create_index("small", "q:")];
+        for batch in commands.chunks(1 + usize::from(is_same_batch)) {
+            primary.write_all(batch.to_vec());
+        }
+        let get_progress = |store: &_, name| get_index_info(store, name).backfill_progress;
+        while get_progress(&primary.store, "small").is_some() {
+            primary.run_batch(&[], &[]);
+        }
+        let follower = create_store(3);
+        primary.feed_follower(&follower);
+        assert!(get_progress(&follower, "large").is_some());
+        assert_eq!(get_progress(&follower, "small"), None);
+        assert_eq!(get_index_info(&follower, "small").document_count, 1);
+        primary.finish_background_work();
+        assert_eq!(get_index_info(&primary.store, "large").document_count, 200);
+    }
+}
+
 /// The old version has the same tag, but no row in the filter index.
 #[test]
 fn index_the_unchanged_tag_of_a_document_that_was_not_a_member() {

@@ -126,3 +126,39 @@ fn defer_transactions_once_their_replies_fill_a_batch() {
         assert_eq!(result.replies[0], Reply::Integer(count));
     }
 }
+
+#[test]
+fn divide_a_text_load_into_small_records() {
+    let mut primary = Primary::new(1);
+    let definition = create_definition("i", "t:", vec![("t", FieldKind::Text)]);
+    primary.write_one(WriteCommand::CreateIndex(definition.into()));
+    let text = "word ".repeat(2000);
+    primary.write_all((0..300).map(|number| set_field(&format!("t:{number}"), "t", &text)));
+    assert!(primary.log.iter().all(|(_, record)| record.len() < MIB));
+}
+
+#[test]
+fn edit_a_wide_hash_repeatedly_in_one_batch() {
+    const FIELD_COUNT: usize = 30_000;
+    let mut primary = Primary::new(1);
+    let delete_field = |number: usize| WriteCommand::HashDelete {
+        key: "wide".into(),
+        fields: vec![to_bytes(number.to_string())],
+    };
+    let writes =
+        (0..FIELD_COUNT).map(|number| set_field("wide", &number.to_string(), number.to_string()));
+    let replies = primary.write_all(writes.chain((0..FIELD_COUNT).step_by(2).map(delete_field)));
+    assert_eq!(replies, vec![Reply::Integer(1); FIELD_COUNT / 2 * 3]);
+    for name in (0..FIELD_COUNT)
+        .step_by(999)
+        .map(|number| number.to_string())
+    {
+        let is_kept = name.ends_with(['1', '3', '5', '7', '9']);
+        let expected = if is_kept {
+            Reply::Bulk(to_bytes(&name))
+        } else {
+            Reply::Nil
+        };
+        assert_eq!(get_field(&primary.store, "wide", &name), expected);
+    }
+}

@@ -1,7 +1,7 @@
 //! What adds memory is charged before its commit, and what frees memory goes on at the limit.
 
 use super::fixture::*;
-use crate::Planner;
+use crate::{NodeLimits, Planner};
 use vecgraft_model::*;
 
 const MIB: usize = 1 << 20;
@@ -35,6 +35,13 @@ fn expire_key(key: &str) -> WriteCommand {
 
 fn set_room(primary: &mut Primary, room_bytes: usize) {
     primary.store.options.memory_limit_bytes = primary.store.get_used_bytes() + room_bytes as u64;
+}
+
+fn set_free_memory(primary: &mut Primary, free_memory_bytes: u64) {
+    primary.planner.set_node_limits(NodeLimits {
+        free_memory_bytes,
+        ..NodeLimits::default()
+    });
 }
 
 fn create_primary_with_vectors() -> Primary {
@@ -121,6 +128,19 @@ fn free_a_sparse_dropped_table_at_the_limit() {
 }
 
 #[test]
+fn keep_a_sparse_dropped_table_while_another_node_could_not_hold_its_vectors() {
+    let mut primary = create_primary_with_vectors();
+    primary.planner.set_node_limits(NodeLimits {
+        max_evacuated_bytes: MIB as u64,
+        ..NodeLimits::default()
+    });
+    primary.write_one(drop_index("first", false));
+    primary.write_all((1000..VECTOR_COUNT).map(|number| delete_key(&format!("w:{number}"))));
+    primary.finish_background_work();
+    assert_eq!(primary.store.state.read().tables.len(), 2);
+}
+
+#[test]
 fn keep_the_vectors_of_a_dropped_index_on_disk() {
     let (mut primary, directory) = (Primary::new(1), tempfile::tempdir().unwrap());
     primary.store.options.vector_storage = vecgraft_vectors::StorageConfig::Disk {
@@ -170,6 +190,23 @@ fn charge_a_text_for_its_distinct_terms_in_each_index() {
         primary.write_one(set_field("t:1", "t", repeated_words)),
         Reply::Integer(1)
     );
+}
+
+#[test]
+fn predict_the_terms_of_records_that_another_node_has_planned() {
+    for (distinct_count, is_excessive) in [(100, false), (200_000, true)] {
+        let mut primary = Primary::new(1);
+        primary.write_all(["a", "b"].map(create_text_index));
+        let text = format_words((0..200_000).map(|number| number % distinct_count));
+        primary.write_one(set_field("t:1", "t", text));
+        let records = primary.log.iter().map(|(_, record)| &record[..]);
+        let growth_bytes = create_store(2).find_excess_growth(records, 20 * MIB as u64);
+        assert_eq!(growth_bytes.is_some(), is_excessive);
+        assert_eq!(
+            primary.store.get_used_bytes() > 20 * MIB as u64,
+            is_excessive
+        );
+    }
 }
 
 #[test]
@@ -224,7 +261,7 @@ fn refuse_a_record_whose_copies_exceed_the_free_memory_but_delete_any_key() {
     let long_key = "k".repeat(8 * MIB);
     primary.write_all((0..20).map(|number| set_field(&number.to_string(), "f", vec![0; MIB])));
     primary.write_one(set_field(&long_key, "f", "1"));
-    primary.planner.set_free_memory(0);
+    set_free_memory(&mut primary, 0);
     let commands = || (0..20).map(|number| expire_key(&number.to_string()));
     let mut results = primary.run_batch(&[commands().map(DataCommand::Write).collect()], &[]);
     assert_error_contains(results[0].replies.remove(0), "OOM the write needs");
@@ -233,10 +270,42 @@ fn refuse_a_record_whose_copies_exceed_the_free_memory_but_delete_any_key() {
 }
 
 #[test]
+fn rewrite_few_documents_while_the_disk_has_nothing_to_spare() {
+    let mut primary = Primary::new(1);
+    let keys = || (0..20).map(|number| format!("w:{number}"));
+    primary.write_all(["first", "second"].map(create_flat_index));
+    primary.write_all(keys().flat_map(|key| {
+        let vector = set_field(&key, "v", encode_vector(&[1.0; DIMENSION]));
+        [
+            vector,
+            set_field(&key, "f", vec![0; MIB]),
+            set_field(&key, "note", "x"),
+        ]
+    }));
+    let (old_record_count, mut limits) = (primary.log.len(), NodeLimits::default());
+    limits.spare_disk_bytes = 0;
+    primary.planner.set_node_limits(limits);
+    let mut replies = primary.write_all(keys().map(|key| WriteCommand::HashDelete {
+        key: to_bytes(key),
+        fields: vec!["note".into()],
+    }));
+    assert_eq!(replies[0], Reply::Integer(1));
+    assert_error_contains(replies.pop().unwrap(), "the disk can spare");
+    let replies = primary.write_all([drop_index("second", false), delete_key("w:0")]);
+    assert_eq!(replies, [Reply::OK, Reply::Integer(1)]);
+    primary.finish_background_work();
+    let records = primary.log[old_record_count..].iter();
+    assert!(records.map(|(_, record)| record.len()).sum::<usize>() < 5 * MIB);
+    primary.planner.set_node_limits(NodeLimits::default());
+    primary.finish_background_work();
+    assert_eq!(primary.store.state.read().tables.len(), 1);
+}
+
+#[test]
 fn start_a_training_only_when_its_memory_is_free() {
     let mut primary = Primary::new(1);
     primary.planner = Planner::with_background_training();
-    primary.planner.set_free_memory(MIB as u64);
+    set_free_memory(&mut primary, MIB as u64);
     let kind = create_vector_kind(ElementType::Float32, 64, Metric::L2);
     let definition = create_definition("i", "p:", vec![("v", kind)]);
     primary.write_one(WriteCommand::CreateIndex(definition.into()));
@@ -254,10 +323,25 @@ fn start_a_training_only_when_its_memory_is_free() {
         .unwrap();
     primary.finish_background_work();
     assert!(graph.is_training_due());
-    primary.planner.set_free_memory(u64::MAX);
+    set_free_memory(&mut primary, u64::MAX);
     assert!(primary.planner.has_pending_work(&primary.store, 0));
     while graph.is_training_due() {
         primary.finish_background_work();
         std::thread::yield_now();
     }
+}
+
+#[test]
+fn examine_idle_tables_again_after_a_record_or_a_deadline() {
+    let mut primary = Primary::new(1);
+    primary.restart_planner(SMALL_LIMITS);
+    primary.write_all((0..100).map(set_point).chain([expire_key("p:1")]));
+    let poll_work = |primary: &mut Primary, delay_ms| {
+        (primary.planner).poll_pending_work(&primary.store, primary.now_unix_ms + delay_ms)
+    };
+    assert!(!poll_work(&mut primary, 0));
+    assert!(poll_work(&mut primary, 1000));
+    assert!(!poll_work(&mut primary, 0));
+    primary.write_one(create_index("i", "p:"));
+    assert!(poll_work(&mut primary, 0));
 }

@@ -44,6 +44,7 @@ fn create_rebuilt_store(source: &Source) -> Store {
     let manifest = source.store.begin_snapshot_with(CHUNK_BYTES);
     let options = LoaderOptions {
         fail_renumbering: true,
+        ..LoaderOptions::default()
     };
     let loader = Loader::new(create_options(5), options, manifest.clone()).unwrap();
     for chunk_id in manifest.list_chunks() {

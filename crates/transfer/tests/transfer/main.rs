@@ -252,6 +252,7 @@ async fn adopt_the_shared_graph_by_fetching_links_only() {
         create_options(3),
         LoaderOptions {
             fail_renumbering: true,
+            ..LoaderOptions::default()
         },
     );
     let store = Arc::new(fetch.await.unwrap().run().await.unwrap().store);

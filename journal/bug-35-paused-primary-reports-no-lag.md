@@ -1,0 +1,11 @@
+# Bug 35: a paused, deposed primary reported no lag
+
+Found by an independent tester (a model): history checks.
+
+**How it showed.** A primary was paused for 11 s while another led. A second after it continued, cut off from the others, it had `lag_ms:950` and `is_ready:1`.
+
+**Cause.** The write pipeline noted "the cluster's commit index is mine now" in each round. After the pause it did so once more, before it learned that it was deposed.
+
+**Fix.** The note carries the time at which a quorum last acknowledged this node's leadership.
+
+**Test.** `test_count_a_pause_as_lag_on_a_deposed_primary` in `tests/failover/test_write_pipeline.py`.
