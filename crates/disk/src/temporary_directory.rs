@@ -1,21 +1,24 @@
 //! A private directory that lasts as long as its creator, in a parent that other processes share.
 //!
 //! A killed process cannot remove its directory, which may hold gigabytes. Each directory therefore
-//! has a lock file, and the next process removes the directories whose lock is free.
+//! is locked, and the next process removes the directories whose locks are free.
 
 use fs_err::{File, OpenOptions};
 use std::fs::Permissions;
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-/// A file, because a network file system does not share the lock of a directory.
+/// Locked in addition to the directory, whose lock a network file system does not share.
 const LOCK_NAME: &str = "owner.lock";
+/// A younger directory without a lock file may belong to a process that has not locked it yet.
+const MIN_ABANDONED_AGE: Duration = Duration::from_secs(5);
 
 /// Removed when dropped.
 pub struct TemporaryDirectory {
     path: PathBuf,
-    _lock_file: File,
+    _locks: [File; 2],
 }
 
 impl TemporaryDirectory {
@@ -25,13 +28,15 @@ impl TemporaryDirectory {
         let directory = (tempfile::Builder::new().prefix(prefix))
             .permissions(Permissions::from_mode(0o700))
             .tempdir_in(parent)?;
+        let directory_file = File::open(directory.path())?;
+        directory_file.file().lock()?;
         // The file gets its name only once it is locked, so the directory never looks abandoned.
         let lock_file = File::create(directory.path().join("owner.new"))?;
         lock_file.file().lock()?;
         fs_err::rename(lock_file.path(), directory.path().join(LOCK_NAME))?;
         Ok(Self {
             path: directory.keep(),
-            _lock_file: lock_file,
+            _locks: [directory_file, lock_file],
         })
     }
 
@@ -57,12 +62,17 @@ impl Drop for TemporaryDirectory {
 }
 
 fn remove_if_abandoned(path: &Path) -> io::Result<()> {
-    if fs_err::symlink_metadata(path)?.is_dir() {
-        let lock_file = OpenOptions::new().write(true).open(path.join(LOCK_NAME))?;
-        lock_file.file().try_lock()?;
-        remove_locked_directory(path)?;
+    let metadata = fs_err::symlink_metadata(path)?;
+    if !metadata.is_dir() {
+        return Ok(());
     }
-    Ok(())
+    let is_old = metadata.modified()?.elapsed().unwrap_or_default() >= MIN_ABANDONED_AGE;
+    let lock_file = match OpenOptions::new().write(true).open(path.join(LOCK_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && is_old => File::open(path)?,
+        result => result?,
+    };
+    lock_file.file().try_lock()?;
+    remove_locked_directory(path)
 }
 
 /// Removes the lock file after the subdirectories, so that an interrupted removal is resumed.
@@ -93,12 +103,30 @@ mod tests {
             File::create(path.join(LOCK_NAME)).unwrap();
         }
 
+        // Earlier releases lock only the directory.
+        let [released, running_released] = ["node-c", "node-d"].map(|name| {
+            let path = parent.path().join(name);
+            fs_err::create_dir(&path).unwrap();
+            let file = std::fs::File::open(&path).unwrap();
+            file.set_modified(std::time::SystemTime::now() - 2 * MIN_ABANDONED_AGE)
+                .unwrap();
+            (path, file)
+        });
+        running_released.1.lock().unwrap();
+
         let dropped = TemporaryDirectory::create(parent.path(), "node-").unwrap();
         let dropped_path = dropped.get_path().to_owned();
         drop(dropped);
 
         assert!(!abandoned.exists() && !dropped_path.exists());
         assert!(running.get_path().exists() && without_lock.exists() && unrelated.exists());
+        assert!(!released.0.exists() && running_released.0.exists());
+        assert!(
+            std::fs::File::open(running.get_path())
+                .unwrap()
+                .try_lock()
+                .is_err()
+        );
         let permissions = fs_err::metadata(running.get_path()).unwrap().permissions();
         assert_eq!(permissions.mode() & 0o077, 0);
     }

@@ -134,6 +134,13 @@ impl<Store> Lifecycle<Store> {
         self.store.is_some().then_some(history)
     }
 
+    /// Returns whether a leader whose leadership began at entry `first_index` may show its history
+    /// to other nodes. An earlier entry can begin a forced history or a new cluster, and the lineage
+    /// from before it would let a node take this log for the continuation of its own.
+    pub fn may_report_history(&self, first_index: LogIndex) -> bool {
+        self.store.is_some() && self.progress.cursor.log_index >= first_index
+    }
+
     /// Returns the history of the store, or else that of the data directory.
     pub fn get_local_history(&self) -> Option<(&Lineage, Position)> {
         let stored = self.stored_history.as_ref();

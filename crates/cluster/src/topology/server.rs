@@ -7,6 +7,7 @@ use crate::context::Context;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
+use vecgraft_consensus::Role;
 use vecgraft_model::{Cursor, LogIndex, NodeAddress};
 use vecgraft_transport::PeerConnection;
 
@@ -45,7 +46,11 @@ async fn answer_poll(context: &Context, peer: &mut PeerRecord, poll: Poll) -> Po
     let topology = &context.topology;
     (topology.max_polled_position).fetch_max(poll.position.0, Relaxed);
     let get_history = || {
-        let is_primary = context.is_leader() && !context.is_forced_history_pending();
+        let Role::Leader { first_index, .. } = context.get_role() else {
+            return None;
+        };
+        let is_primary = !context.is_forced_history_pending()
+            && (context.local.get_lifecycle()).may_report_history(first_index);
         copy_history(context).filter(|_| is_primary)
     };
     let mut history = get_history();

@@ -59,8 +59,11 @@ impl Process {
             .find_leader()
             .filter(|leader| leader.node != self.node && !leader.is_forced_history_pending())?;
         let (send_time, own) = (Instant::now().into_std(), self.get_lifecycle());
+        let crate::Role::Leader { first_index, .. } = leader.get_role() else {
+            return None;
+        };
         let lifecycle =
-            Some(leader.get_lifecycle()).filter(|lifecycle| lifecycle.store.is_some())?;
+            Some(leader.get_lifecycle()).filter(|l| l.may_report_history(first_index))?;
         let (progress, mut commit_index) =
             (lifecycle.progress, leader.disk.get_bounds().commit_index);
         let address = self.world.addresses[leader.node].clone();

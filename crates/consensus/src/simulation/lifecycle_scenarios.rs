@@ -212,3 +212,58 @@ fn catch_a_node_that_compares_the_indexes_of_two_histories() {
     let failure = try_scenario(create_settings(3, 1), scenario).unwrap_err();
     assert!(failure.contains("serve an abandoned history"), "{failure}");
 }
+
+#[test]
+fn never_start_to_serve_an_abandoned_history_while_the_forced_primary_redoes_its_log() {
+    run_scenario(create_settings(1, 2), |world, _| async move {
+        world.isolate_node(1);
+        world.wait_for_writes(50).await;
+        world.faults.lock().is_writing = false;
+        sleep(Duration::from_secs(3)).await;
+        world.crash_node(0);
+        world.crash_node(2);
+        let old_checkpoint = world.disks[1].image.lock().checkpoint.clone();
+        let result = world.call_node(1, |consensus| consensus.force_new_history().boxed());
+        result.await.unwrap().unwrap();
+        let is_accepting = || {
+            world
+                .get_process(1)
+                .unwrap()
+                .memory
+                .lock()
+                .is_accepting_writes
+        };
+        world.wait_until("node1 accepts writes", is_accepting).await;
+        world.crash_node(1);
+        world.disks[1].image.lock().checkpoint = old_checkpoint;
+
+        world.heal_network();
+        world.start_node(1);
+        world
+            .get_process(1)
+            .unwrap()
+            .memory
+            .lock()
+            .is_applier_stopped = true;
+        world.start_node(2);
+        sleep(Duration::from_secs(10)).await;
+        let is_serving = world.get_process(2).unwrap().is_serving();
+        assert!(
+            !is_serving,
+            "safety: a node starts to serve an abandoned history"
+        );
+
+        world
+            .get_process(1)
+            .unwrap()
+            .memory
+            .lock()
+            .is_applier_stopped = false;
+        world.start_node(0);
+        let is_demoted = || world.get_role(0) == Some(crate::Role::Observer);
+        world.wait_until("node0 follows", is_demoted).await;
+        // The checker must not expect the abandoned writes.
+        world.checker.lock().acknowledged.clear();
+        world.faults.lock().is_writing = true;
+    });
+}
