@@ -14,7 +14,7 @@ messages carry an *outline*, the manifest without them. A chunk connection names
 it asks for the outline, once.
 
 A reply holds at most 2 MiB of documents, and the receiver asks for the rest of the chunk from the next slot on. A larger document
-travels alone and unpacked. It, or a graph header, takes its size from a budget of 64 MiB that all connections of the sender share. Cutting the chunks
+travels alone, and is copied in slices of that size (`transfer/src/large_document.rs`). Encoded graph headers share a budget of 64 MiB. Cutting the chunks
 by size in the manifest was rejected: documents grow during a sync, and it would have changed the stored format.
 
 The first version held one encoded copy of the headers, and the donor grew by 75 and 109 MiB in the two cases. But in disk mode the
@@ -28,7 +28,7 @@ to its file, and a restore's chunks above 4 MiB take turns with one buffer. Peak
 | The same: restart, above the final size | 82 MiB | 82 MiB |
 | 30 documents of 16 MiB: restart | 196 MiB | 36 MiB |
 
-**Cost.** The transfer's messages changed. Receivers of large documents take turns. After an origin is lost, later replicas no
+**Cost.** The transfer's messages changed. After an origin is lost, later replicas no
 longer join the swarm that continues its manifest.
 
 **What remains.** A restart holds the quantizers twice while it loads. A checkpoint reads and loads a documents chunk whole, which is

@@ -35,3 +35,22 @@ def test_keep_lagging_replicas_off_the_primary(cluster: Cluster) -> None:
 
     proxy.bytes_per_second = None
     wait_for_convergence([primary, *replicas])
+
+
+def test_finish_a_large_record_before_moving(cluster: Cluster) -> None:
+    primary = cluster.start_primary()
+    proxies = {}
+    for _ in range(3):
+        replica = cluster.create_node(replica_of=primary.address)
+        proxies[replica] = cluster.create_proxy(replica)
+        replica.start(advertise=proxies[replica].address).wait_until_serving()
+    *_, leaf = proxies
+    upstream = wait_until(lambda: leaf.get_info().get("upstream"), "the stream of the leaf")
+
+    # The record takes 10 s, with gaps of 160 ms, and the other relay is current throughout.
+    for proxy in proxies.values():
+        proxy.bytes_per_second = MIB / 10
+    primary.execute("HSET", "key", "field", bytes(MIB))
+    wait_for_convergence([primary, *proxies])
+    forwarded_bytes = sum(proxy.forwarded_byte_count for proxy in proxies.values())
+    assert forwarded_bytes < 1.1 * MIB, f"the first upstream node was {upstream}"

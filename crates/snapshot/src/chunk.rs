@@ -1,12 +1,13 @@
 //! Names the chunks of a snapshot, and divides a section's rows into them.
 
 use crate::SnapshotError;
+use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use vecgraft_memory::CONTIGUOUS_ROW_COUNT;
 use vecgraft_model::TableId;
 use vecgraft_state::document::Document;
-use vecgraft_state::varint::push_string;
+use vecgraft_state::varint::{push_string, push_varint};
 
 /// Checkpoints store the variants' indexes.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -85,12 +86,15 @@ pub struct ChunkPart {
     /// Counted from the chunk's first slot.
     pub first_offset: u32,
     pub max_bytes: usize,
+    /// Selects instead `max_bytes` from this offset on in the entry of the first slot alone.
+    pub slice_offset: Option<usize>,
 }
 
 impl ChunkPart {
     pub const WHOLE: Self = Self {
         first_offset: 0,
         max_bytes: usize::MAX,
+        slice_offset: None,
     };
 
     pub(crate) fn select_slots(self, slots: Range<u32>) -> Range<u32> {
@@ -104,14 +108,32 @@ impl ChunkPart {
         document: Option<Document>,
     ) -> Result<bool, SnapshotError> {
         let bytes = document.map_or(&[][..], Document::get_bytes);
-        let byte_count = bytes.len();
-        let is_fitting = output.len() + byte_count <= self.max_bytes;
-        match is_fitting {
-            true => push_string(output, bytes),
-            false if output.is_empty() => return Err(SnapshotError::LargeDocument { byte_count }),
-            false => {}
+        if self.slice_offset.is_none() && output.len() + bytes.len() <= self.max_bytes {
+            push_string(output, bytes);
+            return Ok(true);
         }
-        Ok(is_fitting)
+        if !output.is_empty() {
+            return Ok(false);
+        }
+        let mut prefix = Vec::new();
+        push_varint(&mut prefix, bytes.len() as u64);
+        let Some(mut offset) = self.slice_offset else {
+            let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+            digest.update(&prefix);
+            digest.update(bytes);
+            return Err(SnapshotError::LargeDocument {
+                byte_count: prefix.len() + bytes.len(),
+                checksum: digest.finalize() as u32,
+            });
+        };
+        for piece in [&prefix, bytes] {
+            let remainder = piece.get(offset..).unwrap_or_default();
+            output.extend_from_slice(
+                &remainder[..remainder.len().min(self.max_bytes - output.len())],
+            );
+            offset = offset.saturating_sub(piece.len());
+        }
+        Ok(false)
     }
 }
 

@@ -17,8 +17,9 @@ pub enum SnapshotError {
     MalformedChunk { chunk_id: ChunkId, reason: String },
     #[error("chunk {0:?} has not been loaded")]
     MissingChunk(ChunkId),
+    /// Gives the size and the CRC-32C of the document with its length prefix.
     #[error("the next document has {byte_count} bytes, which is more than max_bytes")]
-    LargeDocument { byte_count: usize },
+    LargeDocument { byte_count: usize, checksum: u32 },
     #[error("applied_index is {applied_index}: the snapshot needs at least {required_index}")]
     Behind {
         applied_index: LogIndex,

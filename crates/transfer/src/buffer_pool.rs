@@ -6,13 +6,6 @@ use crate::unfair_mutex::UnfairMutex;
 /// The most bytes of documents in one reply, unless a single document has more.
 pub const MAX_PART_BYTES: usize = 2 << 20;
 
-/// Frees a buffer that a large document has grown. A vector's capacity is up to twice its length.
-pub fn release_large_buffer<Element>(buffer: &mut Vec<Element>) {
-    if buffer.capacity() * size_of::<Element>() > 2 * MAX_PART_BYTES {
-        *buffer = Vec::new();
-    }
-}
-
 /// Holds at most as many buffers as were in use at once.
 #[derive(Default)]
 pub struct BufferPool<Element>(UnfairMutex<Vec<Vec<Element>>>);
@@ -23,8 +16,7 @@ impl<Element> BufferPool<Element> {
         self.0.lock().pop().unwrap_or_default()
     }
 
-    pub fn return_buffer(&self, mut buffer: Vec<Element>) {
-        release_large_buffer(&mut buffer);
+    pub fn return_buffer(&self, buffer: Vec<Element>) {
         self.0.lock().push(buffer);
     }
 }

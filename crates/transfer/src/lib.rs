@@ -18,6 +18,7 @@ mod connection_budget;
 mod delay_probe;
 mod error;
 mod fetch;
+mod large_document;
 mod pacer;
 mod packing;
 mod protocol;

@@ -10,8 +10,8 @@
 //! probe connection:       Hello::Probe, then repeatedly the receiver's rate: u64 -> ()
 //! ```
 //!
-//! Every manifest in a message is an outline. A `JoinReply`, a graph header's `Payload` and a
-//! `ChunkReply` are sent as `Some`, after a `None` for each `HEARTBEAT_INTERVAL` for which the sender is busy with the request.
+//! Every manifest in a message is an outline. A `JoinReply` and a graph header's `Payload` are sent as
+//! `Some`, after a `None` for each `HEARTBEAT_INTERVAL` for which the sender is busy with them.
 
 use crate::TransferError;
 use serde::de::DeserializeOwned;
@@ -125,12 +125,15 @@ pub struct ChunkReply {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct ChunkHeader {
-    /// The chunk holds no effect of a later log entry.
-    pub upper_bound: LogIndex,
-    /// The bytes are documents in the form of `pack_documents`.
-    pub has_packed_documents: bool,
-    pub payload: Payload,
+pub enum ChunkHeader {
+    /// A chunk, or a part of a documents chunk.
+    Part {
+        /// The bytes hold no effect of a later log entry.
+        upper_bound: LogIndex,
+        payload: Payload,
+    },
+    /// The next slot of a documents chunk alone. See `large_document.rs`.
+    LargeDocument(Payload),
 }
 
 /// Describes raw bytes that follow a message.

@@ -10,7 +10,7 @@ use crate::protocol::{JoinGrant, Refusal, SourceRole, SwarmId};
 use crate::schedule::{Schedule, SourceIndex};
 use crate::second_stage::VectorInstaller;
 use crate::unfair_mutex::UnfairMutex;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -86,7 +86,7 @@ pub struct Round {
     /// Never shrinks. The first entry is the origin.
     pub sources: UnfairMutex<Vec<Source>>,
     pub loaded_bytes: AtomicU64,
-    /// Set by each read of a chunk's bytes and by each heartbeat, and cleared at each tick.
+    /// Set by each read of a chunk's bytes, and cleared at each tick.
     pub has_progress: AtomicBool,
     /// Time that connections spent on chunks other than receiving them, since the last tick.
     pub busy_duration: UnfairMutex<Duration>,
@@ -98,6 +98,8 @@ pub struct Round {
     pub cancellation: CancellationToken,
     pub relay_buffers: BufferPool<u8>,
     pub unpacking_buffers: BufferPool<u32>,
+    /// Held while a large document is in memory twice: as it arrived, and in the store.
+    pub large_document_lock: Mutex<()>,
     sink: Arc<RwLock<ChunkSink>>,
 }
 
@@ -137,6 +139,7 @@ impl Round {
             cancellation: CancellationToken::new(),
             relay_buffers: BufferPool::default(),
             unpacking_buffers: BufferPool::default(),
+            large_document_lock: Mutex::default(),
             sink,
         };
         round.add_source(origin_address, false);

@@ -3,8 +3,9 @@
 //! Invariant: no lock and no reference to a store is held while bytes are sent, so a stalled
 //! receiver costs one thread and one chunk buffer, and only until the send timeout.
 
-use crate::buffer_pool::{MAX_PART_BYTES, release_large_buffer};
+use crate::buffer_pool::MAX_PART_BYTES;
 use crate::delay_probe::answer_probes;
+use crate::large_document::send_large_document;
 use crate::packing::{is_packable, pack_chunk};
 use crate::protocol::{
     ChunkHeader, ChunkReply, ChunkRequest, Hello, JoinReply, JoinRequest, Payload, ReadReply,
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit, oneshot};
+use tokio::time::timeout;
 use vecgraft_log::Lease;
 use vecgraft_model::{LogIndex, NodeAddress};
 use vecgraft_store::{ChunkId, ChunkPart, ExportSnapshot, Manifest, SnapshotError, Store};
@@ -28,9 +30,10 @@ use vecgraft_transport::{IncomingPeer, PeerConnection};
 pub const MAX_DONOR_CONNECTION_COUNT: usize = 64;
 /// Connections that second stages leave to first stages, whose nodes do not serve yet.
 const FIRST_STAGE_CONNECTION_COUNT: usize = 16;
-/// For the copies of graph headers and of documents above `MAX_PART_BYTES`, on all connections. One
-/// above this size takes all of it.
+/// For the encoded graph headers on all connections. One above this size takes all of it.
 pub const COPY_BUDGET_BYTES: usize = 64 << 20;
+/// A node whose `apply` is stuck for this long sends a joiner on to another one.
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// `TC_PRIO_BULK`, which `pfifo_fast`, `prio` and `fq` map to their lowest band.
 const BULK_SOCKET_PRIORITY: u32 = 2;
 /// The log stays pinned this long after a member has left, while it starts following the stream.
@@ -83,7 +86,7 @@ async fn serve_member(
     address: NodeAddress,
     request: JoinRequest,
 ) -> Result<(), TransferError> {
-    // A manifest waits for an `apply` in progress, and takes time for each graph.
+    // A manifest waits for an `apply` in progress.
     let (sender, receiver) = oneshot::channel();
     let (origin, member) = (transfer.clone(), address.clone());
     transfer.document_export_pool.spawn(move || {
@@ -91,8 +94,14 @@ async fn serve_member(
         let join = |store| (origin.swarms).join_swarm(&member, &request, &store, &origin.log);
         drop(sender.send(store.and_then(join)));
     });
-    let joined = run_with_heartbeats(&mut connection, receiver).await?;
-    let membership = match joined.map_err(std::io::Error::other)? {
+    let joined = run_with_heartbeats(&mut connection, timeout(MANIFEST_TIMEOUT, receiver)).await?;
+    let joined = joined.ok().and_then(Result::ok).unwrap_or_else(|| {
+        let seconds = MANIFEST_TIMEOUT.as_secs();
+        Err(Refusal::Unavailable(format!(
+            "its store was busy for {seconds} s"
+        )))
+    });
+    let membership = match joined {
         Ok(membership) => membership,
         Err(refusal) => return Ok(connection.send(&Some(JoinReply::Err(refusal))).await?),
     };
@@ -217,80 +226,92 @@ async fn serve_chunks(
             transfer.pacer.pace_relay(&control);
             buffer = round.relay_buffers.take_buffer();
         }
-        let read = read_requested_part(transfer, &source, &request, &mut buffer);
-        let (chunk, large_document_permit) =
-            match run_with_heartbeats(&mut connection, read).await? {
-                Ok(Some((header, permit))) => (Ok(Some(header)), permit),
-                Ok(None) => (Ok(None), None),
-                Err(refusal) => (Err(refusal), None),
-            };
+        let chunk = read_requested_part(transfer, &source, &request, &mut buffer);
         let reply = ChunkReply {
             acquired_indexes: source.take_acquired_indexes(),
             chunk,
         };
-        connection
-            .send_unless_idle(&Some(&reply), SEND_TIMEOUT)
-            .await?;
-        if reply.chunk?.is_some() {
-            let max_burst_bytes = match is_paced_donor {
-                true => transfer.pacer.get_max_burst_bytes(),
-                false => usize::MAX,
+        connection.send_unless_idle(&reply, SEND_TIMEOUT).await?;
+        let (Some(header), Some(chunk_id)) = (reply.chunk?, request.chunk_id) else {
+            continue;
+        };
+        let get_max_burst_bytes = || match is_paced_donor {
+            true => transfer.pacer.get_max_burst_bytes(),
+            false => usize::MAX,
+        };
+        if let ChunkHeader::LargeDocument(payload) = header {
+            let read_slice = |offset, buffer: &mut Vec<u8>| {
+                source.read_chunk(
+                    transfer,
+                    chunk_id,
+                    select_part(&request, Some(offset)),
+                    buffer,
+                )
             };
-            send_chunk_bytes(&mut connection, &buffer, max_burst_bytes).await?;
-            release_large_buffer(&mut buffer);
-            drop(large_document_permit);
-            if let ChunkSource::Relay { round, .. } = &source {
-                (round.relay_buffers).return_buffer(std::mem::take(&mut buffer));
-            }
+            send_large_document(
+                &mut connection,
+                payload,
+                &mut buffer,
+                get_max_burst_bytes,
+                read_slice,
+            )
+            .await?;
+        } else {
+            send_chunk_bytes(&mut connection, &buffer, get_max_burst_bytes()).await?;
+        }
+        if let ChunkSource::Relay { round, .. } = &source {
+            (round.relay_buffers).return_buffer(std::mem::take(&mut buffer));
         }
     }
 }
 
-/// Fills `buffer` with the bytes to send. For a large document it waits for a share of the budget,
-/// and returns that too.
-async fn read_requested_part<'transfer>(
-    transfer: &'transfer Transfer,
+fn select_part(request: &ChunkRequest, slice_offset: Option<usize>) -> ChunkPart {
+    ChunkPart {
+        first_offset: request.first_offset,
+        max_bytes: MAX_PART_BYTES,
+        slice_offset,
+    }
+}
+
+/// Fills `buffer` with the bytes to send, unless they are a large document.
+fn read_requested_part(
+    transfer: &Transfer,
     source: &ChunkSource,
     request: &ChunkRequest,
     buffer: &mut Vec<u8>,
-) -> Result<Option<(ChunkHeader, Option<SemaphorePermit<'transfer>>)>, Refusal> {
+) -> Result<Option<ChunkHeader>, Refusal> {
     source.check_availability()?;
     let Some(chunk_id) = request.chunk_id else {
         return Ok(None);
     };
-    let mut part = ChunkPart {
-        first_offset: request.first_offset,
-        max_bytes: MAX_PART_BYTES,
-    };
-    let mut permit = None;
-    let upper_bound = loop {
-        match source.read_chunk(transfer, chunk_id, part, buffer) {
-            Ok(upper_bound) => break upper_bound,
-            Err(TransferError::Snapshot(SnapshotError::LargeDocument { byte_count })) => {
-                // The document can grow again meanwhile. No share is held while another is awaited.
-                drop(permit.take());
-                permit = Some(reserve_memory(transfer, byte_count).await);
-                part.max_bytes = byte_count;
+    let upper_bound =
+        match source.read_chunk(transfer, chunk_id, select_part(request, None), buffer) {
+            Ok(upper_bound) => upper_bound,
+            Err(TransferError::Snapshot(SnapshotError::LargeDocument {
+                byte_count,
+                checksum,
+            })) => {
+                let byte_count = byte_count as u64;
+                return Ok(Some(ChunkHeader::LargeDocument(Payload {
+                    byte_count,
+                    checksum,
+                })));
             }
             Err(TransferError::Refused(refusal)) => return Err(refusal),
             Err(error) => return Err(Refusal::Unavailable(error.to_string())),
-        }
-    };
-    // Packing gains nothing for a single document, and would copy it.
-    let has_packed_documents = matches!(chunk_id, ChunkId::Documents { .. }) && permit.is_none();
+        };
     if is_packable(chunk_id) {
         pack_chunk(buffer);
-    } else if has_packed_documents {
+    } else if matches!(chunk_id, ChunkId::Documents { .. }) {
         let mut packed = Vec::with_capacity(buffer.len());
         vecgraft_store::pack_documents(buffer, &mut packed);
         *buffer = packed;
     }
-    let header = ChunkHeader {
+    let payload = Payload::describe_bytes(buffer);
+    Ok(Some(ChunkHeader::Part {
         upper_bound,
-        has_packed_documents,
-        payload: Payload::describe_bytes(buffer),
-    };
-    Ok(Some((header, permit)))
+        payload,
+    }))
 }
 
 /// Puts the connection's packets behind all others in this host's send queue.

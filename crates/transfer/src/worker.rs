@@ -4,17 +4,19 @@
 //! connection goes to another one.
 
 use crate::TransferError;
-use crate::buffer_pool::release_large_buffer;
+use crate::large_document::receive_large_document;
 use crate::packing::{is_packable, unpack_chunk};
 use crate::protocol::{
-    ChunkReply, ChunkRequest, Hello, RECEIVE_TIMEOUT, ReadReply, SourceRole,
-    receive_after_heartbeats, receive_chunk_bytes,
+    ChunkHeader, ChunkReply, ChunkRequest, Hello, RECEIVE_TIMEOUT, ReadReply, SourceRole,
+    receive_chunk_bytes,
 };
 use crate::round::Round;
 use crate::schedule::SourceIndex;
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
+use vecgraft_model::LogIndex;
+use vecgraft_store::ChunkId;
 use vecgraft_transport::{PeerConnection, Service, Transport};
 
 /// An idle connection waits this long per source before it asks again, which keeps a node's total
@@ -193,8 +195,7 @@ impl<'round> Worker<'round> {
         let first_offset = request.map_or(0, |request| request.first_offset);
         let record_progress = || round.has_progress.store(true, Relaxed);
         let wait_time = Instant::now();
-        let reply: ChunkReply =
-            receive_after_heartbeats(&mut self.connection, record_progress).await?;
+        let reply: ChunkReply = self.connection.receive_unless_idle(RECEIVE_TIMEOUT).await?;
         if !reply.acquired_indexes.is_empty() {
             round
                 .schedule
@@ -211,40 +212,37 @@ impl<'round> Worker<'round> {
         };
         let header_delay = wait_time.elapsed();
         record_progress();
-        if self.role == SourceRole::Relay {
-            self.buffer = round.relay_buffers.take_buffer();
-        }
-        let bytes = receive_chunk_bytes(
-            &mut self.connection,
-            header.payload,
-            &mut self.buffer,
-            record_progress,
-        )
-        .await?;
-        let load_time = Instant::now();
         let byte_count = round.manifest.estimate_chunk_bytes(chunk_id) as usize;
-        if is_packable(chunk_id) && (1..byte_count).contains(&bytes.len()) {
-            let mut words = round.unpacking_buffers.take_buffer();
-            let bytes = unpack_chunk(bytes, byte_count, &mut words).ok_or_else(|| {
-                TransferError::Protocol(format!(
-                    "{chunk_id:?} does not unpack to {byte_count} bytes"
-                ))
-            })?;
-            round.load_chunk(chunk_id, first_offset, header.upper_bound, bytes)?;
-            round.unpacking_buffers.return_buffer(words);
-        } else if header.has_packed_documents {
-            let mut documents = round.relay_buffers.take_buffer();
-            documents.clear();
-            vecgraft_store::unpack_documents(bytes, &mut documents)
-                .ok_or_else(|| TransferError::Protocol(format!("{chunk_id:?} does not unpack")))?;
-            round.load_chunk(chunk_id, first_offset, header.upper_bound, &documents)?;
-            round.relay_buffers.return_buffer(documents);
-        } else {
-            round.load_chunk(chunk_id, first_offset, header.upper_bound, bytes)?;
-        }
-        release_large_buffer(&mut self.buffer);
-        if self.role == SourceRole::Relay {
-            (round.relay_buffers).return_buffer(std::mem::take(&mut self.buffer));
+        let load_time;
+        match header {
+            ChunkHeader::LargeDocument(payload) => {
+                let (entry, upper_bound) =
+                    receive_large_document(&mut self.connection, payload, record_progress).await?;
+                load_time = Instant::now();
+                let _guard = round.large_document_lock.lock();
+                round.load_chunk(chunk_id, first_offset, upper_bound, &entry)?;
+                drop(entry);
+            }
+            ChunkHeader::Part {
+                upper_bound,
+                payload,
+            } => {
+                if self.role == SourceRole::Relay {
+                    self.buffer = round.relay_buffers.take_buffer();
+                }
+                let bytes = receive_chunk_bytes(
+                    &mut self.connection,
+                    payload,
+                    &mut self.buffer,
+                    record_progress,
+                )
+                .await?;
+                load_time = Instant::now();
+                load_packed_part(round, chunk_id, first_offset, upper_bound, bytes)?;
+                if self.role == SourceRole::Relay {
+                    (round.relay_buffers).return_buffer(std::mem::take(&mut self.buffer));
+                }
+            }
         }
         *round.busy_duration.lock() += header_delay + load_time.elapsed();
         let is_last_part = round.find_next_offset(chunk_id).is_none();
@@ -253,6 +251,36 @@ impl<'round> Worker<'round> {
         source.failure_time = None;
         Ok(())
     }
+}
+
+fn load_packed_part(
+    round: &Round,
+    chunk_id: ChunkId,
+    first_offset: u32,
+    upper_bound: LogIndex,
+    bytes: &[u8],
+) -> Result<(), TransferError> {
+    let byte_count = round.manifest.estimate_chunk_bytes(chunk_id) as usize;
+    if is_packable(chunk_id) && (1..byte_count).contains(&bytes.len()) {
+        let mut words = round.unpacking_buffers.take_buffer();
+        let bytes = unpack_chunk(bytes, byte_count, &mut words).ok_or_else(|| {
+            TransferError::Protocol(format!(
+                "{chunk_id:?} does not unpack to {byte_count} bytes"
+            ))
+        })?;
+        round.load_chunk(chunk_id, first_offset, upper_bound, bytes)?;
+        round.unpacking_buffers.return_buffer(words);
+    } else if matches!(chunk_id, ChunkId::Documents { .. }) {
+        let mut documents = round.relay_buffers.take_buffer();
+        documents.clear();
+        vecgraft_store::unpack_documents(bytes, &mut documents)
+            .ok_or_else(|| TransferError::Protocol(format!("{chunk_id:?} does not unpack")))?;
+        round.load_chunk(chunk_id, first_offset, upper_bound, &documents)?;
+        round.relay_buffers.return_buffer(documents);
+    } else {
+        round.load_chunk(chunk_id, first_offset, upper_bound, bytes)?;
+    }
+    Ok(())
 }
 
 impl Drop for Worker<'_> {

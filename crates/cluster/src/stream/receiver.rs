@@ -6,11 +6,13 @@
 use super::messages::{StreamReply, StreamRequest, hash_entry};
 use crate::context::Context;
 use crate::local_data::may_truncate_after;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::task::block_in_place;
 use vecgraft_log::{LogBounds, LogEntry, LogError};
 use vecgraft_model::LogIndex;
-use vecgraft_transport::{PeerConnection, ReadProgress, Service, TransportError};
+use vecgraft_transport::{PeerConnection, Service, TransportError};
 
 const IDLE_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -41,6 +43,8 @@ pub(crate) fn get_resume_index(bounds: LogBounds) -> LogIndex {
 /// A connection to a node whose log continues the local one.
 pub(super) struct Stream {
     connection: PeerConnection,
+    /// The connection's read count at the end of the last reply.
+    idle_read_count: Arc<AtomicU64>,
 }
 
 impl Stream {
@@ -54,6 +58,7 @@ impl Stream {
         let transport = &context.config.transport;
         let mut stream = Self {
             connection: transport.connect(upstream, Service::Stream).await?,
+            idle_read_count: Arc::default(),
         };
         let bounds = context.log.get_bounds();
         let first_index = get_resume_index(bounds);
@@ -79,8 +84,13 @@ impl Stream {
         Ok(stream)
     }
 
-    pub fn watch_progress(&self) -> ReadProgress {
-        self.connection.watch_progress()
+    /// Returns a function that tells whether a reply has begun to arrive and is incomplete.
+    pub fn watch_transit(&self) -> impl Fn() -> bool + use<> {
+        let (progress, idle_count) = (
+            self.connection.watch_progress(),
+            self.idle_read_count.clone(),
+        );
+        move || progress.get_read_count() > idle_count.load(Relaxed)
     }
 
     /// After dropping the future, drop the stream too.
@@ -93,9 +103,15 @@ impl Stream {
 
     async fn receive_reply(&mut self) -> Result<StreamReply, StreamEnd> {
         loop {
-            let progress = self.watch_progress();
+            let progress = self.connection.watch_progress();
             let reply = self.connection.receive_with_attachments();
-            match progress.run_unless_idle(IDLE_TIMEOUT, reply).await? {
+            let reply = progress
+                .clone()
+                .run_unless_idle(IDLE_TIMEOUT, reply)
+                .await?;
+            self.idle_read_count
+                .store(progress.get_read_count(), Relaxed);
+            match reply {
                 StreamReply::Purged => return Err(StreamEnd::Purged),
                 StreamReply::NotReady => return Err(StreamEnd::NotReady),
                 StreamReply::Reading => {}

@@ -56,6 +56,9 @@ pub(crate) async fn send_stream(
         };
         send_reply(&mut connection, reply).await?;
         next_index += 1;
+    } else {
+        // The receiver gives up an opening stream for any new assignment, and the entry can be large.
+        send_reply(&mut connection, StreamReply::Entries(Vec::new())).await?;
     }
     loop {
         let new_entries = bounds.wait_for(|bounds| bounds.commit_index >= next_index);

@@ -8,13 +8,9 @@ use super::receiver::{Stream, StreamEnd};
 use crate::context::Context;
 use crate::local_state::Event;
 use std::pin::pin;
-use std::time::Duration;
 use tokio::time::sleep;
 use vecgraft_lifecycle::{POLL_INTERVAL, PrimaryView};
 use vecgraft_transport::Service;
-
-/// A node that moves finishes the batch in transit, unless that has been silent for this long.
-const LAST_BATCH_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Streams until `primary` is replaced or a connection fails. Returns true if not even the primary
 /// can continue the local log.
@@ -65,15 +61,17 @@ async fn receive_entries(
     context.handle_event(Event::StreamAccepted(nonce));
     let _status = UpstreamStatus::publish(context, upstream);
     let mut reassignment = pin!(wait_for_reachable_successor(context, upstream));
-    let progress = stream.watch_progress();
+    let is_in_transit = stream.watch_transit();
     loop {
         let mut batch = pin!(stream.receive_batch(context));
         tokio::select! {
             result = &mut batch => result?,
             () = &mut reassignment => {
-                let last_batch = async { Ok(batch.await) };
-                // The next upstream node sends whatever this one did not.
-                let _ = progress.run_unless_idle(LAST_BATCH_IDLE_TIMEOUT, last_batch).await;
+                // A batch can be one record that takes minutes, and would start over after each move.
+                // After an error, the next upstream node sends whatever this one did not.
+                if is_in_transit() {
+                    let _ = batch.await;
+                }
                 return Ok(());
             }
         }

@@ -54,8 +54,10 @@ struct Review {
     interval: Duration,
     /// The node's lag at `time`.
     lag: Duration,
-    /// Consecutive reviews at which the node lagged, and by no less than before.
+    /// Consecutive reviews at which the node lagged by no less than `base_lag`, its lag at the review
+    /// before them. Lag that grows can still fall with each large batch.
     stalled_count: u32,
+    base_lag: Duration,
 }
 
 /// A node that could feed a given read replica. The order of the fields is that of preference.
@@ -91,6 +93,7 @@ impl TreeNode {
                 interval: REVIEW_INTERVAL,
                 lag: log.lag,
                 stalled_count: 0,
+                base_lag: log.lag,
             },
             log,
         }
@@ -102,6 +105,10 @@ impl TreeNode {
 
     fn is_slow_relay(&self, now: Instant) -> bool {
         (self.own_lag_start).is_some_and(|start| now - start >= RELAY_CATCH_UP_TIMEOUT)
+    }
+
+    fn is_penalized(&self, now: Instant) -> bool {
+        (self.penalty_start).is_some_and(|time| now - time < PENALTY_DURATION)
     }
 
     fn has_failed_at(&self, upstream: &str) -> bool {
@@ -252,9 +259,13 @@ impl StreamTree {
             return None;
         }
         let is_stalled = review.lag > MAX_RELAY_LAG && node.log.lag >= review.lag;
-        review.stalled_count = (review.stalled_count + 1) * u32::from(is_stalled);
+        let has_no_gain = review.base_lag > MAX_RELAY_LAG && node.log.lag >= review.base_lag;
+        review.stalled_count = (review.stalled_count + 1) * u32::from(has_no_gain);
         (review.time, review.lag) = (now, node.log.lag);
         let is_overdue = review.stalled_count >= MAX_STALLED_REVIEW_COUNT;
+        if is_overdue || !has_no_gain {
+            (review.stalled_count, review.base_lag) = (0, review.lag);
+        }
         let slot = self.find_free_slot(address, upstream, now);
         if !is_lagging {
             let depth = self.find_depth(upstream, address)?;
@@ -265,18 +276,20 @@ impl StreamTree {
             return Some(slot.filter(is_better)?.address);
         }
         // Lag that begins higher up ends when the nodes there have moved.
-        if !(has_own_lag && is_stalled || self.nodes[upstream].is_slow_relay(now)) {
+        if !(has_own_lag && (is_stalled || is_overdue) || self.nodes[upstream].is_slow_relay(now)) {
             return None;
+        }
+        if is_overdue || slot.as_ref().is_some_and(|slot| !slot.is_lagging) {
+            self.get_node(upstream).penalty_start = Some(now);
         }
         let next_upstream = match slot {
             Some(slot) if !slot.is_lagging => slot.address,
             _ if is_overdue => (self.take_slot_of(upstream, address)).or(slot.map(|s| s.address))?,
             _ => return None,
         };
-        self.get_node(upstream).penalty_start = Some(now);
         let review = &mut self.get_node(address).review;
         review.interval = (2 * review.interval).min(MAX_REVIEW_INTERVAL);
-        review.stalled_count = 0;
+        (review.stalled_count, review.base_lag) = (0, review.lag);
         Some(next_upstream)
     }
 
@@ -311,8 +324,7 @@ impl StreamTree {
             Some(Candidate {
                 depth: self.find_depth(address, child)?,
                 is_lagging: node.is_lagging(),
-                is_penalized: (node.penalty_start)
-                    .is_some_and(|time| now - time < PENALTY_DURATION),
+                is_penalized: node.is_penalized(now),
                 is_syncing: !node.is_serving,
                 child_count: child_counts.get(address.as_str()).copied().unwrap_or(0),
                 address: address.clone(),
@@ -328,14 +340,25 @@ impl StreamTree {
         self.nodes[relay].log.first_index <= self.nodes[child].log.resume_index
     }
 
-    /// The primary feeds read replicas only while no other voter can.
+    /// The primary feeds read replicas only while no other voter can. If the voters only send slowly,
+    /// it keeps to `FAN_OUT` streams in all, because an overloaded link would delay the commits.
     fn count_slots(&self, address: &str, now: Instant) -> usize {
-        let is_relaying_voter = |(address, node): (&NodeAddress, &TreeNode)| {
-            node.is_voter && *address != self.primary && !node.is_slow_relay(now)
-        };
-        match address == self.primary && self.nodes.iter().any(is_relaying_voter) {
-            true => 0,
-            false => FAN_OUT,
+        if address != self.primary {
+            return FAN_OUT;
+        }
+        let followers = (self.nodes.iter())
+            .filter(|(address, node)| node.is_voter && **address != self.primary)
+            .map(|(_, node)| node);
+        let mut relays = followers
+            .clone()
+            .filter(|node| !node.is_slow_relay(now))
+            .peekable();
+        if relays.peek().is_none() {
+            FAN_OUT
+        } else if relays.all(|node| node.is_penalized(now)) {
+            FAN_OUT.saturating_sub(followers.count())
+        } else {
+            0
         }
     }
 

@@ -207,3 +207,29 @@ fn assign_the_primary_to_a_replica_that_reaches_no_other_node() {
     }
     assert_eq!(upstream.as_deref(), Some(PRIMARY));
 }
+
+#[test]
+fn use_the_primary_if_its_only_follower_sends_slowly() {
+    for replica_count in [1, 2, 6] {
+        let mut cluster = Cluster::start(1, replica_count);
+        cluster.run_polls(60, |upstream, _| upstream == "voter0");
+        assert_eq!(list_children(&cluster.check_tree(), PRIMARY).len(), 1);
+        assert_eq!(cluster.list_lagging_nodes(), [""; 0]);
+    }
+}
+
+#[test]
+fn replace_slow_top_relays_although_each_large_batch_lowers_the_lag() {
+    let mut cluster = Cluster::start(0, 6);
+    for _ in 0..30 {
+        cluster.run_polls(3, |upstream, _| ["0", "1"].contains(&upstream));
+        for log in cluster
+            .reports
+            .iter_mut()
+            .filter_map(|report| report.log.as_mut())
+        {
+            log.lag = log.lag.saturating_sub(Duration::from_millis(1500));
+        }
+    }
+    assert_eq!(cluster.list_lagging_nodes(), [""; 0]);
+}

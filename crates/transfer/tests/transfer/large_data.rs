@@ -4,6 +4,7 @@ use crate::Cluster;
 use crate::node::Fault;
 use crate::source::{Source, create_options};
 use bytes::Bytes;
+use std::time::Duration;
 use vecgraft_model::WriteCommand;
 use vecgraft_store::{
     ChunkId, ChunkPart, ExportSnapshot, GraphHeader, Loader, LoaderOptions, Manifest, SnapshotError,
@@ -14,7 +15,10 @@ const MIB: usize = 1 << 20;
 fn write_value(source: &mut Source, key: &str, byte_count: usize) {
     let command = WriteCommand::HashSet {
         key: key.to_owned().into(),
-        fields: vec![("body".into(), vec![7; byte_count].into())],
+        fields: vec![(
+            "body".into(),
+            vec![(byte_count % 251) as u8; byte_count].into(),
+        )],
         replies_ok: false,
     };
     source.commit_batch(vec![command], &[]);
@@ -65,24 +69,34 @@ async fn load_each_part_of_a_documents_chunk_once() {
     let (mut bytes, mut large_count) = (Vec::new(), 0);
     for chunk_id in manifest.list_chunks() {
         while let Some(first_offset) = loader.find_next_offset(chunk_id) {
-            let mut read_part = |max_bytes| {
+            let read_part = |slice_offset, output: &mut Vec<u8>| {
                 let part = ChunkPart {
                     first_offset,
-                    max_bytes,
+                    max_bytes: MAX_BYTES,
+                    slice_offset,
                 };
                 let upper_bound = source
                     .store
-                    .read_chunk_part(&manifest, chunk_id, part, &mut bytes)?;
+                    .read_chunk_part(&manifest, chunk_id, part, output)?;
                 // The length prefix of the last document is not counted.
                 assert!(
-                    bytes.len() <= max_bytes + 2 || !matches!(chunk_id, ChunkId::Documents { .. })
+                    output.len() <= MAX_BYTES + 2 || !matches!(chunk_id, ChunkId::Documents { .. })
                 );
                 Ok(upper_bound)
             };
-            let upper_bound = match read_part(MAX_BYTES) {
-                Err(SnapshotError::LargeDocument { byte_count }) => {
+            let upper_bound = match read_part(None, &mut bytes) {
+                Err(SnapshotError::LargeDocument {
+                    byte_count,
+                    checksum,
+                }) => {
                     large_count += 1;
-                    read_part(byte_count).unwrap()
+                    let mut slice = Vec::new();
+                    while bytes.len() < byte_count {
+                        read_part(Some(bytes.len()), &mut slice).unwrap();
+                        bytes.extend_from_slice(&slice);
+                    }
+                    assert_eq!(crc_fast::crc32_iscsi(&bytes), checksum);
+                    source.get_last_index()
                 }
                 result => result.unwrap(),
             };
@@ -161,4 +175,51 @@ fn encode_a_graph_header_on_demand_as_it_was_when_the_snapshot_began() {
     let expected = Bytes::from(header.clone());
     source.commit_batch(vec![WriteCommand::FlushAll], &[]);
     assert!(Bytes::from(header) == expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leave_large_documents_that_change_in_transit_to_the_redo() {
+    let mut source = Source::new(1, 4, 10);
+    // They have vectors, and exceed what the sockets buffer.
+    let keys = ["a:0", "b:1", "a:2"];
+    keys.iter()
+        .for_each(|key| write_value(&mut source, key, 24 * MIB));
+    let mut cluster = Cluster::start_with(source, 1).await;
+    let bytes_per_second = 200_000;
+    cluster.donors[0].plan_fault(Fault::Throttling { bytes_per_second }, 0);
+    let replica = cluster.network.start_node(None).await;
+    let run = tokio::spawn(replica.begin_fetch(7).await.unwrap().run());
+    while cluster.donors[0].get_sent_bytes() < MIB as u64 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    write_value(&mut cluster.source, keys[0], 1);
+    write_value(&mut cluster.source, keys[1], 25 * MIB);
+    cluster.source.delete_keys(2..3);
+    cluster.donors[0].end_fault();
+    cluster.assert_exact_copy(run.await.unwrap().unwrap());
+    // No document was sent twice.
+    assert!(cluster.donors[0].get_sent_bytes() < 75 * MIB as u64);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn send_large_documents_to_a_fast_replica_while_a_slow_one_receives_them() {
+    let mut source = Source::new(1, 4, 0);
+    for key in ["first", "second"] {
+        write_value(&mut source, key, 30 * MIB);
+    }
+    let mut cluster = Cluster::start_with(source, 1).await;
+    let bytes_per_second = 50_000;
+    cluster.donors[0].plan_fault(Fault::Throttling { bytes_per_second }, 0);
+    let slow_replica = cluster.network.start_node(None).await;
+    let slow_run = tokio::spawn(slow_replica.begin_fetch(7).await.unwrap().run());
+    while cluster.donors[0].get_sent_bytes() < 200_000 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    cluster.donors[0].exempt_new_connections();
+    let replica = cluster.network.start_node(None).await;
+    let run = replica.begin_fetch(3).await.unwrap().run();
+    // The slow replica needs 10 minutes.
+    let loaded = tokio::time::timeout(Duration::from_secs(120), run).await;
+    slow_run.abort();
+    cluster.assert_exact_copy(loaded.unwrap().unwrap());
 }

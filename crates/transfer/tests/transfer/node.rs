@@ -4,7 +4,7 @@
 use crate::source::create_options;
 use parking_lot::Mutex;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -40,6 +40,7 @@ struct Link {
     sent_bytes: AtomicU64,
     join_count: AtomicU64,
     received_bytes: AtomicU64,
+    exempts_new_connections: AtomicBool,
     /// A fault, and the value of `sent_bytes` from which it applies.
     fault: Mutex<Option<(Fault, u64)>>,
 }
@@ -137,6 +138,10 @@ impl Node {
         self.link.join_count.load(SeqCst)
     }
 
+    pub fn exempt_new_connections(&self) {
+        self.link.exempts_new_connections.store(true, SeqCst);
+    }
+
     pub fn end_fault(&self) {
         *self.link.fault.lock() = None;
     }
@@ -168,14 +173,14 @@ async fn forward_bytes(
     server.set_nodelay(true)?;
     let (mut client_reader, mut client_writer) = client.split();
     let (mut server_reader, mut server_writer) = server.split();
+    let is_exempt = link.exempts_new_connections.load(SeqCst);
     let forward_replies = async {
         let mut buffer = vec![0; 16 << 10];
         loop {
             let byte_count = server_reader.read(&mut buffer).await?;
-            let fault = link
-                .fault
-                .lock()
-                .filter(|(_, after_bytes)| link.sent_bytes.load(SeqCst) >= *after_bytes);
+            let fault = link.fault.lock().filter(|(_, after_bytes)| {
+                !is_exempt && link.sent_bytes.load(SeqCst) >= *after_bytes
+            });
             match fault.map(|(fault, _)| fault) {
                 Some(Fault::Stall) => std::future::pending().await,
                 Some(Fault::Death) => return Ok(()),

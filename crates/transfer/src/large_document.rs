@@ -1,0 +1,72 @@
+//! Moves a document that is larger than a part, without a copy of it on the sender.
+//!
+//! The sender announces the checksum that the document has at one instant, and then copies it slice
+//! by slice. If the slices have another checksum, a log entry after the manifest has changed the
+//! slot. The receiver then loads a free slot, and its redo writes the document.
+
+use crate::TransferError;
+use crate::buffer_pool::MAX_PART_BYTES;
+use crate::protocol::{
+    Payload, RECEIVE_TIMEOUT, SEND_TIMEOUT, receive_chunk_bytes, send_chunk_bytes,
+};
+use crc_fast::{CrcAlgorithm, Digest};
+use serde::{Deserialize, Serialize};
+use vecgraft_model::LogIndex;
+use vecgraft_transport::{PeerConnection, TransportError};
+
+/// The entry of a documents chunk for a free slot: an empty string.
+const FREE_SLOT_ENTRY: &[u8] = &[0];
+
+/// Follows the bytes of a large document.
+#[derive(Serialize, Deserialize)]
+struct Trailer {
+    upper_bound: LogIndex,
+    has_changed: bool,
+}
+
+/// `read_slice(offset, buffer)` copies up to `MAX_PART_BYTES` of the slot's current entry, and
+/// returns their upper bound.
+pub async fn send_large_document(
+    connection: &mut PeerConnection,
+    payload: Payload,
+    buffer: &mut Vec<u8>,
+    get_max_burst_bytes: impl Fn() -> usize,
+    read_slice: impl Fn(usize, &mut Vec<u8>) -> Result<LogIndex, TransferError>,
+) -> Result<(), TransferError> {
+    let byte_count = payload.byte_count as usize;
+    let (mut digest, mut upper_bound) = (Digest::new(CrcAlgorithm::Crc32Iscsi), 0);
+    for offset in (0..byte_count).step_by(MAX_PART_BYTES) {
+        upper_bound = read_slice(offset, buffer)?;
+        buffer.resize(MAX_PART_BYTES.min(byte_count - offset), 0);
+        digest.update(buffer);
+        send_chunk_bytes(connection, buffer, get_max_burst_bytes()).await?;
+    }
+    let trailer = Trailer {
+        upper_bound,
+        has_changed: digest.finalize() != u64::from(payload.checksum),
+    };
+    Ok(connection.send_unless_idle(&trailer, SEND_TIMEOUT).await?)
+}
+
+/// Returns the entry to load, and its upper bound.
+pub async fn receive_large_document(
+    connection: &mut PeerConnection,
+    payload: Payload,
+    record_progress: impl Fn(),
+) -> Result<(Vec<u8>, LogIndex), TransferError> {
+    let mut entry = Vec::new();
+    let result = receive_chunk_bytes(connection, payload, &mut entry, record_progress).await;
+    let mismatch = match result {
+        Ok(_) => None,
+        Err(error @ TransferError::Transport(TransportError::ChecksumMismatch { .. })) => {
+            Some(error)
+        }
+        Err(error) => return Err(error),
+    };
+    let trailer: Trailer = connection.receive_unless_idle(RECEIVE_TIMEOUT).await?;
+    match mismatch {
+        _ if trailer.has_changed => Ok((FREE_SLOT_ENTRY.to_vec(), trailer.upper_bound)),
+        Some(error) => Err(error),
+        None => Ok((entry, trailer.upper_bound)),
+    }
+}
