@@ -310,3 +310,22 @@ def test_purge_the_retained_log_to_start_on_a_full_disk(small_disk: Path, cluste
     fill_disk(small_disk)
     primary.start(data_dir=small_disk / "data")
     assert primary.wait_until_serving(timeout_s=20).execute("DBSIZE") == 1
+
+
+@pytest.mark.xfail(reason="a voter whose log has failed does not fetch a snapshot", strict=False)
+def test_sync_a_voter_again_once_the_data_fit_its_disk(small_disk: Path, cluster: Cluster) -> None:
+    full_voter = cluster.create_node(data_dir=small_disk / "data")
+    voters = [full_voter, cluster.create_node(), cluster.create_node()]
+    if cluster.start_group(voters)[0] is full_voter:
+        full_voter.execute("FAILOVER")
+    primary = cluster.wait_for_primary(voters[1:])
+    numbers = itertools.count()
+
+    def has_log_failed() -> bool:
+        primary.execute("HSET", f"large:{next(numbers)}", "value", os.urandom(4 << 20))
+        return "the log has failed" in full_voter.read_log()
+
+    fill_disk(small_disk, free_bytes=160 << 20)
+    wait_until(has_log_failed, "a failed log")
+    primary.execute("FLUSHALL")
+    full_voter.wait_until_serving(primary.get_position(), timeout_s=12)

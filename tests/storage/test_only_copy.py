@@ -230,3 +230,12 @@ def test_treat_the_only_voter_as_a_lone_primary_whatever_its_flags(
         shutil.rmtree(primary.data_directory / "log")
         for _ in range(5):
             wait_for_detail(primary.restart(), "the log holds 1..=0")
+
+
+@pytest.mark.xfail(reason="the first checkpoint follows the last vector", strict=False)
+def test_resume_after_a_kill_as_soon_as_all_vectors_have_arrived(
+    cluster: Cluster, primary: Node
+) -> None:
+    StoredKeys(primary)
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    assert replica.restart().wait_until_serving().get_info()["last_sync_mode"] == "resume"
