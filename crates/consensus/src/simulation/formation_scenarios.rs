@@ -259,3 +259,24 @@ fn force_the_only_voter_with_a_log() {
         result.await.unwrap().unwrap();
     });
 }
+
+#[test]
+fn restart_with_one_empty_disk_while_another_voter_has_emptied_its_log_for_a_snapshot() {
+    let settings = Settings {
+        retained_entry_count: 0,
+        ..Settings::default()
+    };
+    run_scenario(settings, |world, leader| async move {
+        let (lagging, emptied) = ((leader + 1) % 3, (leader + 2) % 3);
+        world.crash_node(lagging);
+        sleep(OBSERVATION_PERIOD).await;
+        world.start_node(lagging);
+        let has_empty_log = || {
+            let bounds = world.disks[lagging].get_bounds();
+            bounds.last_index < bounds.first_index
+        };
+        world.wait_until("the log is reset", has_empty_log).await;
+        world.list_nodes().for_each(|node| world.crash_node(node));
+        world.replace_disk(emptied, DiskImage::default());
+    });
+}
