@@ -27,6 +27,14 @@ tree level at the start of a sync is gone, because no node falls back on the pri
 The node list costs the primary traffic that is quadratic in the node count, about 3 MB/s at 100 nodes. Read replicas
 now ask for it less often in a large cluster, every 1.4 s at 100 nodes.
 
+**At scale.** Three voters and 30 or 100 replicas that started together, on one overloaded machine with links of 50 Mbit/s and a stream of
+4 Mbit/s: one run with 30 and two with 100. All served, with no election and no failed write; the longest write took 0.97 s. After a burst, a
+paused relay and a killed follower, every lag was under 1 s again within 12 s.
+
+**What remains.** A replica whose polls time out keeps its stream while its slot goes to another. During the start of 100, one node thus
+streamed to three or four for some seconds. Keeping such a slot for 15 s was tried and dropped: the primary cannot tell that replica from a dead
+one, so replacing replicas one by one turned the tree into long chains, and orphans still had to exceed the fan-out when all top slots were kept.
+
 **Cost.** The messages of the stream and of the topology changed. A replica whose upstream node is cut off from it alone
 moves after 2 to 4 s, where it used to try the primary after 300 ms of a failed reconnection.
 

@@ -233,3 +233,15 @@ fn replace_slow_top_relays_although_each_large_batch_lowers_the_lag() {
     }
     assert_eq!(cluster.list_lagging_nodes(), [""; 0]);
 }
+
+#[test]
+#[should_panic = "voter0"]
+// Expected to fail: the primary cannot tell such a replica from one that is gone.
+fn keep_the_slot_of_a_replica_that_streams_but_does_not_report() {
+    let mut cluster = Cluster::start(2, 14);
+    let silent_report = cluster.reports[2].clone();
+    cluster.remove_node(&silent_report.status.address);
+    cluster.run_polls(10, |_, _| false);
+    cluster.reports.push(silent_report);
+    cluster.check_tree();
+}
