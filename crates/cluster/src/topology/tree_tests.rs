@@ -245,3 +245,24 @@ fn keep_the_slot_of_a_replica_that_streams_but_does_not_report() {
     cluster.reports.push(silent_report);
     cluster.check_tree();
 }
+
+#[test]
+fn feed_voters_from_the_primary_and_prefer_relays_that_serve() {
+    let mut cluster = Cluster::start(0, 0);
+    for address in ["voter0", "voter1", "voter2"] {
+        cluster.add_node(address, NodeRole::Voter, FIRST_INDEX);
+    }
+    for address in ["0", "1", "2"] {
+        cluster.add_node(address, NodeRole::ReadReplica, FIRST_INDEX);
+    }
+    cluster.reports[0].log = None;
+    cluster.reports[1].status.state = ServingState::Syncing;
+    cluster.reports[3].log = None;
+    let reports = cluster.reports.iter();
+    let upstreams = Vec::from_iter(reports.map(|r| cluster.tree.assign_upstream(r, cluster.now)));
+    let (primary, voter) = (Some(PRIMARY.to_owned()), Some("voter2".to_owned()));
+    assert_eq!(
+        upstreams,
+        [None, primary.clone(), primary, None, voter.clone(), voter]
+    );
+}
