@@ -1,0 +1,123 @@
+"""Data directories that a node cannot tell from those of another situation."""
+
+import shutil
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness.raw_client import RawClient
+
+FORMATION_TIMEOUT_S = 10
+
+
+def copy_directory(node: Node, target_directory: Path) -> None:
+    node.kill()
+    shutil.copytree(node.data_directory, target_directory)
+
+
+def find_primary(nodes: Sequence[Node]) -> Node | None:
+    """Returns `None` if none of `nodes` becomes a primary within `FORMATION_TIMEOUT_S`."""
+    deadline = time.monotonic() + FORMATION_TIMEOUT_S
+    while time.monotonic() < deadline:
+        if primary := next((node for node in nodes if node.is_primary()), None):
+            return primary
+        time.sleep(0.05)
+    return None
+
+
+@pytest.mark.xfail(reason="the nodes see only a restart with one empty disk", strict=False)
+def test_form_no_group_of_a_stale_voter_an_old_disk_and_a_removed_voter(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    primary, removed, stale = cluster.start_voters()
+    wait_for_convergence(cluster.nodes)
+    primary.pause()
+    shutil.copytree(primary.data_directory, tmp_path / "image")
+    primary.resume()
+    stale.kill()
+    added = cluster.start_replica(primary).wait_for_all_vectors()
+    primary.execute("VOTER", "ADD", "127.0.0.1", added.port)
+    primary.execute("VOTER", "REMOVE", "127.0.0.1", removed.port)
+    primary.execute("HSET", "acknowledged", "field", 1)
+    for node in cluster.nodes:
+        node.kill()
+    shutil.rmtree(removed.data_directory)
+    shutil.rmtree(primary.data_directory)
+    (tmp_path / "image").rename(primary.data_directory)
+
+    new_primary = find_primary([node.start() for node in (primary, removed, stale)])
+
+    assert new_primary is None or new_primary.execute("EXISTS", "acknowledged") == 1
+
+
+@pytest.mark.xfail(reason="a backup without consensus.state looks like an old disk", strict=False)
+def test_restore_or_refuse_a_released_backup_in_a_directory_of_its_cluster(
+    cluster: Cluster,
+) -> None:
+    primary, restored, _ = cluster.start_voters()
+    primary.execute("HSET", "key", "field", 1)
+    primary.execute("BACKUP", "nightly")
+    primary.execute("FLUSHALL")
+    wait_for_convergence(cluster.nodes)
+    restored.kill()
+    for name in ("log", "checkpoint"):
+        shutil.rmtree(restored.data_directory / name)
+    shutil.copytree(
+        primary.data_directory / "backups" / "nightly",
+        restored.data_directory,
+        # Earlier releases wrote backups without this file.
+        ignore=shutil.ignore_patterns("consensus.state"),
+        dirs_exist_ok=True,
+    )
+
+    restored.spawn(voters=None)
+
+    try:
+        wait_until(
+            lambda: not restored.is_running() or restored.get_info()["state"] == "serving",
+            "an exit or a serving node",
+            FORMATION_TIMEOUT_S,
+        )
+        assert not restored.is_running() or restored.execute("EXISTS", "key") == 1
+    finally:
+        restored.kill()
+
+
+@pytest.mark.xfail(reason="a copy with unchanged flags looks like a moved node", strict=False)
+def test_make_no_second_primary_of_a_copy_while_the_promoted_original_is_down(
+    cluster: Cluster, primary: Node
+) -> None:
+    promoted = cluster.start_replica(primary).wait_for_all_vectors()
+    primary.kill()
+    wait_until(lambda: "no primary" in promoted.get_info().get("detail", ""), "a lost primary")
+    promoted.execute("FAILOVER", "FORCE")
+    cluster.wait_for_primary([promoted])
+    copy = cluster.create_node(replica_of=primary.address)
+    copy_directory(promoted, copy.data_directory)
+
+    primaries = [find_primary([node.start()]) for node in (copy, promoted)]
+
+    assert primaries != [copy, promoted] or not copy.is_primary()
+
+
+@pytest.mark.xfail(reason="an unmoved voter waits for the old addresses", strict=False)
+def test_form_a_group_if_only_the_unmoved_voter_has_the_latest_log(cluster: Cluster) -> None:
+    primary, *followers = cluster.start_voters()
+    wait_for_convergence(cluster.nodes)
+    moved = [cluster.create_node() for _ in followers]
+    # The write reaches only the log of the primary.
+    for follower in followers:
+        follower.pause()
+    with RawClient(primary.port) as client:
+        client.send_bytes(b"HSET latest field 1\n")
+        client.read_reply()
+    primary.kill()
+    for follower, node in zip(followers, moved, strict=True):
+        copy_directory(follower, node.data_directory)
+    voters = [primary, *moved]
+
+    addresses = ",".join(voter.address for voter in voters)
+    assert find_primary([voter.start(voters=addresses) for voter in voters])
