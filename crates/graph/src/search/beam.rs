@@ -78,6 +78,8 @@ pub struct Beam {
     cursor: usize,
     /// A node at this distance or beyond is not admitted. NaN admits every node.
     bound: f32,
+    /// The most candidates, when `bound` was last set. The bound rises only if this does.
+    converged_width: usize,
     is_full: bool,
     is_saturated: bool,
     expansion_count: usize,
@@ -88,6 +90,7 @@ pub struct Beam {
 impl Beam {
     pub fn reset_limits(&mut self, limits: BeamLimits) {
         self.keys.truncate_keys(0);
+        self.converged_width = 0;
         (self.limits, self.cursor, self.bound, self.is_full) = (limits, 0, f32::NAN, false);
         (
             self.is_saturated,
@@ -104,6 +107,14 @@ impl Beam {
     /// Returns whether no node has been rejected or dropped.
     pub fn is_complete(&self) -> bool {
         !self.is_full
+    }
+
+    /// Returns whether the slack holds about as many nodes as it may add, or more.
+    pub fn has_overflowed(&self) -> bool {
+        let BeamLimits {
+            width, slack_width, ..
+        } = self.limits;
+        slack_width > width && self.get_candidates().len() + width > slack_width
     }
 
     /// Returns whether the beam has exceeded `max_width`. It then ends the traversal without a result.
@@ -164,13 +175,26 @@ impl Beam {
         kept_count = count_within(kept_count, slack_width, required_distance);
         kept_count = count_within(kept_count, width, slack_bound);
         let last_distance = candidates[kept_count - 1].get_distance();
-        self.bound = if kept_count < slack_width {
+        let bound = if kept_count < slack_width {
             last_distance.max(slack_bound)
         } else if kept_count < converged_width {
             last_distance.max(required_distance)
         } else {
             last_distance
         };
+        // A negative distance is rounded up in a candidate.
+        let bound = if bound < 0.0 {
+            bound.next_down()
+        } else {
+            bound
+        };
+        // The room that a removed duplicate leaves must not admit dropped nodes again, because their
+        // links can lead to further duplicates without end.
+        self.bound =
+            match converged_width > std::mem::replace(&mut self.converged_width, converged_width) {
+                true => bound,
+                false => bound.min(self.bound),
+            };
         self.is_saturated |= kept_count > max_width;
         self.is_full = true;
         self.keys.truncate_keys(kept_count);
@@ -243,6 +267,21 @@ mod tests {
         insert_nodes(&mut beam, 20..30);
         assert!(beam.is_saturated());
         assert_eq!(beam.take_next_node(), None);
+    }
+
+    #[test]
+    fn admit_no_dropped_node_after_duplicates_are_removed() {
+        let mut beam = create_beam();
+        insert_nodes(&mut beam, [1, 2, 2, 2, 3, 4]);
+        let admits_node = |beam: &Beam, node: u32| beam.find_admitted(&[100.0 + node as f32]) == 1;
+        assert!(!admits_node(&beam, 3));
+        // Expanding a result would widen the beam.
+        beam.limits.result_count = 0;
+        while beam.take_next_node().is_some() {}
+        beam.limits.result_count = 1;
+        insert_nodes(&mut beam, []);
+        assert_eq!(beam.get_candidates().len(), 2);
+        assert!(!admits_node(&beam, 3));
     }
 
     #[test]

@@ -28,6 +28,13 @@ const CENTER_RADIUS_FRACTION: f32 = 0.5;
 const MAX_DESCENT_FRACTION: f32 = 0.2;
 /// A node within this fraction of a hub's radius belongs to that hub's group.
 const MEMBER_RADIUS_FRACTION: f32 = 0.75;
+/// The entry points that give the distance from a hub to unrelated vectors.
+const UNRELATED_SAMPLE_LENGTH: usize = 32;
+/// A beam lies in one cluster if those are this many times as far from the hub as its nodes are.
+const MIN_CLUSTER_SEPARATION: f32 = 2.5;
+/// The ratios of that distance to the query's for which a wide hub helps. Below, an ordinary one does
+/// as well. Above, the query is too deep in the cluster for an unrelated vector to be a result.
+const WIDE_RADIUS_RATIOS: std::ops::Range<f32> = 1.3..6.0;
 
 #[derive(Default)]
 pub struct Hub {
@@ -61,6 +68,12 @@ impl Hub {
             self.radius = (query_norm * hub_norm - (1.0 - distance)) / self.weight;
         }
     }
+}
+
+/// Returns NaN if there are no `values`.
+fn find_median(values: &mut [f32]) -> f32 {
+    values.sort_unstable_by(f32::total_cmp);
+    values.get(values.len() / 2).copied().unwrap_or(f32::NAN)
 }
 
 /// Returns the measure between stored vectors for a search under `measure`.
@@ -137,7 +150,8 @@ impl HubProbe for ExactProbe<'_> {
 /// The hubs of one search.
 #[derive(Default)]
 pub struct Hubs {
-    hubs: [Hub; MAX_HUB_COUNT],
+    /// The last one is reserved for `add_wide_hub`.
+    hubs: [Hub; MAX_HUB_COUNT + 1],
     count: usize,
     nodes: Vec<u32>,
     distances: Vec<f32>,
@@ -198,6 +212,50 @@ impl Hubs {
             distance < group_radius && other.get_distance() > min_distance
         });
         self.nodes.len() > 1 && 2 * members.count() > self.nodes.len()
+    }
+
+    /// Adds a hub whose radius reaches the unrelated entry points of `sample`, if the sorted
+    /// `candidates` of a finished search lie in one cluster that may hide a nearer one. That is so if
+    /// they have overflowed the beam, or if the results are central. Returns whether it did.
+    pub fn add_wide_hub(
+        &mut self,
+        probe: &mut impl HubProbe,
+        (candidates, has_overflowed): (&[Candidate], bool),
+        result_count: usize,
+        sample: &[u32],
+    ) -> bool {
+        let has_central_hub = self.hubs[..self.count].iter().any(|hub| hub.is_central);
+        let candidates = match has_overflowed {
+            true => candidates,
+            false => &candidates[..result_count.min(candidates.len())],
+        };
+        if candidates.is_empty() || !has_overflowed && !has_central_hub {
+            return false;
+        }
+        let hub = &mut self.hubs[self.count];
+        probe.load_hub(candidates[candidates.len() * 2 / 3], hub);
+        if !(hub.radius > 0.0
+            && (hub.radius * hub.weight).is_finite()
+            && (has_overflowed || hub.is_central))
+        {
+            return false;
+        }
+        let members = (candidates.iter()).step_by(candidates.len().div_ceil(SAMPLE_LENGTH));
+        self.nodes.clear();
+        self.nodes.extend(members.map(|member| member.get_node()));
+        probe.measure_from_hub(hub, &self.nodes, &mut self.distances);
+        let min_distance = MIN_CLUSTER_SEPARATION * find_median(&mut self.distances);
+        let sample = &sample[..sample.len().min(UNRELATED_SAMPLE_LENGTH)];
+        probe.measure_from_hub(hub, sample, &mut self.distances);
+        let outside_distance = min_distance.max(MEMBER_RADIUS_FRACTION * hub.radius) / 2.0;
+        self.distances
+            .retain(|&distance| distance > outside_distance);
+        let radius = find_median(&mut self.distances);
+        let is_useful =
+            radius > min_distance && WIDE_RADIUS_RATIOS.contains(&(radius / hub.radius));
+        hub.radius = radius;
+        self.count += usize::from(is_useful);
+        is_useful
     }
 
     pub fn lift_probe<'a, Inner>(&'a mut self, inner: &'a mut Inner) -> LiftedProbe<'a, Inner> {
@@ -262,6 +320,17 @@ impl HubSearch {
         self.traversal.distance_count = 0;
     }
 
+    /// Calls `traverse`, which must start from entry points, with a probe that lifts all hubs.
+    pub fn traverse_lifted<Inner: HubProbe>(
+        &mut self,
+        probe: &mut Inner,
+        traverse: &mut impl FnMut(&mut Traversal, &mut LiftedProbe<'_, Inner>),
+    ) {
+        traverse(&mut self.traversal, &mut self.hubs.lift_probe(probe));
+        let candidates = self.traversal.beam.get_candidates();
+        (self.nodes).extend(candidates.iter().map(|candidate| candidate.get_node()));
+    }
+
     /// Calls `traverse` with a lifted probe for each new hub of the sorted `candidates`, or of the
     /// resulting beam. It must start from entry points. Returns whether there was a new hub.
     pub fn bypass_hubs<Inner: HubProbe>(
@@ -275,9 +344,8 @@ impl HubSearch {
             return false;
         }
         loop {
-            traverse(&mut self.traversal, &mut self.hubs.lift_probe(probe));
+            self.traverse_lifted(probe, &mut traverse);
             let candidates = self.traversal.beam.get_candidates();
-            (self.nodes).extend(candidates.iter().map(|candidate| candidate.get_node()));
             if !self.hubs.add_hub(probe, candidates, result_count) {
                 return true;
             }

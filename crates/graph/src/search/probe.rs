@@ -38,6 +38,18 @@ pub struct CodeProbe<'a> {
     pub query: &'a CodeQuery,
 }
 
+impl CodeProbe<'_> {
+    /// Returns the origin from which a slack is measured: the least distance of a vector as long as
+    /// `seed` or as a typical one of `sample`. A seed at the center of the data would leave no slack.
+    pub fn find_least_distance(&self, seed: u32, sample: &[u32]) -> f32 {
+        let compute_distance = |node| self.query.compute_least_distance(self.codes.get_code(node));
+        let mut distances: [f32; 8] =
+            std::array::from_fn(|index| compute_distance(*sample.get(index).unwrap_or(&seed)));
+        distances.sort_unstable_by(f32::total_cmp);
+        compute_distance(seed).min(distances[1])
+    }
+}
+
 impl Probe for CodeProbe<'_> {
     #[inline(always)]
     fn get_node_limit(&self) -> u32 {

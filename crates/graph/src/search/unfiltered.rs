@@ -166,8 +166,8 @@ impl<'a> BeamSearch<'a> {
         };
         (scratch.traversal).seed_from_entry_points(probe, view.get_sampled_points());
         if let Some(seed) = scratch.traversal.beam.get_candidates().first() {
-            let code = codes.get_code(seed.get_node());
-            self.limits.least_distance = probe.query.compute_least_distance(code);
+            self.limits.least_distance =
+                probe.find_least_distance(seed.get_node(), &view.entry_points);
         }
         let (mut limits, margin) = (self.limits, query.get_ranking_margin());
         let first_width = limits.width;
@@ -260,9 +260,23 @@ impl<'a> BeamSearch<'a> {
             self.traverse_graph(traversal, probe, limits, later_points);
         }
         let candidates = traversal.beam.get_candidates();
-        if !traversal.is_incomplete()
-            && hub_search.bypass_hubs(probe, candidates, result_count, &mut traverse_lifted)
-        {
+        let mut has_new_hub = false;
+        if !traversal.is_incomplete() {
+            has_new_hub =
+                hub_search.bypass_hubs(probe, candidates, result_count, &mut traverse_lifted);
+            let (beam, sample) = (
+                (candidates, traversal.beam.has_overflowed()),
+                self.view.get_sampled_points(),
+            );
+            if hub_search
+                .hubs
+                .add_wide_hub(probe, beam, result_count, sample)
+            {
+                hub_search.traverse_lifted(probe, &mut traverse_lifted);
+                has_new_hub = true;
+            }
+        }
+        if has_new_hub {
             let (rows, excluded) = (&self.graph.rows, self.query.excluded.map(|node| node.0));
             traversal.resume_from_entry_points(probe, rows, &hub_search.nodes, excluded);
             if self.is_slack_shortened(traversal.beam.get_candidates()) {

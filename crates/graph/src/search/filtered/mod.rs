@@ -105,45 +105,61 @@ fn collect_candidates(
     true
 }
 
-/// Begins `traversal`. If it meets hubs, a lifted traversal from `seeds` adds the accepted nodes that
-/// they hide. Returns `false` if that is likely to need more than `max_distance_count` distances.
-fn bypass_hubs(
+/// Like `collect_candidates`. If `traversal` meets hubs, a lifted traversal from `seeds` adds the
+/// accepted nodes that they hide.
+fn collect_past_hubs<Filter: NodeFilter, Inner: HubProbe>(
     traversal: &mut FilteredTraversal,
     (lifted, hubs): (&mut FilteredTraversal, &mut Hubs),
-    probe: &mut impl HubProbe,
-    task: &mut Task<impl NodeFilter>,
+    probe: &mut Inner,
+    task: &mut Task<Filter>,
     seeds: &[u32],
     max_distance_count: usize,
 ) -> bool {
-    let (result_count, budget) = (
-        task.query.result_count,
-        Budget::Total(HUB_TEST_DISTANCE_COUNT),
-    );
+    let (result_count, accepted_width) = (task.query.result_count, task.accepted_width);
+    let budget = Budget::Total(HUB_TEST_DISTANCE_COUNT);
+    lifted.least_distance = traversal.least_distance;
+    let mut add_hidden_nodes = |traversal: &mut FilteredTraversal,
+                                hubs: &mut Hubs,
+                                probe: &mut Inner,
+                                task: &mut Task<Filter>| {
+        let task = &mut Task {
+            filter: &mut *task.filter,
+            accepted_width,
+            expands_rejected_nodes: true,
+            ..*task
+        };
+        loop {
+            task.distance_count = 0;
+            lifted.start_from(&mut hubs.lift_probe(probe), seeds);
+            lifted.expand_nodes(&mut hubs.lift_probe(probe), task, budget);
+            if !hubs.add_hub(probe, &lifted.list_routed_candidates(), result_count) {
+                break;
+            }
+        }
+        let is_finished = collect_candidates(
+            lifted,
+            &mut hubs.lift_probe(probe),
+            task,
+            max_distance_count,
+        );
+        traversal.add_seeds(probe, lifted.candidates.iter().map(|node| node.get_node()));
+        is_finished
+    };
     traversal.expand_nodes(probe, task, budget);
-    if !hubs.add_hub(probe, &traversal.list_routed_candidates(), result_count) {
+    let has_hub = hubs.add_hub(probe, &traversal.list_routed_candidates(), result_count);
+    if has_hub && !add_hidden_nodes(traversal, hubs, probe, task)
+        || !collect_candidates(traversal, probe, task, max_distance_count)
+    {
+        return false;
+    }
+    let has_overflowed = traversal.has_overflowed(task.query);
+    if !has_hub && !has_overflowed {
         return true;
     }
-    let mut lifted_task = Task {
-        filter: &mut *task.filter,
-        ..*task
-    };
-    lifted.least_distance = traversal.least_distance;
-    loop {
-        lifted_task.distance_count = 0;
-        lifted.start_from(&mut hubs.lift_probe(probe), seeds);
-        lifted.expand_nodes(&mut hubs.lift_probe(probe), &mut lifted_task, budget);
-        if !hubs.add_hub(probe, &lifted.list_routed_candidates(), result_count) {
-            break;
-        }
-    }
-    let lifted_probe = &mut hubs.lift_probe(probe);
-    let is_finished =
-        collect_candidates(lifted, lifted_probe, &mut lifted_task, max_distance_count);
-    traversal.add_seeds(
-        probe,
-        (lifted.candidates.iter()).map(|node| node.get_node()),
-    );
-    is_finished
+    let beam = (&traversal.list_routed_candidates()[..], has_overflowed);
+    !hubs.add_wide_hub(probe, beam, result_count, seeds)
+        || add_hidden_nodes(traversal, hubs, probe, task)
+            && collect_candidates(traversal, probe, task, max_distance_count)
 }
 
 impl Graph {
@@ -202,18 +218,17 @@ impl Graph {
                 filtered.start_from(&mut probe, &view.entry_points);
                 if let Some(seed) = filtered.frontier.find_nearest() {
                     filtered.least_distance =
-                        code_query.compute_least_distance(codes.get_code(seed.get_node()));
+                        probe.find_least_distance(seed.get_node(), &view.entry_points);
                 }
                 let (hubs, seeds) = ((&mut *lifted, &mut hub_search.hubs), &view.entry_points);
-                if !bypass_hubs(
+                if !collect_past_hubs(
                     filtered,
                     hubs,
                     &mut probe,
                     &mut task,
                     seeds,
                     max_distance_count,
-                ) || !collect_candidates(filtered, &mut probe, &mut task, max_distance_count)
-                {
+                ) {
                     return false;
                 }
                 let budget = Budget::Remaining(max_distance_count);
@@ -236,12 +251,12 @@ impl Graph {
             (task.accepted_width, task.expands_rejected_nodes) = (accepted_width, true);
             filtered.start_from(&mut exact_probe, &view.entry_points);
             let (hubs, probe) = ((&mut *lifted, &mut hub_search.hubs), &mut exact_probe);
-            let is_past_hubs = match view.codes {
+            let is_finished = match view.codes {
                 Some(_) => {
                     filtered.add_seeds(probe, ranking.get_selected_nodes().map(|node| node.0));
-                    true
+                    collect_candidates(filtered, probe, &mut task, max_distance_count)
                 }
-                None => bypass_hubs(
+                None => collect_past_hubs(
                     filtered,
                     hubs,
                     probe,
@@ -250,8 +265,6 @@ impl Graph {
                     max_distance_count,
                 ),
             };
-            let is_finished =
-                is_past_hubs && collect_candidates(filtered, probe, &mut task, max_distance_count);
             ranking.take_candidates(&filtered.candidates, result_count, &mut exact_probe);
             is_finished
         };

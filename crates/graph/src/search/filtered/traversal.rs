@@ -197,7 +197,7 @@ impl FilteredTraversal {
     }
 
     /// Returns whether the slack has widened the traversal by `MAX_SLACK_WIDENING`.
-    fn has_overflowed(&self, query: SearchQuery<'_>) -> bool {
+    pub(super) fn has_overflowed(&self, query: SearchQuery<'_>) -> bool {
         self.result_rank.is_some_and(|result_rank| {
             self.routed_distances.len() / MAX_SLACK_WIDENING
                 >= compute_routing_width(query, result_rank)
