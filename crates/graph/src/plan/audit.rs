@@ -7,7 +7,7 @@
 //! Invariant: like a hint, a finding only proposes a link, and `plan` checks both of its ends.
 
 use super::batch::Batch;
-use super::entry_points::LongVectorTest;
+use super::entry_points::{LongVectorTest, list_central_nodes};
 use super::links::{WORKSPACE, Workspace};
 use super::repair::{has_central_link, is_sparse_row};
 use crate::graph::View;
@@ -42,6 +42,8 @@ pub enum Finding {
     MissingLink { target: u32, sources: Vec<u32> },
     /// The node is longer than an entry point that was chosen for its length.
     LongVector(u32),
+    /// The node lies at the center of the data, and no entry point does.
+    CentralVector(u32),
     /// In a graph from an earlier release, a sparse row links to a hub or its node is not found.
     SuspectRow(u32),
 }
@@ -129,10 +131,12 @@ impl Graph {
             }
             findings
         };
+        let central_nodes = list_central_nodes(&view, nodes);
         (nodes.par_chunks(TASK_NODE_COUNT))
             .flat_map_iter(|nodes| {
                 WORKSPACE.with_borrow_mut(|workspace| audit_task(nodes, workspace))
             })
+            .chain(central_nodes.into_par_iter().map(Finding::CentralVector))
             .collect()
     }
 

@@ -2,14 +2,15 @@
 //! inner product also the longest vectors, shortest first.
 //!
 //! A long vector is a result for queries far from its own direction, so no choice of links between
-//! near nodes leads all of those queries to it.
+//! near nodes leads all of those queries to it. The same holds for a vector at the center of the data,
+//! so the sample includes one if there is any.
 
 use super::audit::Finding;
-use super::batch::Batch;
+use super::batch::{Batch, Endpoint};
 use crate::graph::{NORM_SAMPLE_COUNT, SAMPLED_POINT_COUNT, View};
 use crate::rows::mix_bits;
 use crate::{Graph, VectorSource};
-use vecgraft_distance::decode_vector;
+use vecgraft_distance::{CodeLine, CodeQuery, Measure, decode_vector};
 use vecgraft_model::{Metric, NodeId, VectorFormat};
 
 const LONG_POINT_COUNT: usize = 256;
@@ -18,6 +19,9 @@ const LONG_POINT_COUNT: usize = 256;
 const MIN_SQUARED_NORM_RATIO: f32 = 1.1;
 /// Random slots that are tried for each entry point that deletes have removed from the sample.
 const ATTEMPTS_PER_MISSING_POINT: usize = 16;
+/// A vector is central if its squared distance from the center is below this fraction of each sampled
+/// point's. None is if some of those are below this fraction of their median, as in few dimensions.
+const CENTRAL_FRACTION: f32 = 0.5;
 
 /// Returns the new entry points, or `None` if they do not change.
 pub fn plan_entry_points(batch: &Batch<'_>, findings: &[Finding]) -> Option<Vec<u32>> {
@@ -37,6 +41,11 @@ pub fn plan_entry_points(batch: &Batch<'_>, findings: &[Finding]) -> Option<Vec<
         {
             *point = node.0;
         }
+    }
+    if points.len() == SAMPLED_POINT_COUNT
+        && let Some(node) = choose_central_point(batch, findings, &points)
+    {
+        points[SAMPLED_POINT_COUNT - 1] = node;
     }
     if batch.graph.config.metric == Metric::InnerProduct {
         points.extend(choose_long_points(batch, findings, &points));
@@ -70,6 +79,69 @@ fn refill_sample(batch: &Batch<'_>, max_count: usize, points: &mut Vec<u32>) {
     }
 }
 
+fn get_center_distance(code: &[CodeLine]) -> f32 {
+    CodeQuery::compute_center_distance(code, Measure::L2)
+}
+
+/// Returns the center distance below which a vector is central, given those of the sampled points.
+fn compute_central_bound(distances: impl Iterator<Item = f32>) -> Option<f32> {
+    let mut distances = Vec::from_iter(distances);
+    let least_distance = distances.iter().copied().reduce(f32::min)?;
+    let median_index = distances.len() / 2;
+    let median = *distances
+        .select_nth_unstable_by(median_index, f32::total_cmp)
+        .1;
+    (least_distance > CENTRAL_FRACTION * median).then_some(CENTRAL_FRACTION * least_distance)
+}
+
+/// Lists those of `nodes` that are central, unless a sampled point of `view` is.
+pub fn list_central_nodes(view: &View, nodes: &[NodeId]) -> Vec<u32> {
+    let Some(codes) = &view.codes else {
+        return Vec::new();
+    };
+    let get_distance = |node: &u32| get_center_distance(codes.get_code(*node));
+    let bound = compute_central_bound(view.get_sampled_points().iter().map(get_distance));
+    // The code table may lack a slot that a concurrent delta adds.
+    let nodes =
+        (nodes.iter().map(|node| node.0)).filter(|&node| node < view.header.counts.slot_count);
+    nodes
+        .filter(|node| bound.is_some_and(|bound| get_distance(node) < bound))
+        .collect()
+}
+
+/// Returns a central node if `points` lack one: an insert, a finding, a former point or its neighbor.
+fn choose_central_point(batch: &Batch<'_>, findings: &[Finding], points: &[u32]) -> Option<u32> {
+    let codes = batch.view.codes.as_ref()?;
+    let inserts = (0..batch.inserts.len() as u32).map(|index| batch.get_insert(index));
+    let get_distance = |endpoint| get_center_distance(batch.get_code(codes, endpoint));
+    let find_endpoint = |node: u32| match batch.inserted_nodes.contains(&node) {
+        true => inserts.clone().find(|insert| insert.node == node),
+        false => Some(Endpoint::from_stored(node)),
+    };
+    let bound = compute_central_bound(
+        points
+            .iter()
+            .filter_map(|&node| find_endpoint(node))
+            .map(get_distance),
+    )?;
+    let old_points = batch.view.get_sampled_points().iter().copied();
+    let neighbors = (old_points
+        .clone()
+        .filter(|node| batch.deleted_nodes.contains(node)))
+    .flat_map(|node| batch.graph.rows.list_neighbors(node));
+    let found_nodes = findings.iter().filter_map(|finding| match *finding {
+        Finding::CentralVector(node) => Some(node),
+        _ => None,
+    });
+    let stored_nodes = old_points.chain(neighbors).chain(found_nodes);
+    (stored_nodes
+        .filter(|&node| batch.is_linkable(node))
+        .map(Endpoint::from_stored))
+    .chain(inserts.clone())
+    .find(|&endpoint| get_distance(endpoint) < bound)
+    .map(|endpoint| endpoint.node)
+}
+
 /// Returns the longest of the known vectors that are not among `sampled_points`.
 fn choose_long_points(batch: &Batch<'_>, findings: &[Finding], sampled_points: &[u32]) -> Vec<u32> {
     let (view, format) = (batch.view, batch.graph.config.format);
@@ -81,7 +153,7 @@ fn choose_long_points(batch: &Batch<'_>, findings: &[Finding], sampled_points: &
     let mut stored_nodes: Vec<u32> = (findings.iter())
         .filter_map(|finding| match finding {
             Finding::LongVector(node) => Some(*node),
-            Finding::MissingLink { .. } | Finding::SuspectRow(_) => None,
+            _ => None,
         })
         .collect();
     // Links are chosen so that the neighbors of a long vector are long too.

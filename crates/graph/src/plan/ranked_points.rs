@@ -29,6 +29,8 @@ pub struct RankedPoints {
     /// By rank, from the last chosen neighbor. They are infinite up to its rank.
     later_distances: Vec<[f32; BLOCK_CODE_COUNT]>,
     is_exact: bool,
+    /// The first this many candidates are below the noise floor of the codes that measure them.
+    unresolved_count: usize,
     /// By rank.
     codes: CodeBlocks,
     code_query: CodeQuery,
@@ -47,6 +49,7 @@ impl RankedPoints {
             .filter(|codes| self.estimate_distances(batch, codes, node, candidates));
         self.is_exact = codes.is_none();
         if self.is_exact {
+            self.unresolved_count = 0;
             self.compute_distances(batch, node, candidates);
         }
         let measured = (0..).zip(&self.distances);
@@ -75,12 +78,14 @@ impl RankedPoints {
         self.node_distances[rank]
     }
 
-    /// A copy of a chosen neighbor is always occluded, so equal vectors cannot fill a row.
+    /// A copy of a chosen neighbor is always occluded, so equal vectors cannot fill a row. The few
+    /// unresolved candidates never are: they may be the two links that join equal vectors.
     #[inline(always)]
     pub fn is_visible(&self, rank: usize, occlusion_limit: f32) -> bool {
         let neighbor_distance = self.neighbor_distances.as_flattened()[rank];
         (neighbor_distance > 0.0)
             & (self.get_node_distance(rank) <= occlusion_limit * neighbor_distance)
+            | (rank < self.unresolved_count)
     }
 
     /// Counts the candidates that are occluded at `occlusion_limit`.
@@ -265,7 +270,8 @@ impl RankedPoints {
         let noise_floor = CodeQuery::compute_noise_floor(code, measure);
         let resolved_distances =
             (self.distances.iter()).filter(|&&distance| distance > noise_floor);
-        candidates.len() - resolved_distances.count() <= RESOLVED_RANK
+        self.unresolved_count = candidates.len() - resolved_distances.count();
+        self.unresolved_count <= RESOLVED_RANK
     }
 
     /// Fills `vector_bytes`, and `distances` from them.

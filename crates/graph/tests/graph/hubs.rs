@@ -137,6 +137,52 @@ fn keep_links_and_recall_beside_noisy_placeholders_under_each_metric_and_after_a
 }
 
 #[test]
+fn return_each_of_a_few_late_placeholders_where_they_are_nearest() {
+    let is_placeholder = |index| index >= VECTOR_COUNT - 2000 && index % 100 == 0;
+    let mut catalog = Catalog::new(128, 0.0);
+    let table = catalog.create_table(Metric::L2, 0.0, is_placeholder);
+    for _ in 0..QUERY_COUNT {
+        let vector = Vec::from_iter(catalog.generate_listing().iter().map(|value| 0.5 * value));
+        let hits = table.search_neighbors(&vector, 20, 64);
+        let count = (hits
+            .iter()
+            .filter(|hit| is_placeholder(hit.node.to_index())))
+        .count();
+        assert_eq!(count, 20);
+    }
+}
+
+#[test]
+fn find_a_product_beside_a_loose_cluster_that_overflows_the_beam() {
+    let mut catalog = Catalog::new(64, 0.0);
+    let popular_center = normalize_vector(&catalog.centers[0]);
+    let generate_vector = |index| match index % 4 {
+        0 => normalize_vector(&add_noise(&mut catalog.generator, &popular_center, 0.5)),
+        _ => catalog.generate_listing(),
+    };
+    let table = Table::new(create_options(64, Metric::Cosine));
+    table.insert_vectors(&Vec::from_iter((0..VECTOR_COUNT).map(generate_vector)), 500);
+    table.finish_pending_work();
+    let (nodes, mut hit_count) = (table.list_live_nodes(), 0);
+    for _ in 0..QUERY_COUNT {
+        let pairs = catalog.generate_listing().into_iter().zip(&popular_center);
+        let vector = Vec::from_iter(pairs.map(|(rare, popular)| 0.56 * rare + 0.44 * popular));
+        let query = SearchQuery {
+            slack: 0.26,
+            ..create_query(&vector, 10, 64)
+        };
+        let scratch = &mut SearchScratch::default();
+        let max_distance = table.rank_exactly(&vector, &nodes)[9].distance;
+        let hits = table.graph.search(query, &table.vectors, scratch).iter();
+        hit_count += hits.filter(|hit| hit.distance <= max_distance).count();
+    }
+    assert!(
+        hit_count >= QUERY_COUNT * 97 / 10,
+        "hit_count is {hit_count}"
+    );
+}
+
+#[test]
 fn keep_links_and_recall_after_the_placeholders_are_deleted() {
     let is_placeholder = |index| index % 8 == 0;
     let mut catalog = Catalog::new(128, 0.0);
