@@ -92,7 +92,7 @@ pub(crate) struct Projection {
     square_sum: f32,
     squared_norm: f32,
     /// The norm of the part of the vector that is outside the basis.
-    residual: f32,
+    pub residual: f32,
 }
 
 impl Projection {

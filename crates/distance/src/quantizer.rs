@@ -20,6 +20,8 @@ const MAX_MAGNITUDE: f32 = 127.0;
 const BATCH_VECTOR_COUNT: usize = 8;
 /// Vectors per pass over the matrix, as many as the registers allow.
 const PROJECTION_VECTOR_COUNT: usize = 4;
+/// A share of the center's squared norm, far above what rounding leaves outside a basis that holds it.
+const MAX_MISSED_CENTER_SHARE: f32 = 0.25;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(try_from = "QuantizerParameters", into = "QuantizerParameters")]
@@ -164,6 +166,28 @@ impl Quantizer {
         self.blocks.len() / self.center.len().div_ceil(4)
     }
 
+    /// Under an inner product, returns the squared norm of the center's part outside the basis if that
+    /// is a large part, and otherwise 0. Only earlier releases trained such a basis.
+    pub fn measure_missed_center(&self) -> f32 {
+        let (mut scratch, squared_norm) = (
+            VectorScratch::default(),
+            compute_dot(&self.center, &self.center),
+        );
+        if self.metric != Metric::InnerProduct {
+            return 0.0;
+        }
+        scratch.values.clone_from(&self.center);
+        run_task(ProjectTask {
+            quantizer: self,
+            scratch: &mut scratch,
+        });
+        let squared_residual = scratch.projection.residual.powi(2);
+        match squared_residual > MAX_MISSED_CENTER_SHARE * squared_norm {
+            true => squared_residual,
+            false => 0.0,
+        }
+    }
+
     /// Writes the code of `vector`. Panics unless `code` has `get_line_count()` lines.
     pub fn encode_vector(&self, vector: &[u8], scratch: &mut EncodeScratch, code: &[CodeLine]) {
         self.encode_vectors(vector, scratch, |_| code);
@@ -271,6 +295,20 @@ fn write_codes(batch: &[VectorScratch], codes: &[&[CodeLine]]) {
     }
     for ((scratch, code), inverse_step) in batch.iter().zip(codes).zip(inverse_steps) {
         scratch.projection.write_code(inverse_step, code);
+    }
+}
+
+struct ProjectTask<'a> {
+    quantizer: &'a Quantizer,
+    scratch: &'a mut VectorScratch,
+}
+
+impl KernelTask for ProjectTask<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run(self, kernels: impl Kernels) {
+        (self.quantizer).project_values(kernels, std::array::from_mut(self.scratch));
     }
 }
 

@@ -68,11 +68,21 @@ impl TrainingSample {
         rotation.orthonormalize_rows(&mut rng);
         let mut matrix = rotation.to_transposed();
         if rank < dimension {
-            let mut basis = Matrix::generate_gaussian(rank, dimension, &mut rng);
+            let needs_center = self.metric == Metric::InnerProduct;
+            let principal_count = rank - usize::from(needs_center);
+            let mut basis = Matrix::generate_gaussian(principal_count, dimension, &mut rng);
             for _ in 0..SUBSPACE_ITERATION_COUNT {
                 basis = basis
                     .multiply_by(&self.transposed_directions)
                     .multiply_by(&self.directions);
+                basis.orthonormalize_rows(&mut rng);
+            }
+            // An inner product's query is not centered. The data hardly varies along the center, so
+            // that would be the query's residual, and estimates would rank nodes by their own.
+            if needs_center {
+                let mut direction = self.center.clone();
+                normalize_vector(&mut direction);
+                basis.values.splice(..0, direction);
                 basis.orthonormalize_rows(&mut rng);
             }
             matrix = matrix.multiply_by(&basis);

@@ -21,6 +21,8 @@ thread_local! {
 pub struct CodeTable {
     pub quantizer: Quantizer,
     pub quantizer_hash: u64,
+    /// The result of `Quantizer::measure_missed_center`.
+    pub missed_center: f32,
     lines: AtomicTable<CodeLine>,
     /// Estimates squared Euclidean distances from the zero vector.
     origin_query: CodeQuery,
@@ -40,6 +42,7 @@ impl CodeTable {
         quantizer.prepare_query(&origin, Measure::L2, scratch, &mut origin_query);
         Ok(Self {
             origin_query,
+            missed_center: quantizer.measure_missed_center(),
             quantizer_hash: hash_value(&quantizer),
             lines: AtomicTable::new(quantizer.get_line_count()),
             quantizer,

@@ -46,6 +46,8 @@ const MAX_RELATIVE_SPREAD: f32 = 0.08;
 const MAX_ERROR_RATIO: f32 = 1.0;
 /// The factor by which the error must change to justify training, or recomputing all codes.
 const SIGNIFICANT_ERROR_FACTOR: f32 = 1.15;
+/// The squared norm of the center outside the basis, over a vector's squared distance from the center.
+const MAX_MISSED_CENTER_RATIO: f32 = 0.25;
 
 /// How well a quantizer fits the stored vectors.
 #[derive(Clone, Copy)]
@@ -95,7 +97,7 @@ impl Graph {
     /// Returns whether the quantizer should be checked. It stays due until a delta holds the outcome.
     pub fn is_training_due(&self) -> bool {
         let view = self.view.load();
-        view.header.training.insert_countdown == 0
+        (view.header.training.insert_countdown == 0 || is_center_missed(&view))
             && view.header.counts.live_count >= MIN_LIVE_COUNT
             && view.next_codes.is_none()
             && !self.config.is_flat()
@@ -137,7 +139,8 @@ impl Graph {
         });
         let is_sample_larger = sample_count > state.sample_count
             && sample_count >= MAX_SAMPLE_COUNT.min(2 * state.sample_count);
-        if let Some((_, fit)) = current
+        let usable_current = current.filter(|_| !is_center_missed(view));
+        if let Some((_, fit)) = usable_current
             && fit.get_error_ratio() <= SIGNIFICANT_ERROR_FACTOR * state.error_ratio
             && !is_sample_larger
         {
@@ -158,7 +161,7 @@ impl Graph {
             state.insert_countdown = live_count;
             return current.map(|_| QuantizerChange::Switch);
         };
-        let kept_fit = current.filter(|&(line_count, current_fit)| {
+        let kept_fit = usable_current.filter(|&(line_count, current_fit)| {
             line_count == quantizer.get_line_count()
                 && current_fit.get_error_ratio() <= SIGNIFICANT_ERROR_FACTOR * fit.get_error_ratio()
         });
@@ -170,6 +173,17 @@ impl Graph {
             QuantizerChange::Begin(quantizer)
         })
     }
+}
+
+/// Returns whether the basis misses a part of the center that is large beside the spread of the data.
+fn is_center_missed(view: &View) -> bool {
+    let codes = (view.codes.as_ref()).filter(|codes| codes.missed_center > 0.0);
+    codes
+        .zip(view.entry_points.first())
+        .is_some_and(|(codes, &node)| {
+            let spread = CodeQuery::compute_center_distance(codes.get_code(node), Measure::L2);
+            codes.missed_center > MAX_MISSED_CENTER_RATIO * spread
+        })
 }
 
 impl TrainingState {

@@ -1,6 +1,6 @@
 //! Vectors whose differences are small beside their elements.
 
-use crate::harness::{Generator, Table, Vector, create_options};
+use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use vecgraft_graph::SearchScratch;
 use vecgraft_model::Metric;
 
@@ -36,6 +36,31 @@ fn keep_the_matches_of_a_range_when_one_element_dominates() {
         missed_count <= 2,
         "{missed_count} of 1,000 matches are lost"
     );
+}
+
+#[test]
+fn find_the_largest_inner_products_among_unit_vectors_with_a_common_direction() {
+    let mut generator = Generator::new(DIMENSION as u32, 43);
+    let axis = generator.generate_noise(DIMENSION, 1.5);
+    let mut vectors = Vec::from_iter((0..8050).map(|_| {
+        let noise = generator.generate_noise(DIMENSION, 1.0);
+        let vector = Vec::from_iter(axis.iter().zip(noise).map(|(value, noise)| value + noise));
+        let norm = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+        Vec::from_iter(vector.iter().map(|value| value / norm))
+    }));
+    let queries = vectors.split_off(8000);
+    let table = create_table(Metric::InnerProduct, &vectors);
+    let (nodes, mut scratch) = (table.list_live_nodes(), SearchScratch::default());
+    let (mut hit_count, mut vector_count) = (0, 0);
+    for vector in &queries {
+        let expected = &table.rank_exactly(vector, &nodes)[..10];
+        let query = create_query(vector, 10, 64);
+        let hits = (table.graph).scan(query, &nodes, &table.vectors, &mut scratch);
+        hit_count += hits.iter().filter(|hit| expected.contains(hit)).count();
+        vector_count += scratch.get_costs().vector_count;
+    }
+    assert!(hit_count >= 497, "hit_count is {hit_count}");
+    assert!(vector_count <= 50 * 1000, "vector_count is {vector_count}");
 }
 
 #[test]
