@@ -32,7 +32,9 @@ const MEMBER_RADIUS_FRACTION: f32 = 0.75;
 const UNRELATED_SAMPLE_LENGTH: usize = 32;
 /// A beam lies in one cluster if those are this many times as far from the hub as its nodes are.
 const MIN_CLUSTER_SEPARATION: f32 = 2.5;
-/// The ratios of that distance to the query's for which a wide hub helps. Below, an ordinary one does
+/// The query is outside the cluster if it is this many times as far from the hub as those nodes are.
+const MIN_OUTSIDE_RATIO: f32 = 1.5;
+/// The ratios of the unrelated vectors' distance to the query's for which a wide hub helps. Below, an ordinary one does
 /// as well. Above, the query is too deep in the cluster for an unrelated vector to be a result.
 const WIDE_RADIUS_RATIOS: std::ops::Range<f32> = 1.3..6.0;
 
@@ -215,8 +217,8 @@ impl Hubs {
     }
 
     /// Adds a hub whose radius reaches the unrelated entry points of `sample`, if the sorted
-    /// `candidates` of a finished search lie in one cluster that may hide a nearer one. That is so if
-    /// they have overflowed the beam, or if the results are central. Returns whether it did.
+    /// `candidates` of a finished search or their nearest `result_count` lie in one cluster that may
+    /// hide a nearer one: the query is outside it, or it has overflowed the beam. Returns whether it did.
     pub fn add_wide_hub(
         &mut self,
         probe: &mut impl HubProbe,
@@ -225,26 +227,36 @@ impl Hubs {
         sample: &[u32],
     ) -> bool {
         let has_central_hub = self.hubs[..self.count].iter().any(|hub| hub.is_central);
-        let candidates = match has_overflowed {
-            true => candidates,
-            false => &candidates[..result_count.min(candidates.len())],
-        };
-        if candidates.is_empty() || !has_overflowed && !has_central_hub {
-            return false;
-        }
+        let results = &candidates[..result_count.min(candidates.len())];
+        let has_hub = !results.is_empty()
+            && (self.try_wide_hub(probe, candidates, has_overflowed, sample)
+                || has_central_hub && self.try_wide_hub(probe, results, false, sample));
+        self.count += usize::from(has_hub);
+        has_hub
+    }
+
+    /// Loads a node of `candidates` into the next of `hubs`, and returns whether it is a wide hub.
+    fn try_wide_hub(
+        &mut self,
+        probe: &mut impl HubProbe,
+        candidates: &[Candidate],
+        has_overflowed: bool,
+        sample: &[u32],
+    ) -> bool {
         let hub = &mut self.hubs[self.count];
         probe.load_hub(candidates[candidates.len() * 2 / 3], hub);
-        if !(hub.radius > 0.0
-            && (hub.radius * hub.weight).is_finite()
-            && (has_overflowed || hub.is_central))
-        {
+        if !(hub.radius > 0.0 && (hub.radius * hub.weight).is_finite()) {
             return false;
         }
         let members = (candidates.iter()).step_by(candidates.len().div_ceil(SAMPLE_LENGTH));
         self.nodes.clear();
         self.nodes.extend(members.map(|member| member.get_node()));
         probe.measure_from_hub(hub, &self.nodes, &mut self.distances);
-        let min_distance = MIN_CLUSTER_SEPARATION * find_median(&mut self.distances);
+        let member_distance = find_median(&mut self.distances);
+        if !has_overflowed && hub.radius < MIN_OUTSIDE_RATIO * member_distance {
+            return false;
+        }
+        let min_distance = MIN_CLUSTER_SEPARATION * member_distance;
         let sample = &sample[..sample.len().min(UNRELATED_SAMPLE_LENGTH)];
         probe.measure_from_hub(hub, sample, &mut self.distances);
         let outside_distance = min_distance.max(MEMBER_RADIUS_FRACTION * hub.radius) / 2.0;
@@ -254,7 +266,6 @@ impl Hubs {
         let is_useful =
             radius > min_distance && WIDE_RADIUS_RATIOS.contains(&(radius / hub.radius));
         hub.radius = radius;
-        self.count += usize::from(is_useful);
         is_useful
     }
 

@@ -153,7 +153,7 @@ fn return_each_of_a_few_late_placeholders_where_they_are_nearest() {
 }
 
 #[test]
-fn find_a_product_beside_a_loose_cluster_that_overflows_the_beam() {
+fn find_a_product_beside_a_large_loose_cluster() {
     let mut catalog = Catalog::new(64, 0.0);
     let popular_center = normalize_vector(&catalog.centers[0]);
     let generate_vector = |index| match index % 4 {

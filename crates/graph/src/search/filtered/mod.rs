@@ -153,9 +153,6 @@ fn collect_past_hubs<Filter: NodeFilter, Inner: HubProbe>(
         return false;
     }
     let has_overflowed = traversal.has_overflowed(task.query);
-    if !has_hub && !has_overflowed {
-        return true;
-    }
     let beam = (&traversal.list_routed_candidates()[..], has_overflowed);
     !hubs.add_wide_hub(probe, beam, result_count, seeds)
         || add_hidden_nodes(traversal, hubs, probe, task)
