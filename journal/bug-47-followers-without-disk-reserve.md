@@ -17,10 +17,12 @@ A read replica cannot slow the primary. When its log has failed on a full disk f
 snapshot, and replaces its files only if that fits in their place with the reserve. Dropping the
 checkpoint and serving from memory alone was rejected: it gives up a copy without a replacement.
 
-**Not covered.** A voter in the minority can still fill its disk. It leaves the group until the operator
-frees space or empties its directory, as before.
+A voter in the minority can still fill its disk. The first fix left it out of the group until a restart,
+as another independent tester (a model) showed. It now recovers like a read replica. A voter may give up
+its log only once a quorum has committed without it, and it cannot ask for that verdict with a failed
+log. So it follows once a primary has reported a commit beyond the end of that log.
 
 **Cost.** One `statvfs` call every 50 ms, and one manifest every 5 s for a full replica.
 
 **Tests.** `test_keep_the_reserve_of_a_follower_that_the_quorum_needs` and
-`test_sync_a_replica_again_once_the_data_fit_its_disk` in `tests/storage/test_full_disk.py`.
+`test_sync_a_replica_again_once_the_data_fit_its_disk` and its twin for a voter, in `tests/storage/test_full_disk.py`.

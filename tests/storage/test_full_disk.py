@@ -312,7 +312,6 @@ def test_purge_the_retained_log_to_start_on_a_full_disk(small_disk: Path, cluste
     assert primary.wait_until_serving(timeout_s=20).execute("DBSIZE") == 1
 
 
-@pytest.mark.xfail(reason="a voter whose log has failed does not fetch a snapshot", strict=False)
 def test_sync_a_voter_again_once_the_data_fit_its_disk(small_disk: Path, cluster: Cluster) -> None:
     full_voter = cluster.create_node(data_dir=small_disk / "data")
     voters = [full_voter, cluster.create_node(), cluster.create_node()]
@@ -328,4 +327,5 @@ def test_sync_a_voter_again_once_the_data_fit_its_disk(small_disk: Path, cluster
     fill_disk(small_disk, free_bytes=160 << 20)
     wait_until(has_log_failed, "a failed log")
     primary.execute("FLUSHALL")
-    full_voter.wait_until_serving(primary.get_position(), timeout_s=12)
+    assert full_voter.wait_until_serving(primary.get_position()).execute("DBSIZE") == 0
+    wait_until(lambda: full_voter.get_info()["voter_state"] == "voting", "a voting follower")

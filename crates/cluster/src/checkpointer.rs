@@ -19,6 +19,7 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
     while !context.shutdown.is_cancelled() {
         sleep(CHECK_INTERVAL);
         let lifecycle = context.local.get_lifecycle();
+        report_full_log(&context, &lifecycle);
         if !lifecycle.is_verified() {
             continue;
         }
@@ -43,6 +44,21 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
                 sleep(RETRY_DELAY);
             }
         }
+    }
+}
+
+/// Lets a voter whose log has filled its disk recover like a read replica, once the others have gone
+/// on without it.
+fn report_full_log(context: &Context, lifecycle: &Lifecycle) {
+    let (log, topology) = (&context.log, &context.topology);
+    let last_index = log.get_bounds().last_index;
+    if log.get_failure().is_some()
+        && log.is_space_exhausted()
+        && let Some(primary) = topology.get_primary()
+        && !primary.is_forced_after(&lifecycle.progress.lineage)
+        && topology.get_recent_index() > Some(last_index)
+    {
+        context.get_consensus().report_passed_log(last_index);
     }
 }
 

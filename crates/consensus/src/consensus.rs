@@ -183,6 +183,12 @@ impl Consensus {
         voter_commands::remove_voter(&self.context, address).await
     }
 
+    /// The log has failed at `last_index`, and a primary has committed a later entry. A quorum of the
+    /// other voters therefore has all committed entries, and the host may follow and replace the log.
+    pub fn report_passed_log(&self, last_index: LogIndex) {
+        self.context.volatile.lock().passed_index = Some(last_index);
+    }
+
     /// The local state is damaged or missing: leave Raft, follow, and rejoin once the host has
     /// caught up. A leader hands over first. Has no effect while the host is following.
     pub fn request_resync(&self) {

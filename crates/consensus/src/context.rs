@@ -67,6 +67,8 @@ pub struct VolatileState {
     pub session: Option<Arc<Session>>,
     pub is_following: bool,
     pub needs_following: bool,
+    /// The end of this node's failed log, once the other voters have committed a later entry.
+    pub passed_index: Option<vecgraft_model::LogIndex>,
     pub is_stopping: bool,
     pub disk: DiskHealth,
     /// Voters that other nodes have named. This node's own log may be too old to know them.

@@ -65,6 +65,10 @@ impl Supervisor {
         if let Some(failure) = context.log.get_failure() {
             self.stop_session().await;
             context.volatile.lock().leader_address = None;
+            let passed_index = context.volatile.lock().passed_index.take();
+            if passed_index == Some(context.log.get_bounds().last_index) {
+                self.start_following().await;
+            }
             return Ok(format!("the log has failed: {failure}"));
         }
         if context.log.get_damage().is_some() {

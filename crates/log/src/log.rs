@@ -322,9 +322,21 @@ impl Log {
     /// Keeps `byte_count` free for the next checkpoint, without which the log could never be purged.
     /// Each byte that is appended later raises the reservation by one, until the next call.
     pub fn set_reserved_bytes(&self, byte_count: u64) {
+        self.replace_reservation(byte_count, None);
+    }
+
+    /// Lowers the reservation to `byte_count` for the checkpoint that is about to use it. Until the
+    /// next [`Self::set_reserved_bytes`], writes get no more space than they have now, because the
+    /// free space then includes what that checkpoint has yet to allocate or the next one needs.
+    pub fn spend_reserved_bytes(&self, byte_count: u64) {
+        self.replace_reservation(byte_count, Some(self.shared.measure_space().spare_bytes));
+    }
+
+    fn replace_reservation(&self, byte_count: u64, max_spare_bytes: Option<u64>) {
         let appended_bytes = self.shared.state.lock().appended_bytes;
         let mut reservation = self.shared.reservation.lock();
         (reservation.byte_count, reservation.appended_bytes) = (byte_count, appended_bytes);
+        reservation.max_spare_bytes = max_spare_bytes;
     }
 
     /// Declares that other files hold `byte_count` of space that new data will overwrite. The log

@@ -20,9 +20,13 @@ pub(crate) struct Reservation {
     pub byte_count: u64,
     pub appended_bytes: u64,
     pub reusable_bytes: u64,
+    /// The free space beyond the reservation at `appended_bytes`, if it must not seem to grow.
+    pub max_spare_bytes: Option<u64>,
 }
 
 pub(crate) struct Space {
+    /// The free space beyond the reservation.
+    pub spare_bytes: u64,
     /// What writes that add data may still take.
     pub usable_bytes: u64,
     /// What records may take before the next checkpoint, or deletes, would lack space.
@@ -39,10 +43,15 @@ impl Shared {
         let spare_bytes = free_bytes
             .saturating_sub(reservation.byte_count)
             .saturating_sub(added_bytes);
+        // An appended byte takes space in the log, and again in the reservation.
+        let spare_bytes = (reservation.max_spare_bytes).map_or(spare_bytes, |max_bytes| {
+            spare_bytes.min(max_bytes.saturating_sub(2 * added_bytes))
+        });
         let lent_bytes = reservation.reusable_bytes.min(min_free_bytes / 2);
         let is_low = spare_bytes.saturating_sub(min_free_bytes) <= min_free_bytes;
         self.has_small_segments.store(is_low, Relaxed);
         Space {
+            spare_bytes,
             usable_bytes: spare_bytes.saturating_sub(min_free_bytes - lent_bytes),
             record_bytes: (spare_bytes.saturating_sub(min_free_bytes / 8))
                 .min(free_bytes.saturating_sub(min_free_bytes / 3)),

@@ -111,7 +111,8 @@ impl Checkpoints {
         // This checkpoint allocates its sections now. The next one can reuse the old ones' space.
         let freed_bytes = self.get_latest().map_or(0, |info| info.section_bytes);
         let cost = CheckpointCost::estimate(store);
-        log.set_reserved_bytes(cost.get_added_bytes().saturating_sub(freed_bytes));
+        log.set_reserved_bytes(cost.get_added_bytes());
+        log.spend_reserved_bytes(cost.get_added_bytes().saturating_sub(freed_bytes));
         let outcome = self.replace_checkpoint(store, &mut needed_names, &mut pacer);
         if let Ok(info) = &outcome {
             *self.latest_info.lock() = Some(*info);

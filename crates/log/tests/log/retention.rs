@@ -75,3 +75,15 @@ fn keep_min_retained_bytes_until_space_is_low() {
     });
     assert_eq!(log.read(300, 300, 1).unwrap(), create_entries(300..=300, 1));
 }
+
+#[test]
+fn give_writes_none_of_the_space_that_a_checkpoint_is_about_to_use() {
+    let directory = TempDir::new().unwrap();
+    let log = Log::open(&directory, create_options()).unwrap();
+    log.set_reserved_bytes(u64::MAX);
+    log.spend_reserved_bytes(0);
+    assert!(!log.has_space());
+    log.set_reserved_bytes(0);
+    log.spend_reserved_bytes(0);
+    assert!(log.has_space());
+}
