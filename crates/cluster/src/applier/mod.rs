@@ -12,8 +12,8 @@ use crate::local_state::Event;
 use crate::stored_history::read_stored_history;
 use limits::MemoryWatch;
 use std::future::pending;
-use std::sync::Arc;
 use std::sync::mpsc::Receiver;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use vecgraft_lifecycle::{Action, Progress, State};
 use vecgraft_log::{LogBounds, LogEntry};
@@ -33,6 +33,8 @@ pub(crate) struct Applier {
     state: State,
     /// Outlives the lifecycle's reference, so that no lock is held while the memory is freed.
     store: Option<Arc<Store>>,
+    /// A backup or a long read can keep it in memory.
+    dropped_store: Weak<Store>,
     memory_watch: MemoryWatch,
     disk_check_time: Instant,
     /// The bounds of the log before consensus started, or when a verified store was last dropped.
@@ -49,6 +51,7 @@ pub(crate) fn run_applier(
         context: context.clone(),
         state: State::Restoring,
         store: None,
+        dropped_store: Weak::new(),
         memory_watch: MemoryWatch::default(),
         disk_check_time: Instant::now(),
         stored_bounds: bounds,
@@ -96,7 +99,8 @@ impl Applier {
                     self.context.get_consensus().request_resync();
                 }
                 self.context.local.diagnostics.lock().disk_problem = None;
-                self.store = None;
+                self.dropped_store =
+                    (self.store.take().as_ref()).map_or_else(Weak::new, Arc::downgrade);
                 if lifecycle.needs_reload {
                     self.keep_log();
                 }

@@ -2,14 +2,18 @@
 //!
 //! Invariant: a store is loaded only if the log continues it without a gap.
 
-use super::{Applier, Outcome, report_data_damage};
+use super::{Applier, IDLE_INTERVAL, Outcome, report_data_damage};
 use crate::local_state::Event;
+use std::time::{Duration, Instant};
 use vecgraft_log::LogBounds;
 use vecgraft_model::{LogIndex, SyncMode};
 use vecgraft_store::{LoadedStore, Store};
 
 pub(super) const INTERRUPTED_SYNC_REASON: &str =
     "the last sync ended before its checkpoint, so it starts again";
+
+/// After this time a reload begins although a read or a backup still holds the previous store.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Applier {
     /// Stops the purge of the log, because the checkpoint that allowed it is about to be reloaded.
@@ -20,7 +24,16 @@ impl Applier {
         self.stored_bounds = self.context.log.get_bounds();
     }
 
+    /// The memory may not hold two stores.
+    fn wait_for_dropped_store(&self) {
+        let deadline = Instant::now() + RELEASE_TIMEOUT;
+        while self.dropped_store.strong_count() > 0 && Instant::now() < deadline {
+            std::thread::sleep(IDLE_INTERVAL);
+        }
+    }
+
     pub(super) fn restore_checkpoint(&mut self) -> Outcome {
+        self.wait_for_dropped_store();
         let context = &self.context;
         let set_progress = |progress| context.local.diagnostics.lock().restore_progress = progress;
         let restored = context.checkpoints.lock().as_ref().map(|checkpoints| {
