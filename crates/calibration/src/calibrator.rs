@@ -78,7 +78,8 @@ struct StoredProbe {
 struct TableState {
     /// Oldest first.
     stored_probes: VecDeque<StoredProbe>,
-    queries: QueryWindow,
+    /// The unfiltered queries and the filtered ones, so that neither displace the others.
+    windows: [QueryWindow; 2],
     last_step_time: Option<Instant>,
 }
 
@@ -115,10 +116,14 @@ impl Calibrator {
         self.tables.retain(|id, _| observations.contains_key(id));
         for sample in store.query_sampler.take_calibration_samples() {
             if let Some(Observation { table, .. }) = observations.get(&sample.table_id)
-                && decode_query(table, &sample.query).is_some()
+                && let Some((_, filter)) = decode_query(table, &sample.query)
             {
                 let state = self.tables.entry(table.id).or_default();
-                (state.queries).add_sample(sample.query.into(), sample.weight, &mut self.random);
+                state.windows[usize::from(filter != Filter::All)].add_sample(
+                    sample.query.into(),
+                    sample.weight,
+                    &mut self.random,
+                );
             }
         }
         let (priority, _, observation) = (observations.into_values())
@@ -180,14 +185,21 @@ impl Calibrator {
         };
         let (end_cpu_time, mut buffer) = (get_thread_cpu_time() + STEP_DURATION, Vec::new());
         while get_thread_cpu_time() < end_cpu_time {
-            let has_query = (state.queries).measure_due_query(version, |query| {
-                let (vector, filter) = decode_query(table, query)?;
-                prober.measure_query(vector, filter, None)
-            });
+            let mut has_query = false;
+            for window in &mut state.windows {
+                has_query |= window.measure_due_query(version, |query| {
+                    let (vector, filter) = decode_query(table, query)?;
+                    prober.measure_query(vector, filter, None)
+                });
+            }
+            let query_counts = state
+                .windows
+                .iter()
+                .map(QueryWindow::count_distinct_queries);
             // The first queries say more than further stored vectors.
             let defers_stored_probe = has_query
                 && priority != Priority::First
-                && state.queries.count_distinct_queries() < MIN_MEASUREMENT_COUNT;
+                && query_counts.sum::<usize>() < MIN_MEASUREMENT_COUNT;
             let needs_stored_probe = !defers_stored_probe && state.needs_stored_probe(version);
             if !has_query && !needs_stored_probe {
                 break;
@@ -209,8 +221,16 @@ impl Calibrator {
             table_id: table.id,
             target_recall,
             stored: (state.stored_probes.iter().map(|probe| probe.measurement)).collect(),
-            queries: state.queries.list_distinct_measurements(),
-            traffic: state.queries.list_traffic_measurements(),
+            queries: state
+                .windows
+                .iter()
+                .flat_map(QueryWindow::list_distinct_measurements)
+                .collect(),
+            traffic: state
+                .windows
+                .iter()
+                .flat_map(QueryWindow::list_traffic_measurements)
+                .collect(),
             precedes_mass_delete: state.precedes_mass_delete(version),
         };
         evidence.select_calibration(model)
@@ -225,7 +245,11 @@ impl TableState {
     /// Lists the graph versions of the oldest measurement of each kind.
     fn list_oldest_versions(&self) -> impl Iterator<Item = GraphVersion> {
         let stored_version = self.stored_probes.front().map(|probe| probe.version);
-        (stored_version.into_iter()).chain(self.queries.get_oldest_version())
+        (stored_version.into_iter()).chain(
+            self.windows
+                .iter()
+                .filter_map(QueryWindow::get_oldest_version),
+        )
     }
 
     /// Returns whether some measurements are from before the end of a mass delete and its repair.
@@ -237,9 +261,15 @@ impl TableState {
 
     /// Returns `None` if there is nothing to measure.
     fn compute_priority(&self, observation: &Observation) -> Option<Priority> {
-        let (version, has_new_queries) = (observation.version, self.queries.has_backlog());
+        let (version, has_new_queries) = (
+            observation.version,
+            self.windows.iter().any(QueryWindow::has_backlog),
+        );
         let is_window_open = self.stored_probes.len() < STORED_WINDOW_LENGTH
-            || has_new_queries && !self.queries.is_full();
+            || self
+                .windows
+                .iter()
+                .any(|window| window.has_backlog() && !window.is_full());
         let has_graph_changed = self.list_oldest_versions().any(|old| old != version);
         let has_grown = (self.list_oldest_versions()).any(|old| version.has_more_nodes(old));
         if observation.model.calibration.is_none() {

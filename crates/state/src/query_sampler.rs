@@ -55,11 +55,15 @@ pub fn decode_query<'a>(table: &Table, query: &'a [u8]) -> Option<(&'a [u8], Fil
     }
 }
 
+/// A table, and whether the queries are filtered. Each kind is sampled on its own, because each must
+/// reach the target whatever its share of the traffic.
+type ReservoirKey = (TableId, bool);
+
 struct Queues {
     /// This node's searches that are not yet in the queues below.
-    reservoirs: HashMap<TableId, Reservoir>,
+    reservoirs: HashMap<ReservoirKey, Reservoir>,
     /// The keys of `reservoirs`, oldest first.
-    table_ids: VecDeque<TableId>,
+    keys: VecDeque<ReservoirKey>,
     random: SmallRng,
     /// Holds a filtered query while it is encoded.
     buffer: Vec<u8>,
@@ -84,7 +88,7 @@ impl Default for QuerySampler {
         Self {
             queues: Mutex::new(Queues {
                 reservoirs: HashMap::new(),
-                table_ids: VecDeque::new(),
+                keys: VecDeque::new(),
                 random: SmallRng::seed_from_u64(0),
                 buffer: Vec::new(),
                 outgoing: VecDeque::new(),
@@ -112,13 +116,13 @@ impl Queues {
         (self.token_count as usize + peak_count).min(MAX_BURST_SAMPLE_COUNT)
     }
 
-    fn add_query(&mut self, table_id: TableId, vector: &[u8]) {
+    fn add_query(&mut self, key: ReservoirKey, vector: &[u8]) {
         let sample_count = self.count_allowed_samples(1.0);
-        let reservoir = self.reservoirs.entry(table_id).or_insert_with(|| {
-            self.table_ids.push_back(table_id);
+        let reservoir = self.reservoirs.entry(key).or_insert_with(|| {
+            self.keys.push_back(key);
             Reservoir::default()
         });
-        let max_length = sample_count / self.table_ids.len();
+        let max_length = sample_count / self.keys.len();
         reservoir.add_query(vector, max_length, &mut self.random);
         self.new_query_count += 1.0;
     }
@@ -131,7 +135,7 @@ impl Queues {
         {
             vector_bytes.copy_from_slice(vector);
             let length = vector.len() + filter_bytes.len();
-            self.add_query(table_id, &buffer[..length]);
+            self.add_query((table_id, true), &buffer[..length]);
         }
         self.buffer = buffer;
     }
@@ -147,10 +151,10 @@ impl Queues {
         let traffic_share = new_query_count / self.recent_query_count.max(1.0);
         let mut remaining_count = self.count_allowed_samples(traffic_share);
         while remaining_count > 0
-            && let Some(table_id) = self.table_ids.pop_front()
-            && let Some(mut reservoir) = self.reservoirs.remove(&table_id)
+            && let Some(key @ (table_id, _)) = self.keys.pop_front()
+            && let Some(mut reservoir) = self.reservoirs.remove(&key)
         {
-            let max_length = remaining_count / (self.table_ids.len() + 1);
+            let max_length = remaining_count / (self.keys.len() + 1);
             reservoir.shrink_to_length(max_length, &mut self.random);
             for (query, weight) in reservoir.into_samples() {
                 let sample = QuerySample {
@@ -176,7 +180,7 @@ impl QuerySampler {
             && let Some(mut queues) = self.queues.try_lock()
         {
             match filter {
-                Filter::All => queues.add_query(table.id, vector),
+                Filter::All => queues.add_query((table.id, false), vector),
                 filter => queues.add_filtered_query(table.id, vector, filter),
             }
         }
@@ -230,7 +234,7 @@ mod tests {
     ) -> Vec<QuerySample> {
         let mut samples = Vec::new();
         for _ in 0..take_count {
-            (table_ids.iter()).for_each(|&table_id| queues.add_query(table_id, &[]));
+            (table_ids.iter()).for_each(|&table_id| queues.add_query((table_id, false), &[]));
             queues.drain_reservoirs(queues.refill_time + Duration::from_secs(1) / TAKES_PER_SECOND);
             samples.extend(queues.outgoing.drain(..));
         }

@@ -241,7 +241,7 @@ fn find_a_document_whose_node_is_not_in_the_graph_yet() {
     let mut fixture = Fixture::new(options, StorageConfig::Memory);
     let (mut random, mut documents) = (SmallRng::seed_from_u64(2), Documents::new());
     let move_target = |round: u32| {
-        let vector = encode_vector(&[-9.0, -9.0, -9.0, (round % 2) as f32 - 9.0]);
+        let vector = encode_vector(&pad_vector([-9.0, -9.0, -9.0, (round % 2) as f32 - 9.0]));
         create_write("d:target", [("v", vector), ("t", "0".into())])
     };
     fixture.commit_writes(generate_batch(&mut random, &mut documents, 9000, 18_000).0);
@@ -250,7 +250,7 @@ fn find_a_document_whose_node_is_not_in_the_graph_yet() {
         attribute: "t".into(),
         tags: vec!["0".into()],
     };
-    let request = create_knn_request(filter, &[-9.0; DIMENSION], 1, Some(64));
+    let request = create_knn_request(filter, &pad_vector([-9.0; 4]), 1, Some(64));
     let store = fixture.store.clone();
     std::thread::scope(|scope| {
         let writer = scope.spawn(|| {
@@ -279,12 +279,15 @@ fn return_k_hits_while_the_nearest_match_of_a_scan_is_deleted() {
         attribute: "t".into(),
         tags: vec!["0".into()],
     };
-    let request = create_knn_request(filter, &[-9.0; DIMENSION], 10, Some(64));
+    let request = create_knn_request(filter, &pad_vector([-9.0; 4]), 10, Some(64));
     let store = fixture.store.clone();
     std::thread::scope(|scope| {
         let writer = scope.spawn(|| {
             let keys = Vec::from_iter((0..10).map(|number| format!("d:target{number}")));
-            let fields = [("v", encode_vector(&[-9.0; DIMENSION])), ("t", "0".into())];
+            let fields = [
+                ("v", encode_vector(&pad_vector([-9.0; 4]))),
+                ("t", "0".into()),
+            ];
             for _ in 0..300 {
                 fixture.commit_writes(keys.iter().map(|key| create_write(key, fields.clone())));
                 for key in &keys {
@@ -371,7 +374,7 @@ fn check_searches_during_drop(filter: Filter, document_count: u32, round_count: 
         let (sender, errors) = mpsc::channel();
         let barrier = Arc::new(Barrier::new(SEARCHER_COUNT + 1));
         for _ in 0..SEARCHER_COUNT {
-            let request = create_knn_request(filter.clone(), &[0.5; DIMENSION], 10, Some(20));
+            let request = create_knn_request(filter.clone(), &pad_vector([0.5; 4]), 10, Some(20));
             let expected_keys = list_keys(&fixture.search(&request).unwrap());
             let (store, barrier, sender) = (fixture.store.clone(), barrier.clone(), sender.clone());
             // Not scoped, so that a search that never ends fails the test.

@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds};
 use vecgraft_model::*;
 
-pub const DIMENSION: usize = 4;
+/// Only four elements are used. The others make a few thousand vectors exceed 512 KiB, so that they are
+/// not searched exactly.
+pub const DIMENSION: usize = 31;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Document {
@@ -22,7 +24,11 @@ pub struct Document {
 pub type Documents = BTreeMap<String, Document>;
 
 pub fn generate_vector(random: &mut SmallRng) -> [f32; DIMENSION] {
-    std::array::from_fn(|_| random.random_range(0..24) as f32)
+    pad_vector(std::array::from_fn(|_| random.random_range(0..24) as f32))
+}
+
+pub fn pad_vector(values: [f32; 4]) -> [f32; DIMENSION] {
+    std::array::from_fn(|index| values.get(index).copied().unwrap_or(0.0))
 }
 
 impl Document {

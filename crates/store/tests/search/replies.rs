@@ -243,7 +243,7 @@ fn sort_many_matches_by_a_number_with_ties_and_missing_values() {
 /// The range has so many matches that the search asks the filter about single documents.
 #[test]
 fn filter_by_a_range_in_a_schema_of_vectors_only() {
-    let mut fixture = create_line(10_000, Metric::L2);
+    let mut fixture = create_line(66_000, Metric::L2);
     let definition = IndexDefinition {
         name: "vectors".into(),
         prefixes: Vec::new(),
