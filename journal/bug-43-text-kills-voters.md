@@ -16,6 +16,6 @@ Found by an independent tester (a model): stress.
 
 Splitting the table into 128 partitions was rejected. They fill evenly, so all double within 1% of the load, as the 64 stripes do.
 
-**Cost.** A term lookup has one more cache miss. A term takes 61 bytes, where it took 56 to 112. A batch ends at 512 KiB of indexed text.
+**Cost.** A term lookup has one more cache miss. A term takes 61 bytes, where it took 56 to 112. A batch ends at 256 KiB of indexed text.
 
 **Tests.** `charge_a_text_for_its_distinct_terms_in_each_index`, `pause_a_backfill_at_a_document_whose_terms_do_not_fit` and `add_no_more_than_one_batch_beyond_the_limit_while_terms_accumulate` in `crates/store/src/tests/memory_limits.rs`.

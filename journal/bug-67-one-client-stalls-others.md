@@ -5,7 +5,7 @@ Found earlier, and by an independent tester (a model): stress. Partly fixed.
 | How it showed | Cause | Fix |
 |---|---|---|
 | 30,000 `HSET`s on one hash took 25 s | Each command scanned all fields several times | A batch indexes the fields of a hash of over 128 that it edits repeatedly: 0.5 s. `HDEL` may then reorder that hash. |
-| A text load blocked a replica's reads for a second | `apply` splits a record's text under the publish lock | A batch, and a step of background work, end at 512 KiB of indexed text |
+| A text load blocked a replica's reads for a second | `apply` splits a record's text under the publish lock | A batch, and a step of background work, end at 256 KiB of indexed text |
 | A new index with one document waited for an unrelated backfill | One version in the catalog said which indexes were ready | The catalog lists finished backfills (format version 3). Up to eight passes take turns, and indexes without work split off from a busy pass. |
 
 **Still open.** One record is still planned and applied as a whole. A `DEL` of 495,000 keys or a `MULTI` of 60,000 inserts makes other writes wait for seconds, and one text of many MiB blocks reads. Publishing a record in slices would rewrite `apply`.

@@ -24,8 +24,8 @@ const MAX_GROWTH_FACTOR: u64 = 64;
 const MAX_UNMEASURED_BYTES: u64 = 64 << 20;
 /// A batch ends once it may exceed the memory limit by this much.
 const BATCH_OVERSHOOT_BYTES: u64 = 8 << 20;
-/// A batch ends at this much indexed text, for which `apply` blocks reads for about 20 ms.
-const MAX_BATCH_TEXT_BYTES: usize = 512 << 10;
+/// A batch ends at this much indexed text, for which `apply` blocks reads for some tens of ms.
+const MAX_BATCH_TEXT_BYTES: usize = 256 << 10;
 /// The copies of a record that exist at once: itself, its frame in the log, and the messages.
 const RECORD_COPY_COUNT: u64 = 4;
 /// An entry of the overlay, and its changes in the encoded and the decoded record.
