@@ -86,6 +86,7 @@ impl<'a> BatchPlan<'a> {
     /// Returns the number of fields that existed. Deleting the last field deletes the key.
     pub(crate) fn delete_fields(&mut self, key: &'a [u8], names: &[Bytes]) -> usize {
         let entry_index = self.load_for_edit(key, names.len());
+        let has_room = !self.memory.is_exhausted() && !self.exceeds_batch_growth();
         let Some(document) = &mut self.overlay.entries[entry_index].current else {
             return 0;
         };
@@ -97,8 +98,9 @@ impl<'a> BatchPlan<'a> {
             self.delete_key(key);
         } else if deleted_count > 0 {
             let (catalog, tables) = (&self.overlay.catalog, &self.overlay.state.tables);
-            // An index that is being backfilled gets the document from the sweep.
-            if !document.exclusions.is_empty() || is_skipped_by_index(document, catalog) {
+            // At a limit, an index that is being backfilled gets the document from the sweep.
+            if has_room || !document.exclusions.is_empty() || is_skipped_by_index(document, catalog)
+            {
                 conform_document(document, catalog, tables, Writer::Client);
             }
             self.mark_written(entry_index);

@@ -13,6 +13,7 @@ use crate::dropped_tables::TableCursors;
 use crate::memory::exceeds_text_limit;
 use crate::{BatchPlan, MemoryUse};
 use std::collections::{BTreeSet, VecDeque};
+use vecgraft_model::NodeId;
 use vecgraft_state::catalog::{Catalog, CatalogVersion, IndexId};
 use vecgraft_state::document::Document;
 use vecgraft_state::keyspace::SlotAddress;
@@ -34,6 +35,10 @@ pub struct Sweep {
 #[derive(Clone, Default)]
 struct Backfill {
     index_ids: Vec<IndexId>,
+    /// The documents of dropped tables come first, in the order of their slots. A vector that moves to
+    /// a new table then frees whole blocks of the old one, so an index can be recreated in place.
+    next_table_slot: (u32, u32),
+    table_percent: u8,
     next_address: SlotAddress,
     oversized_document: Option<OversizedDocument>,
 }
@@ -79,10 +84,13 @@ impl Step {
 impl Sweep {
     /// Returns the progress of the pass that has the least.
     pub fn get_percent(&self, state: &State) -> u8 {
-        let addresses = (self.deletion.iter().map(|pass| pass.next_address))
-            .chain(self.backfills.iter().map(|backfill| backfill.next_address));
-        let stripe_index = addresses.map(|address| address.stripe_index).min();
-        (100 * stripe_index.unwrap_or(0) as usize / state.keyspace.stripes.len()) as u8
+        let get_percent = |address: SlotAddress| {
+            (100 * address.stripe_index as usize / state.keyspace.stripes.len()) as u8
+        };
+        let backfill_percents = (self.backfills.iter())
+            .map(|backfill| get_percent(backfill.next_address).max(backfill.table_percent));
+        let deletion_percent = self.deletion.map(|pass| get_percent(pass.next_address));
+        backfill_percents.chain(deletion_percent).min().unwrap_or(0)
     }
 
     pub(crate) fn has_pending_work(
@@ -152,7 +160,9 @@ impl Sweep {
 
 impl Backfill {
     fn is_started(&self) -> bool {
-        self.next_address != SlotAddress::default() || self.oversized_document.is_some()
+        self.next_table_slot != (0, 0)
+            || self.next_address != SlotAddress::default()
+            || self.oversized_document.is_some()
     }
 
     fn is_blocked(&self, state: &State, catalog: &Catalog, memory: MemoryUse) -> bool {
@@ -263,9 +273,9 @@ impl<'a> BatchPlan<'a> {
                 .filter(|index| backfill.index_ids.contains(&index.id))
                 .map(|index| (index.clone(), false)),
         );
-        backfill.oversized_document = None;
-        let is_finished =
-            self.sweep_slots(&mut backfill.next_address, step, |batch, step, stored| {
+        let mut oversized_document = None;
+        let mut visit =
+            |batch: &mut Self, step: &mut Step, stored: Document<'a>, may_skip: bool| {
                 let (key, version) = (stored.get_key(), stored.get_catalog_version());
                 let mut needs_change = false;
                 for (index, has_work) in &mut indexes {
@@ -274,8 +284,17 @@ impl<'a> BatchPlan<'a> {
                     }
                 }
                 !needs_change
-                    || batch.backfill_document(stored, step, &mut backfill.oversized_document)
+                || batch.backfill_document(stored, step, &mut oversized_document)
+                // The pass over the keyspace meets an oversized document again, and waits there.
+                || (may_skip && oversized_document.take().is_some())
+            };
+        let is_finished =
+            self.sweep_dropped_tables(&mut backfill, step, |batch, step, stored| {
+                visit(batch, step, stored, true)
+            }) && self.sweep_slots(&mut backfill.next_address, step, |batch, step, stored| {
+                visit(batch, step, stored, false)
             });
+        backfill.oversized_document = oversized_document;
         if is_finished {
             return self.edit_catalog().finish_backfills(&backfill.index_ids);
         }
@@ -291,11 +310,41 @@ impl<'a> BatchPlan<'a> {
             backfill.index_ids = busy_ids;
             sweep.backfills.push_back(Backfill {
                 index_ids: idle_ids,
-                next_address: backfill.next_address,
                 oversized_document: None,
+                ..backfill
             });
         }
         sweep.backfills.push_back(backfill);
+    }
+
+    /// Like [`Self::sweep_slots`], for the documents that have a vector in a dropped table.
+    fn sweep_dropped_tables(
+        &mut self,
+        backfill: &mut Backfill,
+        step: &mut Step,
+        mut visit: impl FnMut(&mut Self, &mut Step, Document<'a>) -> bool,
+    ) -> bool {
+        let (state, (first_id, first_slot)) = (self.overlay.state, backfill.next_table_slot);
+        for table in state.tables.iter().filter(|table| table.id.0 >= first_id) {
+            if (self.overlay.catalog.find_table(table.id)).is_none_or(|entry| entry.is_indexed) {
+                continue;
+            }
+            for slot in first_slot * u32::from(table.id.0 == first_id)..table.get_slot_count() {
+                let label = table.get_label(NodeId(slot));
+                if !self.has_step_capacity(step)
+                    || (label.and_then(|id| state.keyspace.get_document(id)))
+                        .is_some_and(|stored| !visit(self, step, stored))
+                {
+                    let percent = 100 * u64::from(slot) / u64::from(table.get_slot_count());
+                    (backfill.next_table_slot, backfill.table_percent) =
+                        ((table.id.0, slot), percent as u8);
+                    return false;
+                }
+                step.count_scanned_slot();
+            }
+        }
+        backfill.next_table_slot = (u32::MAX, 0);
+        true
     }
 
     /// Calls `visit` with one stored document after another, until it returns false for one, at which
@@ -346,9 +395,8 @@ impl<'a> BatchPlan<'a> {
         let entry_index = self.overlay.load_entry(key);
         let (catalog, tables) = (&self.overlay.catalog, &self.overlay.state.tables);
         let entry = &mut self.overlay.entries[entry_index];
-        // The backfill runs last, so nothing reads an entry that is not written afterwards.
         let was_written = entry.is_written;
-        let old_document = entry.current.as_ref().filter(|_| was_written).cloned();
+        let old_document = entry.current.clone();
         let Some(document) = &mut entry.current else {
             self.charge_entry(entry_index);
             step.count_changed_document();

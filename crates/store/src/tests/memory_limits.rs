@@ -115,6 +115,36 @@ fn free_the_vectors_of_a_dropped_index_at_the_limit_and_while_growth_is_paused()
 }
 
 #[test]
+fn recreate_an_index_that_takes_most_of_the_memory() {
+    let mut primary = create_primary_with_vectors();
+    set_room(&mut primary, 8 * MIB);
+    primary.write_all([drop_index("first", false), create_flat_index("first")]);
+    primary.finish_background_work();
+    let info = get_index_info(&primary.store, "first");
+    assert_eq!(
+        (info.backfill_progress, info.document_count),
+        (None, VECTOR_COUNT as u64)
+    );
+    check_derived_state(&primary.store);
+}
+
+#[test]
+fn index_a_document_at_a_field_delete_while_there_is_room() {
+    let mut primary = Primary::new(1);
+    primary.write_all([set_point(1), set_field("p:1", "note", "x")]);
+    let transaction = vec![
+        DataCommand::Write(create_index("i", "p:")),
+        DataCommand::Write(WriteCommand::HashDelete {
+            key: "p:1".into(),
+            fields: vec!["note".into()],
+        }),
+        DataCommand::Write(drop_index("i", true)),
+    ];
+    primary.run_batch(&[transaction], &[]);
+    assert_eq!(primary.store.get_key_count(), 0);
+}
+
+#[test]
 fn free_a_sparse_dropped_table_at_the_limit() {
     let mut primary = create_primary_with_vectors();
     primary.store.options.memory_limit_bytes = 16 * MIB as u64;
