@@ -283,10 +283,13 @@ impl<'a> BatchPlan<'a> {
                         (needs_change, *has_work) = (true, true);
                     }
                 }
-                !needs_change
-                || batch.backfill_document(stored, step, &mut oversized_document)
-                // The pass over the keyspace meets an oversized document again, and waits there.
-                || (may_skip && oversized_document.take().is_some())
+                if !needs_change || batch.backfill_document(stored, step, &mut oversized_document) {
+                    return true;
+                }
+                // The pass over the keyspace meets an oversized document again, and waits there. Charging
+                // it was slow, so the step ends.
+                step.scanned_count = batch.limits.scanned_slot_count;
+                may_skip && oversized_document.take().is_some()
             };
         let is_finished =
             self.sweep_dropped_tables(&mut backfill, step, |batch, step, stored| {

@@ -1,0 +1,21 @@
+# Charging memory before the commit
+
+The design is in [bug 43](bug-43-text-kills-voters.md) and [bug 49](bug-49-deletes-pass-the-limits.md). This entry has the measurements.
+
+## Usable share
+
+One primary with default limits in a 1 GiB cgroup, loaded until the first `OOM`. `--max-memory` is 544 MiB, or 53%, before and after. Two runs each.
+
+| Load | Documents before | After | Resident MiB before | After |
+|---|---|---|---|---|
+| Vectors of 768 dimensions, `FLAT` | 181,000 | 182,000 | 686 to 694 | 697 to 712 |
+| Hashes of 1 to 2 KB | 353,000 | 345,000 | 636 to 638 | 627 to 631 |
+| Texts of 100 unique words | 70,000 | 80,000 | 606 to 607 | 598 to 601 |
+
+The server's CPU time for each document was equal within the noise. Hashes lose 2% to the rounding of buffers.
+
+## The random test
+
+`tests/storage/test_random_limits.py` runs three voters and a replica in 1 GiB cgroups on 1,400 MiB of ext4 each. Its long form passed once for 7 minutes in memory mode and once for 15 in disk mode. It has not run for 30.
+
+The first of those runs, before followers reported their memory, peaked at 1,012 MiB on one voter and 977 on another. After `FLUSHALL` a lone node kept 223 MiB resident, of which 75 were allocated. The rest is in the allocator's partly used pages, more on 32 cores than on 4. Collecting on each worker thread returned only 10 to 25 MiB, and was not kept. Instead, writes now stop 128 MiB below the machine's limit, not 64, and on any voter that must keep its data. The second run peaked at 931 MiB.
