@@ -10,6 +10,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
+const INHERIT_INTERVAL: Duration = Duration::from_secs(5);
 
 pub async fn announce_leader(context: &Context, address: &str) -> Result<PeerState, String> {
     let own = context
@@ -19,6 +20,39 @@ pub async fn announce_leader(context: &Context, address: &str) -> Result<PeerSta
     context
         .fetch_peer_state(address, Request::Announce(own.into()), PROBE_TIMEOUT)
         .await
+}
+
+/// On a read replica of a forced history, copies the primary's superseded voters until there are
+/// none, so that the replica goes on contacting them if it is forced in turn.
+pub async fn inherit_superseded_voters(context: Arc<Context>) {
+    let mut settled_history = None;
+    while !context.volatile.lock().is_stopping {
+        sleep(ANNOUNCE_INTERVAL).await;
+        let commit = context.get_durable_state().known_commit.filter(|commit| {
+            commit.history.forced_at_unix_ms > 0 && Some(commit.history) != settled_history
+        });
+        let Some(commit) = commit.filter(|_| !context.is_voter()) else {
+            continue;
+        };
+        let probes = (commit.voters.iter())
+            .map(|address| context.fetch_peer_state(address, Request::Probe(None), PROBE_TIMEOUT));
+        let mut voters = join_all(probes).await.into_iter().flatten();
+        let Some(leader) = voters.find(|v| v.is_leading() && v.history == Some(commit.history))
+        else {
+            continue;
+        };
+        let update = context.update_durable_state(|state| {
+            if !state.is_voter {
+                state
+                    .superseded_voters
+                    .clone_from(&leader.superseded_voters);
+            }
+        });
+        if update.await.is_ok() && leader.superseded_voters.is_empty() {
+            settled_history = Some(commit.history);
+        }
+        sleep(INHERIT_INTERVAL).await;
+    }
 }
 
 /// While this node leads, asks silent, invited and superseded voters to contact it. They may not

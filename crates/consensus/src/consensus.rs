@@ -1,5 +1,6 @@
 //! The public handle. Its methods can be awaited from any tokio runtime.
 
+use crate::announcement::inherit_superseded_voters;
 use crate::cached_log::CachedLog;
 use crate::context::{Command, Context, Environment};
 use crate::durable_state::DurableState;
@@ -29,7 +30,7 @@ pub struct Consensus {
     pub(crate) context: Arc<Context>,
     /// `None` in the simulation, which delivers requests by itself.
     acceptor: Option<(Arc<Transport>, Handle)>,
-    _tasks: [Task; 2],
+    _tasks: [Task; 3],
 }
 
 impl Consensus {
@@ -98,6 +99,7 @@ impl Consensus {
         let tasks = [
             Task::spawn(run_supervisor(context.clone(), receiver)),
             Task::spawn(monitor_commits(context.clone())),
+            Task::spawn(inherit_superseded_voters(context.clone())),
         ];
         Ok(Self {
             context,

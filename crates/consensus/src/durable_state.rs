@@ -112,8 +112,16 @@ impl DurableState {
                     && !commit.precedes(known)
             })
         };
-        if let Some(commit) = commit.filter(is_news) {
-            self.known_commit = Some(commit.clone());
+        let Some(commit) = commit.filter(is_news) else {
+            return;
+        };
+        let previous = self.known_commit.replace(commit.clone());
+        // A read replica that is forced later must go on contacting the abandoned history's voters.
+        if let Some(previous) = previous.filter(|previous| previous.precedes(commit))
+            && previous.history != commit.history
+            && !self.is_voter
+        {
+            self.superseded_voters.extend(previous.voters);
         }
     }
 }

@@ -75,6 +75,12 @@ impl Supervisor {
                 .into_iter()
                 .chain(durable.superseded_voters),
         );
+        addresses.extend(
+            durable
+                .known_commit
+                .into_iter()
+                .flat_map(|commit| commit.voters),
+        );
         addresses.remove(&own.address);
         let probes = addresses
             .iter()

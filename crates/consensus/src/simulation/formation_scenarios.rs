@@ -280,3 +280,38 @@ fn restart_with_one_empty_disk_while_another_voter_has_emptied_its_log_for_a_sna
         world.replace_disk(emptied, DiskImage::default());
     });
 }
+
+#[test]
+fn demote_the_first_primary_after_a_second_forced_failover() {
+    async fn force_twice<const JOINS_LATER: bool>(world: Arc<World>, _: usize) {
+        world.faults.lock().is_writing = false;
+        sleep(Duration::from_secs(1)).await;
+        if JOINS_LATER {
+            world.replace_disk(2, DiskImage::default());
+        }
+        for node in [1, 2] {
+            world.crash_node(node - 1);
+            let result = world.call_node(node, |consensus| consensus.force_new_history().boxed());
+            result.await.unwrap().unwrap();
+            world.start_node(2);
+            let has_followed = || {
+                world.checker.lock().get_latest_history() > 0
+                    && world.has_recovered(2, world.get_commit_index())
+                    && world.get_process(2).unwrap().is_serving()
+            };
+            world.wait_until("node2 is current", has_followed).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+        // Until it is reached, each would acknowledge writes in its abandoned history.
+        for node in [0, 1] {
+            world.start_node(node);
+            let is_demoted = || world.get_role(node) == Some(crate::Role::Observer);
+            world
+                .wait_until("the old primary follows", is_demoted)
+                .await;
+        }
+        world.faults.lock().is_writing = true;
+    }
+    run_scenario(create_settings(1, 2), force_twice::<false>);
+    run_scenario(create_settings(1, 2), force_twice::<true>);
+}

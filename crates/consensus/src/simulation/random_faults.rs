@@ -22,7 +22,7 @@ use vecgraft_model::LogIndex;
 
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const FAULT_COUNT: usize = 40;
-const DEFAULT_SEEDS: Range<u64> = 0..64;
+const DEFAULT_SEEDS: Range<u64> = 0..128;
 
 /// Which faults a run may use beside crashes, pauses and network faults.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
