@@ -24,8 +24,7 @@ files are overwritten in place and could be newer than the stored commit index.
 
 **Cost.** One more fsync for each flush of a vector file. The command takes as long as a
 verification and, right after a sync, an unpaced checkpoint. A replica without `--data-dir` can no
-longer be promoted. If `log/status` itself is lost, an intact copy in disk mode can fail this
-verification; its files stay, and it recovers once there is a primary.
+longer be promoted. [A lost `log/status`](bug-force-fails-without-log-status.md) needs a rule of its own.
 
 **Tests.** `tests/storage/test_only_copy.py`: the four tests of forcing. The simulation checks at each
 acknowledgement that the primary is recoverable.

@@ -239,3 +239,47 @@ def test_resume_after_a_kill_as_soon_as_all_vectors_have_arrived(
     StoredKeys(primary)
     replica = cluster.start_replica(primary).wait_for_all_vectors()
     assert replica.restart().wait_until_serving().get_info()["last_sync_mode"] == "resume"
+
+
+def test_force_a_voter_whose_log_status_is_invalid(cluster: Cluster) -> None:
+    primary, follower = cluster.start_voters((4, 2), vector_storage="disk")
+    keys = StoredKeys(primary, key_count=200)
+    follower.wait_until_serving(keys.get_position()).execute("SAVE")
+    vector_path = find_file(follower, "checkpoint/*.vectors")
+    saved_bytes = vector_path.read_bytes()[: 4096 + 200 * 4 * keys.dimension]
+
+    def has_reused_slots() -> bool:
+        keys.write_batches(primary)
+        return not vector_path.read_bytes().startswith(saved_bytes)
+
+    wait_until(has_reused_slots, "a vector file that is newer than its checkpoint")
+    primary.kill()
+    follower.kill()
+    overwrite_bytes(follower.data_directory / "log" / "status", 20, 4)
+    assert follower.start().wait_until_loaded().terminate() == 0
+
+    follower.start().wait_until_loaded().execute("FAILOVER", "FORCE")
+
+    keys.check_node(follower)
+
+
+@pytest.mark.xfail(reason="only the manifest has the lineage of the files", strict=False)
+def test_keep_the_files_of_a_replica_whose_manifest_is_damaged(
+    cluster: Cluster, primary: Node
+) -> None:
+    primary.execute("HSET", "key", "field", "value")
+    replica = cluster.start_replica(primary).wait_until_serving()
+    replica.execute("SAVE")
+    replica.kill()
+    primary.kill()
+    shutil.rmtree(primary.data_directory)
+    cluster.wait_for_primary([primary.start()])
+    overwrite_bytes(find_file(replica, "checkpoint/manifest"), 20)
+    replica.start()
+
+    def has_decided() -> bool:
+        info = replica.get_info()
+        return info["state"] == "serving" or "keeps its data" in info.get("detail", "")
+
+    wait_until(has_decided, "a decision")
+    assert replica.get_info()["state"] != "serving"

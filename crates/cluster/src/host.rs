@@ -11,7 +11,7 @@ use std::sync::mpsc::Sender;
 use tokio::task::JoinHandle;
 use vecgraft_consensus::{Host, OperatorError};
 use vecgraft_lifecycle::HostState;
-use vecgraft_model::NodeStatus;
+use vecgraft_model::{LogIndex, NodeStatus};
 use vecgraft_store::{LoadedStore, Store};
 use vecgraft_transfer::TransferHost;
 
@@ -48,6 +48,10 @@ impl Host for NodeHost {
         {
             let reason = "this node has not received the cluster's first record";
             return Err(OperatorError::Refused(reason.to_owned()));
+        }
+        // The vector files can then be as new as the last entry, which the new history commits.
+        if self.context.log.is_commit_index_lost() {
+            self.context.log.set_commit_index(LogIndex::MAX);
         }
         let commit_index = self.context.log.get_bounds().commit_index;
         (self.context).handle_event(Event::PromotionRequested(commit_index));

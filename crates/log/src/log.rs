@@ -124,6 +124,12 @@ impl Log {
         }
     }
 
+    /// Returns true if the status file was invalid at the start, and no entry has been written since.
+    /// The commit index may then be far below what an earlier process applied.
+    pub fn is_commit_index_lost(&self) -> bool {
+        (self.shared.status_file.is_lost).load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Blocks until the commit index exceeds `after_index` or `timeout` passes, and returns it.
     pub fn wait_for_commit(&self, after_index: LogIndex, timeout: Duration) -> LogIndex {
         let mut state = self.shared.state.lock();

@@ -14,6 +14,7 @@ use crate::{LogBounds, LogEntry, LogError, LogOptions};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_disk::{list_file_names, sync_directory};
 use vecgraft_model::LogIndex;
 
@@ -93,6 +94,9 @@ pub(crate) fn recover_log(
     }
     segments.push_back(writer.get_info());
     let first_index = segments[0].id.first_index;
+    // Generations start at 1.
+    let is_status_lost = status_file.get_status().generation == 0 && first_index <= last_index;
+    status_file.is_lost.store(is_status_lost, Relaxed);
     let state = State {
         bounds: LogBounds {
             first_index,

@@ -16,6 +16,7 @@ use fs_err::{File, OpenOptions};
 use parking_lot::{Mutex, MutexGuard};
 use std::io;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use vecgraft_model::LogIndex;
 
 const MAGIC: &[u8; 8] = b"VGLOGSTA";
@@ -55,6 +56,9 @@ impl Status {
 pub(crate) struct StatusFile {
     pub file: File,
     written_status: Mutex<Status>,
+    /// The file was invalid beside entries. It stays so, also for later processes, until the log
+    /// changes: a rewritten one would pass for a record of the commit index.
+    pub is_lost: AtomicBool,
 }
 
 impl StatusFile {
@@ -74,6 +78,7 @@ impl StatusFile {
         Ok(Self {
             file,
             written_status: Mutex::new(status.unwrap_or_default()),
+            is_lost: AtomicBool::new(false),
         })
     }
 
@@ -83,6 +88,9 @@ impl StatusFile {
 
     /// Writes the current bounds to the page cache. The caller must not hold `state`'s lock.
     pub fn write_status(&self, state: &Mutex<State>) -> io::Result<()> {
+        if self.is_lost.load(Relaxed) {
+            return Ok(());
+        }
         let mut written_status = self.written_status.lock();
         let status = state.lock().get_status();
         self.file.write_all_at(&status.encode(), 0)?;

@@ -7,6 +7,7 @@ use crate::segment::{FIRST_FRAME_OFFSET, FrameLocation, SegmentId};
 use crate::segment_writer::SegmentWriter;
 use crate::state::{Shared, State};
 use crate::{FsyncMode, LogBounds, LogError, LogOptions};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 use vecgraft_disk::sync_directory;
 use vecgraft_model::LogIndex;
@@ -101,6 +102,7 @@ impl Shared {
         drop(state);
 
         writer.write_entries(&entries, &self.options)?;
+        self.status_file.is_lost.store(false, Relaxed);
 
         let next_index = start.index + entries.len() as u64;
         let status_guard = syncs_status

@@ -24,7 +24,10 @@ impl Applier {
         let (context, batch_bytes) = (&self.context, self.get_redo_batch_bytes());
         // A log that has filled the disk cannot catch up until it is purged, which needs a verified
         // store. So the store is verified without a primary, as for a promotion.
-        if context.log.get_failure().is_some() && context.local.get_lifecycle().is_recoverable {
+        if context.log.get_failure().is_some()
+            && !context.log.is_commit_index_lost()
+            && context.local.get_lifecycle().is_recoverable
+        {
             let commit_index = context.log.get_bounds().commit_index;
             context.handle_event(Event::PromotionRequested(commit_index));
         }
