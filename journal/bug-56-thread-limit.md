@@ -6,7 +6,7 @@ Found by an independent tester (a model): stress and guards.
 
 **Cause.** tokio's `spawn_blocking` panics if it has no blocking thread and cannot start one. Idle ones ended after 10 s. Every use of it had the fault.
 
-**Fix.** Each runtime starts one blocking thread when it is created and ends none, so a task waits in the queue instead. A node's first request to or from a holder still starts that runtime, and tokio panics if its workers cannot start.
+**Fix.** Each runtime starts one blocking thread when it is created and ends none, so a task waits in the queue instead. The holders' runtime had [the same fault](bug-holder-runtime-at-thread-limit.md).
 
 An independent tester (a model) who attacked the fix found a second site: `spawn_task` dropped its new runtime in an asynchronous caller if the thread could not start, so a new replica aborted the primary. The thread now starts first.
 

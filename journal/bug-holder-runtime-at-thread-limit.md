@@ -1,15 +1,13 @@
-# A holder's first connection aborts it at a thread limit
+# The first request for vectors aborted a holder at its thread limit
 
-Suspected during the fix of [bug 56](bug-56-thread-limit.md), and confirmed by a reviewer (a model). Open.
+Suspected while bug 56 was fixed, and confirmed by a model that reviewed the tests.
 
-**How it showed.** A read replica that had never lacked vectors was at `pids.max`. A `remote` replica connected to it, and it aborted
-with "Cannot drop a runtime in a context where blocking is not allowed". It survived without the limit, and also at the limit if its own
-sync had already started the holder runtime.
+**How it showed.** A node at its `pids.max` aborted when a replica without vectors connected to it.
 
-**Cause.** That runtime starts on first use, on an asynchronous thread (`cluster/src/holders.rs`). If tokio cannot start the workers, it
-drops the new runtime before it returns the error. That drop panics, so the fallback to the stream's runtime is never reached.
+**Cause.** The holders' runtime started on first use. If its workers cannot start, tokio drops the half-built runtime, which panics on an asynchronous thread.
 
-**Fix.** None was tried. The runtime could start with the node, or outside the asynchronous context.
+**Fix.** The runtime starts with the node.
 
-**Test.** `test_keep_running_at_a_thread_limit_on_the_first_request_for_vectors` in `tests/known_issues/test_holder_limits.py`, an
-expected failure.
+**Cost.** Up to nine idle threads.
+
+**Test.** `test_answer_first_request_for_vectors_when_no_thread_can_start`.

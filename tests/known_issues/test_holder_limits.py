@@ -1,50 +1,15 @@
 """Limits of a node that holds the vectors of a replica without its own."""
 
-import contextlib
-import os
-import subprocess
 from collections.abc import Callable
-from pathlib import Path
 
 import pytest
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, wait_until
 from harness.catalog import load_catalog
 from harness.raw_client import ErrorReply, RawClient, encode_request
 from harness.search import build_knn_command
 
 SCAN_COUNT = 10_000
-
-
-@pytest.mark.xfail(reason="`start_runtime` panics if it can start no thread", strict=False)
-def test_keep_running_at_a_thread_limit_on_the_first_request_for_vectors(
-    cluster: Cluster, primary: Node
-) -> None:
-    lines = Path("/proc/self/cgroup").read_text().splitlines()
-    own_paths = [line.split(":")[2] for line in lines if line.split(":")[1] == "pids"]
-    if not own_paths or not os.access(f"/sys/fs/cgroup/pids{own_paths[0]}", os.W_OK):
-        pytest.skip("no writable cgroup v1 pids controller")
-    # A node that syncs an empty store lacks no vectors, so it starts no runtime for holders.
-    holder = cluster.start_replica(primary).wait_until_serving()
-    catalog = load_catalog(primary)
-    wait_for_convergence([primary, holder])
-    assert holder.process
-    cgroup = Path(f"/sys/fs/cgroup/pids{own_paths[0]}/vecgraft-test-{holder.process.pid}")
-    cgroup.mkdir()
-    try:
-        (cgroup / "cgroup.procs").write_text(str(holder.process.pid))
-        (cgroup / "pids.max").write_text("1")
-        replica = cluster.start_replica(primary, vector_storage="remote").wait_until_serving()
-        wait_until(lambda: catalog.search_nearest(replica), "a search")
-        # The replica connects to every holder, but the primary may have answered first.
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            holder.process.wait(3)
-        assert holder.is_running(), holder.read_log()[-500:]
-    finally:
-        # The fixture must not report the abort a second time.
-        holder.kill()
-        cluster.nodes.remove(holder)
-        cgroup.rmdir()
 
 
 def run_long_read(

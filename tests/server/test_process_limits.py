@@ -1,11 +1,14 @@
 """A node at the operating system's limits on descriptors and threads."""
 
+import contextlib
 import os
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, Node, encode_vector, wait_until
+from harness import Cluster, Node, encode_vector, wait_for_convergence, wait_until
+from harness.catalog import load_catalog
 from harness.raw_client import RawClient
 from harness.search import execute_commands
 from harness.support import require_program
@@ -42,23 +45,45 @@ def test_keep_descriptors_for_clients_in_disk_mode(cluster: Cluster) -> None:
         assert client.execute("DEL", "0:1") == 1
 
 
-def test_keep_running_when_no_thread_can_start(cluster: Cluster, primary: Node) -> None:
-    assert primary.process
+@contextlib.contextmanager
+def forbid_new_threads(node: Node) -> Iterator[Path]:
+    """Yields the file with the limit, and kills `node` at the end."""
+    assert node.process
     lines = Path("/proc/self/cgroup").read_text().splitlines()
     own_paths = [line.split(":")[2] for line in lines if line.split(":")[1] == "pids"]
     if not own_paths or not os.access(f"/sys/fs/cgroup/pids{own_paths[0]}", os.W_OK):
         pytest.skip("no writable cgroup v1 pids controller")
-    cgroup = Path(f"/sys/fs/cgroup/pids{own_paths[0]}/vecgraft-test-{primary.process.pid}")
+    cgroup = Path(f"/sys/fs/cgroup/pids{own_paths[0]}/vecgraft-test-{node.process.pid}")
     cgroup.mkdir()
     try:
-        primary.execute("HSET", "k", "f", 1)
-        (cgroup / "cgroup.procs").write_text(str(primary.process.pid))
+        (cgroup / "cgroup.procs").write_text(str(node.process.pid))
         (cgroup / "pids.max").write_text("1")
+        yield cgroup / "pids.max"
+    finally:
+        node.kill()
+        cgroup.rmdir()
+
+
+def test_keep_running_when_no_thread_can_start(cluster: Cluster, primary: Node) -> None:
+    primary.execute("HSET", "k", "f", 1)
+    with forbid_new_threads(primary) as limit_path:
         assert primary.execute("SAVE") == b"OK"
         replica = cluster.start_replica(primary)
         wait_until(lambda: "the sync failed" in replica.read_log(), "an attempt to sync")
-        (cgroup / "pids.max").write_text("max")
+        limit_path.write_text("max")
         assert replica.wait_until_serving().execute("HGET", "k", "f") == b"1"
-    finally:
-        primary.kill()
-        cgroup.rmdir()
+
+
+def test_answer_first_request_for_vectors_when_no_thread_can_start(
+    cluster: Cluster, primary: Node
+) -> None:
+    # A node that syncs an empty store lacks no vectors, so it has not used its holder threads.
+    holder = cluster.start_replica(primary).wait_until_serving()
+    catalog = load_catalog(primary)
+    wait_for_convergence([primary, holder])
+    with forbid_new_threads(holder):
+        replica = cluster.start_replica(primary, vector_storage="remote").wait_until_serving()
+        wait_until(lambda: catalog.search_nearest(replica), "a search")
+        primary.pause()
+        wait_until(lambda: catalog.search_nearest(replica), "an answer from the other holder")
+        assert holder.is_running()

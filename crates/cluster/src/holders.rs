@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::local_state::Lifecycle;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -17,18 +17,17 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 /// Exceeds the rank of every role.
 const DISK_RANK: u8 = 3;
 
-#[derive(Default)]
 pub(crate) struct HolderService {
     server: Arc<HolderServer>,
-    /// Started on first use, because most nodes never need it.
-    runtime: OnceLock<Handle>,
+    runtime: Handle,
 }
 
-impl Context {
-    /// Falls back on the stream's runtime if no thread can be started.
-    fn get_holder_runtime(&self) -> &Handle {
-        (self.holders.runtime).get_or_init(|| {
-            (roles::HOLDER.start_runtime()).unwrap_or_else(|_| self.runtime.clone())
+impl HolderService {
+    /// Most nodes never use the threads, but at the first request none may be available.
+    pub fn start() -> std::io::Result<Self> {
+        Ok(Self {
+            server: Arc::default(),
+            runtime: roles::HOLDER.start_runtime()?,
         })
     }
 }
@@ -48,7 +47,7 @@ impl HolderHost for Context {
 
 pub(crate) fn accept_peer(context: &Arc<Context>, peer: IncomingPeer) {
     let host = context.clone();
-    context.get_holder_runtime().spawn(async move {
+    context.holders.runtime.spawn(async move {
         let result = async {
             let connection = host.config.transport.accept(peer).await?;
             let server = host.holders.server.clone();
@@ -68,7 +67,7 @@ pub(crate) async fn track_holders(context: Arc<Context>) {
         match store.as_ref().filter(|store| store.has_absent_vectors()) {
             Some(store) => {
                 let client = client.get_or_insert_with(|| {
-                    let runtime = context.get_holder_runtime().clone();
+                    let runtime = context.holders.runtime.clone();
                     Arc::new(HolderClient::new(context.config.transport.clone(), runtime))
                 });
                 store.holders.get_or_init(|| client.clone());

@@ -72,7 +72,7 @@ impl Node {
             local: LocalState::new(lifecycle),
             topology: Topology::new(),
             writes: Default::default(),
-            holders: Default::default(),
+            holders: holders::HolderService::start()?,
             searches_per_second: Default::default(),
             runtime: roles::REPLICATION.start_runtime()?,
             shutdown: Default::default(),
