@@ -8,6 +8,8 @@ Found by an independent tester (a model): clients and connectors.
 
 **Fix.** One function folds both: compose, lower, raise, lower, compose. Filter indexes are built at each load, so no stored format changes.
 
+An independent tester (a model) who attacked the fix found that the tag `İstanbul` no longer matched its standard lower case, which has a combining dot after the `i`. That dot is now dropped too.
+
 **Cost.** `Maße` now matches `Masse`, and `kır` matches `kir`, because their upper cases are equal; `CASESENSITIVE` keeps tags apart. Non-ASCII words cost more to index, which was not measured.
 
 **Test.** `match_every_letter_with_its_upper_case`.

@@ -242,18 +242,19 @@ def test_keep_pipeline_that_pauses_whole_across_a_handover(
     assert all(isinstance(r, int) or r.message.startswith("NOREPLICAS") for r in replies)
 
 
-def test_refuse_rest_of_pipeline_whose_start_was_refused(cluster: Cluster) -> None:
+@pytest.mark.parametrize("pause_s", [0, 1.1])
+def test_apply_nothing_of_pipeline_whose_start_was_refused(
+    cluster: Cluster, pause_s: float
+) -> None:
     primary, follower, _ = cluster.start_voters()
     with RawClient(follower.port) as client:
-        start_time = time.monotonic()
         # The incomplete request keeps the pipeline open while the follower becomes the primary.
         client.send_bytes(INCREMENT + INCREMENT[:-1])
         assert client.read_reply().message.startswith("READONLY")
         primary.execute("FAILOVER", "TO", "127.0.0.1", follower.port)
         cluster.wait_for_primary([follower])
+        time.sleep(pause_s)
         client.send_bytes(INCREMENT[-1:])
-        reply = client.read_reply()
-        if time.monotonic() - start_time > 1:
-            pytest.skip("the failover took longer than a refusal lasts")
-        assert isinstance(reply, ErrorReply)
-        assert client.execute("HINCRBY", "counter", "n", 1) == 1
+        with contextlib.suppress(EOFError):
+            assert isinstance(client.read_reply(), ErrorReply)
+    assert follower.execute("HINCRBY", "counter", "n", 1) == 1

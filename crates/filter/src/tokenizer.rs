@@ -222,7 +222,15 @@ fn fold_characters(characters: impl Iterator<Item = char>) -> String {
     let lower_case =
         (characters.nfc()).map(|character| character.to_lowercase().next().unwrap_or(character));
     let upper_case = lower_case.flat_map(char::to_uppercase);
-    upper_case.flat_map(char::to_lowercase).nfc().collect()
+    let mut follows_i = false;
+    let is_kept = |character: &char| {
+        !std::mem::replace(&mut follows_i, *character == 'i') || *character != '\u{307}'
+    };
+    upper_case
+        .flat_map(char::to_lowercase)
+        .filter(is_kept)
+        .nfc()
+        .collect()
 }
 
 /// In a term that is not UTF-8, only ASCII letters are folded.
@@ -313,6 +321,7 @@ mod tests {
             assert_eq!(fold_case(word), fold_case(upper_case), "{letter}");
         }
         assert_eq!(fold_case("İe\u{301}".as_bytes()), "ié".as_bytes());
+        assert_eq!(fold_case("İ".to_lowercase().as_bytes()), "i".as_bytes());
     }
 
     #[test]

@@ -142,6 +142,8 @@ pub(super) fn skip_separators(input: &mut Input) -> Option<u8> {
         skip_space(input);
         input.input = match input.input {
             [b',', rest @ ..] => rest,
+            // The hyphen of `U.S.-made` is no negation.
+            [b'.', b'-', rest @ ..] if rest.first().copied().is_some_and(is_word_byte) => rest,
             [b'.', rest @ ..] if !rest.first().is_some_and(u8::is_ascii_digit) => rest,
             [b'\'', rest @ ..] if !rest.contains(&b'\'') => rest,
             rest => return rest.first().copied(),

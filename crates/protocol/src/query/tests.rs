@@ -119,6 +119,7 @@ fn parse_filters() {
         ("levi's, 'a b'", "and(and(<levi> <s>) <a b>)"),
         ("@t:{a\tb | a \nb}", "t{a\tb/a \nb}"),
         ("levi's jeans.", "and(and(<levi> <s>) <jeans>)"),
+        ("U.S.-made", "and(<U> <S> <made>)"),
         ("kids' men's", "and(<kids> and(<men> <s>))"),
         (
             "t-shirt -v-neck",

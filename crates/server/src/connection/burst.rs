@@ -28,7 +28,7 @@ const MAX_LAST_INPUT_TIME: Duration = Duration::from_millis(100);
 const MAX_LAST_PIECE_TIME: Duration = Duration::from_millis(1500);
 /// A connection that must close answers further pieces for this long.
 const MAX_DRAIN_TIME: Duration = Duration::from_secs(3);
-/// Refusals are immediate, so the rest of a refused pipeline arrives within this time.
+/// A node that accepts writes refuses the rest of a refused pipeline for this long, and then closes.
 const MAX_REFUSAL_TIME: Duration = Duration::from_secs(1);
 /// Time for the reset with which a closed socket, unlike a half-closed one, answers a reply.
 const RESET_TIMEOUT: Duration = Duration::from_millis(100);
@@ -80,10 +80,22 @@ impl PipelineState {
         }
     }
 
-    /// Returns the error for a write that the client is going to resend anyway.
-    pub fn get_refusal(&self) -> Option<CommandError> {
-        let (error, deadline) = self.refusal.as_ref()?;
-        (Instant::now() < *deadline).then(|| error.clone())
+    /// Returns the error for a write that the client is going to resend anyway. Fails if the client
+    /// never pauses although the node `accepts_writes`: only a new connection starts a new pipeline.
+    pub fn check_refusal(
+        &mut self,
+        accepts_writes: bool,
+    ) -> Result<Option<CommandError>, CloseReason> {
+        let Some((error, deadline)) = &mut self.refusal else {
+            return Ok(None);
+        };
+        if !accepts_writes {
+            *deadline = Instant::now() + MAX_REFUSAL_TIME;
+        }
+        match Instant::now() < *deadline {
+            true => Ok(Some(error.clone())),
+            false => Err(CloseReason::CloseRequested),
+        }
     }
 
     fn poll_last_piece(&mut self, context: &mut Context) -> Poll<()> {

@@ -102,7 +102,7 @@ impl Connection {
             client.request_drain();
         }
         let (node, pipeline) = (&self.server.node, &mut self.channel.pipeline);
-        let write = match pipeline.get_refusal() {
+        let write = match pipeline.check_refusal(node.is_accepting_writes())? {
             Some(error) => PendingWrite::from_error(error),
             None => {
                 let write = node.submit(transaction, byte_count);
