@@ -1,0 +1,38 @@
+"""Single vectors that a graph search misses although they are the nearest."""
+
+import numpy as np
+import pytest
+
+from harness import Node, encode_vector, wait_until
+from harness.search import (
+    build_knn_command,
+    execute_commands,
+    get_vector_info,
+    parse_answer,
+    wait_for_background_work,
+)
+
+DIMENSION = 32
+
+
+@pytest.mark.xfail(reason="few clusters link to an isolated vector", strict=False)
+def test_find_every_isolated_vector_between_tight_clusters(primary: Node) -> None:
+    random = np.random.default_rng(1)
+    centers, isolated = (random.standard_normal((count, DIMENSION)) for count in (400, 400))
+    members = np.tile(centers, (60, 1)) + 0.1 * random.standard_normal((24_000, DIMENSION))
+    vectors = np.vstack([members, isolated])
+    schema = f"SCHEMA v VECTOR HNSW 6 TYPE FLOAT32 DIM {DIMENSION} DISTANCE_METRIC L2"
+    primary.execute("FT.CREATE", "i", *schema.split())
+    execute_commands(primary, (("HSET", n, "v", encode_vector(v)) for n, v in enumerate(vectors)))
+    wait_for_background_work(primary)
+    wait_until(lambda: get_vector_info(primary)["search_effort"], "a calibrated effort")
+
+    queries = 0.55 * np.tile(isolated, (8, 1)) + 0.45 * random.choice(centers, 3200)
+    replies = execute_commands(primary, (build_knn_command(10, query) for query in queries))
+
+    miss_count = 0
+    for index, (query, reply) in enumerate(zip(queries, replies, strict=True)):
+        key = len(members) + index % len(isolated)
+        if str(key) not in parse_answer(reply).keys:
+            miss_count += int(((vectors - query) ** 2).sum(axis=1).argmin() == key)
+    assert miss_count == 0
