@@ -11,7 +11,7 @@ Found by three independent testers (models): semantics, operator, and stress.
 - `EXPIRE` leaves a document to the backfill, and so does `HDEL` at a limit. At first `HDEL` always did, which a model check saw through a later `FT.DROPINDEX DD`. An `HDEL` that makes a document valid for an index, or adds it to a `SKIPINITIALSCAN` index, gets `OOM` at a limit.
 - The copies of a record must fit the free memory of the primary and of each follower that cannot drop its data. Followers report it.
 - The documents in a record, counted twice, must fit the disk space that the next checkpoint does not need, on the primary and on a quorum. This also covers a large `HSET` just above the reserve, and a drop's rewrites. While nothing is spare, 4 MiB of documents are still rewritten.
-- A node that may drop its data counts a record's terms before it applies one that could exhaust its process.
+- A node that may drop its data counts a record's terms before it applies one that could exhaust its process. At first a replica that had just lost its primary applied it anyway, and was killed in one test run of ten.
 
 **Cost.** A transaction that changes hundreds of MiB gets `OOM` on a small machine. Reports are up to 150 ms old.
 

@@ -2,7 +2,6 @@
 
 import random
 import shutil
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,6 +12,7 @@ from memory_cgroups import create_cgroups, join_cgroup
 from harness import Cluster, Node, wait_for_convergence, wait_until
 
 MIB = 1 << 20
+PROBE_BYTES = 48 * MIB
 
 
 @pytest.fixture
@@ -49,9 +49,17 @@ def test_refuse_a_write_that_only_the_process_of_a_follower_cannot_hold(
         primary.execute("FAILOVER", "TO", "127.0.0.1", voters[0].port)
         primary = cluster.wait_for_primary(voters[:1])
 
-    # The primary reads its followers' reports ten times a second.
-    wait_for_convergence(voters)
-    time.sleep(1)
+    def is_follower_reported() -> bool:
+        """The follower survives this write, but has no room for its estimated peak."""
+        try:
+            primary.execute("HSET", "probe", "field", bytes(PROBE_BYTES))
+        except redis.OutOfMemoryError:
+            return True
+        primary.execute("DEL", "probe")
+        wait_for_convergence(voters)
+        return False
+
+    wait_until(is_follower_reported, "a refused write")
     with pytest.raises(redis.OutOfMemoryError):
         write_distinct_words(primary)
     wait_for_convergence(voters)

@@ -136,7 +136,9 @@ impl Applier {
         let used_bytes = (store.find_excess_growth(records, free_bytes))
             .map(|growth_bytes| store.get_memory_bytes() + growth_bytes)
             .filter(|&used_bytes| used_bytes > self.get_max_memory_bytes());
-        used_bytes.map_or(Ok(()), |bytes| self.handle_memory_excess(store, bytes))
+        used_bytes.map_or(Ok(()), |bytes| {
+            self.handle_memory_excess(store, bytes, true)
+        })
     }
 
     fn get_max_memory_bytes(&self) -> u64 {
@@ -171,18 +173,24 @@ impl Applier {
             return Ok(());
         }
         watch.next_check_time = Some(now + EXCESS_CHECK_INTERVAL);
-        self.handle_memory_excess(store, used_bytes)
+        self.handle_memory_excess(store, used_bytes, false)
     }
 
-    fn handle_memory_excess(&self, store: &Store, used_bytes: u64) -> Outcome<()> {
+    /// `is_pending` says that `used_bytes` includes entries that are about to be applied.
+    fn handle_memory_excess(
+        &self,
+        store: &Store,
+        used_bytes: u64,
+        is_pending: bool,
+    ) -> Outcome<()> {
         let context = &self.context;
         let (own_status, nodes) = (context.get_status(), context.list_nodes());
         let must_drop_store = match context.get_role() {
             Role::Observer if !context.config.seed_addresses.is_empty() => {
                 match nodes.iter().find(|node| node.role == NodeRole::Primary) {
                     Some(primary) => !is_bounded_by_primary(&own_status, primary),
-                    // Without a primary, only a redo adds data.
-                    None => context.local.get_lifecycle().is_redoing(),
+                    // Without a primary, only a redo or pending entries add data.
+                    None => is_pending || context.local.get_lifecycle().is_redoing(),
                 }
             }
             Role::Follower if own_status.state == ServingState::Serving => {
