@@ -29,3 +29,8 @@ subject, or assumed a state without waiting for it.
 Events come from a poll every 50 ms, and the client had subscribed between the first election and the
 next poll. A real client could have been told of a change that preceded its subscription, so the server
 was fixed and the test is unchanged: a subscription now publishes pending changes first.
+
+## Two more races, at a load average of 200
+
+- `test_answer_correctly_after_a_kill_with_own_old_and_empty_directory[late_transfer]` polled the proxy's byte count and then paused it. The rest of the transfer takes 200 ms, which the poll missed, so the replica already served. The proxy now pauses itself at that count. The assertion is unchanged.
+- `send_to_primary` in operations.md fell back to port 7202 for its check, but not for its command. If that node became the primary between the two queries, the command went to an empty port. The function now waits for a named primary.

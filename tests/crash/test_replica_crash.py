@@ -38,9 +38,9 @@ def reach_connection(setup: Setup) -> None:
 def reach_transfer(fraction: float, setup: Setup) -> None:
     setup.proxy.bytes_per_second = SYNC_BYTES_PER_SECOND
     target_count = setup.proxy.forwarded_byte_count + fraction * VECTOR_BYTES
+    setup.proxy.pause_byte_count = target_count
     start_empty(setup)
     wait_until(lambda: setup.proxy.forwarded_byte_count >= target_count, "a partial transfer")
-    setup.proxy.pause()
     assert setup.replica.get_info()["state"] == "syncing"
 
 

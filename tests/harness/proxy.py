@@ -1,6 +1,7 @@
 """A loopback TCP proxy that can throttle, delay, stall and drop its connections."""
 
 import contextlib
+import math
 import queue
 import socket
 import threading
@@ -16,6 +17,8 @@ class Proxy:
     def __init__(self, target_port: int, bytes_per_second: float | None = None) -> None:
         self.bytes_per_second = bytes_per_second
         self.forwarded_byte_count = 0
+        # The proxy pauses, and resets this, once `forwarded_byte_count` reaches it.
+        self.pause_byte_count = math.inf
         # Both apply to later connections.
         self.target_port = target_port
         self.round_trip_s = 0.0
@@ -78,6 +81,9 @@ class Proxy:
         """Returns the delay in seconds before `byte_count` bytes may be sent."""
         with self._lock:
             self.forwarded_byte_count += byte_count
+            if self.forwarded_byte_count >= self.pause_byte_count:
+                self.pause_byte_count = math.inf
+                self.pause()
             if (rate := self.bytes_per_second) is None:
                 return 0
             now = time.monotonic()
