@@ -8,6 +8,6 @@ Found earlier, and by an independent tester (a model): stress. Partly fixed.
 | A text load blocked a replica's reads for a second | `apply` splits a record's text under the publish lock | A batch, and a step of background work, end at 256 KiB of indexed text |
 | A new index with one document waited for an unrelated backfill | One version in the catalog said which indexes were ready | The catalog lists finished backfills (format version 3). Up to eight passes take turns, and indexes without work split off from a busy pass. |
 
-**Still open.** One record is still planned and applied as a whole. A `DEL` of 495,000 keys or a `MULTI` of 60,000 inserts makes other writes wait for seconds, and one text of many MiB blocks reads. Publishing a record in slices would rewrite `apply`.
+**Still open.** One record is still planned and applied as a whole. A `DEL` of 495,000 keys or a `MULTI` of 60,000 inserts makes other writes wait for seconds, and one text of many MiB blocks reads. A writing transaction decodes a stored hash again for each read, so 2,000 `HGET`s of 100,000 fields make writers wait 5 s. Publishing a record in slices would rewrite `apply`.
 
 **Tests.** `finish_a_small_backfill_before_a_large_one` in `crates/store/src/tests/index_lifecycle.rs`, and `divide_a_text_load_into_small_records` and `edit_a_wide_hash_repeatedly_in_one_batch` in `crates/store/src/tests/limits.rs`.

@@ -8,9 +8,11 @@
 
 use crate::BatchPlan;
 use crate::sweep::Step;
+use crate::transaction::list_written_keys;
 use std::ops::RangeInclusive;
 use vecgraft_model::*;
 use vecgraft_state::document::{Document, UNHIDDEN_EXPIRY_FLAG};
+use vecgraft_state::keyspace::KeyHash;
 use vecgraft_state::store::State;
 
 /// Deleting a graph node costs as much as deleting this many keys, because it advances the repair.
@@ -103,8 +105,25 @@ impl<'a> BatchPlan<'a> {
             let last_unix_ms = last_entries.map(|(unix_ms, _)| unix_ms).fold(0, u64::max);
             self.edit_catalog().expired_through_unix_ms = last_unix_ms;
         }
+        self.remove_written_due_keys(transactions);
         self.take_position();
         budget
+    }
+
+    /// Flagged keys are deleted in steps. A write must not land on one that a later step deletes.
+    fn remove_written_due_keys(&mut self, transactions: &[Transaction]) {
+        let state = self.overlay.state;
+        let due_times = UNHIDDEN_EXPIRY_FLAG..=UNHIDDEN_EXPIRY_FLAG | self.now_unix_ms;
+        if list_documents(state, due_times.clone()).next().is_none() {
+            return;
+        }
+        for key in transactions.iter().flat_map(list_written_keys) {
+            if let Some(stored) = (state.keyspace).find_document(KeyHash::compute_hash(key), key)
+                && (stored.get_expiry_unix_ms()).is_some_and(|time| due_times.contains(&time))
+            {
+                self.remove_key(stored.get_key());
+            }
+        }
     }
 
     /// Deletes keys that an earlier record has hidden, bounded in number and in bytes.

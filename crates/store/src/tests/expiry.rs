@@ -138,3 +138,35 @@ fn neither_revive_nor_lose_a_key_when_the_clock_steps_back() {
     assert_eq!(get_field(&primary.store, "p:2", "v"), Reply::Nil);
     check_derived_state(&primary.store);
 }
+
+/// The live keys got one deadline after the clock stepped back, and it has just passed.
+fn create_primary_with_flagged_due_keys() -> Primary {
+    let mut primary = create_primary_with_due_keys();
+    primary.run_batch(&[], &[]);
+    primary.now_unix_ms -= 60_000;
+    primary.write_all((0..LIVE_KEY_COUNT).map(|number| expire_key(&format!("p:{number}"), 10)));
+    primary.now_unix_ms += 10;
+    primary
+}
+
+#[test]
+fn keep_a_write_to_a_key_that_became_due_after_the_clock_stepped_back() {
+    let mut primary = create_primary_with_flagged_due_keys();
+    let keys = (0..LIVE_KEY_COUNT).map(|number| format!("p:{number}"));
+    primary.write_all(keys.map(|key| set_field(&key, "n", "1")));
+    primary.finish_background_work();
+    assert_eq!(primary.store.get_key_count(), LIVE_KEY_COUNT);
+    assert_eq!(get_field(&primary.store, "p:1", "v"), Reply::Nil);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn hide_at_one_position_the_keys_that_became_due_after_the_clock_stepped_back() {
+    let mut primary = create_primary_with_flagged_due_keys();
+    primary.run_batch(&[], &[]);
+    assert_eq!(
+        primary.store.get_key_count(),
+        0,
+        "known issue: they vanish in steps"
+    );
+}
