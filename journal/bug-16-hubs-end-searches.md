@@ -46,6 +46,10 @@ busy machine, and vary by a third.
 In the last row the zero vectors are among the results of many queries. Codes cannot order ties, so those searches read
 full vectors, as before.
 
+With the later fixes, 2M vectors of 64 dimensions with 5% noisy zero vectors give 0.987 at 2,900 distances and 182 µs per
+search, and 0.987 with a filter that rejects them, without a scan (100 queries). With 50% zero vectors among 40,000 MiniLM
+embeddings recall is 1.000, but the median row is a placeholder's, so the field gets no codes and a search takes 15 ms.
+
 ## Tests
 
 `crates/graph/tests/graph/hubs.rs`.

@@ -12,6 +12,7 @@ their own residuals.
 The direction of the mean is now the first vector of the basis under `IP`. A stored quantizer that misses a large part of
 it makes a training due, and is replaced. Recall is 1.000, and 0.998 against 0.942 on products of 384 dimensions with a
 cosine of 0.88. A query's whole norm now counts towards the quantization noise, so the first case re-ranks 200 vectors.
+An index of 20,000 × 256 that 5ac28ac had written had 0.92 just after the upgrade, and 1.000 a second later.
 
 Test: `find_the_largest_inner_products_among_unit_vectors_with_a_common_direction` in
 `crates/graph/tests/graph/precision.rs`.
