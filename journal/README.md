@@ -85,3 +85,137 @@ product as it is.
 - [Simulating consensus, and what it found](consensus-simulation.md)
 - [Runs at scale](scale-runs.md)
 - [Tests that failed only on a busy machine](flaky-tests.md)
+- [Charging memory before the commit](memory-charges.md)
+
+## Bugs
+
+Numbered bugs were known at commit 5ac28ac; the others were found while those were fixed. The README lists
+[what remains](../README.md#known-issues). Commit 7eba2d3 holds feature and speed work that was never released or checked; the
+commit after it restores 5ac28ac.
+
+- 1: [A stale voter led after a restart of all](bug-01-stale-voter-forms-group.md)
+- 2: [A forced primary lost everything at a clean restart](bug-02-forced-primary-without-checkpoint.md)
+- 3: [A lone primary purged the log that would have repaired its checkpoint](bug-03-log-purged-before-verification.md)
+- 4: [`voter_state:voting` appeared before the data were loaded](bug-04-voting-before-loaded.md)
+- 5: [A start deleted files that no node had written](bug-05-foreign-files-deleted.md)
+- 6: [A replica without a store replaced the only copy with an empty snapshot](bug-06-replica-discards-only-copy.md)
+- 7: [A backup in a used directory passed for the original cluster](bug-07-backup-in-used-directory.md)
+- 8: [A restored cluster kept the original's lineage](bug-08-restore-keeps-lineage.md)
+- 9: [A lone primary served without acknowledged writes](bug-09-lone-primary-without-acknowledged-writes.md)
+- 10: [The first voters of a grown cluster formed a second one](bug-10-second-cluster.md)
+- 11: [A missing state or a copied directory gave a second primary](bug-11-second-primary-from-files.md)
+- 12: [`FAILOVER FORCE` on a damaged copy superseded the intact voter](bug-12-force-on-unverified-copy.md)
+- 13: [`BACKUP` confirmed an unusable backup in a shared directory](bug-13-shared-backup-directory.md)
+- 14: [`FAILOVER FORCE` deleted acknowledged writes](bug-14-abandoned-writes.md)
+- 15: [Placeholder vectors emptied the rows of all others](bug-15-hubs-empty-rows.md)
+- 16: [A beam full of equal vectors ended a search](bug-16-hubs-end-searches.md)
+- 17: [`measured_recall` claimed what clients did not get](bug-17-measured-recall-too-high.md)
+- 18: [An index that came late in a pipeline was never sampled](bug-18-pipelined-index-not-sampled.md)
+- 19: [A hard group, and frequent queries, did not raise the effort](bug-19-groups-and-frequent-queries.md)
+- 20: [The first hard queries had too little effort](bug-20-effort-falls-on-easy-queries.md)
+- 21: [An isolated vector between many clusters was missed](bug-21-isolated-vectors.md)
+- 22: [A range lost matches when one element dominated](bug-22-range-with-dominant-element.md)
+- 23: [A repaired graph had less recall than a rebuilt one](bug-23-repair-loses-long-links.md)
+- 24: [An index below 512 KiB was not searched exactly](bug-24-small-index-not-exact.md)
+- 25: [Two nodes at one position differ under writes (open)](bug-25-answers-differ-under-writes.md)
+- 26: [`LOADING` made redis-py resend a pipeline](bug-26-loading-repeats-pipeline.md)
+- 27: [A pipeline that was sent before any read deadlocked or timed out](bug-27-pipeline-deadlock.md)
+- 28: [A node served an abandoned history with `lag_ms:0`](bug-28-stale-replica-after-force.md)
+- 29: [A closed connection's write overwrote a later one](bug-29-closed-connection-writes.md)
+- 30: [A later forced history started below an earlier one](bug-30-forced-positions.md)
+- 31: [A CRC-32C stood for a vector's identity](bug-31-checksum-as-version.md)
+- 32: [A remote replica returned another cluster's distances](bug-32-holder-of-another-cluster.md)
+- 33: [A planned failover made Node.js clients apply writes twice](bug-33-failover-repeats-writes.md)
+- 34: [Replies showed a lower position than earlier ones](bug-34-positions-in-replies.md)
+- 35: [A paused, deposed primary reported no lag](bug-35-paused-primary-reports-no-lag.md)
+- 36: [A healthy failover was reported as a lost history](bug-36-false-divergence.md)
+- 37: [Punctuation changed the meaning of a text query](bug-37-punctuation-in-queries.md)
+- 38: [A change of the voters took effect after `ERR`](bug-38-voter-change-after-error.md)
+- 39: [After the clock stepped back, `PEXPIRE 500` lasted 30 minutes](bug-39-late-expiry-after-clock-step.md)
+- 40: [The only voter served data that it knew to be damaged](bug-40-damaged-memory-is-served.md)
+- 41: [Import took large int32 ids for vectors](bug-41-import-large-ids.md)
+- 42: [A drop resumed a paused backfill, or freed nothing](bug-42-drop-resumes-backfill.md)
+- 43: [Text killed every voter, at every restart](bug-43-text-kills-voters.md)
+- 44: [64 trainings at once killed each primary in turn](bug-44-concurrent-trainings.md)
+- 45: [Long keys that expired together blocked every write](bug-45-expiry-of-long-keys.md)
+- 46: [One new replica killed its donor](bug-46-sync-kills-donor.md)
+- 47: [Followers and replicas kept no disk reserve](bug-47-followers-without-disk-reserve.md)
+- 48: [One large document reserved the whole disk](bug-48-sampled-document-sizes.md)
+- 49: [`HDEL` and `EXPIRE` passed the limits](bug-49-deletes-pass-the-limits.md)
+- 50: [Failed checkpoints filled the disk, or stopped all later ones](bug-50-failed-checkpoints.md)
+- 51: [Many indexes got a node killed](bug-51-many-indexes.md)
+- 52: [Reads got a node killed](bug-52-reads-exceed-memory.md)
+- 53: [Deletes freed no memory, or added some](bug-53-deletes-free-no-memory.md)
+- 54: [An emptied voter could not rejoin a full cluster](bug-54-emptied-voter-cannot-rejoin.md)
+- 55: [Vector files used up the descriptors](bug-55-open-file-limit.md)
+- 56: [`SAVE` aborted the process at a thread limit](bug-56-thread-limit.md)
+- 57: [The stream tree collapsed onto the primary](bug-57-stream-tree-collapse.md)
+- 58: [A cluster did not restart after a large write, or with many elections in its log](bug-58-restart-reads-in-timeouts.md)
+- 59: [One damaged log kept all voters down](bug-59-damaged-segment-blocks-restart.md)
+- 60: [One damaged or missing state kept all voters down](bug-60-lost-state-blocks-restart.md)
+- 61: [A connected, healthy majority stopped writing](bug-61-healthy-majority-loses-sessions.md)
+- 62: [A sync over a slow or long link never ended](bug-62-sync-timeouts-ignore-progress.md)
+- 63: [Clients stayed on a former primary](bug-63-clients-stay-on-former-primary.md)
+- 64: [A durable primary with a rebuilt graph never got a second voter](bug-64-durable-primary-with-rebuilt-graph.md)
+- 65: [A primary with a slow, full or frozen disk kept leading](bug-65-slow-disk-keeps-leading.md)
+- 66: [Searches of disconnected clients kept the pool busy](bug-66-abandoned-searches.md)
+- 67: [One client stalled the others](bug-67-one-client-stalls-others.md)
+- 68: [Reads got LOADING although their holder was healthy](bug-68-holder-forgets-vectors.md)
+- 69: [A replica that missed over 4,096 leaderships never followed again](bug-69-expired-lineage.md)
+- 70: [A handover timed out in a fast rolling restart](bug-70-handover-times-out.md)
+- 71: [A new cluster stayed down in two simulation seeds](bug-71-new-cluster-stays-down.md)
+- 72: [Any local user could read a node's files](bug-72-readable-files.md)
+- 73: [Silent connections delayed `/health`](bug-73-http-connections.md)
+- 73: [Unfinished handshakes kept nodes out](bug-73-unfinished-handshakes.md)
+- 74: [`detail` was empty while writes got `OOM`, and during a sync](bug-74-empty-detail.md)
+- 75: [A restart at `local_vector_percent:100` synced again](bug-75-restart-syncs-again.md)
+- 76: [A slow but steady reader was disconnected](bug-76-slow-reader.md)
+- 77: [Bug 77 (part): an idle node with 1,024 indexes was busy](bug-77-idle-node-with-many-indexes.md)
+- 77: [Small broken promises](bug-77-small-promises.md)
+- 78: [The documents contradicted one another](bug-78-documents-contradict.md)
+- 79: [The test of a second stage whose origin fails](bug-79-flaky-second-stage-test.md)
+- 80: [The primary sent 1.62 copies where the test allows 1.6](bug-80-resent-log-entry.md)
+- 81: [Replicas that started together got different manifests](bug-81-idle-swarm.md)
+- [`WEISS` did not find `weiß`](bug-case-folding.md)
+- [A replica with a damaged manifest follows any primary (open)](bug-damaged-manifest-forgets-history.md)
+- [The second stage of a disk-mode node is slow under vector updates](bug-disk-second-stage-under-writes.md)
+- [After a clock step, due keys vanished in steps, and writes to them were deleted](bug-due-keys-linger-after-clock-step.md)
+- [A durable primary acknowledged a write on one disk during `VOTER REMOVE`](bug-durable-write-during-removal.md)
+- [A traversal could run without end](bug-endless-traversal.md)
+- [A replica with a failed log deleted its data for a snapshot that it could not store](bug-failed-log-discards-data.md)
+- [A few placeholders were missed where they were the nearest](bug-few-placeholders-unreachable.md)
+- [`@field:*` matched every document](bug-field-wildcard.md)
+- [Filtered samples kept unfiltered searches from being measured](bug-filtered-samples-displace-unfiltered.md)
+- [`FAILOVER FORCE` before the cluster's first record made another cluster](bug-force-before-first-record.md)
+- [With an invalid `log/status`, `FAILOVER FORCE` called an intact copy damaged](bug-force-fails-without-log-status.md)
+- [`FAILOVER FORCE` before the cluster's first record started another cluster](bug-forced-before-first-record.md)
+- [A long read fails after a reconnection to its holder](bug-holder-reconnection.md)
+- [The first request for vectors aborted a holder at its thread limit](bug-holder-runtime-at-thread-limit.md)
+- [Four faults in the first version of the stored identity](bug-identity-follow-ups.md)
+- [Import waited a minute for a paused follower](bug-import-paused-follower.md)
+- [An import without `--index` fills an index of another element type](bug-import-without-index.md)
+- [A common direction lowered recall under `IP`](bug-inner-product-common-direction.md)
+- [A lagging relay was taken for a damaged donor](bug-lagging-relay-mismatch.md)
+- [A load that retried after `OOM` used up the checkpoint's reserve](bug-load-overruns-checkpoint-reserve.md)
+- [Replicas discarded writes that a loading primary's old disk lacked](bug-loading-primary-erases-replicas.md)
+- [A large loose cluster ended a search](bug-loose-cluster-ends-search.md)
+- [A replica on a slow link never received a large write](bug-move-discards-large-record.md)
+- [A forced primary with a new address never contacted the old voters](bug-moved-forced-primary.md)
+- [A new primary listed no replicas](bug-new-primary-lists-no-replicas.md)
+- [A paused replica kept its upstream node from purging the log](bug-paused-replica-pins-log.md)
+- [A queued write could outlive its leadership](bug-queued-write-outlives-leadership.md)
+- [A rebuilt replica ignored later raises of the effort](bug-rebuilt-replica-ignores-raises.md)
+- [An index above 65% of the limit could not be recreated](bug-recreated-index-never-fits.md)
+- [A primary that redid its log reported the lineage of its checkpoint](bug-redoing-primary-reports-old-lineage.md)
+- [An earlier release deleted a running replica's temporary log](bug-release-deletes-temporary-log.md)
+- [A reload beside the old store got the only voter killed](bug-reload-beside-old-store.md)
+- [A search reply of many short fields got the node killed](bug-reply-offsets.md)
+- [A retried checkpoint lacked a vector file's header](bug-retried-checkpoint-lacks-header.md)
+- [Effort levels that a scan replaced counted as having no misses](bug-scan-levels-count-as-perfect.md)
+- [After a second `FAILOVER FORCE` nobody contacted the first primary](bug-second-force-forgets-first-voters.md)
+- [A follower that sent slowly starved all read replicas](bug-slow-follower-starves-replicas.md)
+- [One slow replica throttled every sync of large documents](bug-slow-replica-blocks-large-documents.md)
+- [Searches among many placeholders are slow](bug-slow-searches-among-placeholders.md)
+- [Small cosine distances were mostly rounding error](bug-small-cosine-distances.md)
+- [A tag with a tab matched the tag with a space](bug-tag-whitespace.md)
+- [Two kinds of memory that no budget counts](bug-uncounted-memory.md)
