@@ -73,3 +73,12 @@ def test_find_the_primary_beside_a_paused_follower(cluster, tmp_path):
     result = run_vecgraft(f"import {path} --address {paused.address},{running.address}", tmp_path)
     assert result.returncode == 0, result.stderr
     assert primary.execute("DBSIZE") == 3
+
+
+def test_refuse_a_16_bit_index_that_is_not_named(primary, tmp_path):
+    path = write_matrix(tmp_path / "a.fbin", np.ones((3, 4), "<f4"))
+    create_index(primary, "half", "BFLOAT16", 8)
+    command = f"import {path} --address {primary.address}"
+    assert "the index 'half' covers" in run_vecgraft(command, tmp_path).stderr
+    assert primary.execute("DBSIZE") == 0
+    assert run_vecgraft(f"{command} --prefix other:", tmp_path).returncode == 0

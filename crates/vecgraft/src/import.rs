@@ -47,14 +47,11 @@ pub fn run_import(options: ImportOptions) -> Result<()> {
         options.first_id
     );
     let cluster = options.connection.discover_cluster()?;
+    let mut connection = cluster.connect_node(cluster.get_primary())?;
     if let Some(index_name) = &options.index {
-        prepare_index(
-            &mut cluster.connect_node(cluster.get_primary())?,
-            index_name,
-            &matrix,
-            &options,
-        )?;
+        prepare_index(&mut connection, index_name, &matrix, &options)?;
     }
+    check_element_types(&mut connection, &options)?;
     let ImportOptions {
         prefix,
         first_id,
@@ -107,13 +104,63 @@ fn find_entry<'a>(entries: &'a Reply, name: &str) -> Result<&'a Reply> {
     Ok(&pair.with_context(|| format!("FT.INFO lacks {name}"))?[1])
 }
 
-/// Checks that the index with the `FT.INFO` reply `info` will index every imported vector.
-fn check_index(info: &Reply, matrix: &MatrixFile, options: &ImportOptions) -> Result<()> {
-    let prefixes = find_entry(find_entry(info, "index_definition")?, "prefixes")?.get_elements()?;
-    let prefixes: Vec<_> = prefixes
+fn has_text(entries: &Reply, name: &str, expected: &str) -> bool {
+    (find_entry(entries, name).and_then(Reply::get_text)).is_ok_and(|text| text == expected)
+}
+
+fn list_prefixes(info: &Reply) -> Result<Vec<&[u8]>> {
+    let prefixes = find_entry(find_entry(info, "index_definition")?, "prefixes")?;
+    prefixes
+        .get_elements()?
         .iter()
         .map(Reply::get_bytes)
-        .collect::<Result<_>>()?;
+        .collect()
+}
+
+fn list_vector_fields<'a>(info: &'a Reply, hash_field: &str) -> Result<Vec<&'a Reply>> {
+    let fields = find_entry(info, "attributes")?.get_elements()?.iter();
+    let is_match = |field: &&Reply| {
+        has_text(field, "identifier", hash_field) && has_text(field, "type", "VECTOR")
+    };
+    Ok(fields.filter(is_match).collect())
+}
+
+/// Checks every index whose prefixes overlap the import's. A node sees only the length of a vector,
+/// so it would read FLOAT32 bytes as twice as many 16-bit elements.
+fn check_element_types(connection: &mut Connection, options: &ImportOptions) -> Result<()> {
+    let import_prefix = options.prefix.as_bytes();
+    let may_cover = |prefix: &&[u8]| match prefix.strip_prefix(import_prefix) {
+        Some(rest) => rest.iter().all(u8::is_ascii_digit),
+        None => import_prefix.starts_with(prefix),
+    };
+    for name in connection.call_command(&["FT._LIST"])?.get_elements()? {
+        let name = name.get_bytes()?;
+        let mut command = Vec::new();
+        encode_command(&mut command, &[b"FT.INFO", name]);
+        connection.send_bytes(&command)?;
+        let info = connection.receive_reply()?;
+        if matches!(info, Reply::Error(_)) {
+            // The index was dropped meanwhile.
+            continue;
+        }
+        let fields = list_vector_fields(&info, &options.field)?;
+        ensure!(
+            !list_prefixes(&info)?.iter().any(may_cover)
+                || fields
+                    .iter()
+                    .all(|field| has_text(field, "data_type", "FLOAT32")),
+            "the index '{}' covers --prefix {:?} and --field {:?} with another TYPE: expected FLOAT32",
+            name.escape_ascii(),
+            options.prefix,
+            options.field
+        );
+    }
+    Ok(())
+}
+
+/// Checks that the index with the `FT.INFO` reply `info` will index every imported vector.
+fn check_index(info: &Reply, matrix: &MatrixFile, options: &ImportOptions) -> Result<()> {
+    let prefixes = list_prefixes(info)?;
     let is_covered = |key: &String| {
         prefixes
             .iter()
@@ -131,16 +178,7 @@ fn check_index(info: &Reply, matrix: &MatrixFile, options: &ImportOptions) -> Re
             options.prefix
         );
     }
-    let has_text = |field, name, expected: &str| {
-        find_entry(field, name)
-            .and_then(Reply::get_text)
-            .is_ok_and(|text| text == expected)
-    };
-    let fields: Vec<_> = (find_entry(info, "attributes")?.get_elements()?.iter())
-        .filter(|field| {
-            has_text(field, "identifier", &options.field) && has_text(field, "type", "VECTOR")
-        })
-        .collect();
+    let fields = list_vector_fields(info, &options.field)?;
     ensure!(
         !fields.is_empty(),
         "it has no VECTOR field on the hash field {:?} of --field",
