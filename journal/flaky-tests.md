@@ -34,3 +34,4 @@ was fixed and the test is unchanged: a subscription now publishes pending change
 
 - `test_answer_correctly_after_a_kill_with_own_old_and_empty_directory[late_transfer]` polled the proxy's byte count and then paused it. The rest of the transfer takes 200 ms, which the poll missed, so the replica already served. The proxy now pauses itself at that count. The assertion is unchanged.
 - `send_to_primary` in operations.md fell back to port 7202 for its check, but not for its command. If that node became the primary between the two queries, the command went to an empty port. The function now waits for a named primary.
+- `test_write_a_usable_checkpoint_after_a_failed_fsync` took fewer than four segments for a purged log. Once, four were rightly left, because their number depends on the batches and on the records after the checkpoint. It now waits for the removal of the first segment, which is what keeps a restart from replaying the whole log.

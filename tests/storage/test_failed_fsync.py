@@ -23,6 +23,7 @@ def test_write_a_usable_checkpoint_after_a_failed_fsync(
     primary = cluster.create_node(vector_storage=vector_storage, log_retention="64kb")
     primary.environment |= {"LD_PRELOAD": str(library_path), "FAILURE_PATH": str(failure_path)}
     keys = StoredKeys(cluster.wait_for_primary([primary.start()]))
+    [first_segment_path] = primary.data_directory.glob(f"log/*-{1:020}.segment")
     failure_path.touch()
     with pytest.raises(redis.ResponseError, match="No space left"):
         primary.execute("SAVE")
@@ -37,5 +38,6 @@ def test_write_a_usable_checkpoint_after_a_failed_fsync(
         return False
 
     wait_until(is_saved, "a checkpoint", timeout_s=20)
-    wait_until(lambda: len(list(primary.data_directory.glob("log/*.segment"))) < 4, "a purged log")
+    # Without the first segment, the restart cannot replay the log in place of the checkpoint.
+    wait_until(lambda: not first_segment_path.exists(), "a purged log")
     keys.check_node(primary.restart())
