@@ -15,7 +15,7 @@ T = TypeVar("T")
 
 
 def wait_until(condition: Callable[[], T | None], description: str, timeout_s: float = 60) -> T:
-    """Polls `condition` for a true result. Connection errors and LOADING are retried."""
+    """Polls `condition` for a true result. Retries connection errors, LOADING and LOADINGDATA."""
     deadline = time.monotonic() + timeout_s
     last_outcome: object = None
     while time.monotonic() < deadline:
@@ -24,6 +24,10 @@ def wait_until(condition: Callable[[], T | None], description: str, timeout_s: f
                 return result
             last_outcome = result
         except (redis.ConnectionError, redis.TimeoutError, OSError) as error:
+            last_outcome = error
+        except redis.ResponseError as error:
+            if not str(error).startswith("LOADINGDATA"):
+                raise
             last_outcome = error
         time.sleep(0.02)
     raise AssertionError(f"no '{description}' within {timeout_s} s; last outcome: {last_outcome!r}")
