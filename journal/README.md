@@ -198,6 +198,7 @@ commit after it restores 5ac28ac.
 - [A lagging relay was taken for a damaged donor](bug-lagging-relay-mismatch.md)
 - [A load that retried after `OOM` used up the checkpoint's reserve](bug-load-overruns-checkpoint-reserve.md)
 - [Replicas discarded writes that a loading primary's old disk lacked](bug-loading-primary-erases-replicas.md)
+- [A test failed on `LOADINGDATA` from a node that had just stopped leading](bug-loadingdata-in-test-wait.md)
 - [A large loose cluster ended a search](bug-loose-cluster-ends-search.md)
 - [A replica on a slow link never received a large write](bug-move-discards-large-record.md)
 - [A forced primary with a new address never contacted the old voters](bug-moved-forced-primary.md)

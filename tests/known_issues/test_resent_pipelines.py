@@ -1,29 +1,13 @@
 """Pipelines that a stock client resends after some of their writes were applied."""
 
-import contextlib
 import time
 
 import pytest
-import redis
 
 from harness import Cluster
 from harness.raw_client import ErrorReply, RawClient, encode_request
 
-MIB = 1 << 20
 INCREMENT = encode_request("HINCRBY", "counter", "n", 1)
-
-
-@pytest.mark.xfail(reason="the node disconnects the client, and redis-py resends", strict=False)
-def test_apply_a_pipeline_above_the_client_budget_at_most_once(cluster: Cluster) -> None:
-    primary = cluster.start_primary(max_client_memory="16mb")
-    primary.execute("HSET", "large", "f", bytes(MIB))
-    with redis.Redis(host="127.0.0.1", port=primary.port) as client:
-        pipeline = client.pipeline(transaction=False).hincrby("counter", "n", 1)
-        for _ in range(64):
-            pipeline.hget("large", "f").exists(bytes(MIB))
-        with contextlib.suppress(redis.RedisError):
-            pipeline.execute()
-    assert int(primary.execute("HGET", "counter", "n") or 0) <= 1
 
 
 @pytest.mark.xfail(reason="a pause of over 300 ms ends a burst of requests", strict=False)

@@ -28,8 +28,9 @@ impl Node {
         store.ok_or_else(|| self.context.describe_loading())
     }
 
+    /// The write pipeline notices the loss of the store only at its next batch.
     pub fn is_accepting_writes(&self) -> bool {
-        self.context.writes.is_accepting()
+        self.context.writes.is_accepting() && self.context.local.get_serving_store().is_some()
     }
 
     /// Resolves once the write queue has room. Await it before each [`Self::submit`].

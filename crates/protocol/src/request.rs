@@ -159,6 +159,59 @@ impl RequestParser {
     }
 }
 
+/// Counts the requests of a stream without holding any, however large it is.
+#[derive(Debug, Default)]
+pub struct RequestCounter {
+    /// Arguments of the request in progress whose headers have not arrived.
+    missing_argument_count: u64,
+    /// Bytes that the argument in progress still has, with its CRLF.
+    missing_bytes: u64,
+}
+
+impl RequestCounter {
+    /// Consumes `input`, except for an incomplete line. Returns how many requests begin in that part.
+    pub fn skip_requests(&mut self, input: &mut BytesMut) -> Result<usize, ProtocolError> {
+        let mut request_count = 0;
+        loop {
+            let byte_count = self.missing_bytes.min(input.len() as u64);
+            input.advance(byte_count as usize);
+            self.missing_bytes -= byte_count;
+            match (input.first(), self.missing_argument_count) {
+                (None, _) => break,
+                (Some(b'$'), 1..) | (Some(b'*'), 0) => {
+                    let Some((length, header_bytes)) = parse_length(input)? else {
+                        break;
+                    };
+                    input.advance(header_bytes);
+                    if self.missing_argument_count == 0 {
+                        self.missing_argument_count = length;
+                        request_count += usize::from(length > 0);
+                    } else {
+                        self.missing_argument_count -= 1;
+                        self.missing_bytes = length.saturating_add(2);
+                    }
+                }
+                (Some(_), 1..) => {
+                    return Err(ProtocolError::ExpectedBulkString(quote_bytes(&input[..1])));
+                }
+                (Some(_), 0) => {
+                    let (limits, mut arguments) = (RequestLimits::AUTHENTICATED, Vec::new());
+                    if !RequestParser::default().parse_inline(input, limits, &mut arguments)? {
+                        break;
+                    }
+                    request_count += usize::from(!arguments.is_empty());
+                }
+            }
+        }
+        Ok(request_count)
+    }
+
+    /// Returns whether a request that was counted has not ended.
+    pub fn is_inside_request(&self) -> bool {
+        self.missing_argument_count > 0 || self.missing_bytes > 0
+    }
+}
+
 fn check_argument_count(argument_count: u64, limits: RequestLimits) -> Result<(), ProtocolError> {
     let limit = limits.max_argument_count;
     if argument_count > limit as u64 {

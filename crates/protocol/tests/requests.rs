@@ -3,7 +3,7 @@
 use bytes::{Bytes, BytesMut};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use vecgraft_protocol::{ProtocolError, RequestLimits, RequestParser};
+use vecgraft_protocol::{ProtocolError, RequestCounter, RequestLimits, RequestParser};
 
 fn parse_in_fragments(
     stream: &[u8],
@@ -42,7 +42,18 @@ proptest! {
             }
         }
         let parsed = parse_in_fragments(&stream, fragment_bytes, RequestLimits::AUTHENTICATED);
-        prop_assert_eq!(parsed.unwrap(), requests);
+        prop_assert_eq!(&parsed.unwrap(), &requests);
+
+        stream.extend(b"*0\r\n \r\nECHO '*1'\r\n");
+        let (mut counter, mut input) = (RequestCounter::default(), BytesMut::new());
+        let mut request_count = 0;
+        for fragment in stream.chunks(fragment_bytes) {
+            input.extend_from_slice(fragment);
+            request_count += counter.skip_requests(&mut input).unwrap();
+            prop_assert!(input.len() < 16);
+        }
+        prop_assert_eq!(request_count, requests.len() + 1);
+        prop_assert!(!counter.is_inside_request());
     }
 }
 

@@ -241,6 +241,12 @@ impl Registration {
             registry.evict_largest_clients();
         }
     }
+
+    /// Lets an evicted connection compete again, with its current charge.
+    pub fn readmit(&self) {
+        self.client.is_evicted.store(false, Relaxed);
+        self.registry.evict_largest_clients();
+    }
 }
 
 impl Drop for Registration {

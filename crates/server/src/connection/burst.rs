@@ -19,7 +19,7 @@ use vecgraft_model::CommandError;
 /// smallest pieces.
 pub(super) const MIN_PIECE_BYTES: usize = 6000;
 /// The longest pause between two pieces, such as a garbage collection in the client.
-const MAX_PIECE_INTERVAL: Duration = Duration::from_millis(300);
+pub(super) const MAX_PIECE_INTERVAL: Duration = Duration::from_millis(300);
 /// Any other client that gets no replies and sends nothing for this long has sent all.
 const QUIET_TIME: Duration = Duration::from_millis(20);
 /// Cuts the input of a client that sends without a pause, whatever replies it gets.
@@ -192,7 +192,7 @@ impl Channel {
         })
     }
 
-    fn has_drained_for_too_long(&mut self) -> bool {
+    pub(super) fn has_drained_for_too_long(&mut self) -> bool {
         let now = Instant::now();
         now > *(self.pipeline.drain_deadline).get_or_insert(now + MAX_DRAIN_TIME)
     }

@@ -199,9 +199,7 @@ impl Channel {
             false => MAX_UNAUTHENTICATED_OUTPUT_BYTES,
         };
         let replies = &self.replies;
-        let is_empty =
-            replies.output.get_unsent_bytes().is_empty() && replies.get_pending_write_count() == 0;
-        (is_empty || replies.get_reply_bytes() < max_bytes)
+        (replies.is_empty() || replies.get_reply_bytes() < max_bytes)
             && replies.get_pending_write_count() < MAX_PENDING_WRITE_COUNT
             && (replies.get_pending_write_bytes() <= LOW_BUDGET_QUEUE_BYTES
                 || !self.server.clients.is_budget_low())
@@ -406,6 +404,14 @@ impl Channel {
         }
         self.update_charge()?;
         result.map(Ok)
+    }
+
+    /// Ends an eviction after the connection has freed memory. Fails if that was not enough.
+    pub(super) fn readmit(&mut self) -> Result<(), CloseReason> {
+        if self.update_charge().is_err() {
+            self.registration.readmit();
+        }
+        self.update_charge()
     }
 
     /// Charges the connection's memory to the client budget. Fails if the connection is evicted.

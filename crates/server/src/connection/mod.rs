@@ -6,6 +6,7 @@
 mod burst;
 mod channel;
 mod data;
+mod eviction;
 mod output_buffer;
 mod read_ahead;
 mod reply_queue;
@@ -74,6 +75,8 @@ struct Connection {
     request_parser: RequestParser,
     command_parser: CommandParser,
     arguments: Vec<Bytes>,
+    /// A request was parsed and has no reply in the queue yet.
+    is_request_unanswered: bool,
     /// Set between `MULTI` and `EXEC`.
     transaction: Option<QueuedTransaction>,
     subscriptions: Option<Subscriptions>,
@@ -118,6 +121,7 @@ impl Connection {
             request_parser: RequestParser::default(),
             command_parser: CommandParser::default(),
             arguments: Vec::new(),
+            is_request_unanswered: false,
             transaction: None,
             subscriptions: None,
             _permit: permit,
@@ -145,6 +149,7 @@ impl Connection {
     async fn close(self, reason: CloseReason) {
         let Self {
             mut channel,
+            is_request_unanswered,
             _permit,
             ..
         } = { self };
@@ -155,7 +160,19 @@ impl Connection {
             }
             _ => tracing::debug!(%address, %reason, "closing a client connection"),
         }
+        let replies = &channel.replies;
+        let has_written = replies.get_last_acknowledgement_time().is_some()
+            || replies.get_pending_write_count() > 0;
         let linger_time = match reason {
+            CloseReason::ClientMemoryLimit(_) if has_written => {
+                let unanswered_count = usize::from(is_request_unanswered);
+                match channel.refuse_pipeline(&reason, unanswered_count).await {
+                    Ok(()) | Err(CloseReason::Protocol(_)) => ERROR_LINGER_TIME,
+                    Err(error) => {
+                        return tracing::debug!(%address, %error, "cannot refuse a pipeline");
+                    }
+                }
+            }
             CloseReason::EndOfInput | CloseReason::CloseRequested => DRAIN_LINGER_TIME,
             CloseReason::Protocol(_)
             | CloseReason::HttpRequest
@@ -205,7 +222,9 @@ impl Connection {
             if std::mem::take(&mut may_be_piece) && !self.channel.input.is_empty() {
                 self.channel.pipeline.record_piece();
             }
+            self.is_request_unanswered = true;
             self.execute_request().await?;
+            self.is_request_unanswered = false;
             self.charge_session_state(0);
             self.channel.wait_for_reply_capacity().await?;
             if !self.channel.input.is_empty() && slice_start.elapsed() > TIME_SLICE {

@@ -125,6 +125,11 @@ impl ReplyQueue {
         }
     }
 
+    /// Returns whether every reply has reached the socket.
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty() && self.output.get_unsent_bytes().is_empty()
+    }
+
     pub fn get_pending_write_count(&self) -> usize {
         self.pending.len()
     }

@@ -1,0 +1,62 @@
+//! Answers the rest of a pipeline that has begun to write and does not fit the client budget.
+//!
+//! Stock clients resend a whole pipeline whose connection is lost, which would repeat its writes.
+//! So every remaining request gets an error before the connection closes. Only their number is held.
+
+use super::CloseReason;
+use super::burst::MAX_PIECE_INTERVAL;
+use super::channel::Channel;
+use bytes::BytesMut;
+use std::task::Poll;
+use tokio::time::timeout;
+use vecgraft_protocol::RequestCounter;
+
+/// Errors that are encoded at a time.
+const ERROR_BATCH_SIZE: usize = 256;
+
+impl Channel {
+    /// Replies with `reason` to `unanswered_count` requests that were parsed, and to all that follow
+    /// until the client pauses. Fails if the replies that the connection holds get it evicted again.
+    pub async fn refuse_pipeline(
+        &mut self,
+        reason: &CloseReason,
+        mut unanswered_count: usize,
+    ) -> Result<(), CloseReason> {
+        let mut counter = RequestCounter::default();
+        unanswered_count += counter.skip_requests(&mut self.input)?;
+        while self.read_ahead.move_chunk(&mut self.input).is_some() {
+            unanswered_count += counter.skip_requests(&mut self.input)?;
+        }
+        self.input = BytesMut::from(&self.input[..]);
+        self.set_external_bytes(0);
+        self.readmit()?;
+        let mut has_input_ended = false;
+        loop {
+            let step = self.poll_until(|channel, context| {
+                if channel.replies.get_pending_write_count() == 0 {
+                    channel.burst = None;
+                }
+                if unanswered_count > 0 && channel.replies.is_empty() {
+                    let error_count = unanswered_count.min(ERROR_BATCH_SIZE);
+                    (0..error_count).for_each(|_| channel.replies.get_writer().write_error(reason));
+                    unanswered_count -= error_count;
+                    return Poll::Ready(Ok(()));
+                }
+                if has_input_ended {
+                    return Poll::Pending;
+                }
+                (channel.poll_receive(context))
+                    .map_ok(|byte_count| has_input_ended = byte_count == 0)
+            });
+            let result = timeout(MAX_PIECE_INTERVAL, step).await.ok().transpose()?;
+            unanswered_count += counter.skip_requests(&mut self.input)?;
+            let has_paused = result.is_none() && !counter.is_inside_request();
+            if unanswered_count == 0
+                && self.replies.is_empty()
+                && (has_paused || has_input_ended || self.has_drained_for_too_long())
+            {
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+"""A pipeline that has begun to write and exceeds --max-client-memory gets all its replies."""
+
+import socket
+
+import pytest
+import redis
+
+from harness import Cluster, Node
+from harness.raw_client import RawClient, encode_request
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def node(cluster: Cluster) -> Node:
+    node = cluster.start_primary(max_client_memory="64mb")
+    node.execute("HSET", "large", "f", bytes(MIB))
+    return node
+
+
+def test_apply_a_pipeline_of_a_stock_client_once(node: Node) -> None:
+    with redis.Redis(host="127.0.0.1", port=node.port, socket_timeout=60) as client:
+        pipeline = client.pipeline(transaction=False).hincrby("counter", "n", 1)
+        for _ in range(160):
+            pipeline.hget("large", "f").exists(bytes(MIB))
+        with pytest.raises(redis.OutOfMemoryError, match="--max-client-memory"):
+            pipeline.execute()
+    assert node.execute("HGET", "counter", "n") == b"1"
+
+
+def test_acknowledge_exactly_the_applied_writes(node: Node) -> None:
+    requests = [
+        ("HINCRBY", "counter", "n", 1),
+        ("HGET", "large", "f"),
+        ("EXISTS", bytes(MIB)),
+    ] * 160
+    with RawClient(node.port) as client:
+        client.send_bytes(b"".join(encode_request(*request) for request in requests))
+        client.socket.shutdown(socket.SHUT_WR)
+        replies = [client.read_reply() for _ in requests]
+        assert client.read_until_closed() == b""
+    applied_count = int(node.execute("HGET", "counter", "n"))
+    assert replies[::3][:applied_count] == list(range(1, applied_count + 1))
+    assert 0 < applied_count < 160
+    assert all("--max-client-memory" in reply.message for reply in replies[3 * applied_count :])
