@@ -87,6 +87,10 @@ product as it is.
 - [Tests that failed only on a busy machine](flaky-tests.md)
 - [Charging memory before the commit](memory-charges.md)
 
+## Measurements
+
+- [Runs of versions 0.1.0 and 0.2.0, and their missed targets](runs-of-earlier-versions.md)
+
 ## Bugs
 
 Numbered bugs were known at commit 5ac28ac; the others were found while those were fixed. The README lists
