@@ -223,4 +223,6 @@ commit after it restores 5ac28ac.
 - [Searches among many placeholders are slow](bug-slow-searches-among-placeholders.md)
 - [Small cosine distances were mostly rounding error](bug-small-cosine-distances.md)
 - [A tag with a tab matched the tag with a space](bug-tag-whitespace.md)
+- [redisvl's filter for a tag with a backtick was refused](bug-tag-backtick.md)
+- [A word that ends in 々 was not found before a digit or a letter](bug-iteration-mark.md)
 - [Two kinds of memory that no budget counts](bug-uncounted-memory.md)

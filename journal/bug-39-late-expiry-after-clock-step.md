@@ -6,8 +6,8 @@ Found earlier, and documented as a caveat.
 
 **Cause.** One time in the catalog hides all keys that expire at or before it. An earlier deadline would have hidden its key at once, so it was raised.
 
-**Fix.** Such a deadline is stored with its top bit set, which puts it above any bound; no client can give a time that high. `TTL` masks the bit. The background step deletes flagged keys that are due, and removes the flag once the bound has fallen. Making `EXPIRE` wait for the hidden keys was rejected, because deleting millions takes minutes.
+**Fix.** The catalog has one such time for each *generation*, and a deadline is stored in the first generation that does not hide it. Every generation expires by the same code. The first fix had a flag in place of generations, and no time for flagged keys. An independent tester (a model) showed that 20,000 of those vanished 32 at a time, over 23 s. A clock offset in the catalog was rejected, because older absolute deadlines would then pass early. Making `EXPIRE` wait for the hidden keys was rejected, because deleting millions takes minutes.
 
-**Cost.** Records and manifests have version 3. Flagged keys that are due together vanish in steps, not at one position.
+**Cost.** Records and manifests have version 3. There are 32 generations, so that a stored time stays exact in the filter index. A deadline is late only after 32 steps back, each during a mass expiry whose keys are still stored.
 
-**Test.** `neither_revive_nor_lose_a_key_when_the_clock_steps_back` in `crates/store/src/tests/expiry.rs`. It asserted the late expiry, and now asserts the exact times.
+**Test.** `neither_revive_nor_lose_a_key_when_the_clock_steps_back` in `crates/store/src/tests/expiry.rs`. It asserted the late expiry, and now asserts the exact times. `hide_at_one_position_the_keys_that_are_due_after_each_step_back_of_the_clock` beside it makes five steps, and the random histories step the clock back too.

@@ -6,8 +6,8 @@ Known from an earlier round.
 
 **Cause.** A read waited for its turn on the pool without looking at its socket.
 
-**Fix.** That wait ends, within 500 ms, once the client has closed. A search that has begun still runs to its end, so the backlog is at most one search for each pool thread. The next search took 0.5 s.
+**Fix.** That wait ends, within 500 ms, once the client has closed. The next search took 0.5 s. A read that has begun checks a flag between its steps, which is set when its connection stops waiting for it. The node cannot tell a closed connection from a half-closed one without writing to it, so it cancels after 250 ms only if the pool is full, and otherwise after 5 s.
 
-**Cost.** A half-closed client whose read waits over 500 ms for the pool gets no reply.
+**Cost.** A half-closed client whose read waits over 500 ms for the pool, or runs for longer than those times, gets no reply.
 
-**Test.** `test_drop_queued_reads_of_clients_that_left` in `tests/server/test_pipeline_safety.py`.
+**Test.** `test_drop_queued_reads_of_clients_that_left` in `tests/server/test_pipeline_safety.py`, and `tests/server/test_cancelled_reads.py`.

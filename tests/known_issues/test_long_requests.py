@@ -6,28 +6,13 @@ import time
 import numpy as np
 import pytest
 
-from harness import Cluster, Node, encode_vector
+from harness import Node, encode_vector
 from harness.raw_client import RawClient, encode_request
 from harness.search import execute_commands
 
 
 def is_readable(client: RawClient, timeout_s: float) -> bool:
     return bool(select.select([client.socket], [], [], timeout_s)[0])
-
-
-@pytest.mark.xfail(reason="a read that has begun is not cancelled", strict=False)
-def test_cancel_running_reads_of_clients_that_disconnected(cluster: Cluster) -> None:
-    primary = cluster.start_primary(threads=1)
-    execute_commands(primary, (("HSET", f"k:{n}", "f", 1) for n in range(20_000)))
-    with RawClient(primary.port) as client:
-        with RawClient(primary.port) as first, RawClient(primary.port) as second:
-            # These transactions occupy both threads of the pool for minutes.
-            for busy_client in (first, second):
-                busy_client.send_bytes(b"MULTI\n" + b"KEYS *absent*\n" * 90_000 + b"EXEC\n")
-                assert all(busy_client.read_reply() for _ in range(90_001))
-            assert not is_readable(second, 1), "the transaction ended within 1 s"
-        client.send_bytes(b"KEYS *absent*\n")
-        assert is_readable(client, 5), "the pool is busy 5 s after its clients disconnected"
 
 
 @pytest.mark.xfail(reason="one record is planned and applied as a whole", strict=False)

@@ -16,7 +16,7 @@ import numpy as np
 import numpy.typing as npt
 
 from harness import Cluster, encode_vector
-from harness.search import execute_commands
+from harness.search import execute_commands, wait_for_background_work
 
 DIRECTORIES_PATH = Path(__file__).parent / "directories"
 # With 1,024 vectors of at least 128 bytes, a graph stores a trained quantizer.
@@ -87,6 +87,7 @@ def write_directory(cluster: Cluster, name: str) -> None:
     cluster.wait_for_primary([primary.start()])
     primary.execute("FT.ALIASADD", "tail_alias", "i")
     execute_commands(primary, list_commands(list_tail_changes()))
+    wait_for_background_work(primary)
     _, digest = primary.get_digest()
     primary.kill()
     manifest = (primary.data_directory / "checkpoint" / "manifest").read_bytes()

@@ -104,11 +104,15 @@ impl FilterIndex {
         self.document_count
     }
 
-    /// Returns the number of members that expire at or before `unix_ms`.
-    pub fn count_expired_rows(&self, unix_ms: u64) -> u64 {
-        let (field_index, keys) = (self.definition.fields.len(), encode_expired_keys(unix_ms));
-        let count_rows = |segment: &Segment| segment.get_numbers(field_index).count_range(&keys);
-        self.segments.iter().map(count_rows).sum::<usize>() as u64
+    /// Returns the number of members whose stored expiry time is in one of the disjoint `ranges`.
+    pub fn count_expired_rows(&self, ranges: impl Iterator<Item = RangeInclusive<u64>>) -> u64 {
+        let field_index = self.definition.fields.len();
+        let count_rows = |keys| {
+            (self.segments.iter())
+                .map(|segment| segment.get_numbers(field_index).count_range(&keys) as u64)
+                .sum::<u64>()
+        };
+        encode_expired_keys(ranges).map(count_rows).sum()
     }
 
     /// Returns one more than the index of the last segment that has a member.

@@ -2,6 +2,7 @@
 //! normalizes terms and bounds.
 
 use crate::numeric_index::encode_key_range;
+use crate::segment::convert_expiry;
 use crate::term_index::Term;
 use crate::tokenizer::{normalize_tag, split_words};
 use bytes::Bytes;
@@ -116,14 +117,19 @@ impl CompiledFilter {
         }
     }
 
-    /// Excludes the documents that expire at or before `unix_ms`.
-    pub fn exclude_expired(&mut self, definition: &IndexDefinition, unix_ms: u64) {
-        let (field_index, keys) = (definition.fields.len(), encode_expired_keys(unix_ms));
-        let is_live = Predicate::Not(Box::new(Predicate::Numeric { field_index, keys }));
+    /// Excludes the documents whose stored expiry time is in one of `ranges`.
+    pub fn exclude_expired(
+        &mut self,
+        definition: &IndexDefinition,
+        ranges: impl Iterator<Item = RangeInclusive<u64>>,
+    ) {
+        let field_index = definition.fields.len();
+        let exclusions = encode_expired_keys(ranges)
+            .map(|keys| Predicate::Not(Box::new(Predicate::Numeric { field_index, keys })));
         let root = std::mem::replace(&mut self.root, Predicate::And(Vec::new()));
         self.root = Predicate::And(match root {
-            Predicate::And(operands) => operands.into_iter().chain([is_live]).collect(),
-            root => vec![root, is_live],
+            Predicate::And(operands) => operands.into_iter().chain(exclusions).collect(),
+            root => [root].into_iter().chain(exclusions).collect(),
         });
         self.column_fields.push(field_index);
     }
@@ -138,8 +144,12 @@ impl CompiledFilter {
     }
 }
 
-pub(crate) fn encode_expired_keys(unix_ms: u64) -> RangeInclusive<u64> {
-    encode_key_range(Bound::Unbounded, Bound::Included(unix_ms as f64))
+pub(crate) fn encode_expired_keys(
+    ranges: impl Iterator<Item = RangeInclusive<u64>>,
+) -> impl Iterator<Item = RangeInclusive<u64>> {
+    let get_bound = |stored_time: &u64| Bound::Included(convert_expiry(*stored_time));
+    (ranges.filter(|times| !times.is_empty()))
+        .map(move |times| encode_key_range(get_bound(times.start()), get_bound(times.end())))
 }
 
 /// Returns the index in `definition.fields` of the field that queries name `attribute`.

@@ -252,10 +252,16 @@ impl Segment {
     }
 }
 
-/// Returns the expiry time as the value of a NUMERIC field. It is exact for the next 285,000 years.
 #[inline]
 pub(crate) fn get_expiry(document: &impl DocumentFields) -> Option<f64> {
-    document.get_expiry_unix_ms().map(|unix_ms| unix_ms as f64)
+    document.get_expiry_unix_ms().map(convert_expiry)
+}
+
+/// Returns a stored expiry time as the value of a NUMERIC field. It is exact for the next 285,000
+/// years, and so is a time that was given after the clock stepped back, which is negative.
+#[inline]
+pub(crate) fn convert_expiry(stored_time: u64) -> f64 {
+    stored_time as i64 as f64
 }
 
 /// Sorts the offsets in one segment and removes repeats, in linear time.

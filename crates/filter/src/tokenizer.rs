@@ -178,12 +178,29 @@ fn segment_run(run: &[u8]) -> Vec<Vec<u8>> {
     words
 }
 
-/// Makes each Katakana character a segment. UAX 29 does that for Kanji and Hiragana, but joins
-/// Katakana, whose compounds have no spaces either.
+/// Returns true for the Chinese and Japanese characters that UAX 29 joins with their neighbors:
+/// iteration marks, Katakana in all its forms, and Bopomofo.
+fn is_joined_cjk_character(character: char) -> bool {
+    matches!(
+        character,
+        '\u{3005}'
+            | '\u{3031}'..='\u{3035}'
+            | '\u{303b}'..='\u{303c}'
+            | '\u{309b}'..='\u{309c}'
+            | '\u{30a1}'..='\u{312f}'
+            | '\u{31a0}'..='\u{31bf}'
+            | '\u{31f0}'..='\u{31ff}'
+            | '\u{32d0}'..='\u{32fe}'
+            | '\u{3300}'..='\u{3357}'
+            | '\u{ff66}'..='\u{ff9d}'
+    )
+}
+
+/// Makes each Katakana character, and each like it, a segment. UAX 29 does that for Kanji and
+/// Hiragana, but joins Katakana, whose compounds have no spaces either.
 fn split_katakana(mut segment: &str) -> impl Iterator<Item = &str> {
-    let is_katakana = |character| matches!(character, '\u{30a1}'..='\u{30ff}' | '\u{31f0}'..='\u{31ff}' | '\u{ff66}'..='\u{ff9d}');
     std::iter::from_fn(move || {
-        let length = match segment.find(is_katakana) {
+        let length = match segment.find(is_joined_cjk_character) {
             Some(0) => segment.graphemes(true).next()?.len(),
             Some(length) => length,
             None => segment.len(),
@@ -333,5 +350,12 @@ mod tests {
     #[test]
     fn fold_only_ascii_letters_of_binary_terms() {
         assert_eq!(*normalize_tag(b"A\xff", false), *b"a\xff");
+    }
+
+    #[test]
+    fn split_iteration_marks_and_bopomofo_from_their_neighbors() {
+        let words = Vec::from_iter(split_words("色々DIY〻1ㄅㄆa".as_bytes()));
+        let expected = ["色", "々", "diy", "〻", "1", "ㄅ", "ㄆ", "a"].map(str::as_bytes);
+        assert_eq!(words, expected);
     }
 }

@@ -49,7 +49,6 @@ pub fn conform_document(
             });
         }
     }
-    document.recount_sizes();
 }
 
 /// Brings documents that were written before a catalog change of this batch up to date. Those that
@@ -79,18 +78,19 @@ fn load_indexed_values(
     tables: &[Arc<Table>],
 ) -> bool {
     index.definition.fields.iter().all(|definition| {
-        let Some(field) = document
-            .fields
-            .iter_mut()
-            .find(|field| field.name == definition.identifier)
-        else {
+        let Some(field_index) = document.find_field_index(&definition.identifier) else {
             return true;
         };
-        let is_valid = check_value(&definition.kind, field.load_value(tables)).is_ok();
-        if !matches!(definition.kind, FieldKind::Vector(_)) {
-            // Only tables of dropped indexes can hold it: `FT.CREATE` refuses conflicting types.
-            field.references.clear();
+        if !document.fields[field_index].references.is_empty() {
+            let mut field = document.fields[field_index].clone();
+            field.load_value(tables);
+            if !matches!(definition.kind, FieldKind::Vector(_)) {
+                // Only tables of dropped indexes can hold it: `FT.CREATE` refuses conflicting types.
+                field.references.clear();
+            }
+            document.set_field(field_index, field);
         }
-        is_valid
+        let value = document.fields[field_index].value.as_deref();
+        check_value(&definition.kind, value.unwrap_or_default()).is_ok()
     })
 }

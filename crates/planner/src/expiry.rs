@@ -1,18 +1,13 @@
 //! Key expiry. Only the primary reads the clock, and all keys that are due vanish at one position.
 //!
-//! A few are deleted there. If they are more, the catalog's `expired_through_unix_ms` hides them, and
-//! later batches delete them in small steps.
-//!
-//! If the clock steps back meanwhile, a new expiry time can lie below that bound. It is then stored
-//! with `UNHIDDEN_EXPIRY_FLAG`, which is removed once the bound has fallen.
+//! A few are deleted there. If they are more, the catalog's `expired_times` hides them, and later
+//! batches delete them in small steps.
 
 use crate::BatchPlan;
-use crate::sweep::Step;
-use crate::transaction::list_written_keys;
 use std::ops::RangeInclusive;
 use vecgraft_model::*;
-use vecgraft_state::document::{Document, UNHIDDEN_EXPIRY_FLAG};
-use vecgraft_state::keyspace::KeyHash;
+use vecgraft_state::document::Document;
+use vecgraft_state::expired_times::{LATER_GENERATION_TIMES, decode_expiry};
 use vecgraft_state::store::State;
 
 /// Deleting a graph node costs as much as deleting this many keys, because it advances the repair.
@@ -28,9 +23,27 @@ const MAX_DUE_KEY_BYTES: usize = 256 << 10;
 const MAX_DUE_DOCUMENT_BYTES: usize = 2 << 20;
 
 pub fn has_expired_keys(state: &State, now_unix_ms: u64) -> bool {
-    let mut documents = list_documents(state, 1..=now_unix_ms)
-        .chain(list_documents(state, UNHIDDEN_EXPIRY_FLAG..=u64::MAX));
-    state.catalog.has_expired_documents() || documents.next().is_some()
+    state.catalog.has_expired_documents()
+        || list_due_ranges(state, now_unix_ms)
+            .any(|times| list_documents(state, times).next().is_some())
+}
+
+/// Lists the stored times that have passed but are not hidden, for each generation that has documents.
+fn list_due_ranges(
+    state: &State,
+    now_unix_ms: u64,
+) -> impl Iterator<Item = RangeInclusive<u64>> + Clone {
+    let least_entries = (state.keyspace.stripes.iter()).filter_map(|stripe| {
+        stripe
+            .get_expiries()
+            .list_entries(LATER_GENERATION_TIMES)
+            .next()
+    });
+    let last_generation = least_entries
+        .map(|(time, _)| decode_expiry(time).0)
+        .fold(0, usize::max);
+    (0..=last_generation)
+        .map(move |generation| (state.catalog.expired_times).get_due_range(generation, now_unix_ms))
 }
 
 /// Lists the stored documents that expire within `times`.
@@ -68,8 +81,8 @@ impl<'a> BatchPlan<'a> {
     /// Makes all keys that are due absent. Returns the budget for [`Self::delete_expired_keys`].
     pub(crate) fn expire_keys(&mut self, transactions: &[Transaction]) -> StepBudget {
         let state = self.overlay.state;
-        let old_unix_ms = state.catalog.expired_through_unix_ms;
-        let due_times = old_unix_ms + 1..=self.now_unix_ms;
+        let due_ranges = list_due_ranges(state, self.now_unix_ms);
+        let list_due = || (due_ranges.clone()).flat_map(|times| list_documents(state, times));
         let step_cost = match self.limits.expired_key_count {
             cost if self.memory.is_exhausted() => cost * URGENT_STEP_FACTOR,
             cost if transactions.is_empty() => cost,
@@ -82,55 +95,46 @@ impl<'a> BatchPlan<'a> {
             cost: step_cost,
         };
         let (mut remaining_budget, mut key_bytes, mut document_bytes) = (budget, 0, 0);
-        if list_documents(state, due_times.clone()).all(|due| {
+        if list_due().all(|due| {
             key_bytes += due.get_key().len();
             document_bytes += due.get_bytes().len();
             remaining_budget.charge_document(due)
                 && key_bytes <= MAX_DUE_KEY_BYTES
                 && document_bytes <= MAX_DUE_DOCUMENT_BYTES
         }) {
-            list_documents(state, due_times).for_each(|due| self.remove_key(due.get_key()));
+            list_due().for_each(|due| self.remove_key(due.get_key()));
             budget = remaining_budget;
-            if old_unix_ms > 0 && list_documents(state, 1..=old_unix_ms).next().is_none() {
-                self.edit_catalog().expired_through_unix_ms = 0;
+            for (generation, times) in state.catalog.expired_times.list_ranges().enumerate() {
+                if !times.is_empty() && list_documents(state, times).next().is_none() {
+                    self.edit_catalog().expired_times.set_bound(generation, 0);
+                }
             }
         } else {
             // The last expiry time, not the clock, so that a clock that ran ahead affects no later key.
-            let last_entries = (state.keyspace.stripes.iter()).filter_map(|stripe| {
-                stripe
-                    .get_expiries()
-                    .list_entries(due_times.clone())
-                    .next_back()
-            });
-            let last_unix_ms = last_entries.map(|(unix_ms, _)| unix_ms).fold(0, u64::max);
-            self.edit_catalog().expired_through_unix_ms = last_unix_ms;
-        }
-        self.remove_written_due_keys(transactions);
-        self.take_position();
-        budget
-    }
-
-    /// Flagged keys are deleted in steps. A write must not land on one that a later step deletes.
-    fn remove_written_due_keys(&mut self, transactions: &[Transaction]) {
-        let state = self.overlay.state;
-        let due_times = UNHIDDEN_EXPIRY_FLAG..=UNHIDDEN_EXPIRY_FLAG | self.now_unix_ms;
-        if list_documents(state, due_times.clone()).next().is_none() {
-            return;
-        }
-        for key in transactions.iter().flat_map(list_written_keys) {
-            if let Some(stored) = (state.keyspace).find_document(KeyHash::compute_hash(key), key)
-                && (stored.get_expiry_unix_ms()).is_some_and(|time| due_times.contains(&time))
-            {
-                self.remove_key(stored.get_key());
+            for times in due_ranges {
+                let last_entries = (state.keyspace.stripes.iter()).filter_map(|stripe| {
+                    stripe
+                        .get_expiries()
+                        .list_entries(times.clone())
+                        .next_back()
+                });
+                if let Some((last_time, _)) = last_entries.max() {
+                    let (generation, unix_ms) = decode_expiry(last_time);
+                    self.edit_catalog()
+                        .expired_times
+                        .set_bound(generation, unix_ms);
+                }
             }
         }
+        self.take_position();
+        budget
     }
 
     /// Deletes keys that an earlier record has hidden, bounded in number and in bytes.
     pub(crate) fn delete_expired_keys(&mut self, mut budget: StepBudget, has_clients: bool) {
         let (state, step) = (self.overlay.state, self.begin_step(has_clients));
-        self.resolve_flagged_expiries(budget, &step);
-        for expired in list_documents(state, 1..=state.catalog.expired_through_unix_ms) {
+        let hidden_ranges = state.catalog.expired_times.list_ranges();
+        for expired in hidden_ranges.flat_map(|times| list_documents(state, times)) {
             if self.overlay.is_flushed
                 || !self.has_step_bytes(&step)
                 || !budget.charge_document(expired)
@@ -139,35 +143,6 @@ impl<'a> BatchPlan<'a> {
             }
             self.remove_hidden_document(expired);
         }
-    }
-
-    /// Deletes the flagged keys that are due, and unflags those that the catalog would not hide.
-    fn resolve_flagged_expiries(&mut self, mut budget: StepBudget, step: &Step) {
-        let (state, flag) = (self.overlay.state, UNHIDDEN_EXPIRY_FLAG);
-        let last_due_time = flag | self.now_unix_ms;
-        let hidden_time = flag | self.overlay.catalog.expired_through_unix_ms;
-        let later_times = last_due_time.max(hidden_time).saturating_add(1)..=u64::MAX;
-        for stored in
-            list_documents(state, flag..=last_due_time).chain(list_documents(state, later_times))
-        {
-            if self.overlay.is_flushed
-                || !self.has_step_bytes(step)
-                || !budget.charge_document(stored)
-            {
-                break;
-            }
-            let entry_index = self.overlay.load_entry(stored.get_key());
-            let current = &mut self.overlay.entries[entry_index].current;
-            match (current.as_mut(), stored.get_expiry_unix_ms()) {
-                (Some(document), time) if document.expiry_unix_ms != time => continue,
-                (Some(document), Some(time)) if time > last_due_time => {
-                    document.expiry_unix_ms = Some(time & !flag);
-                }
-                _ => *current = None,
-            }
-            self.mark_written(entry_index);
-        }
-        self.take_position();
     }
 
     pub(crate) fn set_expiry(
@@ -185,14 +160,10 @@ impl<'a> BatchPlan<'a> {
                 })?
             }
         };
-        let Some(old_expiry) = self
-            .overlay
-            .find_document(key)
-            .map(|document| document.expiry_unix_ms)
-        else {
+        let Some(old_expiry) = self.overlay.find_expiry(key) else {
             return Ok(Reply::Integer(0));
         };
-        let old_expiry = old_expiry.map(|unix_ms| (unix_ms & !UNHIDDEN_EXPIRY_FLAG) as i64);
+        let old_expiry = old_expiry.map(|stored_time| decode_expiry(stored_time).1 as i64);
         let is_allowed = match old_expiry {
             None => !conditions.if_present && !conditions.if_greater,
             Some(old_unix_ms) => {
@@ -204,12 +175,9 @@ impl<'a> BatchPlan<'a> {
         if is_allowed && expiry_unix_ms <= now_unix_ms {
             self.delete_key(key);
         } else if is_allowed {
-            let unix_ms = expiry_unix_ms as u64;
-            let needs_flag = unix_ms <= self.overlay.catalog.expired_through_unix_ms;
-            self.replace_expiry(
-                key,
-                Some(unix_ms | (UNHIDDEN_EXPIRY_FLAG * u64::from(needs_flag))),
-            );
+            let expired_times = &self.overlay.catalog.expired_times;
+            let stored_time = expired_times.encode_deadline(expiry_unix_ms as u64);
+            self.replace_expiry(key, Some(stored_time));
         }
         Ok(Reply::Integer(is_allowed.into()))
     }
@@ -220,7 +188,7 @@ impl<'a> BatchPlan<'a> {
 
     /// Returns whether the key exists and had another expiry.
     fn replace_expiry(&mut self, key: &'a [u8], expiry_unix_ms: Option<u64>) -> bool {
-        let entry_index = self.overlay.load_entry(key);
+        let entry_index = self.load_for_edit(key, 0);
         let document = self.overlay.entries[entry_index].current.as_mut();
         let Some(document) = document.filter(|document| document.expiry_unix_ms != expiry_unix_ms)
         else {

@@ -6,7 +6,7 @@ use crate::BatchPlan;
 use crate::conform::{Writer, conform_document};
 use bytes::Bytes;
 use std::borrow::Cow;
-use vecgraft_model::{CommandError, Reply};
+use vecgraft_model::{CommandError, ReadCommand, Reply};
 use vecgraft_state::catalog::Catalog;
 use vecgraft_state::decoded_document::{DECODED_FIELD_BYTES, DecodedDocument, Field};
 use vecgraft_state::keyspace::PREFETCH_GROUP_SIZE;
@@ -109,13 +109,27 @@ impl<'a> BatchPlan<'a> {
     }
 
     /// Returns the index of the entry of `key`, for a command with `name_count` field names.
-    fn load_for_edit(&mut self, key: &'a [u8], name_count: usize) -> usize {
+    pub(crate) fn load_for_edit(&mut self, key: &'a [u8], name_count: usize) -> usize {
         let old_entry_count = self.overlay.entries.len();
         let entry_index = self.overlay.load_entry(key);
         if let Some(document) = &mut self.overlay.entries[entry_index].current {
             document.prepare_edit(name_count, entry_index < old_entry_count);
         }
         entry_index
+    }
+
+    /// Keeps the hash that `command` reads decoded, so that further reads of a wide one are cheap.
+    pub(crate) fn load_for_read(&mut self, command: &'a ReadCommand) {
+        use ReadCommand::*;
+        if let HashGet { key, .. }
+        | HashGetMany { key, .. }
+        | HashLength { key }
+        | HashExists { key, .. }
+        | HashValueLength { key, .. } = command
+            && !self.exceeds_peak_share(25)
+        {
+            self.load_for_edit(key, 0);
+        }
     }
 
     pub(crate) fn increment_integer(

@@ -30,6 +30,8 @@ pub struct Sweep {
     tables: TableCursors,
     /// In the order of their next steps.
     backfills: VecDeque<Backfill>,
+    /// Whether a backfill precedes `deletion` in the next step.
+    is_backfill_first: bool,
 }
 
 #[derive(Clone, Default)]
@@ -212,15 +214,23 @@ impl<'a> BatchPlan<'a> {
             && step.inserted_count < self.max_step_insert_count
     }
 
-    /// Advances `sweep` by one bounded step. What frees memory comes first.
+    /// Advances `sweep` by one bounded step. What frees memory comes first, except that a backfill
+    /// takes turns with a deletion, which could otherwise fill every step.
     pub(crate) fn run_sweep_step(&mut self, sweep: &mut Sweep, step: &mut Step) {
         if self.overlay.is_flushed {
             // The passes end at once, for all catalog versions.
             *sweep = Sweep::default();
         }
+        let is_backfill_first = sweep.is_backfill_first;
+        if is_backfill_first {
+            self.backfill_indexes(sweep, step);
+        }
         self.delete_dropped_documents(&mut sweep.deletion, step);
         self.empty_dropped_tables(&mut sweep.tables, step);
-        self.backfill_indexes(sweep, step);
+        if !is_backfill_first {
+            self.backfill_indexes(sweep, step);
+        }
+        sweep.is_backfill_first = !is_backfill_first && sweep.deletion.is_some();
     }
 
     fn delete_dropped_documents(&mut self, cursor: &mut Option<Pass>, step: &mut Step) {

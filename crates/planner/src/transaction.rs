@@ -81,7 +81,10 @@ impl<'a> BatchPlan<'a> {
         let mut replies = Vec::with_capacity(transaction.len());
         for command in transaction {
             let reply = match command {
-                DataCommand::Read(command) => reader.execute_read(&self.overlay, command),
+                DataCommand::Read(command) => {
+                    self.load_for_read(command);
+                    reader.execute_read(&self.overlay, command)
+                }
                 DataCommand::Write(command) => {
                     self.execute_write(command).unwrap_or_else(Reply::Error)
                 }
@@ -205,7 +208,7 @@ fn deletes_one_key(transaction: &Transaction) -> bool {
     matches!(&transaction[..], [DataCommand::Write(WriteCommand::Delete { keys })] if keys.len() == 1)
 }
 
-pub(crate) fn list_written_keys(transaction: &Transaction) -> impl Iterator<Item = &Bytes> {
+fn list_written_keys(transaction: &Transaction) -> impl Iterator<Item = &Bytes> {
     use WriteCommand::*;
     transaction.iter().flat_map(|command| match command {
         DataCommand::Write(

@@ -5,6 +5,7 @@ use crate::source::measure_vectors;
 use crate::{Interruption, SearchContext};
 use vecgraft_graph::Neighbor;
 use vecgraft_state::Store;
+use vecgraft_state::cancellation::check_cancellation;
 
 /// Slots whose labels are read before their vectors are.
 const SCAN_BATCH_SLOT_COUNT: u32 = 4096;
@@ -83,6 +84,7 @@ impl SearchContext {
         clause: &VectorClause,
         mut visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
+        check_cancellation()?;
         let (query, buffer) = (&self.exact_query, &mut self.vector_buffer);
         measure_vectors(
             store,

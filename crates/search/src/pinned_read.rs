@@ -5,6 +5,7 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use vecgraft_model::*;
 use vecgraft_state::Store;
+use vecgraft_state::cancellation::check_cancellation;
 use vecgraft_state::catalog::Catalog;
 use vecgraft_state::decoded_document::DecodedDocument;
 use vecgraft_state::document::{
@@ -145,6 +146,7 @@ impl<'a> PinnedSource<'a> {
     ) -> Result<TransactionResult, ReadError> {
         let (mut reader, mut context) = (Reader::new(None), None);
         let execute_command = |command: &ReadCommand| {
+            check_cancellation()?;
             let result = match command {
                 ReadCommand::Search(request) => {
                     self.search(request, context.get_or_insert_default(), &mut reader)
@@ -205,11 +207,13 @@ impl ReadSource for PinnedSource<'_> {
     fn visit_hash<Output>(
         &mut self,
         key: &[u8],
-        needs_value: impl Fn(&[u8]) -> bool,
+        names: Option<&[&[u8]]>,
         visit: impl FnOnce(Option<&DecodedDocument>) -> Output,
     ) -> Result<Output, ReadError> {
+        let needs_value =
+            |name: &[u8]| names.is_none_or(|names| names.binary_search(&name).is_ok());
         let state = self.pin.undo.lock_state(self.store)?;
-        let bytes = (self.find_document(&state, key)).map(|hash| copy_fields(hash, &needs_value));
+        let bytes = (self.find_document(&state, key)).map(|hash| copy_fields(hash, needs_value));
         drop(state);
         let Some(bytes) = bytes else {
             return Ok(visit(None));

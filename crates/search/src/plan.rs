@@ -60,7 +60,7 @@ impl SearchPlan {
         locate_index(&state, index.id)?;
         // An expired document that was deleted since the position is excluded by the resolve step.
         if catalog.has_expired_documents() && state.has_expired_members(index.id) {
-            filter.exclude_expired(definition, catalog.expired_through_unix_ms);
+            filter.exclude_expired(definition, catalog.expired_times.list_ranges());
         }
         let mut clauses = SmallVec::new();
         for range in filter.get_ranges() {

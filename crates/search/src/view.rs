@@ -13,6 +13,7 @@ use roaring::RoaringBitmap;
 use std::ops::ControlFlow;
 use vecgraft_filter::{FilterIndex, IndexReader};
 use vecgraft_model::{NodeId, TableId};
+use vecgraft_state::cancellation::check_cancellation;
 use vecgraft_state::catalog::{IndexEntry, IndexId};
 use vecgraft_state::document::Document;
 use vecgraft_state::keyspace::{DocumentId, ShardLayout, SlotAddress};
@@ -98,6 +99,7 @@ impl<'a> PartitionReader<'a> {
         plan: &SearchPlan,
         ranges: &'a [RangeMatches],
     ) -> Result<Self, Interruption> {
+        check_cancellation()?;
         let state = store.state.read();
         let index = plan.find_index(&state)?;
         Ok(Self {
@@ -182,6 +184,7 @@ impl MatchScan {
                 return Ok(ControlFlow::Break(()));
             }
             reader.yield_lock();
+            check_cancellation()?;
         }
         // An index that was dropped meanwhile reads as empty.
         plan.find_index(&reader.state)?;

@@ -6,6 +6,7 @@
 
 use crate::document::{Document, Exclusion};
 use crate::effort::Calibration;
+use crate::expired_times::ExpiredTimes;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -33,9 +34,9 @@ pub struct Catalog {
     pub next_table_id: u32,
     pub graph_epoch: u64,
     pub lineage: Lineage,
-    /// Stored documents that expire at or before this time no longer exist for clients. It returns to
-    /// 0 once they are deleted.
-    pub expired_through_unix_ms: u64,
+    /// Stored documents with these expiry times no longer exist for clients. It becomes empty once
+    /// they are deleted.
+    pub expired_times: ExpiredTimes,
     /// The indexes above `swept_version` whose backfill is complete too. Sorted.
     pub backfilled_ids: Vec<IndexId>,
 }
@@ -182,12 +183,12 @@ impl Catalog {
     /// Returns false if no stored document has expired.
     #[inline]
     pub fn has_expired_documents(&self) -> bool {
-        self.expired_through_unix_ms > 0
+        !self.expired_times.is_empty()
     }
 
     #[inline]
     pub(crate) fn is_expired(&self, expiry_unix_ms: Option<u64>) -> bool {
-        expiry_unix_ms.is_some_and(|unix_ms| (1..=self.expired_through_unix_ms).contains(&unix_ms))
+        expiry_unix_ms.is_some_and(|stored_time| self.expired_times.contains_time(stored_time))
     }
 
     #[inline]
@@ -271,11 +272,8 @@ impl Catalog {
                 self.version
             ));
         }
-        if self.expired_through_unix_ms > i64::MAX as u64 {
-            let unix_ms = self.expired_through_unix_ms;
-            return Err(format!(
-                "expired_through_unix_ms {unix_ms} is not below 2^63"
-            ));
+        if !self.expired_times.is_valid() {
+            return Err(format!("{:?} is out of range", self.expired_times));
         }
         if let Some(table) = self.tables.iter().find(|table| {
             table.id.0 >= self.next_table_id

@@ -21,10 +21,6 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Limit of the format. The limit on writes is far lower.
 const MAX_ENCODED_BYTES: usize = 1 << 30;
 
-/// Set in an `expiry_unix_ms` that the catalog's `expired_through_unix_ms` must not cover, because it
-/// was given after the clock stepped back. The other bits are the time.
-pub const UNHIDDEN_EXPIRY_FLAG: u64 = 1 << 63;
-
 /// The slot that holds the value of a vector field.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct VectorReference {

@@ -22,7 +22,7 @@ pub fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo,
         let expired_count = (state.keyspace.node_filters.find_filter(table_id))
             .filter(|_| catalog.has_expired_documents())
             .map_or(0, |filter| {
-                filter.count_expired_rows(catalog.expired_through_unix_ms)
+                filter.count_expired_rows(catalog.expired_times.list_ranges())
             });
         Some(VectorFieldInfo {
             attribute: field.attribute.clone(),

@@ -4,10 +4,12 @@
 //! This crate does no I/O except through `vecgraft-vectors`, and all of its calls block.
 
 pub mod apply;
+pub mod cancellation;
 pub mod catalog;
 pub mod decoded_document;
 pub mod document;
 pub mod effort;
+pub mod expired_times;
 pub mod holders;
 mod index_info;
 pub mod keyspace;

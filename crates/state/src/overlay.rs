@@ -21,7 +21,7 @@ pub struct Overlay<'a> {
     /// An estimate of the memory of the entries' decoded documents.
     pub decoded_bytes: usize,
     entry_indexes: HashTable<u32>,
-    /// Set on first use, if the batch has moved `expired_through_unix_ms`.
+    /// Set on first use, if the batch has changed `expired_times`.
     expired_groups: OnceLock<Vec<(&'a IndexSet, u32)>>,
 }
 
@@ -61,6 +61,20 @@ impl<'a> Overlay<'a> {
             None => (self.find_stored_document(hash, key))
                 .filter(|document| !self.catalog.is_deleted(*document))
                 .map(|document| Cow::Owned(DecodedDocument::decode_document(document))),
+        }
+    }
+
+    /// Returns `None` if a client does not see `key`, and otherwise its `expiry_unix_ms`.
+    pub fn find_expiry(&self, key: &[u8]) -> Option<Option<u64>> {
+        let hash = KeyHash::compute_hash(key);
+        match self.find_entry_index(hash, key) {
+            Some(index) => Some(
+                self.get_visible_document(&self.entries[index])?
+                    .expiry_unix_ms,
+            ),
+            None => (self.find_stored_document(hash, key))
+                .filter(|document| !self.catalog.is_deleted(*document))
+                .map(Document::get_expiry_unix_ms),
         }
     }
 
@@ -208,16 +222,14 @@ impl<'a> Overlay<'a> {
         let count_group = |(membership, count): (&IndexSet, u32)| {
             u64::from(count) * u64::from(!membership.is_deleted(catalog) && predicate(membership))
         };
-        let old_unix_ms = self.state.catalog.expired_through_unix_ms;
-        match catalog.expired_through_unix_ms {
-            0 => 0,
-            unix_ms if unix_ms == old_unix_ms => {
-                keyspace.list_expired_groups().map(count_group).sum()
-            }
-            unix_ms => {
+        let old_times = &self.state.catalog.expired_times;
+        match &catalog.expired_times {
+            times if times.is_empty() => 0,
+            times if times == old_times => keyspace.list_expired_groups().map(count_group).sum(),
+            times => {
                 let list_groups = |stripe: &'a Stripe| {
                     let queue = stripe.get_expiries();
-                    let counts = queue.compute_expired_counts(old_unix_ms, unix_ms);
+                    let counts = queue.compute_expired_counts(old_times, times);
                     queue
                         .list_groups()
                         .map(|(membership, _)| membership)

@@ -3,6 +3,7 @@
 //! A read takes the publish lock only for bounded steps. What it finds in the current state is
 //! right for every document that has not changed since its position; the undo log has the others.
 
+use crate::cancellation::check_cancellation;
 use crate::catalog::Catalog;
 use crate::document::{Document, VectorReference};
 use crate::holders::{AbsentVectors, VectorVersion};
@@ -120,6 +121,7 @@ impl UndoReader {
         &mut self,
         store: &'a Store,
     ) -> Result<RwLockReadGuard<'a, State>, ReadError> {
+        check_cancellation()?;
         self.read_new_steps()?;
         let state = store.state.read();
         self.read_new_steps()?;

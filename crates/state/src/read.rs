@@ -2,7 +2,7 @@
 
 use crate::catalog::Catalog;
 use crate::decoded_document::{DecodedDocument, Field};
-use crate::document::UNHIDDEN_EXPIRY_FLAG;
+use crate::expired_times::decode_expiry;
 use crate::index_info::describe_index;
 use crate::keyspace::KeyHash;
 use crate::overlay::Overlay;
@@ -23,12 +23,12 @@ const MAX_PLANNED_KEY_COUNT: u64 = 1 << 16;
 pub trait ReadSource {
     fn get_catalog(&self) -> &Catalog;
 
-    /// Calls `visit` with the hash under `key`, in which only the fields that `needs_value` names
-    /// are certain to have their values.
+    /// Calls `visit` with the hash under `key`. With `names`, which are sorted, only those fields are
+    /// certain to have their values. The others can be missing, unless `names` is empty.
     fn visit_hash<Output>(
         &mut self,
         key: &[u8],
-        needs_value: impl Fn(&[u8]) -> bool,
+        names: Option<&[&[u8]]>,
         visit: impl FnOnce(Option<&DecodedDocument>) -> Output,
     ) -> Result<Output, ReadError>;
 
@@ -58,25 +58,34 @@ impl ReadSource for &Overlay<'_> {
     fn visit_hash<Output>(
         &mut self,
         key: &[u8],
-        needs_value: impl Fn(&[u8]) -> bool,
+        names: Option<&[&[u8]]>,
         visit: impl FnOnce(Option<&DecodedDocument>) -> Output,
     ) -> Result<Output, ReadError> {
-        let mut hash = self.find_document(key);
-        let lacks_value = |field: &Field| field.value.is_none() && needs_value(field.name);
-        if let Some(hash) = hash
-            .as_mut()
-            .filter(|hash| hash.fields.iter().any(lacks_value))
-        {
-            for field in (hash.to_mut().fields.iter_mut()).filter(|field| lacks_value(field)) {
-                field.load_value(&self.state.tables);
-            }
-            self.state.get_damage().map_or(Ok(()), Err)?;
+        let Some(hash) = self.find_document(key) else {
+            return Ok(visit(None));
+        };
+        let mut fields = match names {
+            Some(names) => Vec::from_iter(
+                (hash.number_fields(names.iter().copied()).into_iter())
+                    .filter_map(|index| hash.fields.get(index)),
+            ),
+            None => Vec::from_iter(&hash.fields),
+        };
+        if fields.iter().all(|field| field.value.is_some()) {
+            return Ok(visit(Some(&hash)));
         }
-        Ok(visit(hash.as_deref()))
+        fields.dedup_by_key(|field| field.name);
+        let mut loaded_hash = DecodedDocument::new(hash.key);
+        loaded_hash.fields = fields.into_iter().cloned().collect();
+        for field in &mut loaded_hash.fields {
+            field.load_value(&self.state.tables);
+        }
+        self.state.get_damage().map_or(Ok(()), Err)?;
+        Ok(visit(Some(&loaded_hash)))
     }
 
     fn find_expiry(&mut self, key: &[u8]) -> Result<Option<Option<u64>>, ReadError> {
-        Ok((self.find_document(key)).map(|document| document.expiry_unix_ms))
+        Ok(Overlay::find_expiry(self, key))
     }
 
     fn scan_keys(
@@ -147,66 +156,44 @@ impl Reader {
         command: &ReadCommand,
     ) -> Result<Reply, ReadError> {
         Ok(match command {
-            ReadCommand::HashGet { key, field } => read_hash(
-                source,
-                key,
-                |name| name == field,
-                |hash| self.copy_value(hash.find_field(field)),
-            )?,
+            ReadCommand::HashGet { key, field } => {
+                read_hash(source, key, Some(&[field]), |hash| {
+                    self.copy_value(hash.find_field(field))
+                })?
+            }
             ReadCommand::HashGetMany { key, fields } => {
                 let mut names: SmallVec<[&[u8]; 8]> = fields.iter().map(|name| &name[..]).collect();
                 names.sort_unstable();
-                let needs_value = |name: &[u8]| names.binary_search(&name).is_ok();
-                read_hash(source, key, needs_value, |hash| {
+                read_hash(source, key, Some(&names), |hash| {
                     self.copy_values(hash, fields)
                 })?
             }
-            ReadCommand::HashGetAll { key } => read_hash(
-                source,
-                key,
-                |_| true,
-                |hash| {
-                    let copy_pair = |field: &Field| {
-                        Ok((self.copy_bytes(field.name)?, self.copy_value(Some(field))?))
-                    };
-                    (hash.fields.iter().map(copy_pair).collect::<Result<_, _>>()).map(Reply::Map)
-                },
-            )?,
-            ReadCommand::HashKeys { key } => read_hash(
-                source,
-                key,
-                |_| false,
-                |hash| collect_array(hash.fields.iter().map(|field| self.copy_bytes(field.name))),
-            )?,
-            ReadCommand::HashValues { key } => read_hash(
-                source,
-                key,
-                |_| true,
-                |hash| collect_array(hash.fields.iter().map(|field| self.copy_value(Some(field)))),
-            )?,
-            ReadCommand::HashLength { key } => read_hash(
-                source,
-                key,
-                |_| false,
-                |hash| Ok(Reply::Integer(hash.fields.len() as i64)),
-            )?,
-            ReadCommand::HashExists { key, field } => read_hash(
-                source,
-                key,
-                |_| false,
-                |hash| Ok(Reply::Integer(hash.find_field(field).is_some().into())),
-            )?,
-            ReadCommand::HashValueLength { key, field } => read_hash(
-                source,
-                key,
-                |name| name == field,
-                |hash| {
+            ReadCommand::HashGetAll { key } => read_hash(source, key, None, |hash| {
+                let copy_pair = |field: &Field| {
+                    Ok((self.copy_bytes(field.name)?, self.copy_value(Some(field))?))
+                };
+                (hash.fields.iter().map(copy_pair).collect::<Result<_, _>>()).map(Reply::Map)
+            })?,
+            ReadCommand::HashKeys { key } => read_hash(source, key, Some(&[]), |hash| {
+                collect_array(hash.fields.iter().map(|field| self.copy_bytes(field.name)))
+            })?,
+            ReadCommand::HashValues { key } => read_hash(source, key, None, |hash| {
+                collect_array(hash.fields.iter().map(|field| self.copy_value(Some(field))))
+            })?,
+            ReadCommand::HashLength { key } => read_hash(source, key, Some(&[]), |hash| {
+                Ok(Reply::Integer(hash.fields.len() as i64))
+            })?,
+            ReadCommand::HashExists { key, field } => read_hash(source, key, Some(&[]), |hash| {
+                Ok(Reply::Integer(hash.find_field(field).is_some().into()))
+            })?,
+            ReadCommand::HashValueLength { key, field } => {
+                read_hash(source, key, Some(&[field]), |hash| {
                     let value = hash
                         .find_field(field)
                         .and_then(|field| field.value.as_deref());
                     Ok(Reply::Integer(value.map_or(0, <[u8]>::len) as i64))
-                },
-            )?,
+                })?
+            }
             ReadCommand::Exists { keys } => {
                 let expiries = keys.iter().map(|key| source.find_expiry(key));
                 let counts =
@@ -307,7 +294,7 @@ impl Reader {
     /// A key whose time has passed exists, with 0 left, until the primary's delete arrives.
     fn compute_time_to_live(&self, expiry_unix_ms: u64, in_milliseconds: bool) -> i64 {
         let now_unix_ms = self.now_unix_ms.unwrap_or_else(get_unix_ms);
-        let remaining_ms = (expiry_unix_ms & !UNHIDDEN_EXPIRY_FLAG).saturating_sub(now_unix_ms);
+        let remaining_ms = decode_expiry(expiry_unix_ms).1.saturating_sub(now_unix_ms);
         (if in_milliseconds {
             remaining_ms
         } else {
@@ -320,12 +307,12 @@ impl Reader {
 fn read_hash(
     source: &mut impl ReadSource,
     key: &[u8],
-    needs_value: impl Fn(&[u8]) -> bool,
+    names: Option<&[&[u8]]>,
     create_reply: impl FnOnce(&DecodedDocument) -> Result<Reply, CommandError>,
 ) -> Result<Reply, ReadError> {
     let visit =
         |hash: Option<&DecodedDocument>| create_reply(hash.unwrap_or(&DecodedDocument::new(&[])));
-    Ok(source.visit_hash(key, needs_value, visit)??)
+    Ok(source.visit_hash(key, names, visit)??)
 }
 
 fn collect_array(

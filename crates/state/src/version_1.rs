@@ -92,7 +92,7 @@ impl From<Catalog> for catalog::Catalog {
             next_table_id: old.next_table_id,
             graph_epoch: old.graph_epoch,
             lineage: old.lineage,
-            expired_through_unix_ms: 0,
+            expired_times: Default::default(),
             backfilled_ids: Vec::new(),
         }
     }

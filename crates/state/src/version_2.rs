@@ -3,6 +3,7 @@
 //! Invariant: this type never changes. Before a type that it imports changes its encoding, copy it here.
 
 use crate::catalog::{self, CatalogVersion, Deletion, IndexEntry, IndexId, TableEntry};
+use crate::expired_times::ExpiredTimes;
 use bytes::Bytes;
 use serde::Deserialize;
 use vecgraft_model::Lineage;
@@ -23,6 +24,8 @@ pub struct Catalog {
 
 impl From<Catalog> for catalog::Catalog {
     fn from(old: Catalog) -> Self {
+        let mut expired_times = ExpiredTimes::default();
+        expired_times.set_bound(0, old.expired_through_unix_ms);
         Self {
             version: old.version,
             swept_version: old.swept_version,
@@ -33,7 +36,7 @@ impl From<Catalog> for catalog::Catalog {
             next_table_id: old.next_table_id,
             graph_epoch: old.graph_epoch,
             lineage: old.lineage,
-            expired_through_unix_ms: old.expired_through_unix_ms,
+            expired_times,
             backfilled_ids: Vec::new(),
         }
     }

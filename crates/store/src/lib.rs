@@ -8,6 +8,7 @@ pub use vecgraft_calibration::*;
 pub use vecgraft_planner::*;
 pub use vecgraft_search::{ExecuteReads, SearchContext};
 pub use vecgraft_snapshot::*;
+pub use vecgraft_state::cancellation::CancellationGuard;
 pub use vecgraft_state::effort::Calibration;
 pub use vecgraft_state::keyspace::MAX_SHARD_COUNT;
 pub use vecgraft_state::query_sampler::QuerySample;

@@ -8,8 +8,9 @@ use vecgraft_model::Filter;
 /// Each range is a vector search of its own.
 const MAX_RANGE_COUNT: usize = 16;
 
-/// The punctuation that Redis reads as a space in an unquoted tag.
-const IGNORED_PUNCTUATION: &[u8] = b"!#&'+,./<=>?^`";
+/// The punctuation that Redis reads as a space in an unquoted tag. It reads a backtick so too, but
+/// redisvl does not escape that, so here it is part of the tag.
+const IGNORED_PUNCTUATION: &[u8] = b"!#&'+,./<=>?^";
 
 /// Parses `{a | b c | "d" | $e}`.
 pub(super) fn parse_tag_list(input: &mut Input, attribute: &Bytes) -> ParseResult<Filter> {

@@ -94,6 +94,7 @@ fn parse_filters() {
             "t{new york/a|b/a-b|c}",
         ),
         ("@t:{été}", "t{été}"),
+        (r"@t:{`a`b|c\`d}", "t{`a`b/c`d}"),
         ("@n:[(3 +inf]", "n[(3 inf]"),
         ("@n:[-inf ($p]", "n[-inf (2.5]"),
         ("@n:[$p $p]", "n[2.5 2.5]"),

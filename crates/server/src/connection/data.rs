@@ -12,11 +12,14 @@ use futures_util::FutureExt;
 use std::cell::RefCell;
 use std::pin::pin;
 use std::time::{Duration, Instant};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
 use vecgraft_cluster::PendingWrite;
 use vecgraft_model::{
-    DataCommand, Position, ReadCommand, Reply, SearchResponse, Transaction, TransactionResult,
+    CommandError, DataCommand, Position, ReadCommand, Reply, SearchResponse, Transaction,
+    TransactionResult,
 };
-use vecgraft_store::{ExecuteReads, ReplyCharge, SearchContext, Store};
+use vecgraft_store::{CancellationGuard, ExecuteReads, ReplyCharge, SearchContext, Store};
 
 /// Longest wait for `WITHPOSITION MIN`. It is below the 5 s socket timeout of redis-py.
 const POSITION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -24,6 +27,10 @@ const POSITION_TIMEOUT: Duration = Duration::from_secs(3);
 const LOADING_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most that polling adds to that wait.
 const LOADING_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How often a read on the pool looks for the end of its client's input.
+const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a read can outlast its client's input while it delays no other read.
+const HALF_CLOSED_READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// An event loop keeps no larger buffer for its next search.
 const RETAINED_RESPONSE_BYTES: usize = 1 << 20;
 
@@ -134,14 +141,16 @@ impl Connection {
             let permits = self.server.acquire_pool_permits();
             // Reads that their clients have abandoned must not keep the pool from the others.
             let permits = self.channel.wait_while_open(permits).await?;
-            let job = (self.server).read_on_pool(permits, move |store| {
+            let cancellation = CancellationGuard::default();
+            let read = cancellation.wrap_read(move |store: &Store| {
                 let result = read_with_scratch(store, &reads);
                 let charge =
                     ReplyCharge::for_encoding(result.replies.iter().map(Reply::count_bytes).sum())?;
                 Ok((result, charge, reads))
             });
             let result;
-            (result, _charge, reads) = match self.channel.wait_for(job).await?.flatten() {
+            (result, _charge, reads) = match self.wait_for_pool_read(permits, read).await?.flatten()
+            {
                 Ok(output) => output,
                 Err(error) => break Err(error),
             };
@@ -156,6 +165,29 @@ impl Connection {
         self.write_result(&shape, result);
         self.record_latency(kind, start_time);
         Ok(())
+    }
+
+    /// Runs `read`, and fails if its client disconnects. One that has only closed its sending side
+    /// looks the same, so the read goes on for `HALF_CLOSED_READ_TIMEOUT` while the pool has room.
+    async fn wait_for_pool_read<Output: Send + 'static>(
+        &mut self,
+        permits: OwnedSemaphorePermit,
+        read: impl FnOnce(&Store) -> Output + Send + 'static,
+    ) -> Result<Result<Output, CommandError>, CloseReason> {
+        let start_time = Instant::now();
+        let mut job = pin!(self.server.read_on_pool(permits, read));
+        loop {
+            let wait = timeout(CANCELLATION_POLL_INTERVAL, &mut job);
+            if let Ok(output) = self.channel.wait_for(wait).await? {
+                return Ok(output);
+            }
+            if (self.server.pool_permits.available_permits() == 0
+                || start_time.elapsed() > HALF_CLOSED_READ_TIMEOUT)
+                && let Err(reason @ CloseReason::EndOfInput) = self.channel.check_open()
+            {
+                return Err(reason);
+            }
+        }
     }
 
     /// Writes the reply and returns true, unless `read` is expensive or must wait.

@@ -1,9 +1,10 @@
 //! The documents of one stripe that have an expiry time, and the counts of those that have expired.
 //!
-//! Invariant: `expired_count` counts the entries at or before the catalog's
-//! `expired_through_unix_ms`. Each entry names its group, so moving that time reads no document.
+//! Invariant: `expired_count` counts the entries within the catalog's `expired_times`. Each entry
+//! names its group, so changing those times reads no document.
 
 use crate::catalog::{Catalog, IndexSet};
+use crate::expired_times::ExpiredTimes;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
@@ -79,22 +80,24 @@ impl ExpiryQueue {
         keys.into_iter().flat_map(|keys| self.entries.range(keys))
     }
 
-    /// Returns the expired count of each group if the time moves from `old_unix_ms` to `new_unix_ms`.
-    pub(crate) fn compute_expired_counts(&self, old_unix_ms: u64, new_unix_ms: u64) -> Vec<u32> {
+    /// Returns the expired count of each group if `new_times` replace `old_times`.
+    pub(crate) fn compute_expired_counts(
+        &self,
+        old_times: &ExpiredTimes,
+        new_times: &ExpiredTimes,
+    ) -> Vec<u32> {
         let mut counts = Vec::from_iter(self.groups.iter().map(|group| group.expired_count));
-        let (times, increment) = match old_unix_ms <= new_unix_ms {
-            true => (old_unix_ms + 1..=new_unix_ms, 1),
-            false => (new_unix_ms + 1..=old_unix_ms, -1),
-        };
-        for (_, &group_index) in self.select_range(times) {
-            let count = &mut counts[group_index as usize];
-            *count = count.wrapping_add_signed(increment);
+        for (times, increment) in old_times.list_changes(new_times) {
+            for (_, &group_index) in self.select_range(times) {
+                let count = &mut counts[group_index as usize];
+                *count = count.wrapping_add_signed(increment);
+            }
         }
         counts
     }
 
-    pub(crate) fn move_expired_time(&mut self, old_unix_ms: u64, new_unix_ms: u64) {
-        let counts = self.compute_expired_counts(old_unix_ms, new_unix_ms);
+    pub(crate) fn move_expired_time(&mut self, old_times: &ExpiredTimes, new_times: &ExpiredTimes) {
+        let counts = self.compute_expired_counts(old_times, new_times);
         for (group, expired_count) in self.groups.iter_mut().zip(counts) {
             group.expired_count = expired_count;
         }

@@ -84,11 +84,9 @@ impl Keyspace {
                 dropped_filters.extend(stripe.remove_indexes(catalog, &removed_ids));
             }
         }
-        let [old_unix_ms, new_unix_ms] =
-            [old_catalog, catalog].map(|catalog| catalog.expired_through_unix_ms);
-        if old_unix_ms != new_unix_ms {
+        if old_catalog.expired_times != catalog.expired_times {
             for stripe in &mut self.stripes {
-                stripe.move_expired_time(old_unix_ms, new_unix_ms);
+                stripe.move_expired_time(&old_catalog.expired_times, &catalog.expired_times);
             }
         }
         dropped_filters

@@ -11,6 +11,7 @@ use super::expiry_queue::ExpiryQueue;
 use super::slot_filters::SlotFilters;
 use crate::catalog::{Catalog, IndexId, IndexSet};
 use crate::document::{Document, VectorReference};
+use crate::expired_times::ExpiredTimes;
 use smallvec::SmallVec;
 use vecgraft_filter::{FilterIndex, RowUpdate};
 use vecgraft_model::TableId;
@@ -78,9 +79,9 @@ impl Stripe {
         &self.expiries
     }
 
-    /// Follows a change of the catalog's `expired_through_unix_ms`.
-    pub(crate) fn move_expired_time(&mut self, old_unix_ms: u64, new_unix_ms: u64) {
-        self.expiries.move_expired_time(old_unix_ms, new_unix_ms);
+    /// Follows a change of the catalog's `expired_times`.
+    pub(crate) fn move_expired_time(&mut self, old_times: &ExpiredTimes, new_times: &ExpiredTimes) {
+        self.expiries.move_expired_time(old_times, new_times);
     }
 
     pub fn get_memory_bytes(&self) -> usize {

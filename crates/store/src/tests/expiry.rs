@@ -160,13 +160,36 @@ fn keep_a_write_to_a_key_that_became_due_after_the_clock_stepped_back() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn hide_at_one_position_the_keys_that_became_due_after_the_clock_stepped_back() {
-    let mut primary = create_primary_with_flagged_due_keys();
-    primary.run_batch(&[], &[]);
-    assert_eq!(
-        primary.store.get_key_count(),
-        0,
-        "known issue: they vanish in steps"
-    );
+fn hide_at_one_position_the_keys_that_are_due_after_each_step_back_of_the_clock() {
+    const GROUP_SIZE: usize = 12;
+    let mut primary = Primary::new(3);
+    primary.write_one(create_index("i", "p:"));
+    primary.write_all((0..KEY_COUNT).map(set_point));
+    primary.restart_planner(SMALL_LIMITS);
+    let follower = create_store(7);
+    for live_count in (0..KEY_COUNT).step_by(GROUP_SIZE).rev() {
+        primary.now_unix_ms -= 60_000;
+        let numbers = live_count..live_count + GROUP_SIZE;
+        primary.write_all(numbers.map(|number| expire_key(&format!("p:{number}"), 10)));
+        for (delay_ms, expected_count) in [(9, live_count + GROUP_SIZE), (1, live_count)] {
+            primary.now_unix_ms += delay_ms;
+            primary.run_batch(&[], &[]);
+            follower.redo(&primary.log).unwrap();
+            for store in [&primary.store, &follower] {
+                let info = get_index_info(store, "i");
+                let counts = [
+                    store.get_key_count(),
+                    info.document_count,
+                    info.vector_fields[0].live_count,
+                    list_hit_keys(&read_one(store, create_search(None))).len() as u64,
+                    list_hit_keys(&read_one(store, create_search(Some(KEY_COUNT)))).len() as u64,
+                ];
+                assert_eq!(counts, [expected_count as u64; 5]);
+            }
+        }
+    }
+    primary.finish_background_work();
+    let state = primary.store.state.read();
+    assert!(!state.catalog.has_expired_documents());
+    assert_eq!(state.keyspace.count_keys(&state.catalog), 0);
 }

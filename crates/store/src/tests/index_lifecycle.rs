@@ -78,6 +78,23 @@ fn finish_a_small_backfill_before_a_large_one() {
     }
 }
 
+#[test]
+fn finish_a_small_backfill_before_the_deletion_of_an_unrelated_index() {
+    let mut primary = create_unindexed_primary();
+    primary.planner.limits.scanned_slot_count = 64;
+    primary.write_all([create_index("large", "p:"), set_field("q:1", "n", "1")]);
+    primary.finish_background_work();
+    primary.write_all([drop_index("large", true), create_index("small", "q:")]);
+    while (get_index_info(&primary.store, "small").backfill_progress).is_some() {
+        primary.run_batch(&[], &[]);
+    }
+    assert!(!primary.store.state.read().catalog.deletions.is_empty());
+    assert_eq!(get_index_info(&primary.store, "small").document_count, 1);
+    primary.finish_background_work();
+    assert_eq!(primary.store.get_key_count(), 1);
+    check_derived_state(&primary.store);
+}
+
 /// The old version has the same tag, but no row in the filter index.
 #[test]
 fn index_the_unchanged_tag_of_a_document_that_was_not_a_member() {

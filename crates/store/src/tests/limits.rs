@@ -1,6 +1,7 @@
 //! A resource limit refuses a transaction whole, or defers it in order.
 
 use super::fixture::*;
+use bytes::Bytes;
 use vecgraft_model::*;
 
 const MIB: usize = 1 << 20;
@@ -160,5 +161,37 @@ fn edit_a_wide_hash_repeatedly_in_one_batch() {
             Reply::Nil
         };
         assert_eq!(get_field(&primary.store, "wide", &name), expected);
+    }
+}
+
+/// If each read decoded the hash, this would take minutes.
+#[test]
+fn read_a_wide_hash_repeatedly_in_a_transaction_that_writes() {
+    const FIELD_COUNT: usize = 100_000;
+    let mut primary = Primary::new(1);
+    let names = Vec::from_iter((0..FIELD_COUNT).map(|number| to_bytes(number.to_string())));
+    let vector = encode_vector(&[1.0, 2.0]);
+    let fields = names.iter().map(|name| (name.clone(), name.clone()));
+    primary.write_all([
+        create_index("i", "p:"),
+        WriteCommand::HashSet {
+            key: "p:wide".into(),
+            fields: fields.chain([("v".into(), vector.clone())]).collect(),
+            replies_ok: false,
+        },
+    ]);
+    let get_values = |name: &Bytes| {
+        DataCommand::Read(ReadCommand::HashGetMany {
+            key: "p:wide".into(),
+            fields: vec!["v".into(), name.clone(), "absent".into(), "v".into()],
+        })
+    };
+    let write = DataCommand::Write(set_field("other", "f", "1"));
+    let transaction = names.iter().map(get_values).chain([write]).collect();
+    let results = primary.run_batch(&[transaction], &[]);
+    for (reply, name) in results[0].replies.iter().zip(names) {
+        let [vector, name] = [vector.clone(), name].map(Reply::Bulk);
+        let expected = vec![vector.clone(), name, Reply::Nil, vector];
+        assert_eq!(*reply, Reply::Array(expected));
     }
 }

@@ -261,3 +261,16 @@ fn refuse_a_writing_transaction_that_lists_too_many_keys() {
         assert_eq!(get_field(&primary.store, "k", "f"), expected_value);
     }
 }
+
+#[test]
+fn fail_a_cancelled_read_and_no_later_one() {
+    let mut primary = Primary::new(1);
+    primary.write_one(set_field("key", "f", "1"));
+    let read_field = |store: &crate::Store| get_field(store, "key", "f");
+    let cancellation = crate::CancellationGuard::default();
+    let [first_read, second_read] = [(); 2].map(|()| cancellation.wrap_read(read_field));
+    assert_eq!(first_read(&primary.store), Reply::Bulk("1".into()));
+    drop(cancellation);
+    assert_error_contains(second_read(&primary.store), "cancelled");
+    assert_eq!(read_field(&primary.store), Reply::Bulk("1".into()));
+}

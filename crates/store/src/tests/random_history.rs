@@ -248,9 +248,13 @@ impl History {
         }
     }
 
-    /// All expired keys must be absent after one batch, although it deletes only a few.
+    /// All expired keys must be absent after one batch, although it deletes only a few. At times the
+    /// clock steps back.
     fn advance_clock(&mut self) {
-        self.primary.now_unix_ms += 10;
+        match self.random.random_bool(0.2) {
+            true => self.primary.now_unix_ms -= 25,
+            false => self.primary.now_unix_ms += 10,
+        }
         self.model.expire_keys(self.primary.now_unix_ms as i64);
         self.run_batch();
     }
