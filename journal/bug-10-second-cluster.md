@@ -32,7 +32,11 @@ A lone primary does not wait: that would add 3 s to every start of the commonest
 A fenced node does not discard its data and rejoin by itself, because it may hold acknowledged writes.
 
 **Cost.** A cluster of two voters forms 3 s after the start of both. A new cluster at the address of a voter that was never
-removed from a running cluster, with the same password, is fenced.
+removed from a running cluster, with the same password, is fenced. It looks exactly like that voter with an empty disk and without
+its flags. It loses nothing: `VOTER REMOVE` and `FAILOVER FORCE` make it a primary again (`tests/failover/test_last_copy.py`).
+
+The argument above needs equal flags. With the current `--voters`, [an old disk now waits too](bug-old-disk-ignores-voters-flag.md).
+Letting read replicas claim was rejected: one that is left over from a former cluster would fence a new one at its seed address.
 
 **Tests.** `form_no_second_cluster_from_two_founders_that_the_others_can_reach` in `simulation/formation_scenarios.rs`;
 `tests/failover/test_second_cluster.py`, whose last test is the expected failure.

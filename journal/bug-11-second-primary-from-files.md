@@ -12,7 +12,19 @@ when its address changed, and a copy cannot be told from a move.
 
 The special case was first deleted. A tester then showed that a recreated container needs it: a promoted primary gets a new
 address and its old flags. It now applies only if `--replica-of` is unchanged and no primary answers at the old address.
-A copy that starts with unchanged flags while the original is down is still taken for a move.
+That still took a copy for a move while the original was down.
 
-**Tests.** `test_rejoin_as_the_first_node_of_a_grown_cluster` and `test_start_a_copy_of_a_promoted_primary_as_a_replica`
-in `tests/failover/test_identity.py`.
+The claim that the two cannot be told apart was wrong: the files are equal, but the directory is not. The state now stores the
+directory's inode number and creation time. A recreated container has the same volume, and a rename keeps both. A copy does
+not, so its flags decide its role. The device number is left out, because it changes from one mount to the next.
+
+Rejected: letting the node at the new address supersede the old one, as a forced failover does. A week-old copy would then
+abandon the original's writes.
+
+**What remains.** A clone of the whole block device has the same inodes. It is a lone primary's old disk, which nothing detects.
+A state of an earlier release names no directory until this one has started on it.
+
+**Cost.** A promoted primary that is moved by copying its files must drop `--replica-of`, or be forced again.
+
+**Tests.** `test_rejoin_as_the_first_node_of_a_grown_cluster`, `test_start_a_copy_of_a_promoted_primary_as_a_replica` and
+`test_make_no_primary_of_a_copy_while_the_promoted_original_is_down` in `tests/failover/test_identity.py`.

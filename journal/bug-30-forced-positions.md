@@ -17,10 +17,23 @@ Adding the clock to the parent was rejected: it misorders chains of different le
 at the fifth force. So was a jump whenever a primary meets a node that is ahead: that node might be on
 the later history, and would then abandon it.
 
-**What no fix can give.** With a slow clock and no node of the other history in reach, the forced node
-sees the same as in a run where that history is arbitrarily far ahead, so no position is above it in
-every run.
+## The cluster's clock
 
-**Cost.** A force takes 0.25 s longer, and 0.6 s if a known node is silent.
+We then argued that a node with a slow clock, and no node of the other history in reach, cannot know how far that history has
+come. The argument forgot their common past: both nodes have followed one primary.
 
-**Tests.** `crates/store/src/tests/forced_positions.rs`, with one expected failure.
+Each poll's reply now has the primary's time. A node keeps its offset from it, in `consensus.state` too, and passes the corrected
+time on once it leads (`consensus/src/cluster_clock.rs`). The first position and the rank of a forced history come from that time.
+Expiry does not use it.
+
+- A reply only bounds the offset, by the poll's round trip. Taking it as exact would turn a pause of the process into an error.
+- A primary whose clock is unset is ignored. Otherwise it would take the order away from nodes with right clocks.
+- Counting from the monotonic clock would survive a step of the wall clock. It was rejected because a suspended machine with a
+  right clock would then fall behind.
+
+**What no fix can give.** If a clock steps after the node has last heard from a primary, the node sees the same as in a run where
+that much time has passed. A step that corrects a wrong clock counts too.
+
+**Cost.** A force takes 0.25 s longer, and 0.6 s if a known node is silent. Two forces within about 0.5 s have no order.
+
+**Tests.** `tests/failover/test_forced_order.py`; `crates/store/src/tests/forced_positions.rs`, with one expected failure.

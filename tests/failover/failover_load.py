@@ -42,6 +42,20 @@ def try_write(node: Node, key: str = "probe") -> str:
     return "OK"
 
 
+def force_failover(node: Node) -> str:
+    """Retries while `node` has not yet noticed that its primary is gone."""
+
+    def try_force() -> str | None:
+        try:
+            return str(node.execute("FAILOVER", "FORCE").decode())
+        except redis.ResponseError as error:
+            if "is reachable" in str(error):
+                return None
+            raise
+
+    return wait_until(try_force, "FAILOVER FORCE")
+
+
 def copy_disk(node: Node) -> Path:
     """Returns an image of the data directory of `node` as of one instant."""
     image = node.data_directory.with_name("image")

@@ -143,6 +143,23 @@ def test_start_a_copy_of_a_promoted_primary_as_a_replica(
     assert try_write(copy.start().wait_until_serving()) == "READONLY"
 
 
+@pytest.mark.parametrize("is_original_lost", [False, True])
+def test_make_no_primary_of_a_copy_while_the_promoted_original_is_down(
+    cluster: Cluster, primary: Node, is_original_lost: bool
+) -> None:
+    promoted = promote_replica(cluster, start_promotable_replica(cluster, primary))
+    promoted.execute("HSET", "forced", "field", "value")
+    copy = copy_node(cluster, promoted, replica_of=primary.address).start().wait_until_loaded()
+    assert copy.get_info()["voter_state"] == "none"
+
+    if is_original_lost:
+        assert promote_replica(cluster, copy).execute("EXISTS", "forced") == 1
+    else:
+        cluster.wait_for_primary([promoted.start()]).execute("HSET", "later", "field", "value")
+        wait_for_convergence([promoted, copy])
+        assert try_write(copy) == "READONLY"
+
+
 @pytest.mark.parametrize("is_promoted_first", [False, True])
 def test_demote_the_old_primary_from_a_promoted_replica_that_has_moved(
     cluster: Cluster, primary: Node, is_promoted_first: bool
@@ -150,7 +167,10 @@ def test_demote_the_old_primary_from_a_promoted_replica_that_has_moved(
     replica = start_promotable_replica(cluster, primary)
     if is_promoted_first:
         promote_replica(cluster, replica)
-    moved = copy_node(cluster, replica, replica_of=primary.address).start()
+    replica.kill()
+    moved = cluster.create_node(replica_of=primary.address)
+    replica.data_directory.rename(moved.data_directory)
+    moved.start()
     if not is_promoted_first:
         promote_replica(cluster, moved)
     cluster.wait_for_primary([moved]).execute("HSET", "forced", "field", "value")
@@ -160,7 +180,10 @@ def test_demote_the_old_primary_from_a_promoted_replica_that_has_moved(
 
 
 def test_report_voters_that_a_lone_primary_ignores(cluster: Cluster, primary: Node) -> None:
-    primary.restart(voters=f"{primary.address},{cluster.create_node().address}")
+    other = cluster.create_node()
+    voters = f"{primary.address},{other.address}"
+    other.start(voters=voters)
+    primary.restart(voters=voters)
     wait_until(lambda: "use VOTER ADD" in primary.get_info().get("detail", ""), "the advice")
 
 
@@ -204,6 +227,26 @@ def test_form_a_group_after_two_of_three_voters_have_moved(cluster: Cluster) -> 
     moved = [copy_node(cluster, node) for node in (primary, followers[1])]
 
     assert cluster.start_group([followers[0], *moved])[0].execute("DBSIZE") == PRODUCT_COUNT + 1
+
+
+@pytest.mark.parametrize("moved_count", [1, 2])
+def test_form_a_group_if_only_an_unmoved_voter_has_the_latest_log(
+    cluster: Cluster, moved_count: int
+) -> None:
+    primary, *followers = cluster.start_voters()
+    load_products(primary)
+    wait_for_convergence(cluster.nodes)
+    for follower in followers:
+        follower.kill()
+    # The entry of this write makes the primary's log the latest.
+    assert try_write(primary) != "OK"
+    primary.kill()
+    moved = [copy_node(cluster, node) for node in followers[:moved_count]]
+
+    voters = cluster.start_group([primary, *moved, *followers[moved_count:]])
+    assert try_write(voters[0]) == "OK"
+    wait_for_convergence(voters)
+    assert voters[0].execute("DBSIZE") == PRODUCT_COUNT + 1
 
 
 def test_stay_in_the_cluster_after_a_force_on_a_replica_from_a_backup(

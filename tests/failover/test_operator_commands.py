@@ -2,24 +2,10 @@
 
 import pytest
 import redis
-from failover_load import FailoverLoad, try_write, wait_for_voters
+from failover_load import FailoverLoad, force_failover, try_write, wait_for_voters
 
 from harness import Cluster, Node, allocate_port, wait_for_convergence, wait_until
 from harness.products import load_products
-
-
-def force_failover(node: Node) -> str:
-    """Retries while `node` has not yet noticed that its primary is gone."""
-
-    def try_force() -> str | None:
-        try:
-            return str(node.execute("FAILOVER", "FORCE").decode())
-        except redis.ResponseError as error:
-            if "is reachable" in str(error):
-                return None
-            raise
-
-    return wait_until(try_force, "FAILOVER FORCE")
 
 
 def test_fail_over_under_load_without_an_unknown_outcome(cluster: Cluster) -> None:

@@ -7,9 +7,9 @@ from harness import Cluster, Node, wait_for_convergence, wait_until
 
 
 def start_second_cluster(
-    cluster: Cluster, founder_count: int, disk: str
+    cluster: Cluster, founder_count: int, disk: str, has_current_flags: bool = False
 ) -> tuple[list[Node], list[Node]]:
-    """Returns the founders, which have a primary of their own, and the paused other voters."""
+    """Returns the restarted founders and the paused other voters."""
     founders = cluster.start_voters([4, 3]) if founder_count == 2 else [cluster.start_primary()]
     images = [copy_disk(node) if disk == "old" else None for node in founders]
     added = [cluster.start_replica(founders[0]) for _ in range(founder_count + 1)]
@@ -22,6 +22,8 @@ def start_second_cluster(
     for node, image in zip(founders, images, strict=True):
         replace_disk(node, image)
     for node in founders:
+        if has_current_flags:
+            node.flags["voters"] = ",".join(voter.address for voter in cluster.nodes)
         node.start()
     return founders, added
 
@@ -55,6 +57,43 @@ def test_end_a_second_cluster_once_the_other_voters_reach_it(
         node.start(voters=None, replica_of=added[0].address)
     wait_for_voters(cluster.nodes)
     wait_for_convergence(cluster.nodes)
+
+
+@pytest.mark.parametrize("founder_count", [1, 2])
+def test_wait_with_old_disks_for_the_other_voters_of_the_flag(
+    cluster: Cluster, founder_count: int
+) -> None:
+    founders, added = start_second_cluster(cluster, founder_count, "old", has_current_flags=True)
+
+    def is_waiting(node: Node) -> bool:
+        assert not node.is_primary()
+        return "remove them from --voters" in node.get_info().get("detail", "")
+
+    for _ in range(2):
+        wait_until(lambda: any(map(is_waiting, founders)), "the wait for the added voters")
+        for node in founders:
+            node.restart()
+    for node in added:
+        node.resume()
+    wait_for_voters(cluster.nodes)
+    assert founders[0].execute("EXISTS", "durable") == 1
+
+
+def test_restart_without_a_removed_voter_that_the_flag_still_names(
+    cluster: Cluster, primary: Node
+) -> None:
+    removed = cluster.start_replica(primary)
+    primary.execute("VOTER", "ADD", "127.0.0.1", removed.port)
+    wait_until(
+        lambda: (
+            removed.address.encode() in (primary.data_directory / "consensus.state").read_bytes()
+        ),
+        "the stored voter",
+    )
+    primary.execute("VOTER", "REMOVE", "127.0.0.1", removed.port)
+    removed.kill()
+
+    cluster.wait_for_primary([primary.restart(voters=f"{primary.address},{removed.address}")])
 
 
 @pytest.mark.xfail(

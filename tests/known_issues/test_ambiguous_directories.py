@@ -8,14 +8,8 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
-from harness.raw_client import RawClient
 
 FORMATION_TIMEOUT_S = 10
-
-
-def copy_directory(node: Node, target_directory: Path) -> None:
-    node.kill()
-    shutil.copytree(node.data_directory, target_directory)
 
 
 def find_primary(nodes: Sequence[Node]) -> Node | None:
@@ -84,40 +78,3 @@ def test_restore_or_refuse_a_released_backup_in_a_directory_of_its_cluster(
         assert not restored.is_running() or restored.execute("EXISTS", "key") == 1
     finally:
         restored.kill()
-
-
-@pytest.mark.xfail(reason="a copy with unchanged flags looks like a moved node", strict=False)
-def test_make_no_second_primary_of_a_copy_while_the_promoted_original_is_down(
-    cluster: Cluster, primary: Node
-) -> None:
-    promoted = cluster.start_replica(primary).wait_for_all_vectors()
-    primary.kill()
-    wait_until(lambda: "no primary" in promoted.get_info().get("detail", ""), "a lost primary")
-    promoted.execute("FAILOVER", "FORCE")
-    cluster.wait_for_primary([promoted])
-    copy = cluster.create_node(replica_of=primary.address)
-    copy_directory(promoted, copy.data_directory)
-
-    primaries = [find_primary([node.start()]) for node in (copy, promoted)]
-
-    assert primaries != [copy, promoted] or not copy.is_primary()
-
-
-@pytest.mark.xfail(reason="an unmoved voter waits for the old addresses", strict=False)
-def test_form_a_group_if_only_the_unmoved_voter_has_the_latest_log(cluster: Cluster) -> None:
-    primary, *followers = cluster.start_voters()
-    wait_for_convergence(cluster.nodes)
-    moved = [cluster.create_node() for _ in followers]
-    # The write reaches only the log of the primary.
-    for follower in followers:
-        follower.pause()
-    with RawClient(primary.port) as client:
-        client.send_bytes(b"HSET latest field 1\n")
-        client.read_reply()
-    primary.kill()
-    for follower, node in zip(followers, moved, strict=True):
-        copy_directory(follower, node.data_directory)
-    voters = [primary, *moved]
-
-    addresses = ",".join(voter.address for voter in voters)
-    assert find_primary([voter.start(voters=addresses) for voter in voters])

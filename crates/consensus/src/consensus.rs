@@ -2,6 +2,7 @@
 
 use crate::announcement::inherit_superseded_voters;
 use crate::cached_log::CachedLog;
+use crate::cluster_clock::correct_offset;
 use crate::context::{Command, Context, Environment};
 use crate::durable_state::DurableState;
 use crate::identity::{check_cluster_id, resolve_start};
@@ -9,7 +10,7 @@ use crate::leadership;
 use crate::main_loop::run_supervisor;
 use crate::monitor::monitor_commits;
 use crate::proposal::{self, Origin};
-use crate::runtime::Task;
+use crate::runtime::{Task, get_unix_ms};
 use crate::storage::{DiskLog, DiskStateFile};
 use crate::tcp::{TcpNetwork, serve_peer};
 use crate::{
@@ -18,6 +19,7 @@ use crate::{
 };
 use bytes::Bytes;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use vecgraft_log::Log;
@@ -58,7 +60,7 @@ impl Consensus {
     ) -> Result<Self, StartError> {
         let stored_bytes = environment.state_file.read_state().await?;
         let (commit_header, last_header) = environment.log.read_end_headers().await?;
-        let state = resolve_start(stored_bytes.as_deref(), &config, last_header.as_ref())?;
+        let mut state = resolve_start(stored_bytes.as_deref(), &config, last_header.as_ref())?;
         if let Some(reason) = environment
             .log
             .get_damage()
@@ -77,6 +79,12 @@ impl Consensus {
         if let Some((stored, header)) = stored.as_ref().zip(commit_header) {
             check_cluster_id(stored, &config, &header)?;
         }
+        // Otherwise a primary with an old disk could replace the last acknowledged writes.
+        if state.is_log_committed {
+            environment.log.set_commit_index(LogIndex::MAX);
+        }
+        let bounds = environment.log.get_bounds();
+        state.is_log_committed = !state.is_voter && bounds.commit_index == bounds.last_index;
         let ignores_flags = state.is_lone_primary(last_header.as_ref())
             && state.configured_voters.len() > 1
             && (stored.as_ref())
@@ -89,7 +97,7 @@ impl Consensus {
             voters.extend(state.announced_voters.iter().cloned());
             voters.remove(&config.address);
         }
-        let has_reset_log = last_header.is_none() && environment.log.get_bounds().last_index > 0;
+        let has_reset_log = last_header.is_none() && bounds.last_index > 0;
         let (commands, receiver) = mpsc::channel(MAX_QUEUED_COMMAND_COUNT);
         let context = Arc::new(Context::new(config, environment, state, commands));
         context.volatile.lock().voters = voters;
@@ -135,6 +143,20 @@ impl Consensus {
     pub fn get_quorum_contact_time(&self) -> Option<std::time::Instant> {
         let time = self.context.get_session()?.get_quorum_contact_time();
         time.map(tokio::time::Instant::into_std)
+    }
+
+    /// Returns the time on the clock that orders forced histories.
+    pub fn get_cluster_unix_ms(&self) -> u64 {
+        self.context.get_cluster_unix_ms()
+    }
+
+    /// Adopts the result of `get_cluster_unix_ms` that the primary has sent in its reply to a
+    /// request of `send_time`.
+    pub fn record_primary_time(&self, primary_unix_ms: u64, send_time: std::time::Instant) {
+        let (own_unix_ms, offset) = (get_unix_ms(), &self.context.clock_offset_ms);
+        let (old_offset_ms, round_trip) = (offset.load(Relaxed), send_time.elapsed());
+        let offset_ms = correct_offset(old_offset_ms, primary_unix_ms, own_unix_ms, round_trip);
+        offset.store(offset_ms, Relaxed);
     }
 
     /// Appends a record, if this node still has `leadership_id`. Resolves once

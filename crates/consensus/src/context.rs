@@ -13,6 +13,7 @@ use crate::membership::{Addresses, finish_change, list_address_sets, list_addres
 use crate::message::{Fitness, Formation, Request, Response};
 use crate::network::{CallResult, Network, describe_failure};
 use crate::peer_state::PeerState;
+use crate::runtime::get_unix_ms;
 use crate::session::Session;
 use crate::status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role};
 use crate::storage::StateFile;
@@ -20,7 +21,7 @@ use parking_lot::Mutex;
 use std::io;
 use std::mem::replace;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use vecgraft_model::NodeAddress;
@@ -57,6 +58,8 @@ pub struct Context {
     pub volatile: Mutex<VolatileState>,
     /// The `leadership_id` of the latest `Role::Leader`.
     pub leadership_count: AtomicU64,
+    /// As in `DurableState`, where it arrives a tick later.
+    pub clock_offset_ms: AtomicI64,
     durable: Mutex<DurableState>,
     state_file: tokio::sync::Mutex<Arc<dyn StateFile>>,
     channels: ControlChannels,
@@ -98,6 +101,7 @@ impl Context {
             status: watch::Sender::default(),
             volatile: Mutex::default(),
             leadership_count: AtomicU64::new(0),
+            clock_offset_ms: AtomicI64::new(durable.clock_offset_ms),
             durable: Mutex::new(durable),
             state_file: tokio::sync::Mutex::new(environment.state_file),
         }
@@ -130,6 +134,10 @@ impl Context {
         self.publish_status();
     }
 
+    pub fn get_cluster_unix_ms(&self) -> u64 {
+        get_unix_ms().saturating_add_signed(self.clock_offset_ms.load(Relaxed))
+    }
+
     pub fn is_voter(&self) -> bool {
         self.durable.lock().is_voter
     }
@@ -146,6 +154,7 @@ impl Context {
         let state_file = self.state_file.lock().await;
         let mut state = self.get_durable_state();
         update(&mut state);
+        state.is_log_committed &= !state.is_voter;
         if state != *self.durable.lock() {
             state_file.write_state(state.encode()).await?;
             *self.durable.lock() = state;
@@ -158,6 +167,10 @@ impl Context {
         let own = self.read_peer_state().await?;
         let update = self.update_durable_state(|state| {
             state.record_commit(own.known_commit.as_ref());
+            state.clock_offset_ms = self.clock_offset_ms.load(Relaxed);
+            // A former voter keeps its uncommitted entries until the stream has passed them.
+            let bounds = self.log.get_bounds();
+            state.is_log_committed |= bounds.commit_index == bounds.last_index;
             // A primary has confirmed the restored entries as those of its own cluster.
             if own.is_following && self.host.get_state().may_stop_following {
                 (state.restored_until, state.is_backup) = (None, false);

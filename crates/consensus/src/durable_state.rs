@@ -10,6 +10,7 @@
 use crate::entry::Header;
 use crate::known_commit::KnownCommit;
 use crate::membership::{Addresses, list_addresses};
+use crate::storage::DirectoryId;
 use crc_fast::crc32_iscsi;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -17,7 +18,7 @@ use vecgraft_model::{LogIndex, NodeAddress};
 
 const STATE_VERSION: u8 = 2;
 /// The encoded defaults of the fields that version 2 has appended to version 1.
-const VERSION_2_DEFAULTS: [u8; 6] = [0; 6];
+const VERSION_2_DEFAULTS: [u8; 11] = [0; 11];
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct DurableState {
@@ -51,6 +52,18 @@ pub struct DurableState {
     pub is_fenced: bool,
     /// `--replica-of` of the latest start.
     pub seed_addresses: Addresses,
+    /// The directory that held this state at the latest start.
+    pub directory_id: Option<DirectoryId>,
+    /// Only the stream appends to the log, so its entries are committed beyond the stored commit
+    /// index too. Never true on a voter.
+    pub is_log_committed: bool,
+    /// The cluster's clock minus this node's.
+    pub clock_offset_ms: i64,
+    /// The first `--voters`, and all voters that the node has known of since.
+    pub seen_voters: Addresses,
+    /// The id of the `UnmarkedCheckpoint` on which a node has last started here, or 0.
+    /// `None` if no node of this version has.
+    pub adopted_checkpoint_id: Option<u64>,
 }
 
 impl DurableState {
@@ -67,10 +80,7 @@ impl DurableState {
             .filter(|(content, checksum)| crc32_iscsi(content).to_le_bytes() == **checksum);
         match checked.map(|(content, _)| content) {
             None => Ok(None),
-            Some([STATE_VERSION, body @ ..]) => {
-                Ok(Some(postcard::from_bytes(body).map_err(io::Error::other)?))
-            }
-            Some([1, body @ ..]) => {
+            Some([1..=STATE_VERSION, body @ ..]) => {
                 let body = [body, &VERSION_2_DEFAULTS].concat();
                 Ok(Some(postcard::from_bytes(&body).map_err(io::Error::other)?))
             }
@@ -115,6 +125,7 @@ impl DurableState {
         let Some(commit) = commit.filter(is_news) else {
             return;
         };
+        self.seen_voters.extend(commit.voters.iter().cloned());
         let previous = self.known_commit.replace(commit.clone());
         // A read replica that is forced later must go on contacting the abandoned history's voters.
         if let Some(previous) = previous.filter(|previous| previous.precedes(commit))

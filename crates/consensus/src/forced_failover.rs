@@ -11,7 +11,7 @@ use crate::error::OperatorError;
 use crate::formation_rules::has_running_quorum;
 use crate::membership::create_membership;
 use crate::peer_state::PeerState;
-use crate::runtime::{generate_id, get_unix_ms};
+use crate::runtime::generate_id;
 use crate::status::ForcedHistory;
 use crate::supervisor::Supervisor;
 use futures_util::future::join_all;
@@ -150,7 +150,8 @@ impl Supervisor {
             .max();
         let history = History {
             cluster_id: new_cluster_id.unwrap_or(cluster_id),
-            forced_at_unix_ms: get_unix_ms().max(known_unix_ms.unwrap_or(0) + 1),
+            forced_at_unix_ms: (self.context.get_cluster_unix_ms())
+                .max(known_unix_ms.unwrap_or(0) + 1),
         };
         let term = get_next_generation_term(nodes().map(|node| node.max_term).max().unwrap_or(0));
         let update = self.context.update_durable_state(|state| {

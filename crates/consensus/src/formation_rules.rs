@@ -4,7 +4,7 @@
 //! majority of the coordinator's voters, and half of them are witnesses, so one of those reports it.
 
 use crate::entry::SessionId;
-use crate::membership::is_raft_quorum;
+use crate::membership::{Addresses, is_raft_quorum};
 use crate::peer_state::PeerState;
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -71,6 +71,26 @@ pub fn check_formation(
         Some(peer) => Err(format!("waiting for {} to start an election", peer.address)),
         None => Ok(()),
     }
+}
+
+/// Returns the nodes that have replaced `silent_voters`: the flags of `own` name them instead, and
+/// each runs on a directory of this history that has moved.
+pub fn find_moved_voters<'a>(
+    own: &PeerState,
+    configured_voters: &Addresses,
+    silent_voters: impl Iterator<Item = &'a String>,
+    other_nodes: &[PeerState],
+) -> Option<Vec<PeerState>> {
+    let find_moved_voter = |address: &String| {
+        let node = other_nodes.iter().find(|node| node.address == *address)?;
+        (node.is_voter && node.has_moved() && node.history == own.history).then(|| node.clone())
+    };
+    let new_addresses = configured_voters.difference(&own.voters);
+    let moved_voters: Vec<_> = new_addresses.map(find_moved_voter).collect::<Option<_>>()?;
+    let silent_voters: Addresses = silent_voters.cloned().collect();
+    let are_replaced =
+        silent_voters.len() == moved_voters.len() && silent_voters.is_disjoint(configured_voters);
+    are_replaced.then_some(moved_voters)
 }
 
 /// Returns why `own` and `peers` may not be all the voters of their cluster. `other_nodes` are the

@@ -9,7 +9,7 @@ use crate::error::StartError;
 use crate::known_commit::KnownCommit;
 use crate::membership::Addresses;
 use crate::status::ConsensusConfig;
-use crate::storage::{STATE_FILE_NAME, read_state_file, write_state_file};
+use crate::storage::{STATE_FILE_NAME, read_directory_id, read_state_file, write_state_file};
 use std::io;
 use std::path::Path;
 use vecgraft_log::Log;
@@ -66,8 +66,10 @@ pub fn resolve_start(
     let initial = DurableState {
         address: config.address.clone(),
         is_voter: !configured_voters.is_empty(),
+        seen_voters: configured_voters.clone(),
         configured_voters,
         seed_addresses: config.seed_addresses.iter().cloned().collect(),
+        directory_id: config.directory.as_deref().and_then(read_directory_id),
         ..DurableState::default()
     };
     let directory = config.directory.clone().unwrap_or_default();
@@ -90,6 +92,10 @@ pub fn resolve_start(
             restored_until,
             ..initial
         });
+    }
+    // Version 1 lacks them.
+    if state.seen_voters.is_empty() {
+        state.seen_voters.clone_from(&state.configured_voters);
     }
     let was_lone_primary = state.is_lone_primary(last_header);
     let has_moved = state.address != initial.address;
@@ -117,6 +123,7 @@ pub fn resolve_start(
     }
     state.configured_voters = initial.configured_voters;
     state.seed_addresses = initial.seed_addresses;
+    state.directory_id = initial.directory_id;
     Ok(state)
 }
 
@@ -127,8 +134,11 @@ fn resolve_move(
     last_header: Option<&Header>,
 ) -> DurableState {
     let was_lone_primary = state.is_lone_primary(last_header);
-    // Other flags than before its promotion show that the directory is meant to seed a replica.
+    // The original of a copy may return, and other flags than before the promotion show that the
+    // directory is meant to seed a replica.
+    let is_copy = (state.directory_id).is_some_and(|id| Some(id) != initial.directory_id);
     let is_promoted = was_lone_primary
+        && !is_copy
         && !initial.is_voter
         && state.configured_voters.is_empty()
         && (state.seed_addresses.is_empty() || state.seed_addresses == initial.seed_addresses)
@@ -160,8 +170,10 @@ fn resolve_move(
     DurableState {
         address: initial.address,
         is_voter: initial.is_voter || is_promoted,
+        seen_voters: &state.seen_voters | &initial.configured_voters,
         configured_voters: initial.configured_voters,
         seed_addresses: initial.seed_addresses,
+        directory_id: initial.directory_id,
         witnessed_cluster_id: None,
         ..state
     }

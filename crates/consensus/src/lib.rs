@@ -19,6 +19,7 @@
 mod admission;
 mod announcement;
 mod cached_log;
+mod cluster_clock;
 mod consensus;
 mod context;
 mod control_channels;

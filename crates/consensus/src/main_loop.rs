@@ -10,7 +10,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 const FENCED_DETAIL: &str = "this voter returned with an old or empty disk and formed a group \
-    without the other voters; it keeps that group's data: empty its data directory to make it rejoin";
+    without the other voters; it keeps that group's data: empty its data directory to make it rejoin, \
+    or send VOTER REMOVE to their primary and then FAILOVER FORCE to this node to keep it apart";
 const IGNORED_FLAGS_DETAIL: &str =
     "--voters is ignored, because this node is a lone primary already; use VOTER ADD";
 

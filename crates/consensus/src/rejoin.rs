@@ -2,7 +2,7 @@
 
 use crate::context::PROBE_TIMEOUT;
 use crate::fencing::{is_claimed, send_claims};
-use crate::formation_rules::{check_formation, check_other_voters};
+use crate::formation_rules::{check_formation, check_other_voters, find_moved_voters};
 use crate::message::{Request, Response, Verdict};
 use crate::network::describe_failure;
 use crate::peer_state::PeerState;
@@ -26,7 +26,7 @@ impl Supervisor {
         let durable = context.get_durable_state();
         context.volatile.lock().voters = own.voters.clone();
         let mut addresses = own.voters.clone();
-        addresses.extend(durable.configured_voters);
+        addresses.extend(durable.configured_voters.iter().cloned());
         // A lone primary asks no former voter, whose disk may be from before its removal.
         if !own.is_alone() || own.is_restored || own.supersedes(own.history) {
             addresses.extend(durable.announced_voters);
@@ -49,6 +49,8 @@ impl Supervisor {
         let mut probes: FuturesUnordered<_> = addresses.into_iter().map(probe_peer).collect();
         let (mut peers, mut failures, mut refusal) = (Vec::new(), Vec::new(), None);
         let (mut other_nodes, mut refusing_leaders) = (Vec::new(), Vec::new());
+        let unseen_voters = &durable.configured_voters - &durable.seen_voters;
+        let mut silent_unseen_voters = Vec::new();
         let previous_probe_time = std::mem::replace(&mut self.probed_at, Instant::now());
         while let Some((address, result)) = probes.next().await {
             let is_required = own.voters.contains(&address);
@@ -83,12 +85,18 @@ impl Supervisor {
                         false => other_nodes.push(peer),
                     }
                 }
-                Err(reason) => {
-                    failures.extend(is_required.then(|| format!("{address} ({reason})")))
-                }
+                Err(reason) if is_required => failures.push((address, reason)),
+                Err(_) if unseen_voters.contains(&address) => silent_unseen_voters.push(address),
+                Err(_) => {}
             }
         }
         context.volatile.lock().leader_address = None;
+        let silent_voters = failures.iter().map(|(address, _)| address);
+        let flags = &durable.configured_voters;
+        if let Some(moved_peers) = find_moved_voters(&own, flags, silent_voters, &other_nodes) {
+            peers.extend(moved_peers);
+            failures.clear();
+        }
         // Voters that were unreachable or paused, this one included, could not elect a leader.
         if !failures.is_empty() || previous_probe_time.elapsed() > MAX_PROBE_GAP {
             self.progressed_at = Instant::now();
@@ -106,6 +114,9 @@ impl Supervisor {
         }
         if !failures.is_empty() {
             failures.sort();
+            let failures: Vec<_> = (failures.iter())
+                .map(|(address, reason)| format!("{address} ({reason})"))
+                .collect();
             return Ok(format!(
                 "no primary is reachable; waiting for an election, for FAILOVER FORCE, or for the voters {}",
                 failures.join(", ")
@@ -123,6 +134,12 @@ impl Supervisor {
         check_formation(&own, &peers, self.progressed_at.elapsed()).map_err(io::Error::other)?;
         check_other_voters(&own, &peers, &other_nodes, self.started_at.elapsed())
             .map_err(io::Error::other)?;
+        if !silent_unseen_voters.is_empty() {
+            silent_unseen_voters.sort();
+            return Ok(format!(
+                "--voters names {silent_unseen_voters:?}, which this disk does not know as voters, so it may be old; start them, or remove them from --voters"
+            ));
+        }
         self.form_group(&own, &peers).await?;
         Ok(String::new())
     }

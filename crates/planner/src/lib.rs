@@ -60,6 +60,11 @@ pub enum Maintenance {
         nonce: u64,
         is_forced: bool,
     },
+    /// Precedes a forced `BeginLeadership`, whose position then follows this time instead of the
+    /// node's own clock.
+    SetClusterTime {
+        unix_ms: u64,
+    },
     /// Follows a forced `BeginLeadership`, if another node has shown this position of some history.
     SkipHistory(Position),
     /// Precedes the first `BeginLeadership` on a backup, and separates it from the original cluster.
@@ -142,6 +147,7 @@ struct BatchPlan<'a> {
     position: Position,
     /// Set by a step that changes something, and cleared when a position is taken for it.
     has_change: bool,
+    cluster_unix_ms: u64,
     begins_graph_epoch: bool,
     /// One for each of the overlay's first entries, and their sum.
     entry_charges: Vec<Charge>,
@@ -226,6 +232,7 @@ impl Planner {
             now_unix_ms,
             position: state.cursor.position,
             has_change: false,
+            cluster_unix_ms: now_unix_ms,
             begins_graph_epoch: false,
             entry_charges: Vec::new(),
             charge: Charge::default(),
@@ -409,7 +416,7 @@ impl BatchPlan<'_> {
         const SLOW_CLOCK_GAP: u64 = 1 << 32;
         /// The year 2004. An earlier clock has not been set.
         const MIN_CLOCK_POSITION: u64 = 1 << 50;
-        let clock_position = self.now_unix_ms * POSITIONS_PER_MS;
+        let clock_position = self.cluster_unix_ms * POSITIONS_PER_MS;
         let is_clock_slow = clock_position <= position.0.max(MIN_CLOCK_POSITION);
         let gap = if is_clock_slow {
             SLOW_CLOCK_GAP
@@ -432,6 +439,10 @@ impl BatchPlan<'_> {
                 if is_forced {
                     self.skip_history(parent_position);
                 }
+            }
+            &Maintenance::SetClusterTime { unix_ms } => {
+                self.cluster_unix_ms = unix_ms;
+                return;
             }
             &Maintenance::SkipHistory(position) => self.skip_history(position),
             &Maintenance::BeginCluster { cluster_id } => {

@@ -311,6 +311,7 @@ impl PrimaryLink {
             Some(HistoryRelation::OtherCluster) => return Err(PollError::OtherCluster),
             _ => {}
         }
+        (context.get_consensus()).record_primary_time(reply.cluster_unix_ms, send_time);
         if view.confirmed_index.is_some() && !context.local.get_lifecycle().has_abandoned_log(&view)
         {
             let applied_index = context.local.get_cursor().log_index;

@@ -58,6 +58,7 @@ pub(super) struct PrimaryReply {
     pub lineage: Option<Lineage>,
     pub position: Position,
     pub commit_index: LogIndex,
+    pub cluster_unix_ms: u64,
     /// A quorum confirmed that `lineage` and `position` cover every entry that was committed
     /// before the poll. Otherwise the sender of the poll can be ahead of them on the same history.
     pub is_history_complete: bool,

@@ -108,6 +108,7 @@ async fn answer_poll(context: &Context, peer: &mut PeerRecord, poll: Poll) -> Po
         position,
         is_history_complete,
         commit_index: context.log.get_bounds().commit_index,
+        cluster_unix_ms: context.get_consensus().get_cluster_unix_ms(),
         confirmed_index: peer.confirmed_index,
         upstream,
         voters,

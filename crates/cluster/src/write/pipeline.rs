@@ -113,10 +113,11 @@ impl<'a> Pipeline<'a> {
         let leadership = Maintenance::BeginLeadership { nonce, is_forced };
         let max_position = is_forced.then(|| context.runtime.block_on(find_max_position(context)));
         let skip = max_position.map(Maintenance::SkipHistory);
+        let unix_ms = context.get_consensus().get_cluster_unix_ms();
         let batch = Batch {
             maintenance: new_cluster
                 .into_iter()
-                .chain([leadership])
+                .chain([Maintenance::SetClusterTime { unix_ms }, leadership])
                 .chain(skip)
                 .collect(),
             ..Batch::default()

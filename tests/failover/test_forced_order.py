@@ -1,0 +1,59 @@
+"""The order of two forced histories whose nodes have wrong clocks and cannot reach each other."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+from failover_load import force_failover, wait_for_voters
+
+from harness import Cluster, Node, require_program, wait_for_convergence
+
+CLOCK_ERROR_S = 3600
+
+
+def start_replica_with_clock(cluster: Cluster, primary: Node, offset_s: int) -> Node:
+    library_path = cluster.directory / f"shifted_clock{len(cluster.nodes)}.so"
+    source_path = Path(__file__).with_name("shifted_clock.c")
+    command = [require_program("cc"), "-shared", "-fPIC", "-o", str(library_path), str(source_path)]
+    subprocess.run(command, check=True)
+    replica = cluster.create_node(replica_of=primary.address)
+    replica.environment |= {"LD_PRELOAD": str(library_path), "CLOCK_OFFSET_S": str(offset_s)}
+    replica.start().wait_for_all_vectors().execute("SAVE")
+    return replica
+
+
+def write_in_forced_history(cluster: Cluster, node: Node, value: str) -> int:
+    force_failover(node.wait_until_loaded())
+    command = ("WITHPOSITION", "HSET", "key", "field", value)
+    return int(cluster.wait_for_primary([node]).execute(*command)[0])
+
+
+@pytest.mark.parametrize("offsets_s", [(CLOCK_ERROR_S, 0), (0, -CLOCK_ERROR_S)])
+def test_start_the_later_history_at_a_higher_position(
+    cluster: Cluster, primary: Node, offsets_s: tuple[int, int]
+) -> None:
+    first, second = (start_replica_with_clock(cluster, primary, offset) for offset in offsets_s)
+    second.pause()
+    primary.kill()
+    first_position = write_in_forced_history(cluster, first, "earlier")
+    first.kill()
+    second.resume()
+
+    assert write_in_forced_history(cluster, second, "later") > first_position
+
+
+def test_keep_the_later_history_although_the_earlier_had_a_fast_clock(
+    cluster: Cluster, primary: Node
+) -> None:
+    fast, other = (start_replica_with_clock(cluster, primary, s) for s in (CLOCK_ERROR_S, 0))
+    for node in (fast, other):
+        primary.execute("VOTER", "ADD", "127.0.0.1", node.port)
+    wait_for_voters(cluster.nodes)
+    primary.kill()
+    other.kill()
+    write_in_forced_history(cluster, fast, "earlier")
+    fast.kill()
+    write_in_forced_history(cluster, other.start(), "later")
+
+    wait_for_convergence([other, fast.start()])
+    assert other.execute("HGET", "key", "field") == b"later"
