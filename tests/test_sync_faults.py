@@ -20,12 +20,14 @@ def wait_for_vector_percent(replica: Node, min_percent: int) -> None:
 def test_refuse_searches_until_a_slow_sync_is_consistent(cluster: Cluster) -> None:
     primary, proxy = cluster.start_proxied_primary()
     catalog = Catalog(primary, 50_000, 256)
-    proxy.bytes_per_second = 12 * MIB
+    proxy.bytes_per_second, proxy.pause_byte_count = 12 * MIB, MIB
     with catalog.write_in_background(1000):
         start_position = primary.get_position()
         replica = cluster.start_replica(proxy, shards=6)
+        wait_until(lambda: proxy.forwarded_byte_count >= MIB, "a part of the first stage")
         with pytest.raises(redis.BusyLoadingError):
             catalog.search_nearest(replica)
+        proxy.resume()
         assert len(wait_until(lambda: catalog.search_nearest(replica), "a first answer")) == 10
         assert replica.get_position() > start_position
         replica.wait_for_all_vectors()
@@ -51,11 +53,13 @@ def test_bound_the_memory_of_a_donor_whose_replica_stalls(cluster: Cluster, stag
     primary, proxy = cluster.start_proxied_primary()
     catalog = Catalog(primary, 200_000, 128)
     proxy.bytes_per_second = 30 * MIB
+    if stage == 1:
+        proxy.pause_byte_count = 15 * MIB
     with catalog.write_in_background(2000):
         start_bytes = primary.read_memory_bytes("RssAnon")
         replica = cluster.start_replica(proxy, shards=6)
         if stage == 1:
-            wait_until(lambda: proxy.forwarded_byte_count > 15 * MIB, "a part of the first stage")
+            wait_until(lambda: proxy.forwarded_byte_count >= 15 * MIB, "a part of the first stage")
         else:
             wait_for_vector_percent(replica, 25)
         proxy.pause()
@@ -83,7 +87,7 @@ def test_keep_the_loaded_chunks_when_a_donor_fails(
     proxies = [cluster.create_proxy(voter) for voter in voters]
     for voter, proxy in zip(voters, proxies, strict=True):
         voter.start(advertise=proxy.address, voters=",".join(p.address for p in proxies))
-    primary = cluster.wait_for_primary(voters)
+    primary = cluster.wait_for_primary([voter.wait_until_serving() for voter in voters])
     catalog = Catalog(primary, 40_000, 256)
     wait_for_convergence(voters)
 

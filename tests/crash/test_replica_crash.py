@@ -51,7 +51,7 @@ def reach_end_of_transfer(setup: Setup) -> None:
 
 
 def reach_catch_up(setup: Setup) -> None:
-    setup.replica.start().wait_until_serving().execute("SAVE")
+    setup.replica.start().wait_for_all_vectors().execute("SAVE")
     setup.replica.kill()
     setup.load.wait_for_writes(600)
     setup.proxy.bytes_per_second = 100e3
@@ -82,7 +82,8 @@ def reach_checkpoint(setup: Setup) -> None:
 STAGES: dict[str, Callable[[Setup], None]] = {
     "connection": reach_connection,
     "early_transfer": partial(reach_transfer, 0.1),
-    "late_transfer": partial(reach_transfer, 0.9),
+    # The first stage alone sends 0.82 of `VECTOR_BYTES`.
+    "late_transfer": partial(reach_transfer, 0.7),
     "end_of_transfer": reach_end_of_transfer,
     "catch_up": reach_catch_up,
     "rebuild": reach_rebuild,
@@ -99,7 +100,7 @@ def test_answer_correctly_after_a_kill_with_own_old_and_empty_directory(
     primary, proxy = cluster.start_proxied_primary()
     load = CheckedLoad(primary, seed=list(STAGES).index(stage))
     load.load_documents()
-    replica = cluster.start_replica(proxy, shards=6).wait_until_serving()
+    replica = cluster.start_replica(proxy, shards=6).wait_for_all_vectors()
     replica.execute("SAVE")
     replica.kill()
     old_directory = shutil.copytree(replica.data_directory, tmp_path / "old")

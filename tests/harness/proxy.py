@@ -19,9 +19,11 @@ class Proxy:
         self.forwarded_byte_count = 0
         # The proxy pauses, and resets this, once `forwarded_byte_count` reaches it.
         self.pause_byte_count = math.inf
-        # Both apply to later connections.
+        # These apply to later connections.
         self.target_port = target_port
         self.round_trip_s = 0.0
+        # Adds the round trip of the TCP handshake, which the kernel completes at once, to the next.
+        self.delays_first_bytes = True
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.port: int = self._listener.getsockname()[1]
         self.address = f"127.0.0.1:{self.port}"
@@ -38,6 +40,9 @@ class Proxy:
 
     def resume(self) -> None:
         self._is_forwarding.set()
+
+    def count_connections(self) -> int:
+        return len(self._sockets) // 2
 
     def drop_connections(self) -> None:
         with self._lock:
@@ -58,7 +63,7 @@ class Proxy:
 
     def _serve_client(self, client: socket.socket) -> None:
         target = ("127.0.0.1", self.target_port)
-        time.sleep(self.round_trip_s)
+        time.sleep(self.round_trip_s * self.delays_first_bytes)
         with contextlib.suppress(OSError), client, socket.create_connection(target) as server:
             with self._lock:
                 self._sockets |= {client, server}
@@ -80,10 +85,11 @@ class Proxy:
     def _reserve_bandwidth(self, byte_count: int) -> float:
         """Returns the delay in seconds before `byte_count` bytes may be sent."""
         with self._lock:
-            self.forwarded_byte_count += byte_count
-            if self.forwarded_byte_count >= self.pause_byte_count:
+            # In this order, a test that sees the count and resumes is not overtaken by the pause.
+            if self.forwarded_byte_count + byte_count >= self.pause_byte_count:
                 self.pause_byte_count = math.inf
                 self.pause()
+            self.forwarded_byte_count += byte_count
             if (rate := self.bytes_per_second) is None:
                 return 0
             now = time.monotonic()
