@@ -13,6 +13,7 @@ failed after 1 s even while replies were arriving over a slow link.
 40 ms. A holder sends heartbeats while requests are unfinished, so a request fails after 1 s of silence, or after 10 s in all.
 
 **Cost.** A lagging replica can fill its holders' undo logs, which are limited to a sixteenth of the memory limit. At that limit the
-log starts anew, as it does for a long local read, and the replica's older reads get `LOADING`.
+log starts anew, as it does for a long local read, and the replica's older reads
+[run again at a newer position](bug-holder-reconnection.md).
 
 **Tests.** `crates/holder/tests/positions.rs`.

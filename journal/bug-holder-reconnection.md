@@ -1,12 +1,16 @@
 # A long read fails after a reconnection to its holder
 
-Noted after the fix of [bug 68](bug-68-holder-forgets-vectors.md), and confirmed by a reviewer (a model). Open.
+Noted after the fix of [bug 68](bug-68-holder-forgets-vectors.md), and confirmed by a reviewer (a model).
 
 **How it showed.** A transaction ran for seconds on a `remote` replica while the primary's vectors were overwritten. After the
-replica's connections were dropped once, its search got `LOADINGDATA`. Without the drop it got its hits.
+replica's connections were dropped once, or the primary's undo log had overflowed, its search got `LOADINGDATA`.
 
-**Cause.** `RecentVersions` belongs to one connection (`holder/src/server.rs`), so the holder releases the overwritten vectors when it ends.
+**Cause.** The holder releases the overwritten vectors in both cases. The replica repeats a read that lacks vectors, but only within 2 s
+of its start, so a longer read ran once.
 
-**Fix.** None was tried. The client can repeat the read.
+**Fix.** A read runs at least four times, each at the position of that moment (`server/src/connection/data.rs`). A full node gives a read as
+many attempts when its own undo log overflows. Keeping the vectors across connections was not built, because it would not help at an overflow.
 
-**Test.** `test_finish_a_long_read_across_a_reconnection_to_the_holder` in `tests/known_issues/test_holder_limits.py`, an expected failure.
+**Cost.** A long read that cannot succeed, because no holder is left or its index is being built, gets its error up to four times as late.
+
+**Test.** `tests/test_long_remote_reads.py`.

@@ -25,7 +25,10 @@ use vecgraft_store::{CancellationGuard, ExecuteReads, ReplyCharge, SearchContext
 const POSITION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Longest wait for an index that is being built, or for a holder, before the reply is an error.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(2);
-/// The most that polling adds to that wait.
+/// A read that outlasts `LOADING_TIMEOUT` still runs this often, each time at a newer position. Its
+/// holder may have dropped the vectors of the former one.
+const MIN_READ_ATTEMPT_COUNT: u32 = 4;
+/// The most that polling adds to `LOADING_TIMEOUT`.
 const LOADING_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How often a read on the pool looks for the end of its client's input.
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -134,6 +137,7 @@ impl Connection {
         let early_result = self.channel.wait_for(search).await?;
         // The reply stays charged while it waits for this event loop, and until it is encoded.
         let mut _charge = ReplyCharge::default();
+        let mut attempt_count = 0;
         let result = loop {
             if let Some(result) = early_result {
                 break Ok(result);
@@ -154,7 +158,10 @@ impl Connection {
                 Ok(output) => output,
                 Err(error) => break Err(error),
             };
-            if !is_loading(&result) || start_time.elapsed() > LOADING_TIMEOUT {
+            attempt_count += 1;
+            let has_timed_out =
+                attempt_count >= MIN_READ_ATTEMPT_COUNT && start_time.elapsed() > LOADING_TIMEOUT;
+            if !is_loading(&result) || has_timed_out {
                 break Ok(result);
             }
             self.channel.pipeline.has_waited_for_data = true;
