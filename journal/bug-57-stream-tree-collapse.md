@@ -31,12 +31,18 @@ now ask for it less often in a large cluster, every 1.4 s at 100 nodes.
 4 Mbit/s: one run with 30 and two with 100. All served, with no election and no failed write; the longest write took 0.97 s. After a burst, a
 paused relay and a killed follower, every lag was under 1 s again within 12 s.
 
-**What remains.** A replica whose polls time out keeps its stream while its slot goes to another. During the start of 100, one node thus
+**Silent replicas.** A replica whose polls timed out kept its stream while its slot went to another. During the start of 100, one node thus
 streamed to three or four for some seconds. Keeping such a slot for 15 s was tried and dropped: the primary cannot tell that replica from a dead
-one, so replacing replicas one by one turned the tree into long chains, and orphans still had to exceed the fan-out when all top slots were kept.
+one, so replacing replicas one by one turned the tree into long chains. The sender now enforces the limit (`cluster/src/stream/slots.rs`). An
+assignment names the other children of the upstream node, the replica passes that on, and a sender without a free slot ends a stream that is not
+named. If all are named, the newcomer waits for up to 1 s, in which the primary moves one of them. A replica that cannot reach the primary thus keeps
+its stream only until its slot is needed.
+
+**What remains.** If both followers of three voters send slower than one stream, the read replicas lag. The primary takes none of them, because
+its link may fit only the two streams that commits need, and a slow receiver looks like a slow sender. `tree_tests.rs` has an expected failure.
 
 **Cost.** The messages of the stream and of the topology changed. A replica whose upstream node is cut off from it alone
 moves after 2 to 4 s, where it used to try the primary after 300 ms of a failed reconnection.
 
-**Tests.** `cluster/src/topology/tree_tests.rs` and `tests/test_stream_tree.py`. The latter replaces a test of the delay
+**Tests.** `cluster/src/topology/tree_tests.rs`, those in `slots.rs`, and `tests/test_stream_tree.py`. The latter replaces a test of the delay
 by tree level.

@@ -1,8 +1,11 @@
 """A read replica whose round trip to the primary exceeds the lag at which it starts to serve."""
 
-from harness import Cluster, wait_for_convergence
+from harness import Cluster, wait_for_convergence, wait_until
+from harness.catalog import load_catalog
 
 ROUND_TRIP_S = 0.8
+# Above the timeouts of a poll, of the stream and of a request to a holder.
+LONG_ROUND_TRIP_S = 1.7
 
 
 def test_serve_and_follow_from_afar(cluster: Cluster) -> None:
@@ -13,3 +16,14 @@ def test_serve_and_follow_from_afar(cluster: Cluster) -> None:
     primary.execute("HSET", "key", "field", 2)
     wait_for_convergence([primary, replica])
     assert replica.execute("HGET", "key", "field") == b"2"
+
+
+def test_sync_and_ask_a_holder_across_a_long_round_trip(cluster: Cluster) -> None:
+    primary, proxy = cluster.start_proxied_primary()
+    catalog = load_catalog(primary)
+    proxy.round_trip_s, proxy.delays_first_bytes = LONG_ROUND_TRIP_S, False
+    replica = cluster.start_replica(proxy, vector_storage="remote")
+    replica.wait_until_serving(timeout_s=180)
+    assert wait_until(lambda: replica.execute("HGET", "d:1", "v"), "a vector") == catalog.vectors[1]
+    primary.execute("HSET", "key", "field", 1)
+    wait_for_convergence([primary, replica])

@@ -54,3 +54,20 @@ def test_finish_a_large_record_before_moving(cluster: Cluster) -> None:
     wait_for_convergence([primary, *proxies])
     forwarded_bytes = sum(proxy.forwarded_byte_count for proxy in proxies.values())
     assert forwarded_bytes < 1.1 * MIB, f"the first upstream node was {upstream}"
+
+
+def test_end_the_stream_to_a_silent_replica_once_another_has_its_slot(cluster: Cluster) -> None:
+    primary, proxy = cluster.start_proxied_primary()
+    silent_replica, other_replica = (
+        cluster.start_replica(proxy).wait_until_serving() for _ in range(2)
+    )
+    wait_until(lambda: silent_replica.get_info().get("upstream") == proxy.address, "a stream")
+    silent_replica.pause()
+    wait_until(lambda: len(primary.execute("SENTINEL", "REPLICAS", "vecgraft")) == 1, "a free slot")
+    new_replica = cluster.start_replica(proxy).wait_until_serving()
+    # Each running replica has one connection for its polls and one for its stream.
+    wait_until(lambda: proxy.count_connections() <= 4, "at most two streams")
+
+    silent_replica.resume()
+    primary.execute("HSET", "key", "field", "value")
+    wait_for_convergence([primary, silent_replica, other_replica, new_replica])

@@ -8,7 +8,7 @@ import redis
 from harness import Cluster, wait_until
 
 VOTER_ROUND_TRIP_S = 0.6
-REPLICA_ROUND_TRIP_S = 1.5
+REPLICA_ROUND_TRIP_S = 3.2
 
 
 @pytest.mark.xfail(reason="the timeouts of an election ignore the round trip", strict=False)
@@ -29,7 +29,7 @@ def test_accept_writes_with_distant_voters(cluster: Cluster) -> None:
     wait_until(is_write_accepted, "an accepted write", timeout_s=12)
 
 
-@pytest.mark.xfail(reason="a poll of the primary times out after 1.2 s", strict=False)
+@pytest.mark.xfail(reason="each round trip of a handshake times out after 3 s", strict=False)
 def test_serve_after_a_restart_with_a_distant_primary(cluster: Cluster) -> None:
     primary, proxy = cluster.start_proxied_primary()
     primary.execute("HSET", "key", "field", 1)

@@ -15,8 +15,8 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use vecgraft_state::holders::VectorRequest;
 use vecgraft_transport::{PeerConnection, Service, Transport, TransportError};
 
-/// If no byte arrives for this long while a request is unanswered, all fail and the connection is
-/// replaced. A paused node completes no handshake, so it then gets no more requests.
+/// If no byte arrives for this long and a round trip while a request is unanswered, all fail and the
+/// connection is replaced. A paused node completes no handshake, so it then gets no more requests.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most by which `REPLY_TIMEOUT` is noticed late, and the delay between two dials.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -141,6 +141,7 @@ async fn exchange_messages(
     reader_status: &SharedStatus,
     calls: &mut UnboundedReceiver<Call>,
 ) -> Result<(), TransportError> {
+    let reply_timeout = REPLY_TIMEOUT + connection.get_round_trip();
     let (mut reader, mut writer) = connection.split();
     let progress = reader.watch_progress();
     let sent_calls = Mutex::new(BTreeMap::<RequestId, Call>::new());
@@ -180,9 +181,9 @@ async fn exchange_messages(
         }
     };
     let detect_timeout = async {
-        let is_overdue = |call: &Call| call.start_time.elapsed() > REPLY_TIMEOUT;
+        let is_overdue = |call: &Call| call.start_time.elapsed() > reply_timeout;
         let (mut read_count, mut read_time) = (0, Instant::now());
-        while read_time.elapsed() <= REPLY_TIMEOUT
+        while read_time.elapsed() <= reply_timeout
             || !sent_calls.lock().values().next().is_some_and(is_overdue)
         {
             sleep(RETRY_INTERVAL).await;
@@ -190,7 +191,7 @@ async fn exchange_messages(
                 read_time = Instant::now();
             }
         }
-        let timeout_ms = REPLY_TIMEOUT.as_millis();
+        let timeout_ms = reply_timeout.as_millis();
         Err(TransportError::Idle { timeout_ms })
     };
     tokio::select! {

@@ -37,6 +37,7 @@ pub struct Framed<Stream> {
     input: BytesMut,
     output: Vec<u8>,
     pub(crate) progress: ReadProgress,
+    pub(crate) round_trip: Duration,
 }
 
 impl<Stream> Framed<Stream> {
@@ -46,6 +47,7 @@ impl<Stream> Framed<Stream> {
             input: BytesMut::new(),
             output: Vec::new(),
             progress: ReadProgress::default(),
+            round_trip: Duration::ZERO,
         }
     }
 
@@ -55,6 +57,12 @@ impl<Stream> Framed<Stream> {
 }
 
 impl PeerConnection {
+    /// Returns the shorter of the two round trips that the dialer timed in the handshake, and zero on
+    /// an accepted connection.
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
     pub fn split(self) -> (PeerReader, PeerWriter) {
         let (read_half, write_half) = tokio::io::split(self.stream);
         let mut reader = Framed::new(read_half);

@@ -19,7 +19,7 @@ use ring::hmac;
 use ring::rand::{SecureRandom, SystemRandom};
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::ServerName;
@@ -29,8 +29,7 @@ use tokio_util::either::Either;
 pub const PEER_MARKER: u8 = 0;
 /// Covers this handshake and the messages of every service.
 const WIRE_VERSION: u8 = 3;
-/// For each step of a handshake: the preambles, TLS and the proofs. A step has at most two round
-/// trips, and a retransmitted SYN takes 1 s.
+/// For each round trip of a handshake. A retransmitted SYN takes 1 s.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Accepted connections that are not authenticated yet. Each can hold a thread and five file
 /// descriptors, and together they must not take those that the log needs.
@@ -155,13 +154,14 @@ impl Transport {
         address: &str,
         service: Service,
     ) -> Result<(PeerConnection, Option<String>), TransportError> {
-        let socket = limit_handshake(async {
-            let mut socket = TcpStream::connect(address).await?;
+        let mut socket = limit_handshake(async { Ok(TcpStream::connect(address).await?) }).await?;
+        let preamble_time = Instant::now();
+        limit_handshake(async {
             self.start_connection(&mut socket, service).await?;
-            self.check_preamble(Preamble::read_from(&mut socket).await?)?;
-            Ok(socket)
+            self.check_preamble(Preamble::read_from(&mut socket).await?)
         })
         .await?;
+        let preamble_duration = preamble_time.elapsed();
         let socket = match &self.tls {
             None => Either::Left(socket),
             Some(tls) => {
@@ -172,8 +172,10 @@ impl Transport {
                 Either::Right(Box::new(limit_handshake(stream).await?.into()))
             }
         };
-        limit_handshake(async {
+        self.limit_authentication(async {
+            let proof_time = Instant::now();
             let mut connection = self.exchange_proofs(socket, true).await?;
+            connection.round_trip = preamble_duration.min(proof_time.elapsed());
             let advertised_address = connection.receive().await?;
             Ok((connection, advertised_address))
         })
@@ -217,10 +219,18 @@ impl Transport {
             Ok(connection)
         };
         let handshake = async {
-            let socket = limit_handshake(start_encryption).await?;
+            let socket = self.limit_authentication(start_encryption).await?;
             limit_handshake(authenticate(socket)).await
         };
         peer.permit.run_unless_evicted(handshake).await
+    }
+
+    /// With TLS, `step` has two round trips.
+    async fn limit_authentication<Output>(
+        &self,
+        step: impl Future<Output = Result<Output, TransportError>>,
+    ) -> Result<Output, TransportError> {
+        limit_round_trips(1 + u32::from(self.tls.is_some()), step).await
     }
 
     async fn start_connection(&self, socket: &mut TcpStream, service: Service) -> io::Result<()> {
@@ -306,8 +316,16 @@ pub fn split_address(address: &str) -> (&str, &str) {
 async fn limit_handshake<Output>(
     handshake: impl Future<Output = Result<Output, TransportError>>,
 ) -> Result<Output, TransportError> {
-    let timeout_ms = HANDSHAKE_TIMEOUT.as_millis();
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)
+    limit_round_trips(1, handshake).await
+}
+
+async fn limit_round_trips<Output>(
+    round_trip_count: u32,
+    handshake: impl Future<Output = Result<Output, TransportError>>,
+) -> Result<Output, TransportError> {
+    let timeout = round_trip_count * HANDSHAKE_TIMEOUT;
+    let timeout_ms = timeout.as_millis();
+    tokio::time::timeout(timeout, handshake)
         .await
         .unwrap_or(Err(TransportError::HandshakeTimeout { timeout_ms }))
 }

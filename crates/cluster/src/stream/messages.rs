@@ -1,5 +1,6 @@
 //! Messages of `Service::Stream`: one request, then replies until the connection closes.
 
+use crate::topology::TreeSlot;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -19,6 +20,8 @@ pub(super) struct StreamRequest {
     pub has_first_entry: bool,
     /// The latest leadership in the history that the receiver accepted.
     pub leadership_nonce: Option<u64>,
+    /// Absent for a voter.
+    pub slot: Option<TreeSlot>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,8 +4,10 @@ mod follower;
 mod messages;
 mod receiver;
 mod sender;
+mod slots;
 mod upstream;
 
 pub(crate) use follower::{reset_stream, run_follower};
 pub(crate) use receiver::get_resume_index;
 pub(crate) use sender::send_stream;
+pub(crate) use slots::StreamSlots;

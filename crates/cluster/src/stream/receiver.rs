@@ -6,6 +6,7 @@
 use super::messages::{StreamReply, StreamRequest, hash_entry};
 use crate::context::Context;
 use crate::local_data::may_truncate_after;
+use crate::topology::Assignment;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use vecgraft_log::{LogBounds, LogEntry, LogError};
 use vecgraft_model::LogIndex;
 use vecgraft_transport::{PeerConnection, Service, TransportError};
 
+/// Beyond the round trip.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Why an upstream node cannot continue the local log.
@@ -51,7 +53,7 @@ impl Stream {
     /// `leadership_nonce` is the latest one of the primary whose history this node accepted.
     pub async fn open(
         context: &Context,
-        upstream: &str,
+        Assignment { upstream, slot }: &Assignment,
         leadership_nonce: Option<u64>,
     ) -> Result<Self, StreamEnd> {
         tracing::debug!(upstream, "opening a stream");
@@ -66,6 +68,7 @@ impl Stream {
             first_index,
             has_first_entry: first_index == bounds.commit_index,
             leadership_nonce,
+            slot: slot.clone(),
         };
         stream.connection.send(&request).await?;
         match (stream.receive_reply().await?, request.has_first_entry) {
@@ -104,10 +107,11 @@ impl Stream {
     async fn receive_reply(&mut self) -> Result<StreamReply, StreamEnd> {
         loop {
             let progress = self.connection.watch_progress();
+            let idle_timeout = IDLE_TIMEOUT + self.connection.get_round_trip();
             let reply = self.connection.receive_with_attachments();
             let reply = progress
                 .clone()
-                .run_unless_idle(IDLE_TIMEOUT, reply)
+                .run_unless_idle(idle_timeout, reply)
                 .await?;
             self.idle_read_count
                 .store(progress.get_read_count(), Relaxed);

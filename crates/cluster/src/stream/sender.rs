@@ -8,7 +8,7 @@ use crate::context::Context;
 use std::time::{Duration, Instant};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
-use vecgraft_log::{Log, LogError};
+use vecgraft_log::{Lease, Log, LogError};
 use vecgraft_transport::PeerConnection;
 
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -40,6 +40,21 @@ pub(crate) async fn send_stream(
     let Some(lease) = lease else {
         return send_reply(&mut connection, StreamReply::Purged).await;
     };
+    let entries = send_entries(context, connection, &request, lease);
+    let Some(slot) = &request.slot else {
+        return entries.await;
+    };
+    let permit = context.topology.downstream.acquire_slot(slot).await;
+    permit.run_unless_evicted(entries).await.unwrap_or(Ok(()))
+}
+
+async fn send_entries(
+    context: &Context,
+    mut connection: PeerConnection,
+    request: &StreamRequest,
+    lease: Lease,
+) -> Result<(), NodeError> {
+    let log = &context.log;
     let mut bounds = log.watch_bounds();
     let mut next_index = request.first_index;
     if request.has_first_entry {

@@ -7,6 +7,7 @@ use super::follower::report_problem;
 use super::receiver::{Stream, StreamEnd};
 use crate::context::Context;
 use crate::local_state::Event;
+use crate::topology::Assignment;
 use std::pin::pin;
 use tokio::time::sleep;
 use vecgraft_lifecycle::{POLL_INTERVAL, PrimaryView};
@@ -18,9 +19,9 @@ pub(super) async fn stream_from_upstream(context: &Context, primary: &PrimaryVie
     let assignment = &context.topology.upstream;
     let follow_assignments = async {
         loop {
-            let upstream = assignment.wait_for_other_address(None).await;
-            if let Err(end) = receive_entries(context, &upstream, primary).await {
-                return report_end(context, &upstream, primary, &end);
+            let current = assignment.wait_for_other_address(None).await;
+            if let Err(end) = receive_entries(context, &current, primary).await {
+                return report_end(context, &current.upstream, primary, &end);
             }
         }
     };
@@ -47,15 +48,16 @@ impl Drop for UpstreamStatus<'_> {
     }
 }
 
-/// Returns `Ok` once another node than `upstream` is assigned.
+/// Returns `Ok` once another node than that of `assignment` is assigned.
 async fn receive_entries(
     context: &Context,
-    upstream: &str,
+    assignment: &Assignment,
     primary: &PrimaryView,
 ) -> Result<(), StreamEnd> {
+    let upstream = assignment.upstream.as_str();
     let nonce = primary.lineage.get_latest_nonce();
     let mut stream = tokio::select! {
-        stream = Stream::open(context, upstream, nonce) => stream?,
+        stream = Stream::open(context, assignment, nonce) => stream?,
         _ = context.topology.upstream.wait_for_other_address(Some(upstream)) => return Ok(()),
     };
     context.handle_event(Event::StreamAccepted(nonce));
@@ -82,7 +84,7 @@ async fn receive_entries(
 async fn wait_for_reachable_successor(context: &Context, upstream: &str) {
     let assignment = &context.topology.upstream;
     loop {
-        let successor = assignment.wait_for_other_address(Some(upstream)).await;
+        let successor = (assignment.wait_for_other_address(Some(upstream)).await).upstream;
         let connection = context
             .config
             .transport

@@ -19,6 +19,7 @@ use vecgraft_lifecycle::{POLL_INTERVAL, PrimaryView};
 use vecgraft_model::{HistoryRelation, NodeAddress, NodeRole, NodeStatus, Position};
 use vecgraft_transport::{PeerConnection, Service, TransportError};
 
+/// Beyond the round trip.
 const POLL_TIMEOUT: Duration = Duration::from_millis(1200);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// For read replicas, which become the primary only by `FAILOVER FORCE`.
@@ -57,7 +58,7 @@ struct PrimaryLink {
     view: Option<PrimaryView>,
     nodes: Option<Vec<NodeStatus>>,
     voters: Vec<NodeAddress>,
-    /// The shortest time that a poll took, and at most `POLL_TIMEOUT`.
+    /// The shortest time that the handshake or a poll took for one.
     round_trip: Duration,
 }
 
@@ -92,7 +93,7 @@ pub(crate) async fn run_client(context: Arc<Context>) {
             }
         }
         context.topology.primary.send_replace(None);
-        context.topology.upstream.set_address(None);
+        context.topology.upstream.set_assignment(None);
     }
 }
 
@@ -193,14 +194,13 @@ fn report_problem(context: &Context, address: &str, error: &PollError) {
 
 async fn probe_node(context: &Context, address: &str) -> Result<PrimaryLink, PollError> {
     let transport = &context.config.transport;
+    let connection = (transport.connect_to_any_node(address, Service::Topology)).await?;
     let mut link = PrimaryLink {
-        connection: transport
-            .connect_to_any_node(address, Service::Topology)
-            .await?,
+        round_trip: connection.get_round_trip(),
+        connection,
         view: None,
         nodes: None,
         voters: Vec::new(),
-        round_trip: POLL_TIMEOUT,
     };
     let poll = Poll {
         needs_nodes: true,
@@ -250,7 +250,8 @@ async fn poll_primary(
         let poll = Poll {
             report: Some(build_report(context, link.round_trip)),
             // Sentinel clients wait for the list in which a new primary accepts writes.
-            needs_nodes: !accepts_writes || node_list_time.elapsed() >= node_list_interval,
+            needs_nodes: !accepts_writes
+                || node_list_time.elapsed() + link.round_trip >= node_list_interval,
             position: context.local.get_cursor().position,
             query_samples: store.map_or_else(Vec::new, |store| store.take_query_samples()),
         };
@@ -286,7 +287,8 @@ impl PrimaryLink {
         drop(lifecycle);
         let send_time = Instant::now();
         self.connection.send(poll).await?;
-        let reply = match self.connection.receive_unless_idle(POLL_TIMEOUT).await? {
+        let idle_timeout = POLL_TIMEOUT + self.round_trip;
+        let reply = match self.connection.receive_unless_idle(idle_timeout).await? {
             PollReply::Redirect(redirect) => return Err(PollError::Redirected(redirect)),
             PollReply::Primary(reply) => *reply,
         };
@@ -319,7 +321,7 @@ impl PrimaryLink {
             lag.add_sample(send_time, reply.commit_index, applied_index);
         }
         *context.topology.round_trip.lock() = self.round_trip;
-        context.topology.upstream.set_address(reply.upstream);
+        context.topology.upstream.set_assignment(reply.assignment);
         self.view = Some(view);
         self.nodes = reply.nodes;
         self.voters = reply.voters;

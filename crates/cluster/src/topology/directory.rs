@@ -74,6 +74,10 @@ impl Directory {
         }
     }
 
+    pub fn count_nodes(&self) -> u32 {
+        self.entries.len() as u32
+    }
+
     pub fn list_addresses(&self) -> Vec<NodeAddress> {
         self.entries.keys().cloned().collect()
     }

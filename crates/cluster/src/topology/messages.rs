@@ -43,6 +43,22 @@ pub(super) enum PollReply {
     Redirect(Box<Redirect>),
 }
 
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Assignment {
+    /// The node to stream from.
+    pub upstream: NodeAddress,
+    /// Absent for a voter, which takes no slot.
+    pub slot: Option<TreeSlot>,
+}
+
+/// What a read replica presents to its upstream node.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TreeSlot {
+    pub address: NodeAddress,
+    /// The other read replicas that are assigned to that node, or have yet to leave it.
+    pub sibling_addresses: Vec<NodeAddress>,
+}
+
 /// Names the nodes that may be the primary: `status.primary_address` and `voters`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Redirect {
@@ -65,7 +81,7 @@ pub(super) struct PrimaryReply {
     /// Confirmed by a quorum after the lineage was last sent.
     pub confirmed_index: Option<LogIndex>,
     /// Absent unless the poll has a `LogReport`.
-    pub upstream: Option<NodeAddress>,
+    pub assignment: Option<Assignment>,
     pub voters: Vec<NodeAddress>,
     pub nodes: Option<Vec<NodeStatus>>,
 }

@@ -5,6 +5,7 @@
 
 mod client;
 mod directory;
+mod list_schedule;
 mod messages;
 mod positions;
 mod registry;
@@ -15,11 +16,15 @@ mod tree_tests;
 mod upstream;
 
 pub(crate) use client::run_client;
+pub(crate) use messages::{Assignment, TreeSlot};
 pub(crate) use positions::find_max_position;
 pub(crate) use server::answer_polls;
+pub(crate) use tree::FAN_OUT;
 
 use crate::context::Context;
+use crate::stream::StreamSlots;
 use directory::Directory;
+use list_schedule::ListSchedule;
 use parking_lot::Mutex;
 use registry::Registry;
 use std::sync::Arc;
@@ -50,8 +55,10 @@ pub(crate) struct Topology {
     /// `None` on the primary, and while it is unreachable.
     primary: watch::Sender<Option<Arc<PrimaryView>>>,
     pub upstream: UpstreamAssignment,
+    pub downstream: StreamSlots,
     directory: Mutex<Directory>,
     registry: Mutex<Registry>,
+    list_schedule: Mutex<ListSchedule>,
     lag: Mutex<LagTracker>,
     /// The shortest time that a poll took on the latest connection to a primary.
     round_trip: Mutex<Duration>,
@@ -66,7 +73,9 @@ impl Topology {
             primary: watch::Sender::default(),
             directory: Mutex::new(Directory::new(Instant::now())),
             upstream: UpstreamAssignment::default(),
+            downstream: StreamSlots::default(),
             registry: Mutex::default(),
+            list_schedule: Mutex::default(),
             lag: Mutex::new(LagTracker::new(Instant::now())),
             round_trip: Mutex::default(),
             problem: Mutex::default(),

@@ -1,6 +1,6 @@
 //! The primary's list of running nodes, and the stream tree that it builds from their reports.
 
-use super::messages::Report;
+use super::messages::{Assignment, Report};
 use super::tree::StreamTree;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -30,18 +30,19 @@ impl Registry {
         own_address: &str,
         first_index: LogIndex,
         now: Instant,
-    ) -> Option<NodeAddress> {
+    ) -> Option<Assignment> {
         self.remove_expired(now);
         let tree = (self.tree).get_or_insert_with(|| StreamTree::new(own_address.to_owned(), now));
         tree.set_primary_first_index(first_index);
         let upstream = tree.assign_upstream(&report, now);
+        let slot = tree.describe_slot(&report.status.address);
         let member = Member {
             status: report.status,
             report_time: now,
             expiry_time: now + REPORT_LIFETIME + report.round_trip,
         };
         self.members.insert(member.status.address.clone(), member);
-        upstream
+        upstream.map(|upstream| Assignment { upstream, slot })
     }
 
     pub fn remove_node(&mut self, address: &str) {

@@ -21,6 +21,7 @@ struct PeerRecord {
     /// Latest nonce of the lineage that the peer holds.
     sent_nonce: Option<Option<u64>>,
     confirmed_index: Option<LogIndex>,
+    list_reservation: Option<Instant>,
 }
 
 pub(crate) async fn answer_polls(
@@ -89,19 +90,26 @@ async fn answer_poll(context: &Context, peer: &mut PeerRecord, poll: Poll) -> Po
     if let Some(store) = context.local.get_serving_store() {
         store.add_query_samples(poll.query_samples);
     }
-    let upstream = poll.report.and_then(|report| {
+    let assignment = poll.report.and_then(|report| {
         peer.peer_address = Some(report.status.address.clone());
         let status = report.status.clone();
         let first_index = context.log.get_bounds().first_index;
-        let upstream = (topology.registry.lock()).add_report(
+        let assignment = (topology.registry.lock()).add_report(
             report,
             &context.config.address,
             first_index,
             Instant::now(),
         );
         topology.directory.lock().add_status(status, Instant::now());
-        upstream
+        assignment
     });
+    let node_count = topology.directory.lock().count_nodes();
+    let is_list_due = poll.needs_nodes
+        && (topology.list_schedule.lock()).admit_request(
+            &mut peer.list_reservation,
+            node_count,
+            Instant::now(),
+        );
     let address = context.config.address.clone();
     PollReply::Primary(Box::new(PrimaryReply {
         lineage: is_new_leadership.then_some(lineage),
@@ -110,9 +118,9 @@ async fn answer_poll(context: &Context, peer: &mut PeerRecord, poll: Poll) -> Po
         commit_index: context.log.get_bounds().commit_index,
         cluster_unix_ms: context.get_consensus().get_cluster_unix_ms(),
         confirmed_index: peer.confirmed_index,
-        upstream,
+        assignment,
         voters,
-        nodes: poll.needs_nodes.then(|| context.list_nodes()),
+        nodes: is_list_due.then(|| context.list_nodes()),
         address,
     }))
 }

@@ -5,14 +5,14 @@
 //!   children than slots only while one of them can stream from no node with a free slot.
 //! * A new upstream node has a path to the primary that avoids its child, so there is no cycle.
 
-use super::messages::{LogReport, Report};
+use super::messages::{LogReport, Report, TreeSlot};
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 use vecgraft_model::{LogIndex, NodeAddress, ServingState};
 
 /// Read replicas that one node feeds. A larger value lowers the depth of the tree, but takes more
 /// of a link that may be carrying a snapshot.
-const FAN_OUT: usize = 2;
+pub(crate) const FAN_OUT: usize = 2;
 /// A node whose log is older than this is *lagging*.
 const MAX_RELAY_LAG: Duration = Duration::from_secs(1);
 /// The interval at which a node's upstream is reconsidered. It doubles with each move that has not
@@ -171,6 +171,19 @@ impl StreamTree {
             (node.own_lag_start, node.review.time) = (None, now);
         }
         Some(upstream)
+    }
+
+    /// Returns `None` unless `address` is a read replica with an upstream node.
+    pub fn describe_slot(&self, address: &str) -> Option<TreeSlot> {
+        let upstream = Some(self.nodes.get(address)?.upstream.as_ref()?);
+        let siblings = self.nodes.iter().filter(|(sibling, node)| {
+            *sibling != address
+                && [node.upstream.as_ref(), node.reported_upstream.as_ref()].contains(&upstream)
+        });
+        Some(TreeSlot {
+            address: address.to_owned(),
+            sibling_addresses: siblings.map(|(sibling, _)| sibling.clone()).collect(),
+        })
     }
 
     fn get_node(&mut self, address: &str) -> &mut TreeNode {

@@ -235,15 +235,27 @@ fn replace_slow_top_relays_although_each_large_batch_lowers_the_lag() {
 }
 
 #[test]
-#[should_panic = "voter0"]
-// Expected to fail: the primary cannot tell such a replica from one that is gone.
-fn keep_the_slot_of_a_replica_that_streams_but_does_not_report() {
+fn name_as_siblings_the_replicas_that_report_and_not_a_silent_one() {
     let mut cluster = Cluster::start(2, 14);
-    let silent_report = cluster.reports[2].clone();
-    cluster.remove_node(&silent_report.status.address);
+    cluster.remove_node("0");
     cluster.run_polls(10, |_, _| false);
-    cluster.reports.push(silent_report);
-    cluster.check_tree();
+    let upstreams = cluster.check_tree();
+    for (address, upstream) in &upstreams {
+        let mut expected = list_children(&upstreams, upstream);
+        expected.retain(|sibling| sibling != address);
+        let slot = cluster.tree.describe_slot(address).unwrap();
+        assert_eq!(slot.sibling_addresses, expected);
+    }
+    assert!(cluster.tree.describe_slot("voter0").is_none());
+}
+
+#[test]
+#[should_panic = "lagging replicas"]
+// Expected to fail: a third stream could overload the primary's link, and delay every commit.
+fn keep_replicas_current_although_both_followers_send_slowly() {
+    let mut cluster = Cluster::start(2, 6);
+    cluster.run_polls(60, |upstream, _| upstream.starts_with("voter"));
+    assert_eq!(cluster.list_lagging_nodes(), [""; 0], "lagging replicas");
 }
 
 #[test]

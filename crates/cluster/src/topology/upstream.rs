@@ -1,6 +1,7 @@
 //! Connects this node's follower to its polls: the follower asks for an upstream node and reports
 //! failures, and the primary's replies name the node.
 
+use super::Assignment;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use tokio::sync::{Notify, watch};
@@ -9,7 +10,7 @@ use vecgraft_model::NodeAddress;
 #[derive(Default)]
 pub(crate) struct UpstreamAssignment {
     is_requested: AtomicBool,
-    address: watch::Sender<Option<NodeAddress>>,
+    assignment: watch::Sender<Option<Assignment>>,
     failed_address: Mutex<Option<NodeAddress>>,
     /// Notified when the next poll should not wait for its interval.
     pub(super) poll_request: Notify,
@@ -26,7 +27,7 @@ impl Drop for UpstreamRequest<'_> {
 
 impl UpstreamAssignment {
     pub fn request_slot(&self) -> UpstreamRequest<'_> {
-        self.set_address(None);
+        self.set_assignment(None);
         self.is_requested.store(true, SeqCst);
         self.poll_request.notify_one();
         UpstreamRequest(self)
@@ -41,15 +42,15 @@ impl UpstreamAssignment {
         self.poll_request.notify_one();
     }
 
-    /// Returns the assigned node once there is one that is not `current_address`.
-    pub async fn wait_for_other_address(&self, current_address: Option<&str>) -> NodeAddress {
-        let mut receiver = self.address.subscribe();
-        let is_other = |address: &Option<NodeAddress>| {
-            address.is_some() && address.as_deref() != current_address
+    /// Returns the assignment once it names a node that is not `current_address`.
+    pub async fn wait_for_other_address(&self, current_address: Option<&str>) -> Assignment {
+        let mut receiver = self.assignment.subscribe();
+        let is_other = |assignment: &Option<Assignment>| {
+            (assignment.as_ref()).is_some_and(|new| Some(new.upstream.as_str()) != current_address)
         };
-        let address = receiver.wait_for(is_other).await;
-        let address = address.ok().and_then(|address| address.clone());
-        address.expect("self holds the sender")
+        let assignment = receiver.wait_for(is_other).await;
+        let assignment = assignment.ok().and_then(|assignment| assignment.clone());
+        assignment.expect("self holds the sender")
     }
 
     pub(super) fn is_requested(&self) -> bool {
@@ -60,7 +61,7 @@ impl UpstreamAssignment {
         self.failed_address.lock().take()
     }
 
-    pub(super) fn set_address(&self, address: Option<NodeAddress>) {
-        (self.address).send_if_modified(|old| std::mem::replace(old, address) != *old);
+    pub(super) fn set_assignment(&self, assignment: Option<Assignment>) {
+        (self.assignment).send_if_modified(|old| std::mem::replace(old, assignment) != *old);
     }
 }
