@@ -225,4 +225,5 @@ commit after it restores 5ac28ac.
 - [A tag with a tab matched the tag with a space](bug-tag-whitespace.md)
 - [redisvl's filter for a tag with a backtick was refused](bug-tag-backtick.md)
 - [A word that ends in 々 was not found before a digit or a letter](bug-iteration-mark.md)
+- [A non-ASCII space turned AND into a phrase](bug-unicode-space-in-query.md)
 - [Two kinds of memory that no budget counts](bug-uncounted-memory.md)

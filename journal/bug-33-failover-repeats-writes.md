@@ -12,6 +12,8 @@ The first version also waited those 20 ms for a burst whose only write had been 
 
 An independent tester (a model) who attacked the fix split node-redis's 16 MB pipelines in 7 of 45 failovers and 8 of 10 shutdowns: on a busy machine the client paused for over 20 ms, and a shutdown cut any input after 100 ms. Longer times for every client would give a client that streams small writes seconds of errors at each failover. So only pieces, 6,000 bytes or more of several requests at once, keep a burst open for 300 ms, and are read for 1.5 s before a handover and 3 s before a close (`test_keep_pipeline_that_pauses_whole_across_a_handover`).
 
+A third tester split a pipeline at a shutdown with one TCP retransmission, and on a 400 kbit/s link, because less than 6,000 bytes arrived at a time. Now any input that ends inside a request is a piece, and so is one large request; a burst that has had a piece is complete only after 300 ms of silence. A handover then waits 300 ms for a client that writes requests of 6,000 bytes or more. A short pause exactly between two small requests cannot be told from two pipelines.
+
 The wait was 2 s at first, which those pipelines outlasted in 1 to 3 of 15 failovers at a load average of 200.
 
 What remains: a client that pauses inside one pipeline for over 300 ms has two bursts, and a handover can fall between them. And node-redis drops its connection on `+switch-master`, so it can resend a pipeline that outlasts the 4 s before it has read the refusals.

@@ -222,15 +222,19 @@ def test_read_whole_pipeline_that_has_begun_to_write(primary: Node) -> None:
 
 
 @pytest.mark.parametrize("is_shutdown", [False, True])
+@pytest.mark.parametrize("piece_bytes", [200 * len(INCREMENT), 10 * len(INCREMENT) + 1])
 def test_keep_pipeline_that_pauses_whole_across_a_handover(
-    cluster: Cluster, is_shutdown: bool
+    cluster: Cluster, is_shutdown: bool, piece_bytes: int
 ) -> None:
+    request_count = 20 * piece_bytes // len(INCREMENT)
+    requests = INCREMENT * request_count
     primary, *_ = cluster.start_voters()
     with RawClient(primary.port) as client, RawClient(primary.port) as operator:
         client.execute("ROLE")
         piece_times = []
         for piece_index in range(20):
-            client.send_bytes(INCREMENT * 200)
+            with contextlib.suppress(ConnectionError):
+                client.send_bytes(requests[piece_index * piece_bytes :][:piece_bytes])
             piece_times.append(time.monotonic())
             if piece_index == 0:
                 assert client.read_reply() == 1
@@ -238,7 +242,7 @@ def test_keep_pipeline_that_pauses_whole_across_a_handover(
             time.sleep(0.04)
         if max(later - earlier for earlier, later in pairwise(piece_times)) > 0.2:
             pytest.skip("the machine paused this client for longer than a pipeline may pause")
-        replies = [client.read_reply() for _ in range(20 * 200 - 1)]
+        replies = [client.read_reply() for _ in range(request_count - 1)]
     assert all(isinstance(r, int) or r.message.startswith("NOREPLICAS") for r in replies)
 
 

@@ -40,6 +40,21 @@ def test_match_words_next_to_non_ascii_punctuation(node):
     assert search_keys(node, "京東") == []
 
 
+@pytest.mark.parametrize("separator", [" ", ",", "\u3000", "\u00a0", "\uff0c", "\u3001"])
+def test_separate_operands_at_non_ascii_spaces_and_commas(node, separator):
+    for operands, expected_keys in [
+        (["blue", "levi"], ["typographic"]),
+        (["都", "東京"], ["decomposed"]),
+        (["", "a", "-foo", ""], []),
+        (["levi", "-foo"], ["typographic"]),
+        (["levi", "-s"], []),
+        (["-foo", "levi"], ["typographic"]),
+        (["-blue\u2014levi", "-foo", "-café"], ["escaped"]),
+        (["levi'", "|", "\u201cbar\u201d"], ["spaced", "typographic"]),
+    ]:
+        assert search_keys(node, separator.join(operands)) == expected_keys, operands
+
+
 def test_read_escapes_and_punctuation_in_text_terms(node):
     assert search_keys(node, r"@text:(a\!b)") == ["escaped"]
     assert search_keys(node, r"\-5") == ["escaped"]

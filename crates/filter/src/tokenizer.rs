@@ -4,9 +4,9 @@
 use smallvec::SmallVec;
 use std::borrow::Cow;
 use unicode_normalization::UnicodeNormalization;
-use unicode_properties::{GeneralCategory, GeneralCategoryGroup, UnicodeGeneralCategory};
+use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 use unicode_segmentation::UnicodeSegmentation;
-use vecgraft_model::{is_escapable, remove_escapes};
+use vecgraft_model::{is_escapable, is_unicode_separator, remove_escapes};
 
 /// The classes of a TEXT value's bytes, as bits that a run of bytes accumulates.
 const SEPARATOR: u8 = 0;
@@ -214,16 +214,6 @@ fn split_katakana(mut segment: &str) -> impl Iterator<Item = &str> {
 /// Returns true for the Latin and Cyrillic letters, which need no segmentation or composition.
 fn is_simple_letter(character: char) -> bool {
     matches!(character, 'a'..='z' | 'A'..='Z' | 'À'..='Ö' | 'Ø'..='ö' | 'ø'..='ɏ' | 'Ѐ'..='ҁ')
-}
-
-fn is_unicode_separator(character: char) -> bool {
-    const ZERO_WIDTH_SPACE: char = '\u{200b}';
-    !character.is_ascii()
-        && !character.is_alphabetic()
-        && (character.is_whitespace()
-            || character.is_control()
-            || character == ZERO_WIDTH_SPACE
-            || character.general_category_group() == GeneralCategoryGroup::Punctuation)
 }
 
 /// Returns true for variation selectors, soft hyphens, joiners and direction marks.

@@ -3,6 +3,7 @@
 use crate::Position;
 use bytes::Bytes;
 use std::ops::{Bound, Range};
+use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
 
 /// Name of the last field of every hit that has fields. Schemas and documents cannot use it.
 pub const POSITION_FIELD: &[u8] = b"__position";
@@ -13,6 +14,17 @@ pub const KEY_FIELD: &[u8] = b"__key";
 /// Returns whether a backslash before `byte` is an escape, in queries and in TEXT values.
 pub fn is_escapable(byte: u8) -> bool {
     byte.is_ascii_punctuation() || byte.is_ascii_whitespace()
+}
+
+/// Returns whether `character` is not ASCII and separates words, in queries and in TEXT values.
+pub fn is_unicode_separator(character: char) -> bool {
+    const ZERO_WIDTH_SPACE: char = '\u{200b}';
+    !character.is_ascii()
+        && !character.is_alphabetic()
+        && (character.is_whitespace()
+            || character.is_control()
+            || character == ZERO_WIDTH_SPACE
+            || character.general_category_group() == GeneralCategoryGroup::Punctuation)
 }
 
 /// Removes the backslash of each escape, and keeps every other backslash.

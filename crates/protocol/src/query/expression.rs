@@ -107,7 +107,7 @@ fn check_number_term(input: &Input) -> ParseResult<()> {
 
 fn parse_atom(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter> {
     match peek_byte(input) {
-        Some(b'*') if input.get(1).copied().is_some_and(is_word_byte) => {
+        Some(b'*') if peek_word_part(&input[1..]).is_some() => {
             fail_unsupported(input, "suffix and infix matching")
         }
         Some(b'*') if !text_fields.is_empty() => Err(create_error(
@@ -184,12 +184,12 @@ fn parse_text_term(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filt
         phrase
     } else {
         return parse_list(input, Filter::And, skip_word_punctuation, |input| {
-            let word = take_escaped(input, is_word_byte);
+            let word = take_word(input);
             if word.is_empty() {
                 return fail_expecting(input, "a term, '*' or '('");
             }
             let word = share_bytes(input, word);
-            if matches!(input.first(), Some(b'-' | b'\'')) {
+            if peek_word_punctuation(input).is_some() {
                 count_terms(input, text_fields.len().max(1))?;
             }
             create_text_term(input, word, text_fields)
@@ -198,18 +198,34 @@ fn parse_text_term(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filt
     create_text_term(input, phrase, text_fields)
 }
 
-/// Skips the hyphens and apostrophes that directly follow a word, as in `t-shirt` and `kids'`: they
-/// start neither a negation nor a quoted string. Returns whether another word follows directly.
+/// Returns the length of the punctuation at the start of `text` that joins two words into one
+/// operand: a hyphen, an apostrophe, or any that is not ASCII except commas and periods.
+fn peek_word_punctuation(text: &[u8]) -> Option<usize> {
+    const COMMAS_AND_PERIODS: &str = "，、､﹐﹑،。｡．﹒۔।";
+    match text.first()? {
+        b'-' | b'\'' => Some(1),
+        _ => peek_unicode_separator(text)
+            .filter(|&separator| {
+                !separator.is_whitespace() && !COMMAS_AND_PERIODS.contains(separator)
+            })
+            .map(char::len_utf8),
+    }
+}
+
+/// Skips the punctuation that directly follows a word, as in `t-shirt` and `kids'`: it starts
+/// neither a negation nor a quoted string. Returns whether another word follows directly.
 fn skip_word_punctuation(input: &mut Input) -> bool {
-    let length = (input.iter().take_while(|byte| b"-'".contains(byte))).count();
+    let mut length = 0;
+    while let Some(punctuation_length) = peek_word_punctuation(&input[length..]) {
+        length += punctuation_length;
+    }
     let (punctuation, rest) = input.input.split_at(length);
-    let next_byte = rest.first().copied();
     let is_negation =
-        punctuation.ends_with(b"-") && next_byte.is_some_and(|byte| b"(@$\"".contains(&byte));
+        punctuation.ends_with(b"-") && rest.first().is_some_and(|byte| b"(@$\"".contains(byte));
     if !is_negation {
         input.input = rest;
     }
-    length > 0 && next_byte.is_some_and(|byte| is_word_byte(byte) || byte == b'\\')
+    length > 0 && peek_word_part(rest).is_some()
 }
 
 fn create_text_term(

@@ -6,7 +6,7 @@ use crate::RequestLimits;
 use bytes::Bytes;
 use std::borrow::Cow;
 use std::str::FromStr;
-use vecgraft_model::{is_escapable, quote_bytes, remove_escapes};
+use vecgraft_model::{is_escapable, is_unicode_separator, quote_bytes, remove_escapes};
 use winnow::Parser;
 use winnow::ascii::Caseless;
 use winnow::combinator::{alt, not, opt, preceded, repeat, terminated};
@@ -131,22 +131,52 @@ pub(super) fn is_word_byte(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii()
 }
 
+/// Returns the non-ASCII space or punctuation at the start of `text`.
+pub(super) fn peek_unicode_separator(text: &[u8]) -> Option<char> {
+    let chunk = text[..text.len().min(char::MAX_LEN_UTF8)]
+        .utf8_chunks()
+        .next()?;
+    (chunk.valid().chars().next()).filter(|&character| is_unicode_separator(character))
+}
+
+/// Returns the length of the escape or the word byte at the start of `text`.
+pub(super) fn peek_word_part(text: &[u8]) -> Option<usize> {
+    match *text {
+        [b'\\', byte, ..] if is_escapable(byte) => Some(2),
+        [byte, ..] if is_word_byte(byte) && peek_unicode_separator(text).is_none() => Some(1),
+        _ => None,
+    }
+}
+
+/// Consumes one word of a text term, which may be empty. Returns it still escaped.
+pub(super) fn take_word<'a>(input: &mut Input<'a>) -> &'a [u8] {
+    let mut length = 0;
+    while let Some(part_length) = peek_word_part(&input[length..]) {
+        length += part_length;
+    }
+    input.next_slice(length)
+}
+
 pub(super) fn skip_space(input: &mut Input) {
     input.input = input.input.trim_ascii_start();
 }
 
 /// Skips space, and the punctuation that separates words as space does: a comma, a period that
-/// starts no number, and an apostrophe that starts no quoted string. Returns the next byte.
+/// starts no number, an apostrophe that starts no quoted string, and all that is not ASCII. Returns
+/// the next byte.
 pub(super) fn skip_separators(input: &mut Input) -> Option<u8> {
     loop {
         skip_space(input);
         input.input = match input.input {
             [b',', rest @ ..] => rest,
             // The hyphen of `U.S.-made` is no negation.
-            [b'.', b'-', rest @ ..] if rest.first().copied().is_some_and(is_word_byte) => rest,
+            [b'.', b'-', rest @ ..] if peek_word_part(rest).is_some() => rest,
             [b'.', rest @ ..] if !rest.first().is_some_and(u8::is_ascii_digit) => rest,
             [b'\'', rest @ ..] if !rest.contains(&b'\'') => rest,
-            rest => return rest.first().copied(),
+            rest => match peek_unicode_separator(rest) {
+                Some(separator) => &rest[separator.len_utf8()..],
+                None => return rest.first().copied(),
+            },
         };
     }
 }

@@ -12,11 +12,11 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
-use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 use vecgraft_model::CommandError;
 
-/// Requests that arrive together and have this size can be a piece of a pipeline. redis-py sends the
-/// smallest pieces.
+/// Input that arrives together is a piece of a pipeline if it ends inside a request, or has this size.
+/// redis-py sends the smallest pieces.
 pub(super) const MIN_PIECE_BYTES: usize = 6000;
 /// The longest pause between two pieces, such as a garbage collection in the client.
 pub(super) const MAX_PIECE_INTERVAL: Duration = Duration::from_millis(300);
@@ -200,18 +200,18 @@ impl Channel {
     /// Reads the rest of the pipeline. It sends no replies, which would make the client send more.
     async fn receive_last_input(&mut self) -> Result<(), CloseReason> {
         let start_time = Instant::now();
+        let mut quiet_time = QUIET_TIME;
         let last_input = loop {
             let now = Instant::now();
-            let piece_deadline = (self.pipeline.piece_timer.as_ref())
-                .map(|timer| timer.deadline())
-                .filter(|deadline| *deadline > now);
-            let max_time = piece_deadline.map_or(MAX_LAST_INPUT_TIME, |_| MAX_LAST_PIECE_TIME);
+            let mut max_time = MAX_LAST_INPUT_TIME;
+            if (self.pipeline.piece_timer.as_ref()).is_some_and(|timer| timer.deadline() > now) {
+                (quiet_time, max_time) = (MAX_PIECE_INTERVAL, MAX_LAST_PIECE_TIME);
+            }
             if now > start_time + max_time || self.server.clients.is_budget_low() {
                 break LastInput::Cut;
             }
-            let deadline = piece_deadline.unwrap_or(now).max(now + QUIET_TIME);
             let chunk = poll_fn(|context| self.poll_read_ahead_chunk(context));
-            match timeout_at(deadline, chunk).await.unwrap_or(Ok(0))? {
+            match timeout(quiet_time, chunk).await.unwrap_or(Ok(0))? {
                 0 => break LastInput::Complete,
                 MIN_PIECE_BYTES.. => self.pipeline.record_piece(),
                 _ => {}

@@ -217,11 +217,8 @@ impl Connection {
 
     async fn execute_buffered_requests(&mut self) -> Result<(), CloseReason> {
         let mut slice_start = Instant::now();
-        let mut may_be_piece = self.channel.input.len() >= burst::MIN_PIECE_BYTES;
+        let is_large = self.channel.input.len() >= burst::MIN_PIECE_BYTES;
         while self.parse_request()? {
-            if std::mem::take(&mut may_be_piece) && !self.channel.input.is_empty() {
-                self.channel.pipeline.record_piece();
-            }
             self.is_request_unanswered = true;
             self.execute_request().await?;
             self.is_request_unanswered = false;
@@ -232,6 +229,9 @@ impl Connection {
                 self.channel.yield_to_other_connections().await?;
                 slice_start = Instant::now();
             }
+        }
+        if is_large || !self.channel.input.is_empty() {
+            self.channel.pipeline.record_piece();
         }
         self.record_busy_time(slice_start);
         self.charge_session_state(0);
