@@ -224,6 +224,7 @@ commit after it restores 5ac28ac.
 - [Small cosine distances were mostly rounding error](bug-small-cosine-distances.md)
 - [A tag with a tab matched the tag with a space](bug-tag-whitespace.md)
 - [redisvl's filter for a tag with a backtick was refused](bug-tag-backtick.md)
+- [One step of a backfill blocked all writes for seconds](bug-disk-mode-backfill-stalls-writes.md)
 - [A word that ends in 々 was not found before a digit or a letter](bug-iteration-mark.md)
 - [A non-ASCII space turned AND into a phrase](bug-unicode-space-in-query.md)
 - [Two kinds of memory that no budget counts](bug-uncounted-memory.md)

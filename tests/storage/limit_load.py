@@ -11,16 +11,20 @@ import redis
 from harness import Node, encode_vector
 
 MIB = 1 << 20
-TENANT_COUNT = 96
 DIMENSION = 384
 PIPELINE_LENGTH = 500
 Command = tuple[Any, ...]
 
 
 class LimitLoad:
-    """Each action returns commands, any of which may be refused."""
+    """Each action returns commands, any of which may be refused.
 
-    def __init__(self, seed: int) -> None:
+    With a `divisor` of 1, the sizes suit the default limits of a node with 1 GiB.
+    """
+
+    def __init__(self, seed: int, divisor: int = 1) -> None:
+        self.divisor = divisor
+        self.tenant_count = 96 // divisor
         self.random = random.Random(seed)
         generator = np.random.default_rng(seed)
         vectors = generator.normal(size=(2000, 12)) @ generator.normal(size=(12, DIMENSION))
@@ -65,7 +69,7 @@ class LimitLoad:
         return ("FT.CREATE", name, "PREFIX", 1, prefix, "SCHEMA", *schema.split())
 
     def create_indexes(self) -> Iterable[Command]:
-        names = ["text", *(f"tenant{number}" for number in range(TENANT_COUNT))]
+        names = ["text", *(f"tenant{number}" for number in range(self.tenant_count))]
         return [self.build_create_command(name, f"{name}:") for name in names]
 
     def create_second_index(self) -> Iterable[Command]:
@@ -73,38 +77,40 @@ class LimitLoad:
         return [self.build_create_command(f"second{self.random.randrange(3)}", prefix)]
 
     def drop_indexes(self) -> Iterable[Command]:
-        tenants = (f"tenant{self.random.randrange(TENANT_COUNT)}" for _ in range(8))
+        tenants = (f"tenant{self.random.randrange(self.tenant_count)}" for _ in range(8))
         for name in ["second0", "second1", "second2", "text", *tenants]:
             if self.random.random() < 0.4:
                 yield ("FT.DROPINDEX", name, *["DD"] * (self.random.random() < 0.3))
 
     def write_vectors(self) -> Iterable[Command]:
-        tenant_count = self.random.choice([2, TENANT_COUNT])
-        keys = self.create_keys(f"tenant{number % tenant_count}" for number in range(12_000))
+        tenant_count = self.random.choice([2, self.tenant_count])
+        keys = self.create_keys(
+            f"tenant{number % tenant_count}" for number in range(12_000 // self.divisor)
+        )
         for number, key in enumerate(keys):
             yield ("HSET", key, "v", self.random.choice(self.vectors), "n", number)
 
     def write_texts(self) -> Iterable[Command]:
-        for number, key in enumerate(self.create_keys(["text"] * 4000)):
+        for number, key in enumerate(self.create_keys(["text"] * (4000 // self.divisor))):
             vector = ("v", self.random.choice(self.vectors)) * (number % 2)
             yield ("HSET", key, "body", self.format_words(100), "n", number, *vector)
 
     def write_large_documents(self) -> Iterable[Command]:
-        byte_count = self.random.choice([1, 4, 16, 40, 60]) * MIB
+        byte_count = self.random.choice([1, 4, 16, 40, 60]) * MIB // self.divisor
         prefix = self.random.choice(["text", "large"])
-        for key in self.create_keys([prefix] * max(1, 32 * MIB // byte_count)):
+        for key in self.create_keys([prefix] * max(1, 32 * MIB // self.divisor // byte_count)):
             yield ("HSET", key, "body", self.format_words(byte_count // 9), "n", 1)
 
     def write_long_keys(self) -> Iterable[Command]:
         key_bytes = self.random.choice([9000, MIB])
-        keys = self.create_keys(["long"] * (24 * MIB // key_bytes), "k" * key_bytes)
+        keys = self.create_keys(["long"] * (24 * MIB // self.divisor // key_bytes), "k" * key_bytes)
         self.key_groups.pop()
         delay_ms = self.random.randrange(100, 10_000)
         for key in keys:
             yield from [("HSET", key, "n", 1), ("PEXPIRE", key, delay_ms)]
 
     def write_small_documents(self) -> Iterable[Command]:
-        for number, key in enumerate(self.create_keys(["small"] * 20_000)):
+        for number, key in enumerate(self.create_keys(["small"] * (20_000 // self.divisor))):
             yield ("HSET", key, "n", number, "pad", "x" * self.random.randrange(2000))
 
     def expire_keys(self) -> Iterable[Command]:
@@ -132,9 +138,11 @@ class LimitLoad:
         return any(kind.startswith("OutOfMemoryError") for kind in self.reply_counts)
 
     def choose_action(self) -> Callable[[], Iterable[Command]]:
-        """Mostly makes room after a refusal, so that large writes keep meeting the limit."""
+        """Fills the nodes fast, and mostly makes room after a refusal, for further large writes."""
         if self.random.random() < 0.7 and self.was_refused:
             return self.delete_key_groups
+        if self.random.random() < 0.5 and not self.has_met_limit():
+            return self.random.choice([self.write_small_documents, self.write_large_documents])
         return self.random.choices(list(self.weights), list(self.weights.values()))[0]
 
     def send_commands(self, node: Node, commands: Iterable[Command]) -> None:

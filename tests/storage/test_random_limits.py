@@ -1,12 +1,14 @@
-"""Three voters and a replica, with default limits in small cgroups, under a seeded random load.
+"""Three voters and a replica under a seeded random load that keeps them at their limits.
 
-It runs only if VECGRAFT_LIMIT_TEST_SECONDS is set. At 0 it ends soon after the first refusal. A
-longer run also gives each node a small file system, which needs loop devices.
-VECGRAFT_LIMIT_TEST_SEED chooses the load. With `-s` it prints the memory peaks.
+The long form has default limits, 1 GiB cgroups and small file systems, which need root. It runs for
+VECGRAFT_LIMIT_TEST_SECONDS, if that is set. VECGRAFT_LIMIT_TEST_SEED chooses the load. With `-s`
+both forms print the memory peaks.
 """
 
 import contextlib
+import itertools
 import os
+import random
 import shutil
 import subprocess
 import time
@@ -24,8 +26,14 @@ CGROUP_BYTES = 1024 * MIB
 DISK_BYTES = 1400 * MIB
 MIN_SECONDS = float(os.environ.get("VECGRAFT_LIMIT_TEST_SECONDS", 0))
 SEED = int(os.environ.get("VECGRAFT_LIMIT_TEST_SEED", 1))
-MIN_ACTION_COUNT = 25
 RECOVERY_TIMEOUT_S = 120
+SHORT_DIVISOR = 8
+SHORT_ACTION_COUNT = 60
+SHORT_DATA_BYTES = 64 * MIB
+SHORT_CLIENT_BYTES = 32 * MIB
+# From docs/memory.md: what one write may add beyond --max-memory, and the process's own share.
+OVERSHOOT_BYTES = 64 * MIB
+PROCESS_BYTES = 256 * MIB
 
 
 @pytest.fixture
@@ -53,7 +61,7 @@ def mount_small_disk(directory: Path) -> Iterator[Path]:
 def disks(tmp_path: Path) -> Iterator[list[Path]]:
     paths = [tmp_path / f"disk-{number}" for number in range(4)]
     with contextlib.ExitStack() as stack:
-        yield [stack.enter_context(mount_small_disk(p)) if MIN_SECONDS else p for p in paths]
+        yield [stack.enter_context(mount_small_disk(path)) for path in paths]
 
 
 def is_accepted(node: Node, *command: object) -> bool:
@@ -81,23 +89,13 @@ def restart_node(load: LimitLoad, nodes: list[Node]) -> None:
     node.start()
 
 
-@pytest.mark.skipif("VECGRAFT_LIMIT_TEST_SECONDS" not in os.environ, reason="it takes minutes")
-@pytest.mark.timeout(900 + MIN_SECONDS)
-@pytest.mark.parametrize("vector_storage", ["memory", "disk"])
-def test_survive_a_random_load_at_the_limits(
-    cgroups: list[Path], disks: list[Path], cluster: Cluster, vector_storage: str
-) -> None:
-    nodes = [cluster.create_node(vector_storage=vector_storage, data_dir=d / "data") for d in disks]
-    for node, cgroup in zip(nodes, cgroups, strict=True):
-        join_cgroup(node, cgroup)
+def run_actions(cluster: Cluster, nodes: list[Node], load: LimitLoad) -> Iterator[int]:
+    """Starts the nodes, and yields after each action how many have followed the first refusal."""
     voters = cluster.start_group(nodes[:3])
     nodes[3].start(replica_of=",".join(voter.address for voter in voters))
-    load, deadline, action_count = LimitLoad(SEED), time.monotonic() + MIN_SECONDS, 0
     load.send_commands(voters[0], load.create_indexes())
-    while (
-        action_count < MIN_ACTION_COUNT or not load.has_met_limit() or time.monotonic() < deadline
-    ):
-        action_count += 1
+    count_at_limit = 0
+    for action_count in itertools.count(1):
         action = load.choose_action()
         primary = cluster.wait_for_primary(voters, RECOVERY_TIMEOUT_S)
         load.send_commands(primary, action())
@@ -105,16 +103,57 @@ def test_survive_a_random_load_at_the_limits(
             load.send_commands(load.random.choice(nodes), load.read_deep_pages())
         assert all(node.is_running() for node in nodes), f"an exit after {action.__name__}"
         peak_mibs = [node.read_memory_bytes("VmHWM") // MIB for node in nodes]
-        print(f"{action_count} {action.__name__}: {peak_mibs=}", flush=True)
+        count_at_limit += load.has_met_limit()
+        print(f"{action_count} {action.__name__}: {peak_mibs=} {load.was_refused=}", flush=True)
+        yield count_at_limit
         if action_count % 20 == 0:
             restart_node(load, nodes)
-    print(load.reply_counts)
 
+
+def check_recovery(cluster: Cluster, nodes: list[Node]) -> None:
     for command in [("FLUSHALL",), ("HSET", "probe", "value", 1)]:
 
         def is_command_accepted(command: tuple[object, ...] = command) -> bool:
-            return is_accepted(cluster.wait_for_primary(voters), *command)
+            return is_accepted(cluster.wait_for_primary(nodes[:3]), *command)
 
         wait_until(is_command_accepted, f"an accepted {command[0]}", RECOVERY_TIMEOUT_S)
     wait_for_convergence(nodes, RECOVERY_TIMEOUT_S)
-    assert [node.execute("DBSIZE") for node in nodes] == [1] * 4
+    wait_until(lambda: all(node.execute("KEYS", "*") == [b"probe"] for node in nodes), "one key")
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("vector_storage", ["memory", "disk"])
+def test_stay_within_the_limits_under_a_random_load(cluster: Cluster, vector_storage: str) -> None:
+    limits = {"max_memory": SHORT_DATA_BYTES, "max_client_memory": SHORT_CLIENT_BYTES}
+    nodes = [cluster.create_node(vector_storage=vector_storage, **limits) for _ in range(4)]
+    # Each thread keeps some memory, so the number of cores must not depend on the machine.
+    cpus = sorted(os.sched_getaffinity(0))
+    for node in nodes:
+        node_cpus = random.sample(cpus, min(4, len(cpus)))
+        node.command_prefix = ["taskset", "-c", ",".join(map(str, node_cpus))]
+    # Buffers and reads have a budget each.
+    max_bytes = SHORT_DATA_BYTES + OVERSHOOT_BYTES + 2 * SHORT_CLIENT_BYTES + PROCESS_BYTES
+    load = LimitLoad(SEED, SHORT_DIVISOR)
+    for count_at_limit in run_actions(cluster, nodes, load):
+        assert max(node.read_memory_bytes("VmHWM") for node in nodes) < max_bytes
+        if count_at_limit == SHORT_ACTION_COUNT:
+            break
+    print(load.reply_counts)
+    check_recovery(cluster, nodes)
+
+
+@pytest.mark.skipif(not MIN_SECONDS, reason="VECGRAFT_LIMIT_TEST_SECONDS is not set")
+@pytest.mark.timeout(1800 + MIN_SECONDS)
+@pytest.mark.parametrize("vector_storage", ["memory", "disk"])
+def test_survive_a_random_load_at_the_limits(
+    cgroups: list[Path], disks: list[Path], cluster: Cluster, vector_storage: str
+) -> None:
+    nodes = [cluster.create_node(vector_storage=vector_storage, data_dir=d / "data") for d in disks]
+    for node, cgroup in zip(nodes, cgroups, strict=True):
+        join_cgroup(node, cgroup)
+    load, deadline = LimitLoad(SEED), time.monotonic() + MIN_SECONDS
+    for count_at_limit in run_actions(cluster, nodes, load):
+        if count_at_limit > 0 and time.monotonic() > deadline:
+            break
+    print(load.reply_counts)
+    check_recovery(cluster, nodes)

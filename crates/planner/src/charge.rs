@@ -43,6 +43,7 @@ pub(crate) struct Charge {
     pub text_bytes: usize,
     /// The indexes that gain the document.
     pub joined_index_count: usize,
+    pub inserted_node_count: usize,
 }
 
 impl Charge {
@@ -53,6 +54,7 @@ impl Charge {
             growth_bytes: operation(self.growth_bytes, other.growth_bytes),
             text_bytes: operation(self.text_bytes, other.text_bytes),
             joined_index_count: operation(self.joined_index_count, other.joined_index_count),
+            inserted_node_count: operation(self.inserted_node_count, other.inserted_node_count),
         }
     }
 }
@@ -170,6 +172,7 @@ impl BatchPlan<'_> {
                 let is_new = !(field.references.iter()).any(|other| other.table_id == table_id);
                 rows.push((FilterId::Node(table_id), is_new));
                 if is_new {
+                    charge.inserted_node_count += 1;
                     let vector_bytes = options.format.get_byte_count();
                     let has_links = usize::from(options.algorithm == VectorAlgorithm::Graph);
                     charge.record_bytes += vector_bytes + NODE_BYTES + LINK_EDIT_BYTES * has_links;

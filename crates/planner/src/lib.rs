@@ -6,6 +6,7 @@
 //! An overlay has no undo. If a transaction reaches a resource limit, the overlay is discarded and
 //! the transactions before it are planned again; it is refused once it fails as the first of a batch.
 
+mod backfill_pace;
 mod catalog_commands;
 mod charge;
 mod clearing;
@@ -29,6 +30,7 @@ pub use vecgraft_memory::{
     get_spare_memory_bytes, measure_free_memory, set_huge_page_budget, set_process_memory_limit,
 };
 
+use backfill_pace::BackfillPace;
 use bytes::Bytes;
 use charge::Charge;
 use finalize::GraphInputs;
@@ -98,6 +100,8 @@ pub struct Planner {
     trainer: training::Trainer,
     clearer: clearing::SlotClearer,
     memory: MemoryEstimator,
+    /// `None` if the steps must not depend on time.
+    backfill_pace: Option<BackfillPace>,
     last_failure_time: Option<Instant>,
     /// The record hash and the time at which `poll_pending_work` last found none.
     idle_scan: Option<(u64, Instant)>,
@@ -152,6 +156,8 @@ struct BatchPlan<'a> {
     /// One for each of the overlay's first entries, and their sum.
     entry_charges: Vec<Charge>,
     charge: Charge,
+    /// The replies of the transactions so far.
+    reply_bytes: usize,
     memory: MemoryUse,
     limits: StepLimits,
     max_step_insert_count: usize,
@@ -163,10 +169,11 @@ impl Planner {
     }
 
     /// Returns a planner whose batches do not wait for the training of a quantizer. While one runs,
-    /// it does not count as pending work.
+    /// it does not count as pending work. It also shortens the steps of a slow backfill.
     pub fn with_background_training() -> Self {
         let mut planner = Self::new();
         planner.trainer.is_enabled = true;
+        planner.backfill_pace = Some(BackfillPace::default());
         planner
     }
 
@@ -222,7 +229,11 @@ impl Planner {
         maintenance: &[Maintenance],
         now_unix_ms: u64,
     ) -> Result<PlannedBatch, PlanError> {
-        let parent_hash = state.cursor.record_hash;
+        let (parent_hash, start_time) = (state.cursor.record_hash, Instant::now());
+        let (max_count, thread_count) =
+            (self.limits.inserts_per_thread, rayon::current_num_threads());
+        let inserts_per_thread = (self.backfill_pace.as_ref())
+            .map_or(max_count, |pace| pace.get_inserts_per_thread(max_count));
         let old_sweep = self.find_sweep(state).cloned().unwrap_or_default();
         let mut sweep = old_sweep.clone();
         let mut batch = BatchPlan {
@@ -236,9 +247,10 @@ impl Planner {
             begins_graph_epoch: false,
             entry_charges: Vec::new(),
             charge: Charge::default(),
+            reply_bytes: 0,
             memory: self.memory.estimate_memory(store, state),
             limits: self.limits,
-            max_step_insert_count: self.limits.inserts_per_thread * rayon::current_num_threads(),
+            max_step_insert_count: inserts_per_thread * thread_count,
         };
         maintenance
             .iter()
@@ -297,6 +309,14 @@ impl Planner {
                 .map_err(|error| PlanError::Internal(error.to_string()))?;
         }
         self.memory.add_record(record_bytes, charge);
+        if let Some(pace) = &mut self.backfill_pace {
+            if !sweep.has_backfills() {
+                *pace = BackfillPace::default();
+            } else if charge.inserted_node_count > 0 {
+                let inserts_per_thread = charge.inserted_node_count as f64 / thread_count as f64;
+                pace.record_step(inserts_per_thread, start_time.elapsed(), max_count);
+            }
+        }
         let record_hash = record.as_deref().map_or(parent_hash, compute_record_hash);
         self.sweeps = [(parent_hash, old_sweep), (record_hash, sweep)];
         Ok(PlannedBatch {

@@ -1,8 +1,9 @@
 //! Decides for each batch how much memory and disk space it may take.
 //!
 //! Three budgets apply. What stays in the store is charged to its memory limit. The *peak*, which also
-//! has the overlay and the copies of the record, is charged to the free memory of the process. The
-//! documents in the record are charged to the disk space that the next checkpoint does not need.
+//! has the overlay, the replies and the copies of the record, is charged to the free memory of the
+//! process. The documents in the record are charged to the disk space that the next checkpoint does
+//! not need.
 //!
 //! Measuring the keyspace takes time in proportion to its size, so far from the limit a batch uses a
 //! high estimate that follows from the last measurement. A write is refused only on a measurement.
@@ -28,6 +29,8 @@ const BATCH_OVERSHOOT_BYTES: u64 = 8 << 20;
 const MAX_BATCH_TEXT_BYTES: usize = 256 << 10;
 /// The copies of a record that exist at once: itself, its frame in the log, and the messages.
 const RECORD_COPY_COUNT: u64 = 4;
+/// A reply, and its encoded form.
+const REPLY_COPY_COUNT: u64 = 2;
 /// An entry of the overlay, and its changes in the encoded and the decoded record.
 const ENTRY_BYTES: u64 = 224;
 /// The memory of the process divided by this is left to clients and to other threads.
@@ -146,6 +149,7 @@ impl BatchPlan<'_> {
         compute_peak_bytes(charge)
             + ENTRY_BYTES * self.overlay.entries.len() as u64
             + self.overlay.decoded_bytes as u64
+            + REPLY_COPY_COUNT * self.reply_bytes as u64
     }
 
     /// Replaces the estimate of the used bytes.

@@ -30,7 +30,7 @@ pub struct Sweep {
     tables: TableCursors,
     /// In the order of their next steps.
     backfills: VecDeque<Backfill>,
-    /// Whether a backfill precedes `deletion` in the next step.
+    /// Whether a backfill precedes the other passes in the next step.
     is_backfill_first: bool,
 }
 
@@ -112,6 +112,10 @@ impl Sweep {
                     sweep.update_backfills(catalog);
                     (sweep.find_next_backfill(state, catalog, measure_memory())).is_some()
                 })
+    }
+
+    pub(crate) fn has_backfills(&self) -> bool {
+        !self.backfills.is_empty()
     }
 
     pub(crate) fn find_oversized_peak(&self) -> Option<u64> {
@@ -214,8 +218,8 @@ impl<'a> BatchPlan<'a> {
             && step.inserted_count < self.max_step_insert_count
     }
 
-    /// Advances `sweep` by one bounded step. What frees memory comes first, except that a backfill
-    /// takes turns with a deletion, which could otherwise fill every step.
+    /// Advances `sweep` by one bounded step. The backfills and the passes that free memory come first
+    /// in turn, because either can fill every step.
     pub(crate) fn run_sweep_step(&mut self, sweep: &mut Sweep, step: &mut Step) {
         if self.overlay.is_flushed {
             // The passes end at once, for all catalog versions.
@@ -230,7 +234,7 @@ impl<'a> BatchPlan<'a> {
         if !is_backfill_first {
             self.backfill_indexes(sweep, step);
         }
-        sweep.is_backfill_first = !is_backfill_first && sweep.deletion.is_some();
+        sweep.is_backfill_first = !is_backfill_first;
     }
 
     fn delete_dropped_documents(&mut self, cursor: &mut Option<Pass>, step: &mut Step) {

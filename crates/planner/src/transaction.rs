@@ -17,9 +17,8 @@ impl<'a> BatchPlan<'a> {
         transactions: &'a [Transaction],
     ) -> Result<Vec<TransactionResult>, PlanError> {
         let mut results = Vec::with_capacity(transactions.len());
-        let mut reply_bytes = 0;
         for (index, transaction) in transactions.iter().enumerate() {
-            if index > 0 && (self.is_full() || reply_bytes >= MAX_BATCH_BYTES) {
+            if index > 0 && (self.is_full() || self.reply_bytes >= MAX_BATCH_BYTES) {
                 break;
             }
             if index % PREFETCH_GROUP_SIZE == 0 {
@@ -31,7 +30,6 @@ impl<'a> BatchPlan<'a> {
                 fitting_count: index,
                 error,
             })?;
-            reply_bytes += result.replies.iter().map(count_reply_bytes).sum::<usize>();
             results.push(result);
         }
         Ok(results)
@@ -95,6 +93,7 @@ impl<'a> BatchPlan<'a> {
             {
                 return Err(error);
             }
+            self.reply_bytes += reply.count_bytes();
             check_record_bytes(self.charge.record_bytes)?;
             if !is_minimal {
                 self.check_record_memory()?;
@@ -223,17 +222,4 @@ fn list_written_keys(transaction: &Transaction) -> impl Iterator<Item = &Bytes> 
         DataCommand::Write(Delete { keys }) => keys,
         _ => &[],
     })
-}
-
-/// Returns the memory that `reply` holds until it is sent.
-fn count_reply_bytes(reply: &Reply) -> usize {
-    size_of::<Reply>()
-        + match reply {
-            Reply::Bulk(bytes) => bytes.len(),
-            Reply::Array(elements) => elements.iter().map(count_reply_bytes).sum(),
-            Reply::Map(pairs) => (pairs.iter())
-                .map(|(name, value)| count_reply_bytes(name) + count_reply_bytes(value))
-                .sum(),
-            _ => 0,
-        }
 }

@@ -375,3 +375,25 @@ fn examine_idle_tables_again_after_a_record_or_a_deadline() {
     primary.write_one(create_index("i", "p:"));
     assert!(poll_work(&mut primary, 0));
 }
+
+#[test]
+fn charge_the_replies_of_a_transaction_that_writes() {
+    let mut primary = Primary::new(1);
+    primary.write_one(set_field("large", "f", vec![0; MIB]));
+    let read = DataCommand::Read(ReadCommand::HashGetAll {
+        key: "large".into(),
+    });
+    let mut transaction = vec![read; 20];
+    transaction.push(DataCommand::Write(set_field("small", "f", "1")));
+    let transactions = [transaction];
+    // The planner leaves 256 MiB of a large machine to others.
+    set_free_memory(&mut primary, (256 + 30) * MIB as u64);
+    let mut replies = primary.run_batch(&transactions, &[]).remove(0).replies;
+    assert_error_contains(replies.remove(20), "a voter can spare");
+    assert_eq!(get_field(&primary.store, "small", "f"), Reply::Nil);
+    set_free_memory(&mut primary, (256 + 50) * MIB as u64);
+    assert_eq!(
+        primary.run_batch(&transactions, &[])[0].replies[20],
+        Reply::Integer(1)
+    );
+}
