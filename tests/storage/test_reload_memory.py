@@ -1,26 +1,28 @@
 """A lone primary that reloads its files never holds two stores."""
 
-import select
-
 import pytest
 import redis
 from stored_keys import StoredKeys, find_file, overwrite_bytes
 
 from harness import Cluster, wait_until
+from harness.long_read import start_long_read, wait_for_read_progress, write_long_keys
 from harness.raw_client import RawClient
 
 
 def test_reload_only_after_a_long_read_has_released_the_store(cluster: Cluster) -> None:
     primary = cluster.start_primary(vector_storage="disk")
     keys = StoredKeys(primary)
+    write_long_keys(primary)
     primary.execute("SAVE")
-    overwrite_bytes(find_file(primary, "checkpoint/*.vectors"), 4096)
     with RawClient(primary.port) as reader:
-        reader.send_bytes(b"MULTI\n" + b"KEYS *absent*\n" * 8000)
-        assert all(reader.read_reply() for _ in range(8001))
-        reader.send_bytes(b"EXEC\n")
-        with pytest.raises(redis.ResponseError, match="checksum"):
+        start_long_read(reader)
+        wait_for_read_progress(primary)
+        overwrite_bytes(find_file(primary, "checkpoint/*.vectors"), 4096)
+        # The reply is `LOADING` if background work has read the damaged vector first.
+        with pytest.raises((redis.ResponseError, redis.BusyLoadingError)):
             primary.execute("BACKUP", "nightly")
-        wait_until(lambda: "replaying the whole log" in primary.read_log(), "a replay", 120)
-        assert select.select([reader.socket], [], [], 1)[0], "the read is still running"
+        wait_until(lambda: "the local data is unusable" in primary.read_log(), "a dropped store")
+        wait_for_read_progress(primary)
+        assert "checkpoint loaded" not in primary.read_log()
+    wait_until(lambda: "replaying the whole log" in primary.read_log(), "a replay", 120)
     keys.check_node(cluster.wait_for_primary())
