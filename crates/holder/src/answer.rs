@@ -21,10 +21,8 @@ pub fn answer_request(
     recent_versions: &RecentVersions,
     request: &VectorRequest,
 ) -> Result<Bytes, Refusal> {
-    let state = store.state.read();
-    let (log_index, table) = (state.cursor.log_index, state.find_table(request.table_id));
-    let table = table.cloned();
-    drop(state);
+    let log_index = store.get_cursor().log_index;
+    let table = recent_versions.find_table(store, request.table_id);
     let expected = request.log_index;
     let refusal = match log_index < expected {
         true => Refusal::Behind {

@@ -1,14 +1,16 @@
 //! Keeps on a holder the overwritten vectors that a node without vectors may still ask for.
 //!
 //! That node finds the oldest position of its reads with a [`ReadHorizon`] and reports it. The holder
-//! keeps its undo log from there with [`RecentVersions`], within the undo log's own memory limit.
+//! keeps its undo log from there with [`RecentVersions`], within the undo log's own memory limit. It also
+//! keeps the tables that were dropped since, as long as the store's memory limit has room for them.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
-use vecgraft_model::{LogIndex, NodeId};
+use vecgraft_model::{LogIndex, NodeId, TableId};
 use vecgraft_state::Store;
 use vecgraft_state::table::Table;
 use vecgraft_state::undo_log::{OldVector, Version};
+use vecgraft_threads::drop_in_background;
 
 /// A node's first report arrives after its first requests.
 const MIN_POSITION_COUNT: usize = 2;
@@ -53,15 +55,26 @@ impl ReadHorizon {
     }
 }
 
-/// Positions in one list of a store's undo log, oldest first. While they are held, the log keeps
-/// the vectors that were live there and have been overwritten.
+#[derive(Clone)]
+struct RecentTable {
+    table: Arc<Table>,
+    /// The first log index at which the store was seen without it.
+    drop_index: Option<LogIndex>,
+}
+
 #[derive(Clone, Default)]
-pub struct RecentVersions(Arc<VecDeque<(LogIndex, Arc<Version>)>>);
+pub struct RecentVersions {
+    /// In one list of a store's undo log, oldest first. While they are held, the log keeps the
+    /// vectors that were live there and have been overwritten.
+    positions: Arc<VecDeque<(LogIndex, Arc<Version>)>>,
+    tables: Arc<Vec<RecentTable>>,
+}
 
 impl RecentVersions {
     /// Adds the current position of `store`, and drops those that no read at `oldest_index` or later needs.
     pub fn advance_positions(&mut self, store: Option<&Store>, oldest_index: Option<LogIndex>) {
-        let positions = Arc::make_mut(&mut self.0);
+        self.advance_tables(store, oldest_index.unwrap_or(LogIndex::MAX));
+        let positions = Arc::make_mut(&mut self.positions);
         let Some((log_index, version)) = store.map(get_newest_position) else {
             return positions.clear();
         };
@@ -83,8 +96,51 @@ impl RecentVersions {
         }
     }
 
+    fn advance_tables(&mut self, store: Option<&Store>, oldest_index: LogIndex) {
+        let old_tables = std::mem::take(&mut self.tables);
+        let Some(store) = store else {
+            return;
+        };
+        let state = store.state.read();
+        let mut tables = Vec::from_iter(state.tables.iter().map(|table| RecentTable {
+            table: table.clone(),
+            drop_index: None,
+        }));
+        let mut dropped_tables = (old_tables.iter())
+            .filter(|old| state.find_table(old.table.id).is_none())
+            .peekable();
+        let has_dropped_tables = dropped_tables.peek().is_some();
+        let mut memory_bytes = None;
+        for RecentTable { table, drop_index } in dropped_tables {
+            let drop_index = drop_index.unwrap_or(state.cursor.log_index);
+            let used_bytes = memory_bytes.get_or_insert_with(|| state.get_memory_bytes());
+            let required_bytes = *used_bytes + table.get_memory_bytes();
+            if drop_index > oldest_index && required_bytes <= store.options.memory_limit_bytes {
+                *used_bytes = required_bytes;
+                tables.push(RecentTable {
+                    table: table.clone(),
+                    drop_index: Some(drop_index),
+                });
+            }
+        }
+        drop(state);
+        self.tables = Arc::new(tables);
+        if has_dropped_tables {
+            drop_in_background(old_tables);
+        }
+    }
+
+    /// Returns the table with `table_id`, which `store` may have dropped.
+    pub(crate) fn find_table(&self, store: &Store, table_id: TableId) -> Option<Arc<Table>> {
+        let mut recent_tables = self.tables.iter().map(|recent| &recent.table);
+        (store.state.read().find_table(table_id))
+            .or_else(|| recent_tables.find(|table| table.id == table_id))
+            .cloned()
+    }
+
     pub(crate) fn visit_vectors(&self, table: &Table, mut visit: impl FnMut(NodeId, &[u8])) {
-        let versions = (self.0.front().into_iter()).flat_map(|(_, first)| iterate_versions(first));
+        let versions =
+            (self.positions.front().into_iter()).flat_map(|(_, first)| iterate_versions(first));
         let old_vectors = versions.filter_map(|version| version.overwritten_vectors.get());
         for (reference, old_vector) in old_vectors.flatten() {
             if let (true, OldVector::Present(vector)) = (reference.table_id == table.id, old_vector)

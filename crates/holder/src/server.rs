@@ -137,7 +137,7 @@ impl HolderServer {
         let store = host.get_serving_store().ok_or(Refusal::NotServing)?;
         let permit_count = match store.options.vector_storage.is_disk() {
             true => 1,
-            false if is_short(&store, &request) => {
+            false if is_short(&store, &recent_versions, &request) => {
                 return answer_request(&store, &recent_versions, &request);
             }
             false => DISK_READS_PER_THREAD,
@@ -163,12 +163,13 @@ fn try_answer_now(
     let Some(store) = host.get_serving_store() else {
         return Some(Err(Refusal::NotServing));
     };
-    let reply = is_short(&store, request).then(|| answer_request(&store, recent_versions, request));
+    let reply = is_short(&store, recent_versions, request)
+        .then(|| answer_request(&store, recent_versions, request));
     reply.filter(|reply| !matches!(reply, Err(Refusal::Behind { .. })))
 }
 
-fn is_short(store: &Store, request: &VectorRequest) -> bool {
-    (store.state.read().find_table(request.table_id)).is_none_or(|table| {
+fn is_short(store: &Store, recent_versions: &RecentVersions, request: &VectorRequest) -> bool {
+    (recent_versions.find_table(store, request.table_id)).is_none_or(|table| {
         let byte_count = request.versions.len() * table.vectors.get_vector_bytes();
         table.vectors.is_resident() && byte_count <= MAX_SHORT_BYTES
     })

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use vecgraft_holder::*;
-use vecgraft_model::{LogIndex, Metric, NodeId};
+use vecgraft_model::{LogIndex, Metric, NodeId, WriteCommand};
 use vecgraft_state::holders::{VectorQuery, VectorVersion};
 use vecgraft_store::Store;
 use vecgraft_transport::Transport;
@@ -129,6 +129,35 @@ fn release_overwritten_vectors_once_the_oldest_read_has_ended() {
     assert!(run_intervals().is_ok());
     drop(read_version);
     assert!(matches!(run_intervals(), Err(Refusal::Overwritten { .. })));
+}
+
+#[test]
+fn keep_a_dropped_table_for_a_reader_that_is_behind_while_memory_allows() {
+    for (has_free_memory, is_behind) in [(true, true), (true, false), (false, true)] {
+        let mut source = Source::new(1, 4, KEY_COUNT);
+        let mut holder = Store::create(create_options(3)).unwrap();
+        source.update_replica(&holder);
+        let (request, mut versions) = (request_all_vectors(&holder), RecentVersions::default());
+        let expected = answer_request(&holder, &versions, &request).unwrap();
+        versions.advance_positions(Some(&holder), Some(request.log_index));
+        source.commit_batch(vec![WriteCommand::FlushAll], &[]);
+        source.update_replica(&holder);
+        assert!(holder.state.read().find_table(request.table_id).is_none());
+        if !has_free_memory {
+            holder.options.memory_limit_bytes = holder.get_memory_bytes();
+        }
+        let oldest_index = match is_behind {
+            true => request.log_index,
+            false => source.get_last_index(),
+        };
+        for _ in 0..3 {
+            versions.advance_positions(Some(&holder), Some(oldest_index));
+        }
+        assert_eq!(
+            answer_request(&holder, &versions, &request).ok(),
+            (has_free_memory && is_behind).then_some(expected)
+        );
+    }
 }
 
 #[test]
