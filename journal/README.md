@@ -181,7 +181,8 @@ commit after it restores 5ac28ac.
 - 80: [The primary sent 1.62 copies where the test allows 1.6](bug-80-resent-log-entry.md)
 - 81: [Replicas that started together got different manifests](bug-81-idle-swarm.md)
 - [`WEISS` did not find `weiß`](bug-case-folding.md)
-- [A replica with a damaged manifest follows any primary (open)](bug-damaged-manifest-forgets-history.md)
+- [A blocked standard error stopped the node](bug-blocked-standard-error.md)
+- [A replica with a damaged manifest followed any primary](bug-damaged-manifest-forgets-history.md)
 - [The second stage of a disk-mode node is slow under vector updates](bug-disk-second-stage-under-writes.md)
 - [After a clock step, due keys vanished in steps, and writes to them were deleted](bug-due-keys-linger-after-clock-step.md)
 - [A durable primary acknowledged a write on one disk during `VOTER REMOVE`](bug-durable-write-during-removal.md)
@@ -227,4 +228,5 @@ commit after it restores 5ac28ac.
 - [One step of a backfill blocked all writes for seconds](bug-disk-mode-backfill-stalls-writes.md)
 - [A word that ends in 々 was not found before a digit or a letter](bug-iteration-mark.md)
 - [A non-ASCII space turned AND into a phrase](bug-unicode-space-in-query.md)
+- [Leads about full disks](bug-full-disk-leads.md)
 - [Two kinds of memory that no budget counts](bug-uncounted-memory.md)

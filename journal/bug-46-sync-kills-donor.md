@@ -31,7 +31,7 @@ to its file, and a restore's chunks above 4 MiB take turns with one buffer. Peak
 **Cost.** The transfer's messages changed. After an origin is lost, later replicas no
 longer join the swarm that continues its manifest.
 
-**What remains.** A restart holds the quantizers twice while it loads. A checkpoint reads and loads a documents chunk whole, which is
+**What remains.** A restart holds the quantizers twice only while it decodes the manifest, before it loads any data. A checkpoint reads and loads a documents chunk whole, which is
 at most one stripe, about a 64th of the documents.
 
 **Tests.** `crates/transfer/tests/transfer/large_data.rs`.

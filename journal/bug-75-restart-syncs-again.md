@@ -10,7 +10,9 @@
 the checkpoint exists was rejected: other nodes choose holders and donors by that figure.
 
 **Not covered.** A kill, or a checkpoint that needs over 8 s more, still means a new sync. `SAVE` waits
-for it.
+for it. Reporting 99 percent to operators only was rejected too: they choose the node for `FAILOVER FORCE` by that figure, and
+would pass over the one with the most writes. That trades a repeated sync for lost data. A real fix needs a sync that writes its
+chunks to the disk as they arrive. `detail` now says when the first checkpoint has failed.
 
 **Cost.** Such a shutdown takes up to 8 s longer.
 

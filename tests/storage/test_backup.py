@@ -45,7 +45,7 @@ def test_start_three_voters_from_a_replica_backup_while_its_cluster_runs(
 ) -> None:
     old_primary = cluster.start_voters()[0]
     keys = StoredKeys(old_primary)
-    replica = cluster.start_replica(old_primary).wait_until_serving(keys.get_position())
+    replica = cluster.start_replica(old_primary).wait_for_all_vectors()
     voters = [cluster.create_node(shards=shard_count) for shard_count in (1, 5, 16)]
     with keys.write_in_background(old_primary):
         position = take_backup(replica, voters[0].data_directory)

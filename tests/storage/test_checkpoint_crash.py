@@ -64,7 +64,7 @@ def test_resume_a_replica_that_was_killed_during_a_checkpoint(
 ) -> None:
     keys = StoredKeys(primary)
     replica = cluster.start_replica(primary, shards=6, vector_storage=vector_storage)
-    replica.wait_until_serving().execute("SAVE")
+    replica.wait_for_all_vectors().execute("SAVE")
     with keys.write_in_background(primary):
         for new_file_count in [1, 3, 3]:
             kill_during_checkpoint(replica, new_file_count)

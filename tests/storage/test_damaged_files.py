@@ -32,7 +32,7 @@ def hash_checkpoint_files(node: Node) -> dict[Path, str]:
 
 def stop_after_checkpoint(node: Node, primary: Node, keys: StoredKeys) -> None:
     """Leaves a checkpoint, and log entries after it, in the data directory of `node`."""
-    node.wait_until_serving(keys.get_position()).execute("SAVE")
+    node.wait_until_serving(keys.get_position()).wait_for_all_vectors().execute("SAVE")
     keys.write_batches(primary, 3)
     node.wait_until_serving(keys.get_position())
     assert node.terminate() == 0

@@ -1,12 +1,22 @@
 """`--vector-storage disk` as replica, donor and voter."""
 
+from functools import partial
+
 import numpy as np
+import numpy.typing as npt
 import pytest
 import redis
 from stored_keys import DIMENSION, StoredKeys, find_file, overwrite_bytes
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
-from harness.search import execute_commands, search_knn
+from harness.search import Answer, execute_commands, search_knn
+
+
+def search_at_one_position(nodes: list[Node], query: npt.ArrayLike) -> list[Answer] | None:
+    """Background work changes the graph and the position after the last write."""
+    answers = [search_knn(node, 10, query, "*", "EF_RUNTIME 500") for node in nodes]
+    positions = {answer.position for answer in answers} | {node.get_position() for node in nodes}
+    return answers if len(positions) == 1 else None
 
 
 @pytest.mark.parametrize("has_data_directory", [True, False])
@@ -22,9 +32,7 @@ def test_sync_a_disk_replica_under_writes(
     keys.check_node(replica)
     wait_for_convergence([primary, replica])
     for query in np.random.default_rng(2).standard_normal((20, DIMENSION)):
-        answers = [
-            search_knn(node, 10, query, "*", "EF_RUNTIME 500") for node in (primary, replica)
-        ]
+        answers = wait_until(partial(search_at_one_position, [primary, replica], query), "answers")
         assert answers[0].keys == answers[1].keys
     if not has_data_directory:
         assert replica.terminate() == 0
@@ -64,7 +72,11 @@ def test_fail_over_and_restart_disk_voters(cluster: Cluster) -> None:
     for killed_count in [1, 3]:
         with keys.write_in_background(primary):
             for voter in voters:
-                voter.connect().execute_command("SAVE")
+                wait_until(partial(voter.execute, "SAVE"), "a checkpoint")
+            # A follower that lagged behind a purge syncs, and counts as failed meanwhile.
+            position = keys.get_position()
+            for voter in voters:
+                voter.wait_until_serving(position)
             keys.wait_for_writes(batch_count=20)
             killed_voters = sorted(voters, key=lambda voter: voter is not primary)[:killed_count]
             for voter in killed_voters:

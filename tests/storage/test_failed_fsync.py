@@ -37,7 +37,7 @@ def test_write_a_usable_checkpoint_after_a_failed_fsync(
             return bool(primary.execute("SAVE"))
         return False
 
-    wait_until(is_saved, "a checkpoint", timeout_s=20)
+    wait_until(is_saved, "a checkpoint")
     # Without the first segment, the restart cannot replay the log in place of the checkpoint.
     wait_until(lambda: not first_segment_path.exists(), "a purged log")
     keys.check_node(primary.restart())

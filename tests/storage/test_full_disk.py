@@ -160,6 +160,7 @@ def test_keep_the_data_of_a_full_replica_when_an_index_is_created(
     create_index(primary, "items")
     keys = write_vectors(primary, "items", 10)
     wait_until(lambda: "No space left" in replica.get_info().get("detail", ""), "a full disk")
+    replica.wait_until_serving(primary.get_position())
     assert replica.execute("HGET", "kept", "field") == b"new"
     assert replica.execute("HGET", keys[9], "v") == primary.execute("HGET", keys[9], "v")
 
@@ -228,7 +229,7 @@ def test_resume_a_replica_whose_log_failed_once_space_returns(
     small_disk: Path, cluster: Cluster, primary: Node
 ) -> None:
     keys = StoredKeys(primary)
-    replica = cluster.start_replica(primary, data_dir=small_disk / "data").wait_until_serving()
+    replica = cluster.start_replica(primary, data_dir=small_disk / "data").wait_for_all_vectors()
     replica.execute("SAVE")
     filler_path = fill_disk(small_disk)
     write_until_log_fails(keys, primary, replica)
@@ -247,7 +248,7 @@ def test_keep_the_data_of_a_full_replica_that_cannot_store_a_snapshot(
     primary = cluster.start_primary(log_retention="256kb")
     keys = StoredKeys(primary)
     replica = cluster.start_replica(primary, data_dir=small_disk / "data")
-    replica.wait_until_serving().execute("SAVE")
+    replica.wait_for_all_vectors().execute("SAVE")
     filler_path = fill_disk(small_disk)
     write_until_log_fails(keys, primary, replica)
     wait_until(lambda: "a snapshot needs" in replica.get_info()["detail"], "a refused snapshot")
@@ -272,7 +273,8 @@ def test_sync_a_replica_again_once_the_data_fit_its_disk(
     wait_until(has_log_failed, "a failed log")
     primary.execute("FLUSHALL")
     primary.execute("HSET", "new", "field", "value")
-    assert replica.wait_until_serving(primary.get_position()).execute("KEYS", "*") == [b"new"]
+    replica.wait_until_serving(primary.get_position())
+    assert wait_until(lambda: replica.execute("KEYS", "*"), "a read") == [b"new"]
 
 
 def test_keep_the_reserve_of_a_follower_that_the_quorum_needs(
@@ -309,7 +311,7 @@ def test_purge_the_retained_log_to_start_on_a_full_disk(small_disk: Path, cluste
         file.truncate(len(file.read().rstrip(b"\0")) + 64)
     fill_disk(small_disk)
     primary.start(data_dir=small_disk / "data")
-    assert primary.wait_until_serving(timeout_s=20).execute("DBSIZE") == 1
+    assert primary.wait_until_serving().execute("DBSIZE") == 1
 
 
 def test_sync_a_voter_again_once_the_data_fit_its_disk(small_disk: Path, cluster: Cluster) -> None:
@@ -327,5 +329,43 @@ def test_sync_a_voter_again_once_the_data_fit_its_disk(small_disk: Path, cluster
     fill_disk(small_disk, free_bytes=160 << 20)
     wait_until(has_log_failed, "a failed log")
     primary.execute("FLUSHALL")
-    assert full_voter.wait_until_serving(primary.get_position()).execute("DBSIZE") == 0
+    full_voter.wait_until_serving(primary.get_position())
+    assert wait_until(lambda: [full_voter.execute("DBSIZE")], "a read") == [0]
     wait_until(lambda: full_voter.get_info()["voter_state"] == "voting", "a voting follower")
+
+
+def test_check_the_space_of_the_file_system_that_holds_the_backups(
+    small_disk: Path, primary: Node
+) -> None:
+    StoredKeys(primary)
+    (primary.data_directory / "backups").symlink_to(small_disk)
+    primary.execute("BACKUP", "first")
+    fill_disk(small_disk, free_bytes=100_000)
+    with pytest.raises(redis.ResponseError, match="free disk space"):
+        primary.execute("BACKUP", "second")
+    assert sorted(path.name for path in small_disk.iterdir()) == ["filler", "first"]
+
+
+def test_keep_abandoned_writes_on_a_full_disk_until_space_returns(
+    small_disk: Path, cluster: Cluster, primary: Node
+) -> None:
+    forced = cluster.start_replica(primary).wait_until_serving()
+    forced.execute("SAVE")
+    assert forced.terminate() == 0
+    replica = cluster.start_replica(primary, forced, data_dir=small_disk / "data")
+    keys = StoredKeys(primary)
+    replica.wait_for_all_vectors().wait_until_serving(keys.get_position()).execute("SAVE")
+    saved_position = keys.get_position()
+    filler_path = fill_disk(small_disk)
+    write_until_log_fails(keys, primary, replica)
+    primary.kill()
+    forced.start().wait_until_loaded().execute("FAILOVER", "FORCE")
+    wait_until(lambda: "kept in abandoned/" in replica.get_info()["detail"], "a refused snapshot")
+
+    filler_path.unlink()
+    wait_for_convergence([forced, replica])
+    [abandoned_directory] = small_disk.glob("data/abandoned/*")
+    restored = cluster.create_node()
+    shutil.copytree(abandoned_directory, restored.data_directory)
+    assert restored.start().wait_until_serving().get_position() >= saved_position
+    assert restored.execute("DBSIZE") > 0

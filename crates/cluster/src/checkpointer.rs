@@ -6,9 +6,10 @@ use crate::local_state::{Event, Lifecycle};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use vecgraft_consensus::Role;
-use vecgraft_persistence::WriteOptions;
+use vecgraft_disk::list_file_names;
+use vecgraft_persistence::{ABANDONED_DIRECTORY, WriteOptions};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -20,6 +21,9 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
         sleep(CHECK_INTERVAL);
         let lifecycle = context.local.get_lifecycle();
         report_full_log(&context, &lifecycle);
+        if lifecycle.is_recoverable || !lifecycle.is_verified() {
+            context.local.diagnostics.lock().checkpoint_problem = None;
+        }
         if !lifecycle.is_verified() {
             continue;
         }
@@ -41,10 +45,33 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
             Ok(()) | Err(NodeError::StateReplaced) => {}
             Err(error) => {
                 tracing::error!(%error, "cannot write a checkpoint; the log is kept");
-                sleep(RETRY_DELAY);
+                context.local.diagnostics.lock().checkpoint_problem =
+                    (!is_recoverable).then(|| describe_first_failure(&context, &error));
+                wait_for_retry(&context);
             }
         }
     }
+}
+
+/// A shutdown that begins meanwhile gets one more attempt at once.
+fn wait_for_retry(context: &Context) {
+    let is_stopping = || context.local.is_stopping.load(Relaxed);
+    let (was_stopping, start_time) = (is_stopping(), Instant::now());
+    while start_time.elapsed() < RETRY_DELAY && is_stopping() == was_stopping {
+        sleep(CHECK_INTERVAL);
+    }
+}
+
+fn describe_first_failure(context: &Context, error: &NodeError) -> String {
+    let mut text = format!("the first checkpoint failed, so a restart would sync again: {error}");
+    let directory = context.directory.join(ABANDONED_DIRECTORY);
+    if list_file_names(&directory).is_ok_and(|names| !names.is_empty()) {
+        text += &format!(
+            "; to free disk space, move or delete {}",
+            directory.display()
+        );
+    }
+    text
 }
 
 /// Lets a voter whose log has filled its disk recover like a read replica, once the others have gone

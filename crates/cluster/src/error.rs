@@ -29,6 +29,11 @@ pub enum NodeError {
         available_bytes: u64,
     },
     #[error(
+        "the disk is full, and this node's files may hold writes that the primary lacks; free disk \
+         space so that they can be kept in abandoned/, or copy them and empty the data directory"
+    )]
+    NoSpaceBesideAbandonedData,
+    #[error(
         "the log is damaged: it ends at index {last_index}, but the checkpoint needs index \
          {redo_until}; restore a backup"
     )]

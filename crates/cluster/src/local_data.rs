@@ -1,7 +1,8 @@
 //! Discards the store, the checkpoint and the log in favor of a snapshot.
 //!
 //! Invariant: files are deleted only if the primary's history has all their writes. Files with
-//! writes that `FAILOVER FORCE` abandoned are kept aside first, and any others stay in use.
+//! writes that `FAILOVER FORCE` abandoned, or of an unknown history, are kept aside first, and any
+//! others stay in use.
 
 use crate::NodeError;
 use crate::context::Context;
@@ -15,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use vecgraft_disk::get_free_bytes;
 use vecgraft_lifecycle::{FollowerAction, PrimaryView, State};
 use vecgraft_model::LogIndex;
-use vecgraft_persistence::count_replaceable_bytes;
+use vecgraft_persistence::{Checkpoints, count_replaceable_bytes};
 use vecgraft_store::Manifest;
 
 /// A donor that follows the primary is never ahead of it for longer.
@@ -36,8 +37,9 @@ pub(crate) async fn discard_local_data(
     drop(local.wait_for_lifecycle(is_history_known).await);
     let primary = confirm_snapshot(context, snapshot).await?;
     let abandoned_name = block_in_place(|| {
-        check_space(context, snapshot)?;
-        check_replacement(context, &local.get_lifecycle(), &primary)
+        let abandoned_name = check_replacement(context, &local.get_lifecycle(), &primary);
+        check_space(context, snapshot, matches!(abandoned_name, Ok(Some(_))))?;
+        abandoned_name
     })?;
     reset_stream(context);
     context.handle_event(Event::SnapshotPromised);
@@ -47,7 +49,10 @@ pub(crate) async fn discard_local_data(
         if let Some(checkpoints) = &*context.checkpoints.lock() {
             if let Some(name) = abandoned_name {
                 let directory = checkpoints.keep_abandoned_history(&context.log, &name)?;
-                tracing::warn!(?directory, "kept the data that FAILOVER FORCE abandoned");
+                tracing::warn!(
+                    ?directory,
+                    "kept the data that the primary's history may lack"
+                );
             }
             // The checkpoint goes first: after a crash it must never meet a log that does not
             // follow it.
@@ -93,14 +98,17 @@ async fn confirm_snapshot(
 }
 
 /// Fails if the log has failed, unless the disk is full and has room for `snapshot` in place of the
-/// node's files.
-fn check_space(context: &Context, snapshot: &Manifest) -> Result<(), NodeError> {
+/// node's files. With `keeps_files`, these free no space.
+fn check_space(context: &Context, snapshot: &Manifest, keeps_files: bool) -> Result<(), NodeError> {
     let (log, directory) = (&context.log, &context.directory);
     let Some(failure) = log.get_failure() else {
         return Ok(());
     };
     if !log.is_space_exhausted() {
         return Err(failure.into());
+    }
+    if keeps_files {
+        return Err(NodeError::NoSpaceBesideAbandonedData);
     }
     let available_bytes = get_free_bytes(directory) + count_replaceable_bytes(directory)?;
     let required_bytes = log.get_min_free_bytes()
@@ -130,6 +138,11 @@ fn check_replacement(
         let primary = primary.address.clone();
         return Err(NodeError::IrreplaceableData { primary });
     };
+    let has_unknown_history =
+        || (context.checkpoints.lock().as_ref()).is_some_and(Checkpoints::has_unknown_history);
+    if history.is_none() && has_unknown_history() {
+        return Ok(Some(format!("0-{:016x}", rand::random::<u64>())));
+    }
     let is_stored = lifecycle.is_recoverable || lifecycle.stored_history.is_some();
     let Some((lineage, position)) = history.filter(|_| is_stored) else {
         return Ok(None);

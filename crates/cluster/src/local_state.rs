@@ -32,6 +32,8 @@ pub(crate) struct Diagnostics {
     pub restore_progress: Option<SyncProgress>,
     /// Why the store's new vectors cannot be written to their files.
     pub disk_problem: Option<String>,
+    /// Why the first checkpoint after a sync has failed.
+    pub checkpoint_problem: Option<String>,
     /// Which limit keeps the primary from adding data.
     pub write_limit: Option<String>,
     pub upstream: Option<NodeAddress>,

@@ -89,6 +89,8 @@ impl Context {
             lifecycle.damage.clone(),
             memory_excess.clone(),
             diagnostics.disk_problem,
+            (diagnostics.checkpoint_problem)
+                .filter(|_| lifecycle.is_complete() && !lifecycle.is_recoverable),
             diagnostics.stream_problem,
             (lifecycle.needs_vectors() && state != ServingState::Serving)
                 .then(|| "waiting for the vectors".to_owned()),

@@ -103,6 +103,10 @@ mod tests {
             File::create(path.join(LOCK_NAME)).unwrap();
         }
 
+        let future_time = std::time::SystemTime::now() + Duration::from_secs(3600);
+        let young_directory = std::fs::File::open(&without_lock).unwrap();
+        young_directory.set_modified(future_time).unwrap();
+
         // Earlier releases lock only the directory.
         let [released, running_released] = ["node-c", "node-d"].map(|name| {
             let path = parent.path().join(name);

@@ -49,6 +49,10 @@ pub fn write_backup(
     check_space(store, log, parent)?;
     let staging_directory = temporary_directory.get_path().join("backup");
     let position = write_files(store, log, &staging_directory)?;
+    // Writes may have taken the space meanwhile, so that the backup now holds the node's reserve.
+    if shares_file_system(log, parent)? && log.measure_record_space() == 0 {
+        return Err(PersistenceError::ReserveUsed);
+    }
     // This fails if another node has finished a backup of the same name.
     fs_err::rename(&staging_directory, directory)?;
     sync_directory(parent)?;
@@ -63,11 +67,14 @@ pub(crate) fn remove_unfinished_backups(directory: &Path) -> io::Result<()> {
     remove_directory_if_present(&directory.join(STAGING_PREFIX))
 }
 
+fn shares_file_system(log: &Log, directory: &Path) -> io::Result<bool> {
+    Ok(fs_err::metadata(directory)?.dev() == fs_err::metadata(log.get_directory())?.dev())
+}
+
 /// A backup in `parent` must not take the space that the log and the next checkpoint need.
 fn check_space(store: &Store, log: &Log, parent: &Path) -> Result<(), PersistenceError> {
     let required_bytes = store.begin_snapshot().get_total_bytes();
-    let log_device = fs_err::metadata(log.get_directory())?.dev();
-    let free_bytes = match fs_err::metadata(parent)?.dev() == log_device {
+    let free_bytes = match shares_file_system(log, parent)? {
         true => log.get_usage().unreserved_bytes,
         false => get_free_bytes(parent),
     };

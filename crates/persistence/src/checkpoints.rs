@@ -6,6 +6,7 @@
 use crate::data_directory::{
     ABANDONED_DIRECTORY, CHECKPOINT_DIRECTORY, DirectoryLock, LOG_DIRECTORY, lock_data_directory,
 };
+use crate::history_file::{History, HistoryFile};
 use crate::manifest_file::{CheckpointManifest, MANIFEST_NAME, list_checkpoint_files};
 use crate::pacing::Pacer;
 use crate::restore::restore_checkpoint;
@@ -25,7 +26,8 @@ use vecgraft_store::{LoadedStore, LoaderOptions, Store, StoreOptions};
 pub struct Checkpoints {
     directory: PathBuf,
     latest_info: Mutex<Option<CheckpointInfo>>,
-    latest_lineage: Mutex<Lineage>,
+    latest_history: Mutex<Option<History>>,
+    history_file: HistoryFile,
     /// The bytes of the latest checkpoint that are holes in its vector files, as far as known.
     released_bytes: AtomicU64,
     /// Files that must stay. The lock is held while the directory is read or changed.
@@ -50,12 +52,21 @@ impl Checkpoints {
             // The files may be the only copy of the data, so they stay until a checkpoint succeeds.
             None => list_checkpoint_files(&directory)?,
         };
-        let lineage = manifest.as_ref().map(|m| m.snapshot.get_lineage().clone());
         remove_unneeded_files(&directory, &needed_names, |path| fs_err::remove_file(path));
+        let history_file = HistoryFile::new(data_directory);
+        let copied_history = (history_file.read_history()).filter(|_| !needed_names.is_empty());
+        let history = manifest.as_ref().map(CheckpointManifest::get_history);
+        // Backups and the checkpoints of earlier releases have no copy.
+        if let Some(history) = history.as_ref().filter(|_| history != copied_history)
+            && let Err(error) = history_file.write_history(history)
+        {
+            tracing::warn!(%error, "cannot copy the checkpoint's history");
+        }
         Ok(Self {
             directory,
             latest_info: Mutex::new(manifest.map(|manifest| manifest.get_info())),
-            latest_lineage: Mutex::new(lineage.unwrap_or_default()),
+            latest_history: Mutex::new(history.or(copied_history)),
+            history_file,
             released_bytes: AtomicU64::new(0),
             needed_names: Mutex::new(needed_names),
             _directory_lock: directory_lock,
@@ -66,10 +77,14 @@ impl Checkpoints {
         *self.latest_info.lock()
     }
 
-    /// Returns the lineage and the cursor of the checkpoint, unless its manifest is damaged.
+    /// Returns the lineage and the cursor of the checkpoint, even if its manifest is damaged.
     pub fn get_history(&self) -> Option<(Lineage, Cursor)> {
-        let cursor = self.get_latest()?.cursor;
-        Some((self.latest_lineage.lock().clone(), cursor))
+        self.latest_history.lock().clone()
+    }
+
+    /// Returns true if there is a checkpoint, but neither of the files that hold its history is intact.
+    pub fn has_unknown_history(&self) -> bool {
+        self.latest_history.lock().is_none() && self.directory.join(MANIFEST_NAME).exists()
     }
 
     /// Loads the checkpoint, if there is one, into any shard count and either storage mode. The
@@ -85,7 +100,7 @@ impl Checkpoints {
         let restore = |manifest| {
             restore_checkpoint(
                 &self.directory,
-                &manifest,
+                manifest,
                 store_options,
                 loader_options,
                 report_progress,
@@ -124,7 +139,11 @@ impl Checkpoints {
         }
         remove_unneeded_files(&self.directory, &needed_names, |path| {
             options.step_hook.begin_step("checkpoint_remove_file")?;
-            remove_file_gradually(path)
+            // During a slow removal, the log could take the space that the next checkpoint needs.
+            match log.is_space_low() {
+                true => fs_err::remove_file(path),
+                false => remove_file_gradually(path),
+            }
         });
         self.reserve_space(store, log);
         outcome
@@ -137,11 +156,13 @@ impl Checkpoints {
         pacer: &mut Pacer,
     ) -> Result<CheckpointInfo, PersistenceError> {
         let manifest = write_snapshot(store, &self.directory, VectorWrite::InPlace, pacer)?;
+        let history = manifest.get_history();
+        self.history_file.write_history(&history)?;
         needed_names.extend(manifest.list_file_names());
         pacer.begin_step("checkpoint_publish_manifest")?;
         CheckpointManifest::publish(&self.directory)?;
         *needed_names = manifest.list_file_names();
-        *self.latest_lineage.lock() = manifest.snapshot.get_lineage().clone();
+        *self.latest_history.lock() = Some(history);
         Ok(manifest.get_info())
     }
 
@@ -193,6 +214,8 @@ impl Checkpoints {
             fs_err::remove_file(manifest_path)?;
         }
         sync_directory(&self.directory)?;
+        *self.latest_history.lock() = None;
+        self.history_file.remove_history()?;
         needed_names.clear();
         remove_unneeded_files(&self.directory, &needed_names, |path| {
             fs_err::remove_file(path)

@@ -19,7 +19,7 @@ use vecgraft_vectors::{MIN_DISK_VECTOR_BYTES, StorageConfig, WriteBarrier};
 
 pub const LOG_DIRECTORY: &str = "log";
 pub const BACKUP_DIRECTORY: &str = "backups";
-pub(crate) const ABANDONED_DIRECTORY: &str = "abandoned";
+pub const ABANDONED_DIRECTORY: &str = "abandoned";
 pub(crate) const CHECKPOINT_DIRECTORY: &str = "checkpoint";
 const VECTOR_DIRECTORY: &str = "vectors";
 const STATE_FILE_NAME: &str = "consensus.state";

@@ -34,6 +34,8 @@ pub enum PersistenceError {
         required_bytes: u64,
         free_bytes: u64,
     },
+    #[error("the backup would leave too little free disk space for the next checkpoint")]
+    ReserveUsed,
     #[error("the store was replaced or stopped applying the log during the backup")]
     StoreReplaced,
     #[error(transparent)]

@@ -4,6 +4,7 @@
 //! lock          held by the process that uses the directory
 //! log/          the replicated log
 //! checkpoint/   manifest, section files and vector files
+//! checkpoint.history   a copy of the lineage and the cursor in the manifest
 //! vectors/      working names of the vector files in disk mode
 //! backups/      one data directory for each backup
 //! abandoned/    one data directory for each history that `FAILOVER FORCE` abandoned
@@ -16,6 +17,7 @@ mod backup;
 mod checkpoints;
 mod data_directory;
 mod error;
+mod history_file;
 mod manifest_file;
 mod pacing;
 mod restore;
@@ -26,7 +28,8 @@ mod write;
 pub use backup::write_backup;
 pub use checkpoints::Checkpoints;
 pub use data_directory::{
-    BACKUP_DIRECTORY, LOG_DIRECTORY, count_replaceable_bytes, create_disk_storage,
+    ABANDONED_DIRECTORY, BACKUP_DIRECTORY, LOG_DIRECTORY, count_replaceable_bytes,
+    create_disk_storage,
 };
 pub use error::PersistenceError;
 pub use manifest_file::CheckpointInfo;

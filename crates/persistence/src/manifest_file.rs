@@ -7,6 +7,7 @@
 //! Invariant: it is replaced by one rename, after everything that it names is durable.
 
 use crate::PersistenceError;
+use crate::history_file::History;
 use crate::section_file::{ChunkLocation, Section};
 use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
@@ -101,6 +102,13 @@ impl CheckpointManifest {
             byte_count: self.snapshot.get_total_bytes(),
             section_bytes: self.chunks.iter().map(|chunk| chunk.1.byte_count).sum(),
         }
+    }
+
+    pub fn get_history(&self) -> History {
+        (
+            self.snapshot.get_lineage().clone(),
+            self.snapshot.get_cursor(),
+        )
     }
 
     pub fn list_file_names(&self) -> Vec<String> {

@@ -33,14 +33,18 @@ enum ChunkSource<'a> {
 
 pub(crate) fn restore_checkpoint(
     directory: &Path,
-    manifest: &CheckpointManifest,
+    mut manifest: CheckpointManifest,
     store_options: StoreOptions,
     loader_options: LoaderOptions,
     report_progress: &(dyn Fn(SyncProgress) + Sync),
 ) -> Result<LoadedStore, PersistenceError> {
     let start_time = Instant::now();
-    let snapshot = &manifest.snapshot;
-    let loader = Loader::new(store_options, loader_options, snapshot.clone())?;
+    // The loader gets the only copy of the graph headers, and frees each one once its graph exists.
+    let graph_headers = manifest.snapshot.take_graph_headers();
+    let mut whole_snapshot = manifest.snapshot.clone();
+    whole_snapshot.put_graph_headers(graph_headers);
+    let loader = Loader::new(store_options, loader_options, whole_snapshot)?;
+    let (manifest, snapshot) = (&manifest, &manifest.snapshot);
     let section_files = open_section_files(directory, manifest)?;
     let vector_files = adopt_vector_files(directory, manifest, &loader)?;
     let chunks = list_chunks(manifest, &section_files, &vector_files);

@@ -12,6 +12,7 @@ mod event_loop;
 mod http;
 mod lifecycle;
 mod listener;
+mod log_output;
 mod machine;
 mod memory_limits;
 mod metrics;

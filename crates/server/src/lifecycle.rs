@@ -3,6 +3,7 @@
 use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
 use crate::listener::{accept_connections, bind_listener};
+use crate::log_output::{create_log_writer, flush_log_output};
 use crate::memory_limits::watch_resident_memory;
 use crate::metrics::CommandKind;
 use crate::options::LogFormat;
@@ -34,9 +35,15 @@ const SEARCH_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// Installs the log subscriber and runs a node until `SIGTERM`, `SIGINT` or `SHUTDOWN`.
 pub fn run_server(options: ServerOptions) -> anyhow::Result<()> {
     install_log_subscriber(&options)?;
-    let settings = Settings::resolve(&options)?;
+    let result = run_node(&options);
+    flush_log_output();
+    result
+}
+
+fn run_node(options: &ServerOptions) -> anyhow::Result<()> {
+    let settings = Settings::resolve(options)?;
     let runtime = READ_POOL.create_blocking_runtime(settings.pool_thread_count)?;
-    let result = runtime.block_on(serve_until_shutdown(&options, settings));
+    let result = runtime.block_on(serve_until_shutdown(options, settings));
     runtime.shutdown_background();
     result
 }
@@ -46,7 +53,7 @@ fn install_log_subscriber(options: &ServerOptions) -> anyhow::Result<()> {
         .with_context(|| format!("invalid --log-level {}", options.log_level))?;
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr)
+        .with_writer(create_log_writer()?)
         // Reporting a failed write would panic when standard error is closed or its disk is full.
         .log_internal_errors(false);
     let result = match options.log_format {

@@ -39,6 +39,8 @@ pub const VECTOR_FLUSHER: Role = Role("vector-flusher", Normal, Dynamic);
 pub const DROP: Role = Role("store-drop", Normal, Dynamic);
 /// Returns freed memory to the kernel.
 pub const ALLOCATOR: Role = Role("allocator", Normal, Fixed(1));
+/// Writes log lines to a standard error that can block. A regular file needs no such thread.
+pub const LOG_OUTPUT: Role = Role("log-output", Normal, Dynamic);
 /// Creates the threads that a `Background` thread asks for.
 pub(crate) const SPAWNER: Role = Role("spawner", Normal, Fixed(1));
 /// Copies documents for a sync under the publish lock, on half of the cores and at most 8.

@@ -30,6 +30,9 @@ fn match_a_reference_model_under_random_operations() {
                     expected_entries.clear();
                 }
                 1..=2 => {
+                    // A purge can advance until the log is closed.
+                    log.close();
+                    let bounds = log.get_bounds();
                     drop(log);
                     log = Log::open(&directory, options.clone()).unwrap();
                     assert_eq!(

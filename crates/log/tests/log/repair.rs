@@ -57,7 +57,10 @@ fn write_the_entries_again_after_a_failed_append() {
         append_durably(&log, 1..=5, 1);
         is_failing.store(true, SeqCst);
         log.append(create_entries(6..=200, 1)).unwrap();
-        wait_until("the log fails", || log.get_failure().is_some());
+        // While no segment can be created, each repair adds one entry to the last one.
+        wait_until("the log has failed", || {
+            log.get_failure().is_some() || log.get_bounds().synced_index == 200
+        });
         is_failing.store(false, SeqCst);
         assert_repaired(&log, &directory, create_entries(1..=200, 1));
     }
