@@ -46,3 +46,21 @@ def test_keep_acknowledged_writes_on_the_followers_alone(cluster: Cluster) -> No
     for voter in voters:
         keys.check_node(voter)
     wait_for_convergence(voters)
+
+
+@pytest.mark.parametrize("source_kind", ["backup", "data directory"])
+def test_keep_acknowledged_writes_on_a_copy_that_was_not_fsynced(
+    cluster: Cluster, source_kind: str
+) -> None:
+    source = cluster.start_primary(log_retention="256kb")
+    keys = StoredKeys(source)
+    source.execute("SAVE")
+    source.execute("BACKUP", "nightly")
+    assert source.terminate() == 0
+    restored = cluster.create_node()
+    disk = VolatileDisk(restored, keeps_names=False)
+    subdirectory = "backups/nightly" if source_kind == "backup" else ""
+    shutil.copytree(source.data_directory / subdirectory, restored.data_directory)
+    keys.write_batches(cluster.wait_for_primary([restored.start()]))
+    disk.cut_power()
+    keys.check_node(cluster.wait_for_primary([restored.start()]))

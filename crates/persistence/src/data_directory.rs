@@ -63,6 +63,7 @@ pub(crate) fn lock_data_directory(directory: &Path) -> Result<DirectoryLock, Per
         )?,
     };
     fs_err::create_dir_all(directory.join(CHECKPOINT_DIRECTORY))?;
+    sync_stored_files(directory)?;
     sync_directory(directory)?;
     // A parent that may be entered but not read cannot be fsynced, and was not created here.
     let _ = sync_directory(&directory.join(".."));
@@ -78,6 +79,22 @@ pub(crate) fn lock_data_directory(directory: &Path) -> Result<DirectoryLock, Per
     }
     remove_unfinished_backups(&directory.join(BACKUP_DIRECTORY))?;
     Ok(lock)
+}
+
+/// Makes the files durable on which acknowledged writes will depend. An operator's copy of a backup
+/// or a data directory may exist only in the page cache.
+fn sync_stored_files(directory: &Path) -> io::Result<()> {
+    let mut paths = vec![directory.join(STATE_FILE_NAME)];
+    for subdirectory in [LOG_DIRECTORY, CHECKPOINT_DIRECTORY].map(|name| directory.join(name)) {
+        let names = list_file_names(&subdirectory)?;
+        paths.extend(names.iter().map(|name| subdirectory.join(name)));
+        paths.push(subdirectory);
+    }
+    // Opening a foreign FIFO would block.
+    paths.retain(|path| path.is_file() || path.is_dir());
+    // The code that needs a file reports that it cannot be opened.
+    let mut files = paths.iter().filter_map(|path| File::open(path).ok());
+    files.try_for_each(|file| file.sync_all())
 }
 
 /// Fails if no node has used `directory`, but a subdirectory that a node writes to has content.
