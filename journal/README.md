@@ -228,5 +228,6 @@ commit after it restores 5ac28ac.
 - [One step of a backfill blocked all writes for seconds](bug-disk-mode-backfill-stalls-writes.md)
 - [A word that ends in 々 was not found before a digit or a letter](bug-iteration-mark.md)
 - [A non-ASCII space turned AND into a phrase](bug-unicode-space-in-query.md)
+- [A power loss after a restore lost acknowledged writes](bug-copied-files-not-durable.md)
 - [Leads about full disks](bug-full-disk-leads.md)
 - [Two kinds of memory that no budget counts](bug-uncounted-memory.md)

@@ -270,3 +270,13 @@ def test_force_a_voter_whose_log_status_is_invalid(cluster: Cluster) -> None:
     follower.start().wait_until_loaded().execute("FAILOVER", "FORCE")
 
     keys.check_node(follower)
+
+
+def test_report_no_damage_after_an_interrupted_sync(cluster: Cluster, primary: Node) -> None:
+    keys = StoredKeys(primary, key_count=200)
+    replica, obstacle = start_replica_without_checkpoint(cluster, primary)
+    replica.kill()
+    obstacle.rmdir()
+    keys.check_node(replica.start())
+    assert replica.get_info()["last_sync_mode"] == "graph"
+    assert "unusable" not in replica.read_log()
