@@ -17,7 +17,7 @@ from serving for good.
 | 1.2 s for a poll, 1.5 s for the stream and 1 s for a holder | Each plus the round trip that the handshake took |
 | A node served once its lag was within 500 ms, but a lag sample is at least one round trip old | 500 ms plus the shortest round trip to the primary |
 
-**What remains.** A handshake needs a round trip under 3 s, and `/ready` one under half of `--ready-max-lag-ms`. Voters need a shorter one, which the election timeout sets.
+**What remains.** A handshake needs a round trip under 3 s, and `/ready` one under half of `--ready-max-lag-ms`. Voters [need one under 1.2 s](bug-distant-voters.md).
 
 **Tests.** `count_the_bytes_of_an_incomplete_document_as_progress` and `send_no_graph_header_to_a_donor` in
 `crates/transfer/tests/transfer/large_data.rs`, and `tests/test_distant_replica.py`.

@@ -42,6 +42,28 @@ def test_start_the_later_history_at_a_higher_position(
     assert write_in_forced_history(cluster, second, "later") > first_position
 
 
+@pytest.mark.parametrize("link", ["seed_of_earlier", "seed_of_later", "old_primary"])
+def test_end_the_earlier_of_two_histories_that_know_nothing_of_each_other(
+    cluster: Cluster, primary: Node, link: str
+) -> None:
+    earlier, later = (start_replica_with_clock(cluster, primary, 0) for _ in range(2))
+    for node in cluster.nodes:
+        node.kill()
+    if link != "old_primary":
+        node, seed = (earlier, later) if link == "seed_of_earlier" else (later, earlier)
+        node.flags["replica_of"] = seed.address
+    for node, value in ((earlier, "earlier"), (later, "later")):
+        write_in_forced_history(cluster, node.start(), value)
+        node.kill()
+    cluster.wait_for_primary([earlier.start()])
+    if link == "old_primary":
+        wait_for_convergence([earlier, primary.start()])
+
+    wait_for_convergence([later.start(), earlier])
+    assert earlier.execute("HGET", "key", "field") == b"later"
+    assert (earlier.data_directory / "abandoned").exists()
+
+
 def test_keep_the_later_history_although_the_earlier_had_a_fast_clock(
     cluster: Cluster, primary: Node
 ) -> None:

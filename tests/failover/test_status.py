@@ -75,6 +75,8 @@ def test_tell_lost_from_running_nodes_without_a_quorum(
     wait_until(lambda: replica.address in read_rows(survivor), "the replica in the list")
     for voter in voters:
         voter.kill()
+    # A demoted node closes the connections on which it has last reported itself as the primary.
+    wait_until(lambda: not survivor.is_primary(), "a survivor without a quorum")
     states = dict.fromkeys(voters, "unreachable") | {survivor: "serving", replica: "serving"}
     for observer in (survivor, replica):
         wait_until_none_is_ready(observer)

@@ -1,10 +1,12 @@
 //! A leader's contact with the nodes that Raft does not reach.
 
-use crate::context::{Context, PROBE_TIMEOUT};
+use crate::context::{Command, Context, PROBE_TIMEOUT};
+use crate::handler::send_repeated_command;
 use crate::message::Request;
 use crate::peer_state::PeerState;
 use crate::session::Session;
 use futures_util::future::join_all;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -81,23 +83,30 @@ pub async fn run_announcements(context: Arc<Context>, session: Arc<Session>) {
         )
         .await;
         for peer in peers.into_iter().flatten() {
-            let Ok(own) = context.read_peer_state().await else {
-                break;
-            };
-            let forced_at_unix_ms = peer.min_forced_at_unix_ms.max(peer.get_forced_at_unix_ms());
-            if forced_at_unix_ms >= own.get_forced_at_unix_ms() || peer.conflicts_with(own.history)
-            {
-                // If this write fails, the peer only gets another announcement.
-                drop(
-                    context
-                        .update_durable_state(|state| {
-                            state
-                                .superseded_voters
-                                .retain(|address| *address != peer.address)
-                        })
-                        .await,
-                );
-            }
+            // If this fails, the peer only gets another announcement.
+            drop(record_reply(&context, peer).await);
         }
     }
+}
+
+/// Stops contacting `peer` once it knows of this history. If it knows of another forced one, the
+/// voters of that are contacted too, until the earlier of the two primaries has yielded.
+async fn record_reply(context: &Context, peer: PeerState) -> io::Result<()> {
+    let own = context.read_peer_state().await?;
+    let own_unix_ms = own.get_forced_at_unix_ms();
+    let peer_unix_ms = peer.min_forced_at_unix_ms.max(peer.get_forced_at_unix_ms());
+    let is_settled = peer_unix_ms == own_unix_ms || peer.conflicts_with(own.history);
+    let update = context.update_durable_state(|state| {
+        if is_settled {
+            state.superseded_voters.remove(&peer.address);
+        } else if peer_unix_ms > 0 && !peer.is_restored {
+            let voters = &peer.voters | &peer.announced_voters;
+            state.superseded_voters.extend(&voters - &own.voters);
+        }
+    });
+    let result = update.await;
+    if !is_settled && peer.is_leading() && peer.supersedes(own.history) {
+        send_repeated_command(context, Command::ContactLeader(peer.into()));
+    }
+    result
 }

@@ -10,6 +10,7 @@ use crate::leadership;
 use crate::main_loop::run_supervisor;
 use crate::monitor::monitor_commits;
 use crate::proposal::{self, Origin};
+use crate::round_trips::run_measurements;
 use crate::runtime::{Task, get_unix_ms};
 use crate::storage::{DiskLog, DiskStateFile};
 use crate::tcp::{TcpNetwork, serve_peer};
@@ -32,7 +33,7 @@ pub struct Consensus {
     pub(crate) context: Arc<Context>,
     /// `None` in the simulation, which delivers requests by itself.
     acceptor: Option<(Arc<Transport>, Handle)>,
-    _tasks: [Task; 3],
+    _tasks: [Task; 4],
 }
 
 impl Consensus {
@@ -107,6 +108,7 @@ impl Consensus {
         let tasks = [
             Task::spawn(run_supervisor(context.clone(), receiver)),
             Task::spawn(monitor_commits(context.clone())),
+            Task::spawn(run_measurements(context.clone())),
             Task::spawn(inherit_superseded_voters(context.clone())),
         ];
         Ok(Self {
@@ -143,6 +145,13 @@ impl Consensus {
     pub fn get_quorum_contact_time(&self) -> Option<std::time::Instant> {
         let time = self.context.get_session()?.get_quorum_contact_time();
         time.map(tokio::time::Instant::into_std)
+    }
+
+    /// Returns the cluster that this voter has agreed to form from backups. Its primary has the
+    /// latest of them, so this node's is a part of its history, although their lineages differ.
+    pub fn get_restored_cluster_id(&self) -> Option<u64> {
+        let durable = self.context.get_durable_state();
+        durable.pending_cluster_id.filter(|_| durable.is_backup)
     }
 
     /// Returns the time on the clock that orders forced histories.

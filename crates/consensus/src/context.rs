@@ -13,6 +13,7 @@ use crate::membership::{Addresses, finish_change, list_address_sets, list_addres
 use crate::message::{Fitness, Formation, Request, Response};
 use crate::network::{CallResult, Network, describe_failure};
 use crate::peer_state::PeerState;
+use crate::raft_clock::scale_timeout;
 use crate::runtime::get_unix_ms;
 use crate::session::Session;
 use crate::status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role};
@@ -219,6 +220,7 @@ impl Context {
                 .max(last_log_id.map_or(0, |log_id| log_id.leader_id.term)),
             min_forced_at_unix_ms: durable.min_forced_at_unix_ms,
             superseded_voters: durable.superseded_voters.clone(),
+            announced_voters: durable.announced_voters.clone(),
             is_restored,
             is_backup: is_restored && durable.is_backup,
             known_commit,
@@ -245,6 +247,7 @@ impl Context {
         request: Request,
         timeout: Duration,
     ) -> CallResult {
+        let timeout = scale_timeout(timeout);
         let call = self.channels.get_channel(address).call(request, timeout);
         let result = tokio::time::timeout(timeout, call).await;
         result.unwrap_or_else(|_| Err(format!("no response within {timeout:?}")))
@@ -261,12 +264,18 @@ impl Context {
     }
 
     /// Probes over a new connection, for a caller that asks only once: a broken connection cannot
-    /// fail the call, and the handshake does not count toward `PROBE_TIMEOUT`.
-    pub async fn probe_peer_once(&self, address: &str) -> Result<PeerState, String> {
+    /// fail the call, and the handshake does not count toward `timeout`.
+    pub async fn probe_peer_once(
+        &self,
+        address: &str,
+        timeout: Duration,
+    ) -> Result<PeerState, String> {
         let channel = self.network.open_channel(address);
         extract_peer_state(
             address,
-            channel.call(Request::Probe(None), PROBE_TIMEOUT).await,
+            channel
+                .call(Request::Probe(None), scale_timeout(timeout))
+                .await,
         )
     }
 

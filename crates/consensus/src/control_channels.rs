@@ -6,6 +6,7 @@
 use crate::membership::Addresses;
 use crate::message::Request;
 use crate::network::{Channel, Network};
+use crate::raft_clock::scale_timeout;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -37,13 +38,16 @@ impl ControlChannels {
             .clone()
     }
 
+    pub fn retain_channels(&self, addresses: &Addresses) {
+        (self.channels.lock()).retain(|address, _| addresses.contains(address));
+    }
+
     /// Makes the channels to `addresses` connect if they have to, and closes all others.
     pub fn ping_nodes(&self, addresses: &Addresses) {
-        self.channels
-            .lock()
-            .retain(|address, _| addresses.contains(address));
+        self.retain_channels(addresses);
+        let timeout = scale_timeout(PING_INTERVAL);
         for address in addresses {
-            drop(self.get_channel(address).call(Request::Ping, PING_INTERVAL));
+            drop(self.get_channel(address).call(Request::Ping, timeout));
         }
     }
 }

@@ -3,7 +3,7 @@
 //! Invariants: the new history is later than any that a reachable node knows of. It begins only on
 //! a store that is verified, and that the node's own disk rebuilds.
 
-use crate::context::{Command, Context};
+use crate::context::{Command, Context, PROBE_TIMEOUT};
 use crate::entry::{
     Header, History, SessionId, StoredMembership, create_log_id, get_next_generation_term,
 };
@@ -81,10 +81,12 @@ impl Supervisor {
                 .into_iter()
                 .flat_map(|commit| commit.voters),
         );
+        // One of them may have been forced while this node was down.
+        addresses.extend(durable.seed_addresses);
         addresses.remove(&own.address);
         let probes = addresses
             .iter()
-            .map(|address| context.probe_peer_once(address));
+            .map(|address| context.probe_peer_once(address, PROBE_TIMEOUT));
         let mut peers: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
         peers.retain(|peer| !peer.conflicts_with(own.history));
         let nodes: Vec<_> = peers.iter().chain([&own]).collect();

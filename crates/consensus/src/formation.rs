@@ -65,6 +65,10 @@ impl Supervisor {
         self.progressed_at = Instant::now();
         let update = self.context.update_durable_state(|state| {
             store_promise(state, formation);
+            // The entries that this node has yet to receive name the former cluster too.
+            if own.is_restored {
+                state.restored_until = state.restored_until.max(formation.restored_until);
+            }
             let cluster_id = formation.history.cluster_id;
             if !own.holds_entry_of(cluster_id) {
                 state.witnessed_cluster_id = Some(cluster_id);
@@ -97,6 +101,8 @@ impl Supervisor {
             history,
             known_commit: own.find_commit(history.cluster_id).cloned(),
             is_from_backup: own.is_backup && continued_id.is_none(),
+            restored_until: (own.last_log_id.filter(|_| continued_id.is_none()))
+                .map(|log_id| (log_id.leader_id.term, log_id.index)),
         };
         self.release_log().await;
         if !peers.is_empty() || formation.is_from_backup {

@@ -6,6 +6,7 @@
 use crate::entry::SessionId;
 use crate::membership::{Addresses, is_raft_quorum};
 use crate::peer_state::PeerState;
+use crate::raft_clock::scale_timeout;
 use std::cmp::Reverse;
 use std::time::Duration;
 
@@ -48,7 +49,8 @@ pub fn check_formation(
     let has_restarted_voter = has_ended_session
         || (nodes.iter()).any(|node| !own.counts_as_voter(node) || node.needs_snapshot());
     if !has_restarted_voter
-        || (has_running_quorum(&nodes) && leaderless_duration < ELECTION_GRACE_PERIOD)
+        || (has_running_quorum(&nodes)
+            && leaderless_duration < scale_timeout(ELECTION_GRACE_PERIOD))
     {
         return Err("waiting for an election".to_owned());
     }
@@ -118,7 +120,7 @@ pub fn check_other_voters(
     }
     // Two of five voters may return with empty or old disks, on which they are the only voters.
     match peers {
-        [peer] if !own.counts_as_voter(peer) && uptime < ANNOUNCEMENT_PERIOD => {
+        [peer] if !own.counts_as_voter(peer) && uptime < scale_timeout(ANNOUNCEMENT_PERIOD) => {
             Err("waiting briefly for a primary that has added other voters".to_owned())
         }
         _ => Ok(()),
@@ -217,6 +219,15 @@ fn check_new_cluster(own: &PeerState, peers: &[PeerState]) -> Result<(), String>
         if node.known_commit.is_some() || (own.last_log_id.is_none() && node.last_index > 1) {
             return Err(format!(
                 "{address} has belonged to a cluster of which no voter has a usable log; start a voter that has one, or restore a backup into an empty directory"
+            ));
+        }
+        let cluster_ids = node.history.zip(own.history);
+        if own.is_backup
+            && node.is_backup
+            && cluster_ids.is_some_and(|(left, right)| left.cluster_id != right.cluster_id)
+        {
+            return Err(format!(
+                "the voter {address} holds a backup of another cluster"
             ));
         }
         if !node.is_voter {

@@ -66,7 +66,7 @@ async fn dispatch_request(context: &Context, request: Request) -> HandlerResult 
 }
 
 /// The other node repeats its request, so `command` must not take the capacity of other commands.
-fn send_repeated_command(context: &Context, command: Command) {
+pub fn send_repeated_command(context: &Context, command: Command) {
     if context.commands.capacity() == context.commands.max_capacity() {
         drop(context.commands.try_send(command));
     }

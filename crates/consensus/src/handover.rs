@@ -9,6 +9,7 @@ use crate::entry::SessionId;
 use crate::error::OperatorError;
 use crate::membership::finish_change;
 use crate::message::{Fitness, Readiness};
+use crate::raft_clock::scale_timeout;
 use crate::session::Session;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
@@ -92,7 +93,7 @@ pub fn plan_handover(context: &Context, session: &Session, elapsed: Duration) ->
         _ => {}
     }
     let may_become_successor = |(_, fitness): (SessionId, Option<Fitness>)| match fitness {
-        None => elapsed < REPORT_TIMEOUT,
+        None => elapsed < scale_timeout(REPORT_TIMEOUT),
         Some(fitness) => {
             fitness.holds_shared_graph
                 && fitness.readiness == Readiness::Lagging
@@ -141,7 +142,7 @@ async fn wait_for_successor(session: &Session, target: Option<&NodeAddress>) {
             .max()
             .is_some_and(|best| best < Readiness::CaughtUp)
     };
-    let deadline = Instant::now() + SUCCESSOR_TIMEOUT;
+    let deadline = Instant::now() + scale_timeout(SUCCESSOR_TIMEOUT);
     while is_catching_up() && Instant::now() < deadline {
         session.wait_for_change().await;
     }
@@ -207,7 +208,7 @@ pub async fn hand_over(
         context.publish_status();
     };
     // A proposal that is stuck on this node's disk must not prevent the handover.
-    let _guard = match timeout(drain_timeout, session.proposal_lock.write()).await {
+    let _guard = match timeout(scale_timeout(drain_timeout), session.proposal_lock.write()).await {
         Ok(guard) => guard,
         Err(_) => {
             end_leadership();
@@ -240,7 +241,9 @@ pub async fn hand_over(
             }
         }
     };
-    let result = timeout(HANDOVER_TIMEOUT, transfer).await;
+    let result = timeout(scale_timeout(HANDOVER_TIMEOUT), transfer).await;
     context.publish_status();
-    result.map_err(|_| OperatorError::Timeout("the failover".into(), HANDOVER_TIMEOUT))?
+    result.map_err(|_| {
+        OperatorError::Timeout("the failover".into(), scale_timeout(HANDOVER_TIMEOUT))
+    })?
 }

@@ -6,7 +6,7 @@ use crate::admission::finish_membership_change;
 use crate::context::Context;
 use crate::error::ProposeError;
 use crate::handover::{Plan, hand_over, plan_handover, replace_stalled_leader};
-use crate::session::{CONTACT_TIMEOUT, Leadership, Session};
+use crate::session::{Leadership, Session, get_contact_timeout};
 use crate::status::Role;
 use openraft::ReadPolicy;
 use std::sync::Arc;
@@ -40,7 +40,7 @@ pub async fn run_leadership(context: Arc<Context>, session: Arc<Session>) {
                 Plan::HandOver(..) | Plan::Lead => drop(begin_leadership(&context, &session).await),
             }
             if let Ok(_guard) = session.membership_lock.try_lock() {
-                drop(timeout(CONTACT_TIMEOUT, finish_membership_change(&session)).await);
+                drop(timeout(get_contact_timeout(), finish_membership_change(&session)).await);
             }
             session.wait_for_change().await;
             is_leading = session.is_leading();
@@ -87,7 +87,7 @@ pub async fn confirm_commit_index(context: &Context) -> Result<LogIndex, Propose
         .filter(|session| session.raft.is_leader());
     let session = session.ok_or(ProposeError::NotLeader)?;
     match timeout(
-        CONTACT_TIMEOUT,
+        get_contact_timeout(),
         session.raft.ensure_linearizable(ReadPolicy::ReadIndex),
     )
     .await

@@ -45,9 +45,11 @@ mod monitor;
 mod network;
 mod peer_state;
 mod proposal;
+mod raft_clock;
 mod raft_network;
 mod raft_storage;
 mod rejoin;
+mod round_trips;
 mod runtime;
 mod session;
 #[cfg(test)]

@@ -44,6 +44,8 @@ pub struct Formation {
     pub known_commit: Option<KnownCommit>,
     /// The group is a new cluster on the data of a backup.
     pub is_from_backup: bool,
+    /// Term and index of the last entry that a new cluster takes over from its former one.
+    pub restored_until: Option<(u64, LogIndex)>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,7 +2,6 @@
 
 use crate::context::Context;
 use crate::control_channels::PING_INTERVAL;
-use crate::membership::list_addresses;
 use crate::session::{Session, TICK_INTERVAL};
 use std::sync::Arc;
 use tokio::time::{Instant, sleep};
@@ -19,8 +18,7 @@ pub async fn monitor_commits(context: Arc<Context>) {
 /// Keeps the control channels to the other voters, and to the invited ones, connected.
 pub async fn run_pings(context: Arc<Context>, session: Arc<Session>) {
     let list_peers = || {
-        let mut addresses = list_addresses(session.get_membership().membership());
-        addresses.extend(session.invited_addresses.lock().iter().cloned());
+        let mut addresses = session.list_peers();
         addresses.remove(&context.config.address);
         addresses
     };

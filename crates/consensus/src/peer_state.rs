@@ -22,6 +22,8 @@ pub struct PeerState {
     pub min_forced_at_unix_ms: u64,
     /// Each voter that joins inherits these, so that any later leader goes on contacting them.
     pub superseded_voters: Addresses,
+    /// As in `DurableState`.
+    pub announced_voters: Addresses,
     /// The log came from a backup or another node.
     pub is_restored: bool,
     pub is_backup: bool,

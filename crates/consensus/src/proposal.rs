@@ -11,8 +11,9 @@ use crate::error::ProposeError;
 use crate::leadership::confirm_commit_index;
 use crate::membership::is_write_quorum;
 use crate::message::Readiness;
+use crate::raft_clock::scale_timeout;
 use crate::raft_network::Report;
-use crate::session::{CONTACT_TIMEOUT, Leadership, Session, TICK_INTERVAL};
+use crate::session::{Leadership, Session, TICK_INTERVAL, get_contact_timeout};
 use bytes::Bytes;
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
@@ -67,7 +68,9 @@ pub fn check_write_quorum(context: &Context) -> Result<(), ProposeError> {
     let grace_start = leadership
         .started_at
         .max(changed_at.unwrap_or(leadership.started_at));
-    if has_available_quorum(&session) || grace_start.elapsed() < WRITE_QUORUM_GRACE_PERIOD {
+    if has_available_quorum(&session)
+        || grace_start.elapsed() < scale_timeout(WRITE_QUORUM_GRACE_PERIOD)
+    {
         return Ok(());
     }
     Err(ProposeError::NoQuorum)
@@ -97,7 +100,7 @@ pub async fn propose(
         .flatten()
         .ok_or(ProposeError::NotLeader)?;
     let wait_for_unavailable_quorum = async {
-        sleep(CONTACT_TIMEOUT).await;
+        sleep(get_contact_timeout()).await;
         while origin == Origin::Maintenance || has_available_quorum(&session) {
             sleep(TICK_INTERVAL).await;
         }
@@ -224,7 +227,12 @@ pub async fn confirm_unchanged(context: &Context, leadership_id: u64) -> Result<
         wait_for_caught_up_quorum(&session, index).await;
         context.log.wait_for_sync(index).await
     };
-    match timeout(WRITE_QUORUM_GRACE_PERIOD, wait_for_durability).await {
+    match timeout(
+        scale_timeout(WRITE_QUORUM_GRACE_PERIOD),
+        wait_for_durability,
+    )
+    .await
+    {
         Ok(Ok(())) => Ok(()),
         _ => Err(ProposeError::NoQuorum),
     }

@@ -6,6 +6,7 @@ use crate::formation_rules::{check_formation, check_other_voters, find_moved_vot
 use crate::message::{Request, Response, Verdict};
 use crate::network::describe_failure;
 use crate::peer_state::PeerState;
+use crate::raft_clock::scale_timeout;
 use crate::runtime::generate_id;
 use crate::supervisor::Supervisor;
 use futures_util::StreamExt;
@@ -98,7 +99,7 @@ impl Supervisor {
             failures.clear();
         }
         // Voters that were unreachable or paused, this one included, could not elect a leader.
-        if !failures.is_empty() || previous_probe_time.elapsed() > MAX_PROBE_GAP {
+        if !failures.is_empty() || previous_probe_time.elapsed() > scale_timeout(MAX_PROBE_GAP) {
             self.progressed_at = Instant::now();
         }
         // A formation has timeouts, and must not append to a log that Raft cannot start on.

@@ -2,6 +2,7 @@
 //!
 //! Invariant: a run is a function of these and of tokio's clock, so every `select!` is `biased`.
 
+use crate::raft_clock::{RaftInstant, scale_timeout};
 #[cfg(test)]
 use crate::simulation::scheduler;
 use futures_util::future::{AbortHandle, abortable};
@@ -58,7 +59,7 @@ impl Drop for Task {
     }
 }
 
-/// Tokio, with tasks and randomness taken from this module.
+/// Tokio, with tasks and randomness taken from this module, and with a scaled clock.
 #[derive(Debug)]
 pub struct RaftRuntime(TokioRuntime);
 
@@ -66,7 +67,7 @@ impl AsyncRuntime for RaftRuntime {
     type JoinError = oneshot::error::RecvError;
     type JoinHandle<T: Send + 'static> = oneshot::Receiver<T>;
     type Sleep = tokio::time::Sleep;
-    type Instant = <TokioRuntime as AsyncRuntime>::Instant;
+    type Instant = RaftInstant;
     type TimeoutError = tokio::time::error::Elapsed;
     type Timeout<R, T: Future<Output = R> + Send> = tokio::time::Timeout<T>;
     type ThreadLocalRng = SmallRng;
@@ -86,25 +87,25 @@ impl AsyncRuntime for RaftRuntime {
     }
 
     fn sleep(duration: Duration) -> Self::Sleep {
-        TokioRuntime::sleep(duration)
+        TokioRuntime::sleep(scale_timeout(duration))
     }
 
     fn sleep_until(deadline: Self::Instant) -> Self::Sleep {
-        TokioRuntime::sleep_until(deadline)
+        tokio::time::sleep_until(deadline.get_real_time())
     }
 
     fn timeout<R, F: Future<Output = R> + Send>(
         duration: Duration,
         future: F,
     ) -> Self::Timeout<R, F> {
-        TokioRuntime::timeout(duration, future)
+        TokioRuntime::timeout(scale_timeout(duration), future)
     }
 
     fn timeout_at<R, F: Future<Output = R> + Send>(
         deadline: Self::Instant,
         future: F,
     ) -> Self::Timeout<R, F> {
-        TokioRuntime::timeout_at(deadline, future)
+        tokio::time::timeout_at(deadline.get_real_time(), future)
     }
 
     /// Nothing cancels openraft's tasks, so only a panic drops the sender.

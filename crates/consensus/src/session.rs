@@ -11,6 +11,7 @@ use crate::membership::{Addresses, is_joint, is_raft_quorum, list_addresses};
 use crate::message::Readiness;
 use crate::network::Network;
 use crate::peer_state::SessionState;
+use crate::raft_clock::{RaftInstant, scale_timeout};
 use crate::raft_network::{RaftNetwork, Report, Reports};
 use crate::raft_storage::{Raft, StateMachine, open_storage};
 use crate::status::Role;
@@ -33,8 +34,6 @@ const HEARTBEAT_INTERVAL_MS: u64 = 50;
 /// time in this range: 1.0 to 1.2 s of silence.
 const MIN_ELECTION_TIMEOUT_MS: u64 = 400;
 const MAX_ELECTION_TIMEOUT_MS: u64 = 600;
-/// After this much silence, a leader or a follower is taken to be lost.
-pub const CONTACT_TIMEOUT: Duration = Duration::from_millis(2 * MAX_ELECTION_TIMEOUT_MS);
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A voter whose applier or fsync is this far behind is unavailable.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -66,10 +65,16 @@ pub struct Session {
     /// The log's last index when a leader last said that it has purged the next entry.
     pub resync_index: Mutex<Option<LogIndex>>,
     state_machine: StateMachine,
-    /// Term and time of the latest answer from a quorum. Raft forgets it when a voter is added.
-    quorum_contact: Mutex<Option<(u64, Instant)>>,
+    /// Term and time, on both clocks, of the latest answer from a quorum. Raft forgets it when a
+    /// voter is added.
+    quorum_contact: Mutex<Option<((u64, RaftInstant), Instant)>>,
     /// Oldest first, back to one sample that is older than `STALL_TIMEOUT`.
     bounds_samples: Mutex<VecDeque<(Instant, LogBounds)>>,
+}
+
+/// After this much silence, a leader or a follower is taken to be lost.
+pub fn get_contact_timeout() -> Duration {
+    scale_timeout(Duration::from_millis(2 * MAX_ELECTION_TIMEOUT_MS))
 }
 
 fn create_raft_config() -> Config {
@@ -168,6 +173,13 @@ impl Session {
             .clone()
     }
 
+    /// Returns the addresses of the voters, this one included, and of the invited nodes.
+    pub fn list_peers(&self) -> Addresses {
+        let mut addresses = list_addresses(self.get_membership().membership());
+        addresses.extend(self.invited_addresses.lock().iter().cloned());
+        addresses
+    }
+
     pub fn is_member(&self) -> bool {
         self.get_membership().get_node(&self.id).is_some()
     }
@@ -211,7 +223,7 @@ impl Session {
 
     /// True if this node is Raft's leader and has recently heard from a quorum that can commit.
     pub fn is_leading(&self) -> bool {
-        let has_contact = |time: Instant| time.elapsed() < CONTACT_TIMEOUT;
+        let has_contact = |time: Instant| time.elapsed() < get_contact_timeout();
         !self.is_stalled() && self.get_quorum_contact_time().is_some_and(has_contact)
     }
 
@@ -225,16 +237,17 @@ impl Session {
         let is_alone = is_raft_quorum(metrics.membership_config.get_joint_config(), |id| {
             id == self.id
         });
-        let silence = metrics.last_quorum_acked.map(|time| time.elapsed());
-        let silence = if is_alone {
-            Some(Duration::ZERO)
-        } else {
-            silence
+        let time = match is_alone {
+            true => Some(RaftInstant::now()),
+            false => metrics.last_quorum_acked.map(|time| *time),
         };
         let mut contact = self.quorum_contact.lock();
-        *contact =
-            (*contact).max(silence.map(|silence| (metrics.current_term, Instant::now() - silence)));
-        contact.and_then(|(term, time)| (term == metrics.current_term).then_some(time))
+        if let Some(latest) = time.map(|time| (metrics.current_term, time))
+            && contact.is_none_or(|(previous, _)| previous < latest)
+        {
+            *contact = Some((latest, latest.1.get_real_time()));
+        }
+        contact.and_then(|((term, _), time)| (term == metrics.current_term).then_some(time))
     }
 
     /// Returns this node if it is leading, or the leader that it has recently heard from.
@@ -244,7 +257,7 @@ impl Session {
         let metrics = metrics.borrow_watched();
         let has_contact = metrics
             .last_leader_contact
-            .is_some_and(|time| time.elapsed() < CONTACT_TIMEOUT);
+            .is_some_and(|time| time.get_real_time().elapsed() < get_contact_timeout());
         let leader_id = metrics
             .current_leader
             .filter(|_| is_leading || has_contact)?;
@@ -254,7 +267,7 @@ impl Session {
     /// Returns the recent report of follower `id` to this node as the current leader.
     pub fn get_report(&self, id: SessionId) -> Option<Report> {
         let report = self.reports.borrow().get(&id).copied()?;
-        let is_recent = report.received_at.elapsed() < CONTACT_TIMEOUT;
+        let is_recent = report.received_at.elapsed() < get_contact_timeout();
         (is_recent && report.term == self.get_leader_id().term).then_some(report)
     }
 
@@ -304,7 +317,7 @@ impl Session {
     }
 
     pub async fn wait_for_quorum_loss(&self) {
-        sleep(CONTACT_TIMEOUT).await;
+        sleep(get_contact_timeout()).await;
         while self.is_leading() {
             sleep(TICK_INTERVAL).await;
         }

@@ -7,6 +7,7 @@ use crate::context::Context;
 use crate::handler::handle_request;
 use crate::message::{RaftRequest, Request, Response};
 use crate::network::{CallResult, Channel, Network};
+use crate::raft_clock::scale_timeout;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, try_join};
 use futures_util::{TryStreamExt, stream};
@@ -65,8 +66,13 @@ impl Channel for TcpChannel {
 
 async fn run_channel(transport: Arc<Transport>, address: String, mut calls: mpsc::Receiver<Call>) {
     while let Some(first_call) = calls.recv().await {
+        let connect_timeout = match first_call.request {
+            // It may be the one that measures the round trip.
+            Request::Ping => scale_timeout(CONNECT_TIMEOUT).max(2 * first_call.timeout),
+            _ => scale_timeout(CONNECT_TIMEOUT),
+        };
         match timeout(
-            CONNECT_TIMEOUT,
+            connect_timeout,
             transport.connect(&address, Service::Consensus),
         )
         .await

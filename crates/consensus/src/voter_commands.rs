@@ -2,13 +2,15 @@
 
 use crate::admission::{change_membership, finish_membership_change, is_configured};
 use crate::announcement::announce_leader;
-use crate::context::Context;
+use crate::context::{Context, PROBE_TIMEOUT};
 use crate::error::OperatorError;
 use crate::handover::transfer_leadership;
 use crate::membership::{begin_change, finish_change, is_write_quorum};
 use crate::message::{Readiness, Request, Response};
 use crate::network::describe_failure;
-use crate::session::CONTACT_TIMEOUT;
+use crate::raft_clock::{UNSCALED_ROUND_TRIP, scale_timeout, set_round_trip};
+use crate::round_trips::measure_round_trip;
+use crate::session::get_contact_timeout;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
 use vecgraft_model::NodeAddress;
@@ -40,7 +42,10 @@ pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), Op
         .read_peer_state()
         .await
         .map_err(|error| refuse(error.to_string()))?;
-    let peer = context.probe_peer_once(&address).await.map_err(refuse)?;
+    let round_trip = measure_round_trip(context.network.open_channel(&address)).await;
+    let round_trip = round_trip.map_err(refuse)?;
+    let peer = context.probe_peer_once(&address, PROBE_TIMEOUT + round_trip);
+    let peer = peer.await.map_err(refuse)?;
     if let Some(node) = [&own, &peer].into_iter().find(|node| !node.has_directory) {
         return Err(refuse(format!("{} runs without --data-dir", node.address)));
     }
@@ -52,6 +57,10 @@ pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), Op
         ));
     }
     session.invited_addresses.lock().insert(address.clone());
+    // The quorum may depend on the new voter before the next measurement has ended.
+    if round_trip > scale_timeout(UNSCALED_ROUND_TRIP) {
+        set_round_trip(round_trip);
+    }
     let join = async {
         drop(announce_leader(context, &address).await);
         while !session.has_admitted(&address) {
@@ -102,7 +111,7 @@ pub async fn remove_voter(context: &Context, address: NodeAddress) -> Result<(),
             .filter(|report| report.received_at > started_at && !report.needs_snapshot);
         id == session.id || report.is_some_and(|r| r.fitness.readiness != Readiness::Unavailable)
     };
-    let deadline = started_at + CONTACT_TIMEOUT;
+    let deadline = started_at + get_contact_timeout();
     while !is_write_quorum(&remaining, is_available) {
         if Instant::now() >= deadline || remaining.nodes().count() == 0 {
             return Err(refuse("too few of the remaining voters are caught up"));

@@ -47,6 +47,8 @@ pub struct PrimaryView {
     pub position: Position,
     /// A commit index of this history that a quorum confirmed after this process started.
     pub confirmed_index: Option<LogIndex>,
+    /// This node has helped to form the primary's cluster on a backup, and holds one that is no later.
+    pub continues_backup: bool,
 }
 
 impl PrimaryView {
@@ -59,6 +61,7 @@ impl PrimaryView {
             {
                 HistoryRelation::Diverged { fork_position }
             }
+            HistoryRelation::OtherCluster if self.continues_backup => HistoryRelation::Prefix,
             relation => relation,
         }
     }
@@ -79,7 +82,7 @@ impl PrimaryView {
     /// Returns whether this primary's log continues a snapshot of another node. Log indexes from
     /// before a forced failover may be those of the abandoned log.
     pub fn accepts_snapshot(&self, lineage: &Lineage, position: Position) -> bool {
-        self.relate_history(lineage, position) == HistoryRelation::Prefix
+        lineage.compare_history(position, &self.lineage) == HistoryRelation::Prefix
             && !self.is_forced_after(lineage)
     }
 

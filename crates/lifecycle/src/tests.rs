@@ -25,6 +25,7 @@ fn create_primary(periods: &[(u64, u64, bool)]) -> PrimaryView {
         lineage: create_lineage(periods),
         position: Position(1000),
         confirmed_index: Some(CONFIRMED_INDEX),
+        continues_backup: false,
     }
 }
 

@@ -295,9 +295,12 @@ impl PrimaryLink {
         self.round_trip = self.round_trip.min(send_time.elapsed());
         let previous_lineage = self.view.take().map(|view| view.lineage);
         let lineage = reply.lineage.map(Arc::new).or(previous_lineage);
+        let lineage = lineage.unwrap_or_default();
+        let restored_id = context.get_consensus().get_restored_cluster_id();
         let view = PrimaryView {
             address: reply.address,
-            lineage: lineage.unwrap_or_default(),
+            continues_backup: restored_id.is_some() && restored_id == lineage.get_cluster_id(),
+            lineage,
             position: reply.position,
             confirmed_index: reply.confirmed_index,
         };

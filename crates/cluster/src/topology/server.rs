@@ -4,6 +4,7 @@ use super::messages::{Poll, PollReply, PrimaryReply, Redirect};
 use super::{copy_history, get_cluster_id};
 use crate::NodeError;
 use crate::context::Context;
+use futures_util::future::BoxFuture;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
@@ -16,11 +17,13 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What was sent on a connection so far.
 #[derive(Default)]
-struct PeerRecord {
+struct PeerRecord<'a> {
     peer_address: Option<NodeAddress>,
     /// Latest nonce of the lineage that the peer holds.
     sent_nonce: Option<Option<u64>>,
     confirmed_index: Option<LogIndex>,
+    /// A confirmation that has outlasted a poll, with the latest nonce at its start.
+    pending_confirmation: Option<(Option<u64>, BoxFuture<'a, Option<LogIndex>>)>,
     list_reservation: Option<Instant>,
 }
 
@@ -43,7 +46,7 @@ pub(crate) async fn answer_polls(
     result
 }
 
-async fn answer_poll(context: &Context, peer: &mut PeerRecord, poll: Poll) -> PollReply {
+async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: Poll) -> PollReply {
     let topology = &context.topology;
     (topology.max_polled_position).fetch_max(poll.position.0, Relaxed);
     let get_history = || {
@@ -60,16 +63,23 @@ async fn answer_poll(context: &Context, peer: &mut PeerRecord, poll: Poll) -> Po
         && (peer.sent_nonce != Some(lineage.get_latest_nonce()) || peer.confirmed_index.is_none())
     {
         peer.confirmed_index = None;
+        let confirmed_nonce = lineage.get_latest_nonce();
+        let pending = &mut peer.pending_confirmation;
+        pending.take_if(|(nonce, _)| *nonce != confirmed_nonce);
+        let is_after_poll = pending.is_none();
         let confirmation = async {
-            let index = context.get_consensus().confirm_commit_index().await.ok()?;
+            let confirm = async { context.get_consensus().confirm_commit_index().await.ok() };
+            let (_, confirm) = pending.get_or_insert((confirmed_nonce, Box::pin(confirm)));
+            let index = confirm.await;
+            *pending = None;
+            let index = index?;
             peer.confirmed_index = Some(index);
             context.local.get_serving_store()?;
             let is_applied = |cursor: &Cursor| cursor.log_index >= index;
             context.local.wait_for_cursor(is_applied).await;
-            Some(())
+            is_after_poll.then_some(())
         };
         is_history_complete = timeout(CONFIRMATION_TIMEOUT, confirmation).await == Ok(Some(()));
-        let confirmed_nonce = lineage.get_latest_nonce();
         history = get_history();
         // The index must be confirmed after the leadership that the reply names has begun.
         if (history.as_ref()).is_some_and(|(new, _)| new.get_latest_nonce() != confirmed_nonce) {

@@ -92,6 +92,7 @@ impl Process {
             lineage: progress.lineage,
             position: progress.cursor.position,
             confirmed_index,
+            continues_backup: false,
         };
         let relation = own
             .get_local_history()

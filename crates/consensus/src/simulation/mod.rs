@@ -13,6 +13,7 @@ mod applier;
 mod checker;
 mod disk;
 mod disk_scenarios;
+mod distance_scenarios;
 mod follower;
 mod formation_scenarios;
 mod host;

@@ -59,8 +59,10 @@ impl<T> Pipe<T> {
     async fn receive_message(&mut self) -> Option<T> {
         let (sent_at, message) = self.messages.recv().await?;
         let is_unreliable = self.world.faults.lock().has_unreliable_network;
+        let delay = self.world.faults.lock().round_trip / 2;
         sleep_until(
             sent_at
+                + delay
                 + draw_duration(if is_unreliable && draw_bool(0.1) {
                     5..400
                 } else {

@@ -3,6 +3,7 @@
 //! Invariant: the next task is drawn from the sorted set of ready tasks, so the order in which
 //! tokio's channels and timers call wakers, which is not seeded, has no effect.
 
+use crate::raft_clock::Clock;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use futures_util::task::AtomicWaker;
@@ -41,6 +42,7 @@ struct Scheduler {
     /// The tasks that were woken while their process was paused.
     paused_processes: BTreeMap<ProcessId, Vec<TaskId>>,
     ready: Arc<ReadySet>,
+    clocks: BTreeMap<ProcessId, Option<Clock>>,
 }
 
 struct SimulatedTask {
@@ -75,6 +77,14 @@ pub fn is_running() -> bool {
 
 pub fn with_rng<T>(draw: impl FnOnce(&mut SmallRng) -> T) -> T {
     with_scheduler(|scheduler| draw(&mut scheduler.rng))
+}
+
+pub fn with_clock<T>(access: impl FnOnce(&mut Option<Clock>) -> T) -> T {
+    let process = get_current_process();
+    let mut clock = with_scheduler(|scheduler| *scheduler.clocks.entry(process).or_default());
+    let result = access(&mut clock);
+    with_scheduler(|scheduler| scheduler.clocks.insert(process, clock));
+    result
 }
 
 pub fn draw_bool(probability: f64) -> bool {
@@ -208,6 +218,7 @@ pub fn run_simulation<T: Send + 'static>(
         current_process: ROOT_PROCESS,
         tasks: BTreeMap::new(),
         paused_processes: BTreeMap::new(),
+        clocks: BTreeMap::new(),
         ready: ready.clone(),
     }));
     let (sender, mut receiver) = oneshot::channel();

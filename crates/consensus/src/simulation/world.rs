@@ -76,6 +76,8 @@ pub struct Faults {
     /// Pairs of sender and receiver.
     pub cut_links: BTreeSet<(usize, usize)>,
     pub has_unreliable_network: bool,
+    /// Added to each exchange of messages between voters. `end_faults` leaves it.
+    pub round_trip: Duration,
     pub is_writing: bool,
     pub graph_epoch_count: usize,
     /// Nodes that nothing starts, `end_faults` included.

@@ -1,0 +1,45 @@
+//! Voters with a long round trip between them.
+
+use super::formation_scenarios::add_voter;
+use super::scenarios::{create_settings, run_scenario};
+use super::world::World;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const SETTLING_PERIOD: Duration = Duration::from_secs(15);
+
+async fn check_failovers(world: &World, round_trip_ms: u64) {
+    world.faults.lock().round_trip = Duration::from_millis(round_trip_ms);
+    sleep(SETTLING_PERIOD).await;
+    world.wait_for_writes(5).await;
+    let leader = world.list_leaders()[0].node;
+    let role = world.get_role(leader);
+    world.wait_for_writes(10).await;
+    assert_eq!(world.get_role(leader), role, "the leadership has ended");
+    world.crash_node(leader);
+    world.wait_for_writes(5).await;
+    world.list_nodes().for_each(|node| world.crash_node(node));
+}
+
+#[test]
+fn elect_and_restart_with_a_round_trip_of_600_ms() {
+    run_scenario(create_settings(3, 0), |world, _| async move {
+        check_failovers(&world, 600).await
+    });
+}
+
+#[test]
+fn elect_and_restart_with_a_round_trip_of_1200_ms() {
+    run_scenario(create_settings(3, 0), |world, _| async move {
+        check_failovers(&world, 1200).await
+    });
+}
+
+#[test]
+fn add_distant_voters_to_a_lone_primary() {
+    run_scenario(create_settings(1, 2), |world, _| async move {
+        world.faults.lock().round_trip = Duration::from_millis(600);
+        add_voter(&world, 1).await;
+        add_voter(&world, 2).await;
+    });
+}

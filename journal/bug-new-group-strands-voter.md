@@ -1,0 +1,17 @@
+# A voter of a restored or moved group took its primary for another cluster
+
+**Found by** two independent testers (models), operator and history parts.
+
+**How it showed.** Three voters were each restored from their own backup. The two with earlier ones never joined, so no write was
+accepted. And after all voters had moved, one that was killed while it caught up never rejoined.
+
+**Cause.** Such a group is a new cluster, and the voter's data still named the former one. The backup's lineage differed from the
+primary's. The entries that the moved voter had received since the move had the former cluster's id, and passed for its own.
+
+**Fix.** A voter that has agreed to form a cluster from backups treats its own as a prefix of that cluster's history. So the backups must
+be of one cluster, and a formation is refused otherwise. The coordinator also tells every participant up to which entry the log
+belongs to the former cluster.
+
+**Cost.** None.
+
+**Tests.** `tests/failover/test_new_group.py`.

@@ -1,0 +1,35 @@
+"""Voters whose round trip exceeds the election timeout of close ones."""
+
+from collections.abc import Sequence
+
+from failover_load import try_write
+
+from harness import Cluster, Node, wait_until
+
+ROUND_TRIP_S = 0.6
+TIMEOUT_S = 120
+
+
+def wait_for_write(nodes: Sequence[Node], key: str) -> Node:
+    def find_writer() -> Node | None:
+        return next((node for node in nodes if try_write(node, key) == "OK"), None)
+
+    return wait_until(find_writer, f"the write of {key}", TIMEOUT_S)
+
+
+def test_write_serve_and_fail_over_with_distant_voters(cluster: Cluster) -> None:
+    proxies = cluster.start_proxied_voters()
+    voters = list(proxies)
+    for proxy in proxies.values():
+        proxy.round_trip_s = ROUND_TRIP_S
+    for proxy in proxies.values():
+        proxy.drop_connections()
+
+    primary = wait_for_write(voters, "first")
+    replica = cluster.start_replica(primary).wait_until_serving(timeout_s=TIMEOUT_S)
+    primary.kill()
+    successor = wait_for_write([voter for voter in voters if voter is not primary], "second")
+
+    for node in (replica, primary.start()):
+        node.wait_until_serving(successor.get_position(), TIMEOUT_S)
+        assert node.execute("EXISTS", "first", "second") == 2

@@ -1,0 +1,68 @@
+"""All voters start a new group: on backups, or on their own directories at new addresses."""
+
+import shutil
+
+from failover_load import replace_disk, try_write, wait_for_voters
+
+from harness import Cluster, wait_for_convergence, wait_until
+
+LARGE_WRITE_COUNT = 60
+VALUE_BYTES = 1_000_000
+
+
+def test_resume_after_each_voter_is_restored_from_its_own_backup(cluster: Cluster) -> None:
+    voters = cluster.start_voters()
+    images = []
+    for number, voter in enumerate(voters):
+        for field in range(3):
+            cluster.wait_for_primary().execute("HSET", number, field, "value")
+        wait_for_convergence(voters)
+        voter.execute("BACKUP", "nightly")
+        images.append(voter.data_directory.with_name("image"))
+        shutil.move(voter.data_directory / "backups" / "nightly", images[-1])
+    for voter, image in zip(voters, images, strict=True):
+        replace_disk(voter, image)
+
+    cluster.start_group(voters)
+    wait_for_voters(voters)
+    assert try_write(cluster.wait_for_primary()) == "OK"
+    wait_for_convergence(voters)
+    assert voters[0].execute("EXISTS", *range(len(voters))) == len(voters)
+
+
+def test_form_no_group_on_the_backups_of_two_clusters(cluster: Cluster) -> None:
+    voters = [cluster.start_primary() for _ in range(2)]
+    for voter in voters:
+        voter.execute("BACKUP", "nightly")
+        image = voter.data_directory.with_name("image")
+        shutil.move(voter.data_directory / "backups" / "nightly", image)
+        replace_disk(voter, image)
+    for voter in voters:
+        voter.start(voters=",".join(voter.address for voter in voters))
+
+    wait_until(
+        lambda: any("backup of another cluster" in v.get_info().get("detail", "") for v in voters),
+        "the refusal",
+    )
+
+
+def test_rejoin_after_a_restart_while_catching_up_with_moved_voters(cluster: Cluster) -> None:
+    *current, lagging = voters = cluster.start_voters()
+    position = wait_for_convergence(voters)
+    lagging.kill()
+    for number in range(LARGE_WRITE_COUNT):
+        cluster.wait_for_primary(current).execute("HSET", "key", "f", bytes([number]) * VALUE_BYTES)
+    for voter in voters:
+        voter.kill()
+    proxies = [cluster.create_proxy(voter) for voter in voters]
+    proxies[-1].pause_byte_count = LARGE_WRITE_COUNT * VALUE_BYTES * 2 // 3
+    for voter, proxy in zip(voters, proxies, strict=True):
+        voter.start(advertise=proxy.address, voters=",".join(proxy.address for proxy in proxies))
+    wait_until(lambda: proxies[-1].pause_byte_count == float("inf"), "the pause of the proxy")
+    assert lagging.get_position() < position + LARGE_WRITE_COUNT
+    assert lagging.terminate() == 0
+    proxies[-1].resume()
+
+    lagging.start()
+    wait_for_voters(voters)
+    wait_for_convergence(voters)
