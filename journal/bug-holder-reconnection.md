@@ -13,4 +13,7 @@ many attempts when its own undo log overflows. Keeping the vectors across connec
 
 **Cost.** A long read that cannot succeed, because no holder is left or its index is being built, gets its error up to four times as late.
 
-**Test.** `tests/test_long_remote_reads.py`.
+**What remains.** A replica that lags by more than those attempts has no newer position. After a reconnection its reads of overwritten vectors
+fail until it has caught up.
+
+**Tests.** `tests/test_long_remote_reads.py`, and an expected failure in `crates/holder/tests/positions.rs`.

@@ -112,6 +112,19 @@ fn keep_overwritten_vectors_for_a_reader_that_stays_behind() {
 }
 
 #[test]
+#[should_panic = "no longer has a vector"]
+// Expected to fail: a holder keeps overwritten vectors for each connection.
+fn keep_overwritten_vectors_for_a_reader_that_stays_behind_and_reconnects() {
+    let mut source = Source::new(1, 4, KEY_COUNT);
+    let reader = copy_store(&source);
+    let first_connection = connect_to_holder(&source.store, &reader);
+    replace_all_vectors(&mut source);
+    drop(first_connection);
+    let (client, _runtime) = connect_to_holder(&source.store, &reader);
+    client.send_request(request_all_vectors(&reader)).unwrap();
+}
+
+#[test]
 fn release_overwritten_vectors_once_the_oldest_read_has_ended() {
     let mut source = Source::new(1, 4, KEY_COUNT);
     let (reader, old_request) = (copy_store(&source), request_all_vectors(&source.store));
