@@ -43,6 +43,12 @@ pub struct CodeLine([AtomicU64; 8]);
 // SAFETY: A line is an array of atomic integers.
 unsafe impl AtomicCell for CodeLine {}
 
+impl Clone for CodeLine {
+    fn clone(&self) -> Self {
+        Self(self.0.each_ref().map(|word| word.load(Relaxed).into()))
+    }
+}
+
 impl CodeLine {
     #[inline(always)]
     pub fn load_bytes(&self) -> [u8; LINE_BYTES] {

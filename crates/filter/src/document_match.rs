@@ -23,7 +23,22 @@ impl CompiledFilter {
     }
 }
 
-fn matches_predicate(
+pub(crate) fn has_term(
+    definition: &IndexDefinition,
+    document: &impl DocumentFields,
+    field_index: usize,
+    term: &Term,
+) -> bool {
+    let (field, mut has_term) = (&definition.fields[field_index], false);
+    if let Some(value) = document.get_value(&field.identifier) {
+        visit_terms(&field.kind, value, |stored| {
+            has_term |= *stored == *term.bytes
+        });
+    }
+    has_term
+}
+
+pub(crate) fn matches_predicate(
     predicate: &Predicate,
     definition: &IndexDefinition,
     document: &impl DocumentFields,
@@ -36,13 +51,7 @@ fn matches_predicate(
         Predicate::And(operands) => operands.iter().all(matches),
         Predicate::Or(operands) => operands.iter().any(matches),
         Predicate::Not(operand) => !matches(operand),
-        Predicate::Term { field_index, term } => get_value(*field_index).is_some_and(|value| {
-            let mut has_term = false;
-            visit_terms(&definition.fields[*field_index].kind, value, |stored| {
-                has_term |= *stored == *term.bytes;
-            });
-            has_term
-        }),
+        Predicate::Term { field_index, term } => has_term(definition, document, *field_index, term),
         Predicate::Phrase { field_index, words } => {
             get_value(*field_index).is_some_and(|value| contains_phrase(value, words))
         }

@@ -23,10 +23,12 @@ mod term_index;
 mod term_table;
 mod tokenizer;
 
+pub use estimate::CountCorrection;
 pub use index::FilterIndex;
 pub use numeric_index::{parse_numeric, parse_numeric_key};
 pub use predicate::{CompiledFilter, RangeClause, find_field_index};
 pub use reader::IndexReader;
 pub use segment::{
     DocumentFields, RowUpdate, SEGMENT_ROW_COUNT, Segment, VectorOnlyDocument, get_segment_index,
+    get_segment_rows,
 };

@@ -27,7 +27,7 @@ pub fn get_segment_index(row: u32) -> usize {
     (row / SEGMENT_ROW_COUNT) as usize
 }
 
-pub(crate) fn get_segment_rows(segment_index: usize) -> RangeInclusive<u32> {
+pub fn get_segment_rows(segment_index: usize) -> RangeInclusive<u32> {
     let first_row = segment_index as u32 * SEGMENT_ROW_COUNT;
     first_row..=first_row + (SEGMENT_ROW_COUNT - 1)
 }

@@ -7,7 +7,7 @@ use crate::codes::CodeTable;
 use crate::delta::Delta;
 use crate::graph::View;
 use crate::rows::{Edit, FREE, STATE_COLUMN};
-use crate::{Graph, GraphError, VectorSource};
+use crate::{Graph, GraphError, HistoryBytes, VectorSource};
 use rayon::prelude::*;
 use std::ops::Range;
 use std::sync::Arc;
@@ -53,12 +53,32 @@ impl Graph {
     /// Applies a delta and compares the digests with the planned ones. Only a delta of version 1
     /// reads `vectors`.
     pub fn apply(&self, delta: &[u8], vectors: &dyn VectorSource) -> Result<(), GraphError> {
+        self.apply_delta(delta, vectors, None)
+    }
+
+    /// Like `apply`, but pinned searches keep their versions, at the expense of `history_bytes`. Call
+    /// `publish_version` afterwards, whatever the result.
+    pub fn apply_unpublished(
+        &self,
+        delta: &[u8],
+        vectors: &dyn VectorSource,
+        history_bytes: &HistoryBytes,
+    ) -> Result<(), GraphError> {
+        self.apply_delta(delta, vectors, Some(history_bytes))
+    }
+
+    fn apply_delta(
+        &self,
+        delta: &[u8],
+        vectors: &dyn VectorSource,
+        history_bytes: Option<&HistoryBytes>,
+    ) -> Result<(), GraphError> {
         let delta = Delta::decode_bytes(delta, self.config.row_width)?;
         let (expected, old_view) = (delta.digest, self.view.load_full());
         self.discard_outdated_audits(expected);
         let code_digests = (delta.get_code_digests())
             .map(|expected| (expected, self.count_state_edits(&delta, &old_view)));
-        self.apply_decoded(std::slice::from_ref(&delta), vectors)?;
+        self.apply_decoded(std::slice::from_ref(&delta), vectors, history_bytes)?;
         let actual = self.get_digest();
         if actual != expected {
             return Err(GraphError::Diverged { expected, actual });
@@ -165,13 +185,15 @@ impl Graph {
         let decoded = deltas
             .par_iter()
             .map(|delta| Delta::decode_bytes(delta, self.config.row_width));
-        self.apply_decoded(&decoded.collect::<Result<Vec<_>, _>>()?, vectors)
+        self.apply_decoded(&decoded.collect::<Result<Vec<_>, _>>()?, vectors, None)
     }
 
+    /// With `history_bytes` there must be one delta.
     fn apply_decoded(
         &self,
         deltas: &[Delta],
         vectors: &dyn VectorSource,
+        history_bytes: Option<&HistoryBytes>,
     ) -> Result<(), GraphError> {
         let mut view = View::clone(&self.view.load());
         let mut recode_steps = Vec::new();
@@ -180,6 +202,11 @@ impl Graph {
             delta.preamble.update_view(&mut view, &self.config)?;
         }
         self.reserve_slots(&view);
+        let view = Arc::new(view);
+        match history_bytes {
+            Some(bytes) => self.append_step(&deltas[0].edits, view.clone(), bytes),
+            None => self.end_history(),
+        }
         self.apply_row_edits(deltas, view.header.counts.slot_count);
         recode_steps
             .retain(|step| (view.list_code_tables()).any(|codes| Arc::ptr_eq(codes, &step.codes)));
@@ -193,7 +220,10 @@ impl Graph {
         if let Some(delta) = deltas.last() {
             self.store_code_digests(delta.get_code_digests());
         }
-        self.view.store(Arc::new(view));
+        match history_bytes {
+            Some(_) => self.view.store(view),
+            None => self.store_view(view),
+        }
         Ok(())
     }
 

@@ -91,9 +91,9 @@ impl CodeTable {
         }
     }
 
-    /// Estimates the norm of the vector of `node`. The metric must not be the cosine.
-    pub fn estimate_norm(&self, node: u32, estimates: &mut Vec<f32>) -> f32 {
-        (self.origin_query).estimate_distances(&[node], self.create_code_getter(), estimates);
+    /// Estimates the norm of the vector of `code`. The metric must not be the cosine.
+    pub fn estimate_norm(&self, code: &[CodeLine], estimates: &mut Vec<f32>) -> f32 {
+        (self.origin_query).estimate_distances(&[0], |_| code, estimates);
         estimates[0].max(0.0).sqrt()
     }
 

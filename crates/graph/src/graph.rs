@@ -6,7 +6,7 @@ use crate::config::Config;
 use crate::header::{Header, hash_value};
 use crate::plan::AuditQueue;
 use crate::rows::{FREE, LIVE, Rows};
-use crate::{SlotCounts, SlotState, VectorSource};
+use crate::{GraphVersion, SlotCounts, SlotState, VectorSource};
 use arc_swap::ArcSwap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -26,6 +26,7 @@ pub struct Graph {
     pub(crate) config: Config,
     pub(crate) rows: Rows,
     pub(crate) view: ArcSwap<View>,
+    pub(crate) version: ArcSwap<GraphVersion>,
     /// Those of the last delta or header.
     pub(crate) code_digests: Mutex<Option<CodeDigests>>,
     /// Used only on a node that plans.
@@ -81,6 +82,7 @@ impl Graph {
             config,
             rows: Rows::new(config.row_width),
             view: ArcSwap::default(),
+            version: ArcSwap::default(),
             code_digests: Mutex::default(),
             audit_queue: Mutex::default(),
         }

@@ -1,7 +1,7 @@
 //! A proximity graph over the slots of one vector table. It knows nothing of keys or I/O.
 //!
 //! [`Graph::plan`] reads the graph and returns a delta; only [`Graph::apply`] and
-//! [`Graph::redo`] change a loaded graph. Searches take no lock.
+//! [`Graph::redo`] change a loaded graph. Searches take no lock, and can read a [`PinnedGraph`].
 //!
 //! Invariants after each delta:
 //! - The first link of each row forms one ring through all live nodes, so each is reachable.
@@ -17,6 +17,7 @@ mod delta;
 mod error;
 mod graph;
 mod header;
+mod history;
 mod plan;
 mod rows;
 mod search;
@@ -28,6 +29,7 @@ mod verify;
 pub use error::GraphError;
 pub use graph::Graph;
 pub use header::SlotCounts;
+pub use history::{GraphVersion, HistoryBytes, PinnedGraph};
 pub use plan::{
     BUILD_BATCH_SIZE, NeighborHint, PlanRequest, PlannedDelta, PreparedRepairs, RepairStep,
     Training,

@@ -87,7 +87,7 @@ impl Graph {
             next_codes: next_codes?,
         };
         graph.reserve_slots(&view);
-        graph.view.store(Arc::new(view));
+        graph.store_view(Arc::new(view));
         Ok(graph)
     }
 

@@ -83,6 +83,14 @@ impl Filter {
         }
     }
 
+    pub fn has_vector_range(&self) -> bool {
+        match self {
+            Self::And(operands) | Self::Or(operands) => operands.iter().any(Self::has_vector_range),
+            Self::Not(operand) => operand.has_vector_range(),
+            _ => matches!(self, Self::VectorRange { .. }),
+        }
+    }
+
     /// Counts each condition, negation and tag.
     pub fn count_terms(&self) -> usize {
         match self {
@@ -146,6 +154,10 @@ pub struct SearchRequest {
 }
 
 impl SearchRequest {
+    pub fn has_vector_clause(&self) -> bool {
+        self.knn.is_some() || self.filter.has_vector_range()
+    }
+
     /// Returns whether the KNN clause asks for an exact search.
     pub fn is_exact(&self) -> bool {
         (self.knn.as_ref()).is_some_and(|knn| knn.ef_runtime == Some(KnnClause::EXACT_EFFORT))

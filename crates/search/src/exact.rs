@@ -2,10 +2,12 @@
 
 use crate::plan::VectorClause;
 use crate::source::measure_vectors;
-use crate::{Interruption, SearchContext};
+use crate::{Interruption, Search, SearchContext};
+use std::ops::Range;
 use vecgraft_graph::Neighbor;
 use vecgraft_state::Store;
 use vecgraft_state::cancellation::check_cancellation;
+use vecgraft_state::pin::UndoReader;
 
 /// Slots whose labels are read before their vectors are.
 const SCAN_BATCH_SLOT_COUNT: u32 = 4096;
@@ -81,6 +83,7 @@ impl SearchContext {
     pub(crate) fn measure_nodes(
         &mut self,
         store: &Store,
+        undo: &mut UndoReader,
         clause: &VectorClause,
         mut visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
@@ -88,6 +91,7 @@ impl SearchContext {
         let (query, buffer) = (&self.exact_query, &mut self.vector_buffer);
         measure_vectors(
             store,
+            undo,
             clause,
             query,
             &self.node_ids,
@@ -99,18 +103,28 @@ impl SearchContext {
         )?;
         Ok(())
     }
+}
+
+impl Search<'_> {
+    /// Replaces `context.node_ids` by the slots among `slots` that a document refers to.
+    pub(crate) fn list_live_nodes(&mut self, clause: &VectorClause, slots: Range<u32>) {
+        let (pinned, node_ids) = (self.find_pinned_graph(clause), &mut self.context.node_ids);
+        match pinned {
+            Some(graph) => graph.list_live_nodes(slots, node_ids),
+            None => clause.table.list_labeled_nodes(slots, node_ids),
+        }
+    }
 
     /// Calls `visit` with the distance to every node that a document refers to.
     pub(crate) fn measure_all_nodes(
         &mut self,
-        store: &Store,
         clause: &VectorClause,
         mut visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
-        self.set_exact_query(clause);
+        self.context.set_exact_query(clause);
         for slots in clause.table.split_slots(SCAN_BATCH_SLOT_COUNT) {
-            clause.table.list_labeled_nodes(slots, &mut self.node_ids);
-            self.measure_nodes(store, clause, &mut visit)?;
+            self.list_live_nodes(clause, slots);
+            (self.context).measure_nodes(self.store, self.undo, clause, &mut visit)?;
         }
         Ok(())
     }

@@ -2,12 +2,12 @@
 
 use crate::exact::NearestCollector;
 use crate::nearest::NearestQuery;
+use crate::pinned_matches::PinnedMatches;
 use crate::plan::SearchPlan;
 use crate::range::RangeMatches;
 use crate::source::ClauseSource;
-use crate::view::{MatchScan, PartitionReader};
+use crate::view::PartitionReader;
 use crate::{Interruption, Search};
-use std::ops::ControlFlow;
 use vecgraft_graph::{Neighbor, NodeFilter};
 use vecgraft_model::NodeId;
 use vecgraft_state::Store;
@@ -16,23 +16,32 @@ use vecgraft_state::search_cost::{MAX_EXACT_NODE_COUNT, compute_traversal_budget
 /// A scan ranks its nodes in batches of about this many, which bounds its memory.
 const SCAN_BATCH_NODE_COUNT: usize = 1 << 17;
 
-struct MatchFilter<'a> {
+struct MatchFilter<'a, 'b> {
     store: &'a Store,
     plan: &'a SearchPlan,
     ranges: &'a [RangeMatches],
-    /// Set if the index was dropped during the traversal.
+    source: &'a ClauseSource<'b>,
+    pinned: Option<PinnedMatches<'a>>,
+    unfiltered_nodes: Vec<NodeId>,
+    /// Set if the index was dropped, or the position was lost, during the traversal.
     interruption: Option<Interruption>,
 }
 
-impl NodeFilter for MatchFilter<'_> {
+impl NodeFilter for MatchFilter<'_, '_> {
     fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
+        self.unfiltered_nodes.clone_from(nodes);
         let check_nodes = |mut reader: PartitionReader| {
             (self.plan.filter).retain_matches(&mut reader, nodes, |node| node.0);
             self.plan.find_index(&reader.state).map(drop)
         };
         // After an error, the nodes stay accepted, which ends the traversal soon.
-        let result =
+        let mut result =
             PartitionReader::open_reader(self.store, self.plan, self.ranges).and_then(check_nodes);
+        if let Some(pinned) = self.pinned.as_mut().filter(|_| result.is_ok()) {
+            result =
+                (self.source).visit_undo_log(|undo| Ok(pinned.read_changes(undo, self.ranges)?));
+            pinned.correct_retained(&self.unfiltered_nodes, nodes);
+        }
         self.interruption = self.interruption.take().or(result.err());
     }
 }
@@ -48,20 +57,27 @@ impl Search<'_> {
             query.approximation.filter(|_| !self.context.scans_matches)
         {
             let (store, plan, ranges) = (self.store, self.plan, &self.ranges[..]);
-            let match_count = (plan.filter)
-                .estimate_match_count(&mut PartitionReader::open_reader(store, plan, ranges)?);
+            let pinned = self.pin_matches(query.clause.table.id);
+            let match_count = match &pinned {
+                Some(pinned) => pinned.estimate_match_count(store, self.undo, ranges)?,
+                None => (plan.filter)
+                    .estimate_match_count(&mut PartitionReader::open_reader(store, plan, ranges)?),
+            };
             let term_count = self.request.filter.count_terms();
             if let Some(max_distance_count) =
                 compute_traversal_budget(&traversal, match_count, term_count)
             {
+                let source = ClauseSource::new(store, self.undo, query.clause);
                 let mut filter = MatchFilter {
                     store,
                     plan,
                     ranges,
+                    source: &source,
+                    pinned,
+                    unfiltered_nodes: Vec::new(),
                     interruption: None,
                 };
                 let scratch = &mut self.context.graph_scratch;
-                let source = ClauseSource::new(store, query.clause);
                 let found = graph.search_filtered(
                     traversal,
                     &mut filter,
@@ -69,8 +85,9 @@ impl Search<'_> {
                     &source,
                     scratch,
                 );
+                let interruption = filter.interruption;
                 source.check_reads()?;
-                filter.interruption.map_or(Ok(()), Err)?;
+                interruption.map_or(Ok(()), Err)?;
                 if let Some(found) = found.filter(|found| found.len() >= query.result_count) {
                     neighbors.extend_from_slice(found);
                     return Ok(());
@@ -91,27 +108,35 @@ impl Search<'_> {
             result_count,
             ..
         } = query;
+        let mut pinned = self.pin_matches(clause.table.id);
+        let open_reader = || PartitionReader::open_reader(self.store, self.plan, &self.ranges);
+        let segment_count = match &pinned {
+            Some(pinned) => pinned.get_segment_count(),
+            None => open_reader()?.get_segment_count(),
+        };
         let context = &mut *self.context;
         context.set_exact_query(clause);
         let mut collector = NearestCollector::new(neighbors, result_count);
-        let mut scan = MatchScan::default();
+        let mut segment_indexes = 0..segment_count;
         loop {
             let node_ids = &mut context.node_ids;
             node_ids.clear();
-            let progress = scan.visit_segments(
-                self.store,
-                self.plan,
-                &self.ranges,
-                |partition, segment_index| {
-                    (self.plan.filter).append_matches(partition, segment_index, NodeId, node_ids);
-                    if node_ids.len() < SCAN_BATCH_NODE_COUNT {
-                        ControlFlow::Continue(())
-                    } else {
-                        ControlFlow::Break(())
-                    }
-                },
-            )?;
-            let source = ClauseSource::new(self.store, clause);
+            while node_ids.len() < SCAN_BATCH_NODE_COUNT
+                && let Some(segment_index) = segment_indexes.next()
+            {
+                let (mut reader, start) = (open_reader()?, node_ids.len());
+                if segment_index < reader.get_segment_count() {
+                    (self.plan.filter).append_matches(&mut reader, segment_index, NodeId, node_ids);
+                }
+                // An index that was dropped meanwhile reads as empty.
+                self.plan.find_index(&reader.state)?;
+                drop(reader);
+                if let Some(pinned) = &mut pinned {
+                    pinned.read_changes(self.undo, &self.ranges)?;
+                    pinned.correct_segment(segment_index, node_ids, start);
+                }
+            }
+            let source = ClauseSource::new(self.store, self.undo, clause);
             let found = (query.approximation)
                 .filter(|_| node_ids.len() > MAX_EXACT_NODE_COUNT.max(result_count))
                 .map(|(graph, traversal)| {
@@ -123,11 +148,11 @@ impl Search<'_> {
                 Some(found) => {
                     (found.iter()).for_each(|&neighbor| collector.add_neighbor(neighbor))
                 }
-                None => context.measure_nodes(self.store, clause, |neighbor| {
+                None => context.measure_nodes(self.store, self.undo, clause, |neighbor| {
                     collector.add_neighbor(neighbor)
                 })?,
             }
-            if progress.is_continue() {
+            if segment_indexes.is_empty() {
                 collector.discard_far_neighbors();
                 return Ok(());
             }

@@ -5,6 +5,7 @@
 //! 1. `plan` validates the request against the pinned catalog.
 //! 2. `range`, `nearest` and `selection` propose hits while writes go on. A proposal is right about
 //!    every document that has not changed since the position, and may be wrong about the others.
+//!    On the shared graph, vector clauses propose the same nodes as on an idle node at the position.
 //! 3. `resolve` decides on those others from the undo log, and writes the response. If too few
 //!    proposed hits are left, the search proposes more.
 
@@ -12,6 +13,7 @@ mod exact;
 mod filtered;
 mod nearest;
 mod order;
+mod pinned_matches;
 mod pinned_read;
 mod plan;
 mod projection;
@@ -24,16 +26,18 @@ mod view;
 
 pub use pinned_read::{ExecuteReads, PinnedSource};
 
-use plan::SearchPlan;
+use plan::{SearchPlan, VectorClause};
 use range::RangeMatches;
 use std::ops::Range;
+use std::sync::Arc;
 use vecgraft_distance::ExactQuery;
-use vecgraft_graph::{Neighbor, SearchScratch};
+use vecgraft_graph::{Graph, Neighbor, PinnedGraph, SearchScratch};
 use vecgraft_model::{NodeId, SearchRequest, SearchResponse};
 use vecgraft_state::Store;
 use vecgraft_state::catalog::{Catalog, IndexEntry};
 use vecgraft_state::keyspace::DocumentId;
 use vecgraft_state::pin::{Pin, ReadError, UndoReader};
+use vecgraft_state::pinned_index::PinnedIndex;
 use vecgraft_vectors::AlignedBuffer;
 use view::RowLayout;
 
@@ -108,6 +112,8 @@ struct Search<'a> {
     catalog: &'a Catalog,
     index: &'a IndexEntry,
     undo: &'a mut UndoReader,
+    /// `None` without a vector clause, and on a node that plans its own links.
+    pinned_index: Option<&'a PinnedIndex>,
     attempt: Attempt,
     context: &'a mut SearchContext,
     /// One for each `VECTOR_RANGE` term.
@@ -117,6 +123,7 @@ struct Search<'a> {
 fn search_at_pin(
     store: &Store,
     pin: &mut Pin,
+    pinned_indexes: &[PinnedIndex],
     request: &SearchRequest,
     context: &mut SearchContext,
     response: &mut SearchResponse,
@@ -124,7 +131,10 @@ fn search_at_pin(
     response.position = pin.position;
     let (catalog, undo) = (&*pin.catalog, &mut pin.undo);
     let index = &catalog.indexes[catalog.find_index_number(&request.index_name)?];
-    let plan = SearchPlan::create_plan(store, undo, catalog, index, request)?;
+    let pinned_index = (pinned_indexes.iter())
+        .find(|pinned| pinned.id == index.id)
+        .filter(|_| request.has_vector_clause());
+    let plan = SearchPlan::create_plan(store, undo, catalog, index, pinned_index, request)?;
     let mut attempt = Attempt { spare_factor: 0 };
     loop {
         let mut search = Search {
@@ -134,12 +144,16 @@ fn search_at_pin(
             catalog,
             index,
             undo,
+            pinned_index,
             attempt,
             context,
             ranges: Vec::new(),
         };
         let result = search.run_attempt(response);
         context.release_large_buffers();
+        if pinned_index.is_some_and(PinnedIndex::is_lost) {
+            return Err(ReadError::PinLost);
+        }
         match result {
             Ok(()) => return Ok(()),
             Err(Interruption::Read(error)) => return Err(error),
@@ -154,10 +168,24 @@ fn search_at_pin(
     }
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
+    fn find_pinned_graph(&self, clause: &VectorClause) -> Option<&'a PinnedGraph> {
+        Some(&self.pinned_index?.find_table(clause.table.id)?.graph)
+    }
+
+    /// Returns the graph of `clause`, or `None` if its index was dropped, and its live count.
+    fn load_graph(&self, clause: &VectorClause) -> Option<(Arc<Graph>, u32)> {
+        let Some(pinned) = self.find_pinned_graph(clause) else {
+            let graph = clause.table.graph.load_full()?;
+            return Some((graph.clone(), graph.get_counts().live_count));
+        };
+        let live_count = pinned.get_version().get_counts().live_count;
+        Some((pinned.get_graph().clone(), live_count))
+    }
+
     fn run_attempt(&mut self, response: &mut SearchResponse) -> Result<(), Interruption> {
         self.context.changed_ids.clear();
-        if !self.plan.clauses.is_empty() {
+        if !self.plan.clauses.is_empty() && self.pinned_index.is_none() {
             (self.context.changed_ids).extend(self.undo.list_unlinked_ids());
         }
         let shards = self.store.state.read().keyspace.layout;

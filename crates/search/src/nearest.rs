@@ -45,10 +45,9 @@ impl Search<'_> {
             .last()
             .expect("a KNN clause must be bound");
         let table = &*clause.table;
-        let graph = table.graph.load();
-        let graph = graph.as_deref().ok_or(Interruption::Restart)?;
+        let (graph, live_count) = self.load_graph(clause).ok_or(Interruption::Restart)?;
         let result_count = self.attempt.add_spare_hits(knn.neighbor_count);
-        let live_count = graph.get_counts().live_count;
+        let pinned = self.find_pinned_graph(clause);
         let traversal = clause.effort_model.plan_traversal(
             table,
             live_count,
@@ -60,7 +59,15 @@ impl Search<'_> {
             clause,
             result_count,
             live_count,
-            approximation: traversal.map(|traversal| (graph, traversal)),
+            approximation: traversal.map(|traversal| {
+                (
+                    &*graph,
+                    SearchQuery {
+                        pinned,
+                        ..traversal
+                    },
+                )
+            }),
         };
         let mut neighbors = std::mem::take(&mut self.context.neighbors);
         neighbors.clear();
@@ -108,7 +115,10 @@ impl Search<'_> {
             ..
         } = query;
         if let Some((graph, traversal)) = query.approximation {
-            let (source, context) = (ClauseSource::new(self.store, clause), &mut *self.context);
+            let (source, context) = (
+                ClauseSource::new(self.store, self.undo, clause),
+                &mut *self.context,
+            );
             let scratch = &mut context.graph_scratch;
             neighbors.extend_from_slice(match context.rejects_long_search {
                 true => (graph.try_short_search(traversal, &source, scratch)).ok_or_else(|| {
@@ -132,10 +142,7 @@ impl Search<'_> {
             );
         }
         let mut collector = NearestCollector::new(neighbors, result_count);
-        self.context
-            .measure_all_nodes(self.store, clause, |neighbor| {
-                collector.add_neighbor(neighbor)
-            })?;
+        self.measure_all_nodes(clause, |neighbor| collector.add_neighbor(neighbor))?;
         collector.discard_far_neighbors();
         Ok(())
     }

@@ -14,6 +14,7 @@ use vecgraft_state::document::{
 use vecgraft_state::keyspace::{KeyHash, SlotAddress};
 use vecgraft_state::overlay::Overlay;
 use vecgraft_state::pin::{Pin, ReadError};
+use vecgraft_state::pinned_index::PinnedIndex;
 use vecgraft_state::read::{ReadSource, Reader};
 use vecgraft_state::store::State;
 use vecgraft_vectors::AlignedBuffer;
@@ -49,8 +50,11 @@ impl ExecuteReads for Store {
         response: &mut SearchResponse,
     ) -> Result<(), CommandError> {
         self.retry_lost_pins(|| {
-            let mut pin = self.state.read().pin_position();
-            search_at_pin(self, &mut pin, request, context, response)
+            let (has_vector_clause, state) = (request.has_vector_clause(), self.state.read());
+            let index = has_vector_clause.then(|| state.pin_index(&request.index_name));
+            let (mut pin, index) = (state.pin_position(), index.flatten());
+            drop(state);
+            search_at_pin(self, &mut pin, index.as_slice(), request, context, response)
         })
     }
 
@@ -90,6 +94,8 @@ fn may_block_on_fields(store: &Store, fields: &[Bytes]) -> bool {
 pub struct PinnedSource<'a> {
     store: &'a Store,
     pin: Pin,
+    /// Those of the searches with a vector clause.
+    pinned_indexes: Vec<PinnedIndex>,
     key_count: u64,
     /// By index number.
     index_infos: HashMap<usize, IndexInfo>,
@@ -108,6 +114,15 @@ impl<'a> PinnedSource<'a> {
             .collect();
         index_names.sort_unstable();
         index_names.dedup();
+        let mut searched_names =
+            Vec::from_iter(commands.iter().filter_map(|command| match command {
+                ReadCommand::Search(request) if request.has_vector_clause() => {
+                    Some(&request.index_name)
+                }
+                _ => None,
+            }));
+        searched_names.sort_unstable();
+        searched_names.dedup();
         // Links match the position only between two records.
         let _gate = needs_digest.then(|| store.apply_gate.read());
         let state = store.state.read();
@@ -129,6 +144,10 @@ impl<'a> PinnedSource<'a> {
         Ok(Self {
             store,
             pin: state.pin_position(),
+            pinned_indexes: (searched_names
+                .iter()
+                .filter_map(|name| state.pin_index(name)))
+            .collect(),
             key_count: if needs_key_count {
                 overlay.count_keys()
             } else {
@@ -173,7 +192,8 @@ impl<'a> PinnedSource<'a> {
     ) -> Result<Reply, ReadError> {
         reader.count_reply_bytes(0)?;
         let mut response = Box::<SearchResponse>::default();
-        search_at_pin(self.store, &mut self.pin, request, context, &mut response)?;
+        let (pin, indexes) = (&mut self.pin, &self.pinned_indexes);
+        search_at_pin(self.store, pin, indexes, request, context, &mut response)?;
         reader.count_reply_bytes(response.get_memory_bytes())?;
         Ok(Reply::Search(response))
     }

@@ -10,6 +10,7 @@ use vecgraft_model::*;
 use vecgraft_state::catalog::{Catalog, IndexEntry, IndexId};
 use vecgraft_state::effort::EffortModel;
 use vecgraft_state::pin::{ReadError, UndoReader};
+use vecgraft_state::pinned_index::PinnedIndex;
 use vecgraft_state::reply_budget::ReplyCharge;
 use vecgraft_state::store::{State, Store};
 use vecgraft_state::table::Table;
@@ -44,6 +45,7 @@ impl SearchPlan {
         undo: &mut UndoReader,
         catalog: &Catalog,
         index: &IndexEntry,
+        pinned_index: Option<&PinnedIndex>,
         request: &SearchRequest,
     ) -> Result<Self, ReadError> {
         let definition = &*index.definition;
@@ -59,10 +61,14 @@ impl SearchPlan {
         }
         locate_index(&state, index.id)?;
         // An expired document that was deleted since the position is excluded by the resolve step.
-        if catalog.has_expired_documents() && state.has_expired_members(index.id) {
+        let has_expired_members = match pinned_index {
+            Some(pinned) => pinned.has_expired_members,
+            None => catalog.has_expired_documents() && state.has_expired_members(index.id),
+        };
+        if has_expired_members {
             filter.exclude_expired(definition, catalog.expired_times.list_ranges());
         }
-        let mut clauses = SmallVec::new();
+        let mut clauses = SmallVec::<[VectorClause; 1]>::new();
         for range in filter.get_ranges() {
             clauses.push(bind_clause(
                 &state,
@@ -83,6 +89,9 @@ impl SearchPlan {
             )?);
         }
         drop(state);
+        for clause in clauses.iter_mut().filter(|_| pinned_index.is_some()) {
+            clause.effort_model = EffortModel::from_catalog(catalog, clause.table.id);
+        }
         if let Projection::Fields(fields) = &request.projection
             && fields.len() > MAX_RETURN_FIELD_COUNT
         {

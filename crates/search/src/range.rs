@@ -5,9 +5,10 @@ use crate::source::ClauseSource;
 use crate::view::{NODE_PARTITION_INDEX, RowLayout, RowSets};
 use crate::{Interruption, Search};
 use hashbrown::HashMap;
+use roaring::RoaringBitmap;
 use vecgraft_filter::RangeClause;
 use vecgraft_graph::{Neighbor, SearchQuery};
-use vecgraft_model::{CommandError, Filter};
+use vecgraft_model::{CommandError, Filter, TableId};
 use vecgraft_state::keyspace::DocumentId;
 use vecgraft_state::pin::ReadError;
 use vecgraft_state::search_cost::compute_traversal_budget;
@@ -27,6 +28,8 @@ pub(crate) struct RangeMatches {
     /// What the filter indexes read. The resolve step corrects only `distances`.
     pub rows: RowSets,
     pub distances: HashMap<DocumentId, f32>,
+    /// The nodes of the term's field that were found within the radius.
+    pub nodes: RoaringBitmap,
 }
 
 impl Search<'_> {
@@ -37,28 +40,29 @@ impl Search<'_> {
             let mut matches = RangeMatches {
                 rows: layout.create_sets(),
                 distances: HashMap::new(),
+                nodes: RoaringBitmap::new(),
             };
+            let mut match_count = 0;
             let mut add_neighbor = |neighbor: Neighbor| {
-                if neighbor.distance <= range.radius
-                    && matches.distances.len() <= MAX_RANGE_MATCH_COUNT
-                    && let Some(document_id) = clause.table.get_label(neighbor.node)
-                {
-                    matches.distances.insert(document_id, neighbor.distance);
-                    if is_row_field {
-                        matches.rows[NODE_PARTITION_INDEX].insert(neighbor.node.0);
+                if neighbor.distance <= range.radius && match_count <= MAX_RANGE_MATCH_COUNT {
+                    match_count += 1;
+                    matches.nodes.insert(neighbor.node.0);
+                    if let Some(document_id) = clause.table.get_label(neighbor.node) {
+                        matches.distances.insert(document_id, neighbor.distance);
                     }
                 }
             };
             self.visit_nearby_nodes(range, clause, &mut add_neighbor)?;
-            if matches.distances.len() > MAX_RANGE_MATCH_COUNT {
+            if match_count > MAX_RANGE_MATCH_COUNT {
                 return Err(CommandError::Invalid(format!(
                     "VECTOR_RANGE radius {} matches more than {MAX_RANGE_MATCH_COUNT} documents: use a smaller radius",
                     range.radius
                 ))
                 .into());
             }
-            if !is_row_field {
-                self.locate_matches(layout, &mut matches)?;
+            match is_row_field {
+                true => matches.rows[NODE_PARTITION_INDEX] = matches.nodes.clone(),
+                false => self.locate_matches(layout, clause.table.id, &mut matches)?,
             }
             self.ranges.push(matches);
         }
@@ -69,12 +73,18 @@ impl Search<'_> {
     fn locate_matches(
         &mut self,
         layout: RowLayout,
+        table_id: TableId,
         matches: &mut RangeMatches,
     ) -> Result<(), ReadError> {
-        let ids = Vec::from_iter(matches.distances.keys().copied());
+        // A node that has lost its label belonged to a changed document.
+        drop(self.undo.lock_state(self.store)?);
+        let mut ids = Vec::from_iter(matches.distances.keys().copied());
+        ids.extend(self.undo.list_changes().map(|(document_id, _)| document_id));
         (self.undo).visit_documents(self.store, &ids, DocumentId::clone, |index, document, _| {
-            if let Some(address) =
-                document.and_then(|document| layout.locate_row(ids[index], document))
+            if let Some(document) = document
+                && (document.find_node_id(table_id))
+                    .is_some_and(|node| matches.nodes.contains(node.0))
+                && let Some(address) = layout.locate_row(ids[index], document)
             {
                 matches.rows[address.partition_index].insert(address.row);
             }
@@ -89,14 +99,12 @@ impl Search<'_> {
         clause: &VectorClause,
         mut visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
-        let (table, context) = (&*clause.table, &mut *self.context);
-        let graph = table.graph.load();
+        let (table, pinned) = (&*clause.table, self.find_pinned_graph(clause));
         let is_exact = range.is_negated || self.request.is_exact();
-        let Some(graph) = graph.as_deref().filter(|_| !is_exact) else {
-            return context.measure_all_nodes(self.store, clause, visit);
+        let Some((graph, live_count)) = self.load_graph(clause).filter(|_| !is_exact) else {
+            return self.measure_all_nodes(clause, visit);
         };
         (self.store.query_sampler).offer_query(table, &clause.vector, &Filter::All);
-        let live_count = graph.get_counts().live_count;
         let plan_query = |result_count| {
             (clause.effort_model).plan_traversal(
                 table,
@@ -114,28 +122,36 @@ impl Search<'_> {
             let query = SearchQuery {
                 effort: query.effort.saturating_mul(EFFORT_FACTOR),
                 slack: query.slack * SLACK_FACTOR,
+                pinned,
                 ..query
             };
             if compute_traversal_budget(&query, f64::from(live_count), 0).is_none() {
                 break;
             }
-            let source = ClauseSource::new(self.store, clause);
-            let found = graph.search(query, &source, &mut context.graph_scratch);
+            let source = ClauseSource::new(self.store, self.undo, clause);
+            let found = graph.search(query, &source, &mut self.context.graph_scratch);
             source.check_reads()?;
             if is_complete(found, query.result_count) {
                 found.iter().copied().for_each(visit);
                 return Ok(());
             }
         }
-        context.set_exact_query(clause);
+        self.context.set_exact_query(clause);
         let uses_codes = plan_query(GRAPH_RESULT_COUNTS[0]).is_some();
         for slots in table.split_slots(CODE_SCAN_SLOT_COUNT) {
+            self.list_live_nodes(clause, slots);
+            let context = &mut *self.context;
             let (node_ids, scratch) = (&mut context.node_ids, &mut context.graph_scratch);
-            table.list_labeled_nodes(slots, node_ids);
             if uses_codes {
-                graph.retain_range_candidates(&clause.vector, range.radius, node_ids, scratch);
+                graph.retain_range_candidates(
+                    &clause.vector,
+                    range.radius,
+                    node_ids,
+                    pinned,
+                    scratch,
+                );
             }
-            context.measure_nodes(self.store, clause, &mut visit)?;
+            context.measure_nodes(self.store, self.undo, clause, &mut visit)?;
         }
         Ok(())
     }

@@ -3,11 +3,13 @@
 //! A document that has not changed since that position had the same fields and the same node
 //! throughout, and a node's vector is overwritten only after its document has changed. So what the
 //! proposal says about it is exact. Every other document is examined anew, as it was then.
+//! If the graphs are pinned, a vector clause has seen those too, and only its own nodes count.
 
 use crate::order::compute_sort_key;
 use crate::selection::{Shortlist, count_matches};
 use crate::view::{RowLayout, RowSets};
 use crate::{Hit, Interruption, Search};
+use roaring::RoaringBitmap;
 use std::ops::Range;
 use vecgraft_model::SearchResponse;
 use vecgraft_state::document::Document;
@@ -94,6 +96,15 @@ impl Search<'_> {
             context.node_ids.clear();
             change_indexes.clear();
             let (ids, table) = (&context.changed_ids, &*clause.table);
+            let neighbors;
+            let proposed_nodes = match self.ranges.get(clause_index) {
+                Some(range) => &range.nodes,
+                None => {
+                    let nodes = context.neighbors.iter().map(|neighbor| neighbor.node.0);
+                    neighbors = RoaringBitmap::from_iter(nodes);
+                    &neighbors
+                }
+            };
             (self.undo).visit_documents(
                 self.store,
                 ids,
@@ -101,6 +112,7 @@ impl Search<'_> {
                 |index, document, _| {
                     if let Some(node_id) =
                         document.and_then(|document| document.find_node_id(table.id))
+                        && (self.pinned_index.is_none() || proposed_nodes.contains(node_id.0))
                     {
                         context.node_ids.push(node_id);
                         change_indexes.push(index);

@@ -111,6 +111,10 @@ impl<'a> PartitionReader<'a> {
         })
     }
 
+    pub fn get_segment_count(&self) -> usize {
+        self.get_index().map_or(0, FilterIndex::get_segment_count)
+    }
+
     /// Returns the document that now has `row`. A slot may hold one that is not a member any more.
     #[inline]
     pub fn find_document_id(&self, row: u32) -> Option<DocumentId> {
@@ -175,7 +179,7 @@ impl MatchScan {
         let mut reader = PartitionReader::open_reader(store, plan, ranges)?;
         while self.partition_index < reader.layout.partition_count {
             reader.partition_index = self.partition_index;
-            if self.segment_index >= reader.get_index().map_or(0, FilterIndex::get_segment_count) {
+            if self.segment_index >= reader.get_segment_count() {
                 (self.partition_index, self.segment_index) = (self.partition_index + 1, 0);
                 continue;
             }

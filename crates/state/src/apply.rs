@@ -3,10 +3,12 @@
 //! The order of the steps keeps every concurrent read exact:
 //! 1. Check the record and its document digest. A malformed one changes nothing.
 //! 2. Write vectors and codes to slots that no visible document refers to, and check their digest.
-//! 3. Under the publish lock, change the catalog, documents, labels and cursor.
-//! 4. Change the graphs. Until then searches find the new documents in the undo log.
+//! 3. Change the shared graphs. Searches still read their preceding versions.
+//! 4. Under the publish lock, change the catalog, documents, labels, cursor and graph versions.
+//! 5. Change the graphs that this node plans itself. Until then searches find the new documents in
+//!    the undo log.
 //!
-//! Steps 2 and 3 first copy to the undo log what a running read may still need.
+//! Steps 2 to 4 first copy what a running read may still need.
 
 use crate::keyspace::KeyLocation;
 use crate::local_graph::GraphMode;
@@ -18,8 +20,8 @@ use crate::store::{State, Store};
 use crate::table::Table;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use vecgraft_graph::GraphError;
-use vecgraft_model::LogIndex;
+use vecgraft_graph::{GraphError, GraphVersion, HistoryBytes};
+use vecgraft_model::{LogIndex, TableId};
 use vecgraft_vectors::VectorError;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -124,6 +126,7 @@ impl Store {
             .list_overwritten_slots(&record.table_changes, |index| {
                 get_table(index).vectors.get_vector_bytes()
             });
+        let history_bytes = state.undo_log.history_bytes.clone();
         drop(state);
 
         overwritten_slots.save_vectors(get_table)?;
@@ -147,25 +150,53 @@ impl Store {
             record.digests.vectors,
             vector_digests.fold(0, u64::wrapping_add),
         )?;
-        {
+        let graph_result = match graph_mode {
+            GraphMode::Shared => apply_graph_deltas(record, &tables, &history_bytes),
+            _ => epoch_error.map_or(Ok(()), Err),
+        };
+        let old_versions = {
             let mut state = self.state.write();
             state.begin_record(entry, &tables);
-            state.publish_changes(record, &locations);
-            state.graph_mode = graph_mode;
-        }
+            let old_versions = publish_graph_versions(record, &tables);
+            state.publish_changes(record, &locations, &old_versions);
+            state.graph_mode = match graph_result {
+                Ok(()) => graph_mode,
+                Err(_) => GraphMode::Stale,
+            };
+            old_versions
+        };
+        drop(old_versions);
+        self.limit_graph_history();
         match graph_mode {
-            GraphMode::Shared => self.finish_graphs(apply_graph_deltas(record, &tables))?,
             GraphMode::Local => pending_links.add_record(record),
-            GraphMode::Stale => self.finish_graphs(epoch_error.map_or(Ok(()), Err))?,
+            _ => self.finish_graphs(graph_result)?,
         }
         Ok(ApplyOutcome::Applied)
+    }
+
+    /// Makes the running vector searches begin again if they hold too much.
+    fn limit_graph_history(&self) {
+        if self.state.read().undo_log.is_history_too_large() {
+            let mut state = self.state.write();
+            state.undo_log.history_bytes = HistoryBytes::default();
+            let graphs = (state.tables.iter()).filter_map(|table| table.graph.load_full());
+            graphs.for_each(|graph| graph.restart_history());
+        }
     }
 }
 
 impl State {
-    fn publish_changes(&mut self, record: &Record, locations: &[KeyLocation]) {
+    fn publish_changes(
+        &mut self,
+        record: &Record,
+        locations: &[KeyLocation],
+        old_versions: &[(TableId, Arc<GraphVersion>)],
+    ) {
         release_labels(record, &self.tables);
         let mut undo_step = self.undo_log.begin_step(record.changes.len());
+        for (table_id, version) in old_versions {
+            undo_step.add_freed_slots(*table_id, version.list_freed_slots());
+        }
         for (change, location) in record.changes.iter().zip(locations) {
             let (key, document) = (change.get_key(), change.get_document());
             undo_step.begin_change(|| {
@@ -188,12 +219,28 @@ impl State {
 }
 
 /// Unlike `edit_graph`, this compares each graph with the digest in its delta.
-fn apply_graph_deltas(record: &Record, tables: &[Arc<Table>]) -> Result<(), GraphError> {
+fn apply_graph_deltas(
+    record: &Record,
+    tables: &[Arc<Table>],
+    history_bytes: &HistoryBytes,
+) -> Result<(), GraphError> {
     for change in (record.table_changes.iter()).filter(|change| !change.graph_delta.is_empty()) {
         let table = get_checked_table(tables, change);
         if let Some(graph) = &*table.graph.load() {
-            graph.apply(change.graph_delta, table)?;
+            graph.apply_unpublished(change.graph_delta, table, history_bytes)?;
         }
     }
     Ok(())
+}
+
+/// Returns the versions that are no longer current.
+fn publish_graph_versions(
+    record: &Record,
+    tables: &[Arc<Table>],
+) -> Vec<(TableId, Arc<GraphVersion>)> {
+    let publish_version = |change| {
+        let table = get_checked_table(tables, change);
+        Some((table.id, table.graph.load().as_ref()?.publish_version()?))
+    };
+    (record.table_changes.iter().filter_map(publish_version)).collect()
 }

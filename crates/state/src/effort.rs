@@ -4,6 +4,7 @@
 //! outdated, or was measured on easy queries only, does not lower the recall of other queries.
 
 use crate::Store;
+use crate::catalog::Catalog;
 use crate::local_graph::GraphMode;
 use crate::search_cost::{get_nominal_width, is_traversal_useful};
 use crate::store::State;
@@ -94,6 +95,14 @@ pub struct EffortModel {
 }
 
 impl EffortModel {
+    /// Returns the model of a node that holds the shared graph.
+    pub fn from_catalog(catalog: &Catalog, table_id: TableId) -> Self {
+        Self {
+            calibration: (catalog.find_table(table_id)).and_then(|entry| entry.calibration),
+            is_from_other_graph: false,
+        }
+    }
+
     /// Returns `None` before the first calibration.
     pub fn get_level(&self, target_recall: f32) -> Option<usize> {
         Some(usize::from(self.calibration?.level).clamp(get_min_level(target_recall), EXACT_LEVEL))
@@ -136,10 +145,7 @@ impl State {
     #[inline]
     pub fn get_effort_model(&self, table: &Table) -> EffortModel {
         let is_local = self.graph_mode == GraphMode::Local;
-        let calibration = self
-            .catalog
-            .find_table(table.id)
-            .and_then(|entry| entry.calibration);
+        let calibration = EffortModel::from_catalog(&self.catalog, table.id).calibration;
         // A rebuilt graph never uses less effort than the primary's, whose recall it must match.
         if is_local
             && let Some(local) = &*table.local_calibration.load()

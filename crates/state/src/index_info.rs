@@ -18,7 +18,7 @@ pub fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo,
         let has_graph_work = graph
             .as_ref()
             .is_some_and(|graph| graph.has_background_work());
-        let slot_counts = graph.map(|graph| graph.get_counts()).unwrap_or_default();
+        let slot_counts = (graph.map(|graph| graph.get_version().get_counts())).unwrap_or_default();
         let expired_count = (state.keyspace.node_filters.find_filter(table_id))
             .filter(|_| catalog.has_expired_documents())
             .map_or(0, |filter| {

@@ -16,6 +16,7 @@ pub mod keyspace;
 mod local_graph;
 pub mod overlay;
 pub mod pin;
+pub mod pinned_index;
 mod publish_lock;
 pub mod query_sampler;
 pub mod read;

@@ -16,7 +16,7 @@ use hashbrown::HashMap;
 use parking_lot::RwLockReadGuard;
 use std::sync::Arc;
 use std::sync::atomic::{Ordering, fence};
-use vecgraft_model::{CommandError, NodeId, Position};
+use vecgraft_model::{CommandError, NodeId, Position, TableId};
 use vecgraft_vectors::{AlignedBuffer, VectorError};
 
 /// A read is refused after it has lost this many positions in a row.
@@ -133,8 +133,9 @@ impl UndoReader {
             .map_or(&self.pinned_version, |index| &self.later_versions[index])
     }
 
+    /// Learns of the records that were published before the caller last held the publish lock.
     #[inline]
-    fn read_new_steps(&mut self) -> Result<(), ReadError> {
+    pub fn read_new_steps(&mut self) -> Result<(), ReadError> {
         loop {
             let step_index = self.later_versions.len();
             let version = (self.later_versions.last()).unwrap_or(&self.pinned_version);
@@ -188,6 +189,25 @@ impl UndoReader {
     /// Lists each changed id with its document at the position, in no particular order.
     pub fn list_changes(&self) -> impl Iterator<Item = (DocumentId, Option<Document<'_>>)> {
         (self.changes.iter()).map(|(&id, &address)| (id, self.get_old_document(address)))
+    }
+
+    /// Like `list_changes` for the existing documents whose first change follows `step_count` steps.
+    /// It advances `step_count` past the known steps.
+    pub fn list_changes_after<'a>(
+        &'a self,
+        step_count: &mut usize,
+    ) -> impl Iterator<Item = (DocumentId, Document<'a>)> + use<'a> {
+        let first_index = std::mem::replace(step_count, self.later_versions.len());
+        (first_index..*step_count).flat_map(move |step_index| {
+            let changed_ids = self.later_versions[step_index].changed_ids.iter();
+            changed_ids
+                .enumerate()
+                .filter_map(move |(change_index, &id)| {
+                    let address = Some((step_index, change_index));
+                    let address = address.filter(|&address| self.changes[&id] == address)?;
+                    Some((id, self.get_old_document(address)?))
+                })
+        })
     }
 
     /// Lists every document that a record has replaced since the position, later versions too.
@@ -264,18 +284,27 @@ impl UndoReader {
 
     fn index_old_keys(&mut self) {
         let mut old_ids = std::mem::take(&mut self.old_ids);
-        for step_index in self.keyed_step_count..self.later_versions.len() {
-            let changed_ids = &self.later_versions[step_index].changed_ids;
-            for (change_index, &document_id) in changed_ids.iter().enumerate() {
-                let address = (step_index, change_index);
-                if self.changes[&document_id] == address
-                    && let Some(document) = self.get_old_document(address)
-                {
-                    old_ids.insert(document.get_key().into(), document_id);
-                }
-            }
+        let mut step_count = self.keyed_step_count;
+        for (document_id, document) in self.list_changes_after(&mut step_count) {
+            old_ids.insert(document.get_key().into(), document_id);
         }
-        (self.old_ids, self.keyed_step_count) = (old_ids, self.later_versions.len());
+        (self.old_ids, self.keyed_step_count) = (old_ids, step_count);
+    }
+
+    /// Call it after reading the current vectors of `node_ids`. Returns the indexes and ids of those
+    /// that may differ from the vectors at the position.
+    pub fn list_overwritten_slots(
+        &mut self,
+        table_id: TableId,
+        node_ids: &[NodeId],
+    ) -> Result<(Vec<usize>, Vec<NodeId>), ReadError> {
+        fence(Ordering::Acquire);
+        self.read_new_steps()?;
+        let is_saved =
+            |node_id| (self.vectors).contains_key(&VectorReference { table_id, node_id });
+        Ok((node_ids.iter().copied().enumerate())
+            .filter(|&(_, node_id)| is_saved(node_id))
+            .unzip())
     }
 
     /// Calls `visit(index, vector)` with the vector that each `node_ids[index]` had at the position,

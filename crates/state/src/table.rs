@@ -65,7 +65,7 @@ impl Table {
         node_ids.extend((slots.map(NodeId)).filter(|&node| self.get_label(node).is_some()));
     }
 
-    /// Returns the live nodes of the graph, which can trail the documents by one record.
+    /// Returns the live nodes of the graph, which can differ from the documents by one record.
     pub(crate) fn count_live_nodes(&self) -> u32 {
         (self.graph.load().as_ref()).map_or(0, |graph| graph.get_counts().live_count)
     }

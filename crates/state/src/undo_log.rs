@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering, fence};
 use std::sync::{Arc, OnceLock, Weak};
-use vecgraft_model::NodeId;
+use vecgraft_graph::HistoryBytes;
+use vecgraft_model::{NodeId, TableId};
 use vecgraft_vectors::{AlignedBuffer, Fingerprint, VectorError};
 
 /// The log may use the store's memory limit divided by this, within the two bounds below.
@@ -24,6 +25,8 @@ const MEMORY_LIMIT_DIVISOR: u64 = 16;
 const MIN_BYTE_LIMIT: u64 = 16 << 20;
 /// About five minutes of 15,000 updates per second of 200-byte documents.
 const MAX_BYTE_LIMIT: u64 = 1 << 30;
+/// The graphs' histories may use the limit divided by this, however much the documents use.
+const MIN_HISTORY_DIVISOR: usize = 4;
 /// Bytes that a change costs beyond its old document: in the log, and in a read's map of changes.
 const CHANGE_OVERHEAD_BYTES: usize = 64;
 
@@ -100,6 +103,8 @@ impl Drop for Version {
 pub struct UndoLog {
     newest_version: Arc<Version>,
     byte_limit: usize,
+    /// What vector searches hold of the graphs' histories. It shares `byte_limit`.
+    pub(crate) history_bytes: HistoryBytes,
     /// Only `apply` uses it, partly outside the publish lock.
     retention: Mutex<Retention>,
 }
@@ -110,7 +115,7 @@ struct Retention {
     /// Oldest first.
     versions: VecDeque<RetainedVersion>,
     byte_count: usize,
-    /// The slots that were released after the oldest of `versions`, each with its release count.
+    /// The slots that were released or freed after the oldest of `versions`, each with its release count.
     released_slots: HashMap<VectorReference, u32>,
     /// Bytes of the `overwritten_vectors` of the newest version.
     newest_vector_bytes: usize,
@@ -141,9 +146,17 @@ pub struct StepBuilder {
     /// `None` if no read needs them, or if they exceed `remaining_bytes`.
     old_documents: Option<OldDocuments>,
     remaining_bytes: usize,
+    freed_slots: Vec<VectorReference>,
 }
 
 impl StepBuilder {
+    /// Keeps the vectors of the dead nodes that a graph has freed: a search still routes through them.
+    pub fn add_freed_slots(&mut self, table_id: TableId, nodes: impl Iterator<Item = NodeId>) {
+        if self.old_documents.is_some() {
+            (self.freed_slots).extend(nodes.map(|node_id| VectorReference { table_id, node_id }));
+        }
+    }
+
     /// Call it before each change, and [`Self::finish_change`] after it. `find_document` returns
     /// what the key holds.
     #[inline]
@@ -173,6 +186,7 @@ impl UndoLog {
         Self {
             newest_version: Arc::default(),
             byte_limit: byte_limit.clamp(MIN_BYTE_LIMIT, MAX_BYTE_LIMIT) as usize,
+            history_bytes: HistoryBytes::default(),
             retention: Mutex::default(),
         }
     }
@@ -183,6 +197,12 @@ impl UndoLog {
 
     pub(crate) fn get_byte_limit(&self) -> usize {
         self.byte_limit
+    }
+
+    pub(crate) fn is_history_too_large(&self) -> bool {
+        let history_bytes = self.history_bytes.get_count();
+        history_bytes > self.byte_limit / MIN_HISTORY_DIVISOR
+            && history_bytes + self.retention.lock().byte_count > self.byte_limit
     }
 
     /// Lists the slots that `changes` overwrite although a read may still need their vectors. Pass
@@ -227,6 +247,7 @@ impl UndoLog {
             changed_ids: Vec::with_capacity(change_count),
             old_documents: (is_needed && used_bytes <= self.byte_limit).then(OldDocuments::default),
             remaining_bytes: self.byte_limit.saturating_sub(used_bytes),
+            freed_slots: Vec::new(),
         }
     }
 
@@ -249,6 +270,7 @@ impl UndoLog {
                     node_id,
                 })
             })
+            .chain(builder.freed_slots)
             .collect();
         let retention = self.retention.get_mut();
         for &slot in &released_slots {

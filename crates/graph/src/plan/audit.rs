@@ -150,7 +150,7 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &mut SearchScratch,
     ) -> Option<Vec<u32>> {
-        let (rows, limits) = (&self.rows, BeamLimits::from_width(width));
+        let (rows, limits) = (self.read_rows(None), BeamLimits::from_width(width));
         self.prepare_query(view, vector, self.config.metric, scratch);
         let SearchScratch {
             code_query: query,
@@ -268,8 +268,8 @@ impl Graph {
         }
         if !probe.has_reached_target {
             let long_points = entry_view.map_or(&[][..], View::get_long_points);
-            traversal.traverse_links(probe, &self.rows, limits, None);
-            traversal.resume_from_entry_points(probe, &self.rows, long_points, None);
+            traversal.traverse_links(probe, self.read_rows(None), limits, None);
+            traversal.resume_from_entry_points(probe, self.read_rows(None), long_points, None);
         }
         probe.has_reached_target
     }

@@ -5,7 +5,7 @@ use super::batch::{Batch, Endpoint};
 use super::new_points::NewPointScan;
 use super::ties::{SeparatingProbe, is_tie};
 use crate::SearchScratch;
-use crate::rows::Rows;
+use crate::search::RowReader;
 use crate::search::beam::BeamLimits;
 use crate::search::hubs::{HubProbe, HubSearch};
 use crate::search::probe::{CodeProbe, ExactProbe};
@@ -40,7 +40,7 @@ pub struct CandidateFinder {
 fn traverse_from_entry_points(
     (traversal, hub_search): (&mut Traversal, &mut HubSearch),
     probe: &mut impl HubProbe,
-    rows: &Rows,
+    rows: RowReader<'_>,
     [entry_points, long_points]: [&[u32]; 2],
     limits: BeamLimits,
     expanded_nodes: &mut Vec<u32>,
@@ -84,7 +84,7 @@ impl CandidateFinder {
             vectors,
             ..
         } = *batch;
-        let (rows, config) = (&graph.rows, &graph.config);
+        let (rows, config) = (graph.read_rows(None), &graph.config);
         // A stored node has its links as further candidates.
         let limits = BeamLimits::from_width(match node.insert_index {
             Some(_) => config.insert_beam_width,

@@ -127,6 +127,7 @@ impl Graph {
         let view = self.view.load();
         self.has_pending_delta(&view, Training::Inline)
             || self.get_audit_state(&view.header) == AuditState::Active
+            || self.has_pending_delta(&self.version.load().view, Training::Inline)
     }
 
     fn has_pending_delta(&self, view: &View, training: Training<'_>) -> bool {

@@ -1,7 +1,7 @@
 //! The dead nodes that a traversal routes through without giving them room in its beam.
 
 use super::beam::{Beam, Candidate};
-use crate::rows::Rows;
+use crate::search::RowReader;
 use hashbrown::HashSet;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -28,7 +28,11 @@ impl DeadFrontier {
 
     /// Takes the dead nodes of `candidates`. Moves the live ones to the front, and returns their count.
     #[inline(never)]
-    pub fn divert_dead_nodes(&mut self, rows: &Rows, candidates: &mut [Candidate]) -> usize {
+    pub fn divert_dead_nodes(
+        &mut self,
+        rows: RowReader<'_>,
+        candidates: &mut [Candidate],
+    ) -> usize {
         let mut live_count = 0;
         for index in 0..candidates.len() {
             let candidate = candidates[index];

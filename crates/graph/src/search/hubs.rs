@@ -101,26 +101,24 @@ pub trait HubProbe: Probe {
 
 impl HubProbe for CodeProbe<'_> {
     fn load_hub(&self, candidate: Candidate, hub: &mut Hub) {
-        let (code, measure) = (
-            self.codes.get_code(candidate.get_node()),
-            self.query.get_measure(),
-        );
-        hub.code_query.set_code(code, get_hub_measure(measure));
-        hub.noise_floor = CodeQuery::compute_noise_floor(code, get_hub_measure(measure));
-        let mut estimates = std::mem::take(&mut hub.estimates);
-        hub.set_radius(measure, candidate.get_distance(), || {
-            let hub_norm = self
-                .codes
-                .estimate_norm(candidate.get_node(), &mut estimates);
-            [self.query.compute_norm(), hub_norm]
-        });
+        let (measure, mut estimates) =
+            (self.query.get_measure(), std::mem::take(&mut hub.estimates));
+        self.rows
+            .read_code(self.codes, candidate.get_node(), |code| {
+                hub.code_query.set_code(code, get_hub_measure(measure));
+                hub.noise_floor = CodeQuery::compute_noise_floor(code, get_hub_measure(measure));
+                hub.set_radius(measure, candidate.get_distance(), || {
+                    let hub_norm = self.codes.estimate_norm(code, &mut estimates);
+                    [self.query.compute_norm(), hub_norm]
+                });
+                hub.is_central = is_central(code, get_hub_measure(measure), hub.radius);
+            });
         hub.estimates = estimates;
-        hub.is_central = is_central(code, get_hub_measure(measure), hub.radius);
     }
 
     #[inline(always)]
     fn measure_from_hub(&mut self, hub: &mut Hub, nodes: &[u32], distances: &mut Vec<f32>) {
-        (hub.code_query).estimate_distances(nodes, self.codes.create_code_getter(), distances);
+        (self.rows).estimate_distances(self.codes, &hub.code_query, nodes, distances);
     }
 }
 

@@ -18,10 +18,6 @@ struct LongProbe<'a, 'b> {
     least_distance_bound: f32,
 }
 
-fn compute_least_distance(probe: &CodeProbe<'_>, node: u32) -> f32 {
-    (probe.query).compute_least_distance(probe.codes.get_code(node))
-}
-
 impl Probe for LongProbe<'_, '_> {
     #[inline(always)]
     fn get_node_limit(&self) -> u32 {
@@ -37,7 +33,7 @@ impl Probe for LongProbe<'_, '_> {
     fn measure_nodes(&mut self, nodes: &[u32], distances: &mut Vec<f32>) {
         self.inner.measure_nodes(nodes, distances);
         for (distance, &node) in distances.iter_mut().zip(nodes) {
-            if compute_least_distance(self.inner, node) > self.least_distance_bound {
+            if self.inner.compute_least_distance(node) > self.least_distance_bound {
                 *distance = f32::INFINITY;
             }
         }
@@ -64,11 +60,11 @@ impl LongVectorSearch {
         };
         // Long points exist only beside a full sample.
         let mut sample: [f32; NORM_SAMPLE_COUNT] =
-            std::array::from_fn(|index| compute_least_distance(probe, view.entry_points[index]));
+            std::array::from_fn(|index| probe.compute_least_distance(view.entry_points[index]));
         sample.sort_by(f32::total_cmp);
         // Half way from a typical norm to that of the long points, which are only the longest.
         let least_distance_bound =
-            sample[NORM_SAMPLE_COUNT / 2].midpoint(compute_least_distance(probe, shortest_point));
+            sample[NORM_SAMPLE_COUNT / 2].midpoint(probe.compute_least_distance(shortest_point));
         let long_probe = &mut LongProbe {
             inner: probe,
             least_distance_bound,

@@ -13,14 +13,16 @@ mod long_vectors;
 pub(crate) mod probe;
 mod range;
 mod ranking;
+mod row_reader;
 mod scan;
 pub(crate) mod traversal;
 mod unfiltered;
 
 pub use ranking::Ranking;
+pub(crate) use row_reader::RowReader;
 
 use crate::graph::View;
-use crate::{Graph, VectorSource};
+use crate::{Graph, PinnedGraph, VectorSource};
 use filtered::FilteredTraversal;
 use hubs::HubSearch;
 use long_vectors::LongVectorSearch;
@@ -66,6 +68,8 @@ pub struct SearchQuery<'a> {
     pub slack: f32,
     /// A node that `search` treats as absent, to measure recall with a stored vector as the query.
     pub excluded: Option<NodeId>,
+    /// The version of the graph to search. Without one, the search may see later deltas in part.
+    pub pinned: Option<&'a PinnedGraph>,
 }
 
 impl SearchQuery<'_> {
@@ -154,7 +158,7 @@ impl Graph {
         scratch: &'s mut SearchScratch,
         pause: fn(),
     ) -> &'s [Neighbor] {
-        let (view, rows) = (self.view.load_full(), &self.rows);
+        let (view, rows) = (self.read_view(query.pinned), self.read_rows(query.pinned));
         let nodes = (0..view.header.counts.slot_count).filter(|&node| {
             if node % SLOTS_PER_PAUSE == 0 {
                 pause();
@@ -166,7 +170,7 @@ impl Graph {
             return &scratch.ranking.neighbors;
         };
         if !self.select_scanned(query, nodes.clone(), scratch)
-            || !self.measure_selected(vectors, scratch)
+            || !self.measure_selected(query, vectors, scratch)
         {
             self.prepare_query(&view, query.vector, self.config.metric, scratch);
             let probe = &mut CodeProbe {
@@ -192,7 +196,7 @@ impl Graph {
         if query.result_count == 0 {
             scratch.ranking.neighbors.clear();
         } else if !self.select_scanned(query, nodes.clone(), scratch)
-            || !self.measure_selected(vectors, scratch)
+            || !self.measure_selected(query, vectors, scratch)
         {
             self.scan_vectors(query, nodes, vectors, scratch);
         }
@@ -207,7 +211,7 @@ impl Graph {
         scratch: &mut SearchScratch,
     ) {
         scratch.is_exact = true;
-        let (rows, scan) = (&self.rows, &mut scratch.scan);
+        let (rows, scan) = (self.read_rows(query.pinned), &mut scratch.scan);
         let probe = &mut ExactProbe {
             rows,
             vectors,
@@ -225,7 +229,7 @@ impl Graph {
         nodes: impl Iterator<Item = u32> + Clone,
         scratch: &mut SearchScratch,
     ) -> bool {
-        let (view, rows) = (self.view.load(), &self.rows);
+        let (view, rows) = (self.read_view(query.pinned), self.read_rows(query.pinned));
         self.prepare_query(&view, query.vector, self.config.metric, scratch);
         let Some(codes) = &view.codes else {
             return false;
@@ -247,9 +251,14 @@ impl Graph {
     }
 
     /// Returns `false` if the exact distances of the selected candidates refute the selection.
-    fn measure_selected(&self, vectors: &dyn VectorSource, scratch: &mut SearchScratch) -> bool {
+    fn measure_selected(
+        &self,
+        query: SearchQuery<'_>,
+        vectors: &dyn VectorSource,
+        scratch: &mut SearchScratch,
+    ) -> bool {
         scratch.ranking.measure_selected(&mut ExactProbe {
-            rows: &self.rows,
+            rows: self.read_rows(query.pinned),
             vectors,
             scratch: &mut scratch.exact,
         })

@@ -2,8 +2,9 @@
 
 use crate::VectorSource;
 use crate::codes::CodeTable;
-use crate::rows::{FREE, Rows};
-use vecgraft_distance::{CodeQuery, ExactQuery};
+use crate::rows::FREE;
+use crate::search::RowReader;
+use vecgraft_distance::{CodeQuery, DistancePredictions, ExactQuery};
 use vecgraft_model::NodeId;
 
 pub trait Probe {
@@ -32,17 +33,42 @@ fn to_node_limit(capacity: usize) -> u32 {
     u32::try_from(capacity).unwrap_or(u32::MAX)
 }
 
+#[derive(Clone, Copy)]
 pub struct CodeProbe<'a> {
-    pub rows: &'a Rows,
+    pub rows: RowReader<'a>,
     pub codes: &'a CodeTable,
     pub query: &'a CodeQuery,
 }
 
 impl CodeProbe<'_> {
+    /// Returns the least distance that the norm of `node` allows.
+    #[inline(always)]
+    pub fn compute_least_distance(&self, node: u32) -> f32 {
+        (self.rows).read_code(self.codes, node, |code| {
+            self.query.compute_least_distance(code)
+        })
+    }
+
+    /// Fills `predictions` for `nodes`, which have the estimated distances `estimates`.
+    #[inline(always)]
+    pub fn predict_distances(
+        &self,
+        nodes: &[u32],
+        estimates: impl Iterator<Item = f32> + Clone,
+        predictions: &mut DistancePredictions,
+    ) {
+        let codes = nodes.iter().copied().map(self.codes.create_code_getter());
+        (self.query).predict_distances(codes.zip(estimates.clone()), predictions);
+        if let Some(lines) = self.rows.restore_codes(self.codes, nodes) {
+            let codes = lines.chunks(lines.len() / nodes.len());
+            (self.query).predict_distances(codes.zip(estimates), predictions);
+        }
+    }
+
     /// Returns the origin from which a slack is measured: the least distance of a vector as long as
     /// `seed` or as a typical one of `sample`. A seed at the center of the data would leave no slack.
     pub fn find_least_distance(&self, seed: u32, sample: &[u32]) -> f32 {
-        let compute_distance = |node| self.query.compute_least_distance(self.codes.get_code(node));
+        let compute_distance = |node| self.compute_least_distance(node);
         let mut distances: [f32; 8] =
             std::array::from_fn(|index| compute_distance(*sample.get(index).unwrap_or(&seed)));
         distances.sort_unstable_by(f32::total_cmp);
@@ -73,8 +99,7 @@ impl Probe for CodeProbe<'_> {
 
     #[inline(always)]
     fn measure_nodes(&mut self, nodes: &[u32], distances: &mut Vec<f32>) {
-        let get_code = self.codes.create_code_getter();
-        self.query.estimate_distances(nodes, get_code, distances);
+        (self.rows).estimate_distances(self.codes, self.query, nodes, distances);
     }
 }
 
@@ -90,7 +115,12 @@ pub struct ExactScratch {
 
 impl ExactScratch {
     /// Lists those of `nodes` that are not free with their indexes, and makes all `distances` infinite.
-    pub(super) fn list_used_nodes(&mut self, rows: &Rows, nodes: &[u32], distances: &mut Vec<f32>) {
+    pub(super) fn list_used_nodes(
+        &mut self,
+        rows: RowReader<'_>,
+        nodes: &[u32],
+        distances: &mut Vec<f32>,
+    ) {
         self.nodes.clear();
         self.indexes.clear();
         for (index, &node) in nodes.iter().enumerate() {
@@ -105,7 +135,7 @@ impl ExactScratch {
 }
 
 pub struct ExactProbe<'a> {
-    pub rows: &'a Rows,
+    pub rows: RowReader<'a>,
     pub vectors: &'a dyn VectorSource,
     pub scratch: &'a mut ExactScratch,
 }

@@ -3,7 +3,7 @@
 use super::probe::CodeProbe;
 use super::scan::measure_in_blocks;
 use super::{MAX_MARGIN, SearchScratch};
-use crate::Graph;
+use crate::{Graph, PinnedGraph};
 use vecgraft_distance::DistancePredictions;
 use vecgraft_model::NodeId;
 
@@ -15,35 +15,30 @@ impl Graph {
         vector: &[u8],
         radius: f32,
         nodes: &mut Vec<NodeId>,
+        pinned: Option<&PinnedGraph>,
         scratch: &mut SearchScratch,
     ) {
-        let view = self.view.load();
+        let view = self.read_view(pinned);
         let Some(codes) = &view.codes else {
             return;
         };
         self.prepare_query(&view, vector, self.config.metric, scratch);
-        let query = &scratch.code_query;
-        let probe = &mut CodeProbe {
-            rows: &self.rows,
+        let probe = CodeProbe {
+            rows: self.read_rows(pinned),
             codes,
-            query,
+            query: &scratch.code_query,
         };
         // A later slot was written during the scan.
         let has_code = |&node: &u32| (node as usize) < codes.get_capacity();
         let coded_nodes = Vec::from_iter(nodes.drain(..).map(|node| node.0).filter(has_code));
-        let (get_code, mut predictions) =
-            (codes.create_code_getter(), DistancePredictions::default());
+        let mut predictions = DistancePredictions::default();
         measure_in_blocks(
-            probe,
+            &mut { probe },
             &coded_nodes,
             &mut Vec::new(),
             #[inline(always)]
             |block, estimates| {
-                let block_codes = block.iter().map(|&node| get_code(node));
-                query.predict_distances(
-                    block_codes.zip(estimates.iter().copied()),
-                    &mut predictions,
-                );
+                probe.predict_distances(block, estimates.iter().copied(), &mut predictions);
                 // Apart from its noise, an estimate is a lower bound of the distance.
                 let noise_deviations = &predictions.noise_deviations;
                 for ((&node, estimate), noise) in block.iter().zip(estimates).zip(noise_deviations)

@@ -103,10 +103,10 @@ impl Ranking {
         for candidate in candidates.iter().take(result_count.saturating_mul(3)) {
             probe.rows.prefetch_state(candidate.get_node());
         }
-        let get_code = probe.codes.create_code_getter();
-        let estimates = (candidates.iter())
-            .map(|candidate| (get_code(candidate.get_node()), candidate.get_distance()));
-        (probe.query).predict_distances(estimates, &mut self.predictions);
+        self.nodes.clear();
+        (self.nodes).extend(candidates.iter().map(|candidate| candidate.get_node()));
+        let estimates = candidates.iter().map(|candidate| candidate.get_distance());
+        probe.predict_distances(&self.nodes, estimates, &mut self.predictions);
         let result_bound = self.compute_result_bound(candidates, probe);
         let noise_margin = self.compute_noise_margin(result_bound);
         let predictions = &self.predictions;

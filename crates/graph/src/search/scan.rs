@@ -2,7 +2,7 @@
 
 use super::beam::Candidate;
 use super::probe::Probe;
-use crate::rows::Rows;
+use crate::search::RowReader;
 use vecgraft_distance::{MAX_SELECTION_LENGTH, find_values_below, run_vectorized};
 
 /// Nodes that are requested together, one block before they are measured.
@@ -23,7 +23,7 @@ impl Scan {
     pub fn scan_nodes(
         &mut self,
         probe: &mut impl Probe,
-        rows: &Rows,
+        rows: RowReader<'_>,
         mut nodes: impl Iterator<Item = u32>,
         width: usize,
     ) {

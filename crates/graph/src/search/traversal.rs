@@ -8,9 +8,8 @@
 use super::beam::{Beam, BeamLimits, Candidate};
 use super::dead_frontier::DeadFrontier;
 use super::probe::Probe;
-use crate::config::LINE_WORD_COUNT;
-use crate::rows::Rows;
-use std::sync::atomic::Ordering::Relaxed;
+use crate::config::{LINE_WORD_COUNT, MAX_ROW_WIDTH};
+use crate::search::RowReader;
 use vecgraft_distance::{MAX_SELECTION_LENGTH, run_vectorized};
 
 /// The number of nearest entry points from which a traversal starts.
@@ -90,7 +89,7 @@ impl Traversal {
     pub fn traverse_links(
         &mut self,
         probe: &mut impl Probe,
-        rows: &Rows,
+        rows: RowReader<'_>,
         limits: BeamLimits,
         excluded: Option<u32>,
     ) {
@@ -141,7 +140,7 @@ impl Traversal {
     pub fn resume_from_entry_points(
         &mut self,
         probe: &mut impl Probe,
-        rows: &Rows,
+        rows: RowReader<'_>,
         entry_points: &[u32],
         excluded: Option<u32>,
     ) {
@@ -167,7 +166,7 @@ impl Traversal {
     fn expand_nodes(
         &mut self,
         probe: &mut impl Probe,
-        rows: &Rows,
+        rows: RowReader<'_>,
         mut visited: VisitedCache<'_>,
         excluded: u32,
     ) {
@@ -181,13 +180,13 @@ impl Traversal {
         // The slack can widen the beam far beyond the width for which the cache was sized.
         let min_cells_per_candidate =
             VISITED_CELLS_PER_CANDIDATE / 2 / if is_cheap { MEASURED_PER_ADMITTED } else { 1 };
+        let row = &mut [0; MAX_ROW_WIDTH];
         loop {
             visited.grow_cells(self.beam.get_candidates().len() * min_cells_per_candidate);
             let mut requested_count = 0;
             for &node in &self.expanded_nodes[followed_count..] {
-                for words in rows.get_words(node).as_chunks::<LINE_WORD_COUNT>().0 {
-                    for word in words {
-                        let word = word.load(Relaxed);
+                for words in rows.copy_words(node, row).as_chunks::<LINE_WORD_COUNT>().0 {
+                    for &word in words {
                         let neighbor = word.wrapping_sub(1);
                         requested[requested_count % MAX_SELECTION_LENGTH] = neighbor;
                         let is_new = is_cheap || visited.insert_word(word);
@@ -228,7 +227,7 @@ impl Traversal {
     fn admit_nodes(
         &mut self,
         probe: &mut impl Probe,
-        rows: Option<&Rows>,
+        rows: Option<RowReader<'_>>,
         nodes: &[u32],
         mut is_eligible: impl FnMut(u32) -> bool,
     ) {

@@ -7,7 +7,7 @@ use super::beam::{BeamLimits, Candidate};
 use super::hubs::{HubProbe, HubSearch, LiftedProbe};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::traversal::Traversal;
-use super::{MAX_SLACK_WIDENING, Neighbor, Ranking, SearchQuery, SearchScratch};
+use super::{MAX_SLACK_WIDENING, Neighbor, Ranking, RowReader, SearchQuery, SearchScratch};
 use crate::graph::View;
 use crate::{Graph, VectorSource};
 use vecgraft_model::NodeId;
@@ -48,7 +48,7 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> &'s [Neighbor] {
-        let view = self.view.load();
+        let view = self.read_view(query.pinned);
         BeamSearch::new(self, &view, query).find_neighbors(vectors, scratch);
         &scratch.ranking.neighbors
     }
@@ -61,7 +61,7 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> Option<&'s [Neighbor]> {
-        let view = self.view.load();
+        let view = self.read_view(query.pinned);
         let mut search = BeamSearch::new(self, &view, query);
         search.is_short = true;
         search.limits.max_width = search.limits.slack_width;
@@ -75,7 +75,7 @@ impl Graph {
         query: SearchQuery<'_>,
         scratch: &'s mut SearchScratch,
     ) -> Option<&'s mut Ranking> {
-        let view = self.view.load();
+        let view = self.read_view(query.pinned);
         let mut search = BeamSearch::new(self, &view, query);
         let is_selected = match search.traverse_codes(scratch) {
             NextStep::ScanAllNodes => {
@@ -91,6 +91,7 @@ impl Graph {
 struct BeamSearch<'a> {
     graph: &'a Graph,
     view: &'a View,
+    rows: RowReader<'a>,
     query: SearchQuery<'a>,
     limits: BeamLimits,
     /// The expansions that cost as much as a scan.
@@ -123,6 +124,7 @@ impl<'a> BeamSearch<'a> {
         Self {
             graph,
             view,
+            rows: graph.read_rows(query.pinned),
             query,
             limits,
             max_expansion_count,
@@ -134,7 +136,7 @@ impl<'a> BeamSearch<'a> {
     /// Leaves the results in the ranking. Returns `false` if it has stopped because of `is_short`.
     fn find_neighbors(&mut self, vectors: &dyn VectorSource, scratch: &mut SearchScratch) -> bool {
         let mut step = self.traverse_codes(scratch);
-        if step == NextStep::Finish && !self.graph.measure_selected(vectors, scratch)
+        if step == NextStep::Finish && !self.graph.measure_selected(self.query, vectors, scratch)
             || step == NextStep::TraverseVectors
         {
             if self.is_short && self.view.codes.is_some() {
@@ -160,7 +162,7 @@ impl<'a> BeamSearch<'a> {
             return NextStep::TraverseVectors;
         };
         let probe = &mut CodeProbe {
-            rows: &graph.rows,
+            rows: self.rows,
             codes,
             query: &scratch.code_query,
         };
@@ -217,7 +219,7 @@ impl<'a> BeamSearch<'a> {
         scratch.is_exact = true;
         let (view, traversal) = (self.view, &mut scratch.traversal);
         let probe = &mut ExactProbe {
-            rows: &self.graph.rows,
+            rows: self.rows,
             vectors,
             scratch: &mut scratch.exact,
         };
@@ -277,7 +279,7 @@ impl<'a> BeamSearch<'a> {
             }
         }
         if has_new_hub {
-            let (rows, excluded) = (&self.graph.rows, self.query.excluded.map(|node| node.0));
+            let (rows, excluded) = (self.rows, self.query.excluded.map(|node| node.0));
             traversal.resume_from_entry_points(probe, rows, &hub_search.nodes, excluded);
             if self.is_slack_shortened(traversal.beam.get_candidates()) {
                 self.traverse_graph(traversal, probe, limits, &[]);
@@ -295,7 +297,7 @@ impl<'a> BeamSearch<'a> {
         limits: BeamLimits,
         later_points: &[u32],
     ) {
-        let (rows, excluded) = (&self.graph.rows, self.query.excluded.map(|node| node.0));
+        let (rows, excluded) = (self.rows, self.query.excluded.map(|node| node.0));
         for max_dead_count in [0, self.max_expansion_count] {
             traversal.dead_frontier.max_expansion_count = max_dead_count;
             traversal.traverse_links(probe, rows, limits, excluded);
@@ -323,7 +325,7 @@ impl<'a> BeamSearch<'a> {
 
     /// Returns whether dead nodes among the nearest `candidates` have made the search too short.
     fn is_slack_shortened(&self, candidates: &[Candidate]) -> bool {
-        let (query, rows) = (self.query, &self.graph.rows);
+        let (query, rows) = (self.query, self.rows);
         let max_dead_count = query.result_count / RESULTS_PER_DEAD_NODE;
         let nearest = (candidates.iter()).take(query.result_count.saturating_add(max_dead_count));
         let dead_nodes = nearest.filter(|candidate| !rows.is_live(candidate.get_node()));
@@ -332,7 +334,7 @@ impl<'a> BeamSearch<'a> {
 
     /// Lists the live nodes that the query does not exclude.
     fn list_live_nodes(&self) -> impl Iterator<Item = u32> + Clone {
-        let (rows, excluded) = (&self.graph.rows, self.query.excluded);
+        let (rows, excluded) = (self.rows, self.query.excluded);
         (0..self.view.header.counts.slot_count)
             .filter(move |&node| rows.is_live(node) && Some(NodeId(node)) != excluded)
     }

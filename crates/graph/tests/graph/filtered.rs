@@ -127,7 +127,7 @@ fn retain_every_node_within_a_radius_and_few_others_for_each_metric() {
             let expected = &table.rank_exactly(&vector, &nodes)[..MATCH_COUNT];
             let (radius, mut candidates) = (expected[MATCH_COUNT - 1].distance, nodes.clone());
             let bytes = bytemuck::cast_slice(&vector);
-            (table.graph).retain_range_candidates(bytes, radius, &mut candidates, scratch);
+            (table.graph).retain_range_candidates(bytes, radius, &mut candidates, None, scratch);
             assert!(
                 expected.iter().all(|hit| candidates.contains(&hit.node)),
                 "metric is {metric:?}"

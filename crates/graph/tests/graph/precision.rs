@@ -29,7 +29,13 @@ fn keep_the_matches_of_a_range_when_one_element_dominates() {
         let mut nodes = table.list_live_nodes();
         let matches = &table.rank_exactly(query, &nodes)[..20];
         let (bytes, scratch) = (bytemuck::cast_slice(query), &mut SearchScratch::default());
-        (table.graph).retain_range_candidates(bytes, matches[19].distance, &mut nodes, scratch);
+        (table.graph).retain_range_candidates(
+            bytes,
+            matches[19].distance,
+            &mut nodes,
+            None,
+            scratch,
+        );
         missed_count += (matches.iter().filter(|one| !nodes.contains(&one.node))).count();
     }
     assert!(

@@ -10,12 +10,40 @@ use vecgraft_graph::VectorSource;
 use vecgraft_model::NodeId;
 use vecgraft_state::Store;
 use vecgraft_state::holders::AbsentVectors;
-use vecgraft_state::pin::ReadError;
+use vecgraft_state::pin::{ReadError, UndoReader};
 use vecgraft_vectors::AlignedBuffer;
 
 /// Calls `visit(index, distance)` for each `node_ids[index]` in order. `query` is that of `clause`.
-/// The distance of a slot that is overwritten meanwhile is arbitrary.
+/// The distance is that at the pinned position, if the slot was live or dead there.
 pub(crate) fn measure_vectors(
+    store: &Store,
+    undo: &mut UndoReader,
+    clause: &VectorClause,
+    query: &ExactQuery,
+    node_ids: &[NodeId],
+    buffer: &mut AlignedBuffer,
+    mut visit: impl FnMut(usize, f32),
+) -> Result<(), ReadError> {
+    let (table, mut distances) = (&*clause.table, Vec::with_capacity(node_ids.len()));
+    measure_current_vectors(store, clause, query, node_ids, buffer, |_, distance| {
+        distances.push(distance);
+    })?;
+    let (indexes, overwritten_ids) = undo.list_overwritten_slots(table.id, node_ids)?;
+    if !indexes.is_empty() {
+        let absent =
+            undo.visit_local_vectors(table, &overwritten_ids, buffer, |index, vector| {
+                distances[indexes[index]] = query.compute_distance(vector);
+            })?;
+        absent.measure_vectors(store, table, &clause.vector, |index, distance| {
+            distances[indexes[index]] = distance;
+        })?;
+    }
+    (distances.into_iter().enumerate()).for_each(|(index, distance)| visit(index, distance));
+    Ok(())
+}
+
+/// Like `measure_vectors`, but the distance of a slot that is overwritten meanwhile is arbitrary.
+fn measure_current_vectors(
     store: &Store,
     clause: &VectorClause,
     query: &ExactQuery,
@@ -46,19 +74,23 @@ pub(crate) fn measure_vectors(
 pub(crate) struct ClauseSource<'a> {
     store: &'a Store,
     clause: &'a VectorClause,
-    reads: Mutex<Reads>,
+    reads: Mutex<Reads<'a>>,
 }
 
-#[derive(Default)]
-struct Reads {
+struct Reads<'a> {
+    undo: &'a mut UndoReader,
     error: Option<ReadError>,
     /// Set after the first call if vectors are absent. Most searches make no second one.
     lookahead: Option<Lookahead>,
 }
 
 impl<'a> ClauseSource<'a> {
-    pub fn new(store: &'a Store, clause: &'a VectorClause) -> Self {
-        let reads = Mutex::default();
+    pub fn new(store: &'a Store, undo: &'a mut UndoReader, clause: &'a VectorClause) -> Self {
+        let reads = Mutex::new(Reads {
+            undo,
+            error: None,
+            lookahead: None,
+        });
         Self {
             store,
             clause,
@@ -70,9 +102,8 @@ impl<'a> ClauseSource<'a> {
         self.reads.into_inner().error.map_or(Ok(()), Err)
     }
 
-    /// Returns whether reading a vector can neither fail nor wait.
-    fn is_in_memory(&self) -> bool {
-        self.clause.table.vectors.is_resident() && !self.clause.table.has_absent_vectors()
+    pub fn visit_undo_log<Output>(&self, visit: impl FnOnce(&mut UndoReader) -> Output) -> Output {
+        visit(self.reads.lock().undo)
     }
 
     /// Replaces `buffer` with the vectors of `nodes`, and gets the absent ones in one request.
@@ -83,24 +114,36 @@ impl<'a> ClauseSource<'a> {
         let mut store_vector = |index: usize, vector: &[u8]| {
             buffer[index * vector_bytes..][..vector_bytes].copy_from_slice(vector);
         };
-        let mut copy_vectors = || -> Result<(), ReadError> {
+        let mut copy_vectors = |undo: &mut UndoReader| -> Result<(), ReadError> {
             let (mut absent, mut aligned) = (AbsentVectors::default(), AlignedBuffer::default());
             for (index, &node) in nodes.iter().enumerate() {
                 if !absent.add_if_absent(table, index, node) {
                     store_vector(index, table.vectors.read_vector(node, &mut aligned)?);
                 }
             }
-            Ok(absent.fetch_vectors(self.store, table, &mut store_vector)?)
+            absent.fetch_vectors(self.store, table, &mut store_vector)?;
+            let (indexes, overwritten_ids) = undo.list_overwritten_slots(table.id, nodes)?;
+            undo.visit_vectors(
+                self.store,
+                table,
+                &overwritten_ids,
+                &mut aligned,
+                |index, vector| {
+                    store_vector(indexes[index], vector);
+                },
+            )
         };
         let reads = &mut *self.reads.lock();
         if reads.error.is_none() {
-            reads.error = copy_vectors().err();
+            reads.error = copy_vectors(reads.undo).err();
         }
     }
 
     fn measure_nodes(
         &self,
-        lookahead: &mut Option<Lookahead>,
+        Reads {
+            undo, lookahead, ..
+        }: &mut Reads,
         query: &ExactQuery,
         nodes: &[NodeId],
         visit: impl FnMut(usize, f32),
@@ -108,12 +151,13 @@ impl<'a> ClauseSource<'a> {
         let (store, clause, buffer) = (self.store, self.clause, &mut AlignedBuffer::default());
         let Some(lookahead) = lookahead else {
             *lookahead = clause.table.has_absent_vectors().then(Lookahead::default);
-            return measure_vectors(store, clause, query, nodes, buffer, visit);
+            return measure_vectors(store, undo, clause, query, nodes, buffer, visit);
         };
         let measure = |nodes: &[NodeId]| {
             let mut distances = Vec::with_capacity(nodes.len());
             let add_distance = |_, distance| distances.push(distance);
-            measure_vectors(store, clause, query, nodes, buffer, add_distance).map(|()| distances)
+            measure_vectors(store, undo, clause, query, nodes, buffer, add_distance)
+                .map(|()| distances)
         };
         let graph = clause.table.graph.load_full();
         lookahead.measure_nodes(graph.as_deref(), nodes, measure, visit)
@@ -122,9 +166,6 @@ impl<'a> ClauseSource<'a> {
 
 impl VectorSource for ClauseSource<'_> {
     fn read_vector<'b>(&'b self, node: NodeId, buffer: &'b mut Vec<u8>) -> &'b [u8] {
-        if self.is_in_memory() {
-            return self.clause.table.read_vector(node, buffer);
-        }
         self.copy_vectors(&[node], buffer);
         buffer
     }
@@ -135,12 +176,6 @@ impl VectorSource for ClauseSource<'_> {
         buffer: &mut Vec<u8>,
         visit: &mut dyn FnMut(usize, &[u8]),
     ) {
-        if self.is_in_memory() {
-            for (index, &node) in nodes.iter().enumerate() {
-                visit(index, self.clause.table.read_vector(node, buffer));
-            }
-            return;
-        }
         self.copy_vectors(nodes, buffer);
         let vectors = buffer.chunks(self.clause.table.vectors.get_vector_bytes());
         (vectors.enumerate()).for_each(|(index, vector)| visit(index, vector));
@@ -163,8 +198,7 @@ impl VectorSource for ClauseSource<'_> {
                 visit(index, distance);
                 visited_count = index + 1;
             };
-            reads.error =
-                (self.measure_nodes(&mut reads.lookahead, query, nodes, count_visit)).err();
+            reads.error = (self.measure_nodes(reads, query, nodes, count_visit)).err();
         }
         (visited_count..nodes.len()).for_each(|index| visit(index, f32::INFINITY));
     }

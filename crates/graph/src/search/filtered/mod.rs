@@ -13,6 +13,7 @@ pub use traversal::FilteredTraversal;
 use super::hubs::{HubProbe, Hubs};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::{Neighbor, SearchQuery, SearchScratch};
+use crate::config::MAX_ROW_WIDTH;
 use crate::{Graph, VectorSource};
 use traversal::{Budget, Task};
 use vecgraft_model::NodeId;
@@ -63,11 +64,19 @@ impl SearchQuery<'_> {
 }
 
 fn measure_cohesion(traversal: &FilteredTraversal, task: &mut Task<impl NodeFilter>) -> f32 {
-    let nearest = traversal.candidates.iter().take(COHESION_NODE_COUNT);
-    let targets = nearest.flat_map(|candidate| task.rows.list_neighbors(candidate.get_node()));
+    let (mut targets, row) = (Vec::new(), &mut [0; MAX_ROW_WIDTH]);
     // A torn row can hold any value.
     let is_valid = |&target: &u32| (target as usize) < task.rows.get_capacity();
-    let mut targets = Vec::from_iter(targets.filter(is_valid).map(NodeId));
+    for candidate in traversal.candidates.iter().take(COHESION_NODE_COUNT) {
+        // The first word is the ring link.
+        let words = task.rows.copy_words(candidate.get_node(), row)[1..].iter();
+        targets.extend(
+            (words
+                .filter_map(|word| word.checked_sub(1))
+                .filter(is_valid))
+            .map(NodeId),
+        );
+    }
     let target_count = targets.len();
     task.filter.retain_nodes(&mut targets);
     targets.len() as f32 / target_count.max(1) as f32
@@ -170,7 +179,7 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> Option<&'s [Neighbor]> {
-        let (view, rows) = (self.view.load(), &self.rows);
+        let (view, rows) = (self.read_view(query.pinned), self.read_rows(query.pinned));
         if self.config.is_flat() || query.result_count == 0 {
             let live_nodes = (0..view.header.counts.slot_count).filter(|&node| rows.is_live(node));
             let mut nodes: Vec<NodeId> = live_nodes.map(NodeId).collect();

@@ -8,13 +8,12 @@
 use super::NodeFilter;
 use super::frontier::{Frontier, NodeCache};
 use crate::config::MAX_ROW_WIDTH;
-use crate::rows::Rows;
+use crate::search::RowReader;
 use crate::search::beam::Candidate;
 use crate::search::probe::Probe;
 use crate::search::scan::measure_in_blocks;
 use crate::search::{CONVERGENCE_FACTOR, MAX_SLACK_WIDENING, REQUIRED_SLACK_FRACTION, SearchQuery};
 use hashbrown::HashSet;
-use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_model::NodeId;
 
 /// A step takes this fraction of the nodes taken so far, within these bounds. Their memory reads
@@ -67,7 +66,7 @@ pub struct FilteredTraversal {
 
 /// The inputs of one search.
 pub(super) struct Task<'a, Filter> {
-    pub rows: &'a Rows,
+    pub rows: RowReader<'a>,
     pub query: SearchQuery<'a>,
     pub filter: &'a mut Filter,
     /// The traversal continues until this many of the nearest accepted nodes are expanded.
@@ -106,7 +105,7 @@ impl FilteredTraversal {
     pub fn traverse_links(
         &mut self,
         probe: &mut impl Probe,
-        rows: &Rows,
+        rows: RowReader<'_>,
         seeds: &[u32],
         width: usize,
         filter: &mut dyn FnMut(u32) -> bool,
@@ -281,14 +280,14 @@ impl FilteredTraversal {
     }
 
     /// Fills `nodes`. Whether a neighbor is new is unpredictable, so nothing branches on it.
-    fn list_new_neighbors(&mut self, rows: &Rows, node_limit: u32) {
+    fn list_new_neighbors(&mut self, rows: RowReader<'_>, node_limit: u32) {
         self.nodes
             .resize(self.expanded_nodes.len() * MAX_ROW_WIDTH, 0);
         let (nodes, mut node_count) = (self.nodes.as_mut_slice(), 0);
         let mut insert_word = self.measured.create_inserter();
+        let row = &mut [0; MAX_ROW_WIDTH];
         for &node in &self.expanded_nodes {
-            for word in rows.get_words(node) {
-                let word = word.load(Relaxed);
+            for &word in rows.copy_words(node, row) {
                 nodes[node_count] = word.wrapping_sub(1);
                 node_count += usize::from(insert_word(word) & (word.wrapping_sub(1) < node_limit));
             }

@@ -1,0 +1,334 @@
+//! Earlier versions of a graph, for searches that began before later deltas.
+//!
+//! The versions form a linked list. A search holds the one at which it began, and thereby the cells
+//! and codes that all later deltas have replaced. A version that no search holds is freed.
+//!
+//! Invariant: a step is appended, or the list is ended, before any cell is written. So a search that
+//! reads a cell and then the list knows the value that the cell had at its version.
+
+use crate::codes::CodeTable;
+use crate::graph::View;
+use crate::rows::{Edit, FREE, Rows, STATE_COLUMN};
+use crate::{Graph, SlotCounts};
+use hashbrown::HashMap;
+use smallvec::SmallVec;
+use std::cell::{RefCell, RefMut};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicUsize, fence};
+use std::sync::{Arc, OnceLock};
+use vecgraft_distance::CodeLine;
+use vecgraft_model::NodeId;
+
+/// A lookup in one step takes about as long as merging this many of its links.
+const MERGED_LINKS_PER_LOOKUP: usize = 2;
+
+/// The graph after one delta.
+#[derive(Default)]
+pub struct GraphVersion {
+    pub(crate) view: Arc<View>,
+    /// `None` if the list ends here.
+    next_step: OnceLock<Option<Step>>,
+}
+
+/// What one delta has replaced.
+struct Step {
+    /// Sorted by node. It omits the rows of free slots, which are empty and unreachable.
+    old_links: Vec<Edit>,
+    old_states: Vec<(u32, u8)>,
+    /// The slots that later records can overwrite, and their codes under the preceding view.
+    freed_nodes: Vec<u32>,
+    freed_codes: Vec<CodeLine>,
+    next_version: Arc<GraphVersion>,
+    _charge: ByteCharge,
+}
+
+/// Counts the bytes of the steps that searches hold.
+#[derive(Clone, Default)]
+pub struct HistoryBytes(Arc<AtomicUsize>);
+
+impl HistoryBytes {
+    pub fn get_count(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+}
+
+struct ByteCharge(HistoryBytes, usize);
+
+impl Drop for ByteCharge {
+    fn drop(&mut self) {
+        self.0.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
+/// Frees a long list without recursion.
+impl Drop for GraphVersion {
+    fn drop(&mut self) {
+        let mut step = self.next_step.take().flatten();
+        while let Some(mut version) = step.and_then(|step| Arc::into_inner(step.next_version)) {
+            step = version.next_step.take().flatten();
+        }
+    }
+}
+
+impl GraphVersion {
+    fn new(view: Arc<View>) -> Arc<Self> {
+        let next_step = OnceLock::new();
+        Arc::new(Self { view, next_step })
+    }
+
+    fn get_step(&self) -> Option<&Step> {
+        self.next_step.get()?.as_ref()
+    }
+
+    pub fn get_counts(&self) -> SlotCounts {
+        self.view.header.counts
+    }
+
+    /// Lists the slots that the next delta has freed.
+    pub fn list_freed_slots(&self) -> impl Iterator<Item = NodeId> {
+        (self.get_step().into_iter()).flat_map(|step| step.freed_nodes.iter().copied().map(NodeId))
+    }
+}
+
+impl Graph {
+    /// Returns the version that a search pins. It precedes the rows between `apply_unpublished` and
+    /// `publish_version`.
+    pub fn get_version(&self) -> Arc<GraphVersion> {
+        self.version.load_full()
+    }
+
+    /// Makes searches pin the result of the last `apply_unpublished`. Returns the preceding version.
+    pub fn publish_version(&self) -> Option<Arc<GraphVersion>> {
+        let next_version = self.version.load().get_step()?.next_version.clone();
+        Some(self.version.swap(next_version))
+    }
+
+    /// Makes running searches lose their versions, and so keeps later steps out of their reach.
+    pub fn restart_history(&self) {
+        self.end_history();
+        self.store_view(self.view.load_full());
+    }
+
+    /// Call it before a change that has no step, and `store_view` after it.
+    pub(crate) fn end_history(&self) {
+        self.publish_version();
+        self.version.load().next_step.get_or_init(|| None);
+        fence(Release);
+    }
+
+    /// Starts a new list at `view`.
+    pub(crate) fn store_view(&self, view: Arc<View>) {
+        self.version.store(GraphVersion::new(view.clone()));
+        self.view.store(view);
+    }
+
+    /// Saves what the `edits` of one delta will replace. `next_view` is the view after it.
+    pub(crate) fn append_step(&self, edits: &[Edit], next_view: Arc<View>, bytes: &HistoryBytes) {
+        const PREFETCH_DISTANCE: usize = 16;
+        let (rows, version) = (&self.rows, self.version.load());
+        let (mut old_links, mut old_states) = (Vec::with_capacity(edits.len()), Vec::new());
+        let (mut freed_nodes, mut freed_codes) = (Vec::new(), Vec::new());
+        let edited_rows = edits.chunk_by(|left, right| left.node == right.node);
+        let mut later_rows = edited_rows.clone().skip(PREFETCH_DISTANCE);
+        for edits in edited_rows {
+            if let Some(later_edits) = later_rows.next() {
+                rows.prefetch_links(later_edits[0].node);
+            }
+            let (node, last) = (edits[0].node, edits[edits.len() - 1]);
+            let read_link = |column: u8| Edit {
+                node,
+                column,
+                value: rows.get_words(node)[usize::from(column)].load(Relaxed),
+            };
+            if last.column == STATE_COLUMN {
+                old_states.push((node, rows.get_state(node)));
+                if rows.get_state(node) == FREE {
+                    continue;
+                }
+                if last.value == u32::from(FREE) {
+                    old_links.extend((0..rows.get_width() as u8).map(read_link));
+                    freed_nodes.push(node);
+                    if let Some(codes) = &version.view.codes {
+                        freed_codes.extend_from_slice(codes.get_code(node));
+                    }
+                    continue;
+                }
+            }
+            let columns = edits.iter().map(|edit| edit.column);
+            old_links.extend(
+                columns
+                    .filter(|&column| column != STATE_COLUMN)
+                    .map(read_link),
+            );
+        }
+        old_links.shrink_to_fit();
+        let byte_count = size_of::<(GraphVersion, View)>()
+            + size_of_val(&old_links[..])
+            + size_of_val(&old_states[..])
+            + size_of_val(&freed_nodes[..])
+            + size_of_val(&freed_codes[..]);
+        bytes.0.fetch_add(byte_count, Relaxed);
+        let step = Step {
+            old_links,
+            old_states,
+            freed_nodes,
+            freed_codes,
+            next_version: GraphVersion::new(next_view),
+            _charge: ByteCharge(bytes.clone(), byte_count),
+        };
+        let result = version.next_step.set(Some(step));
+        assert!(result.is_ok(), "the preceding delta must be published");
+        fence(Release);
+    }
+}
+
+/// One version of a graph, as one read sees it while later deltas are applied.
+pub struct PinnedGraph {
+    graph: Arc<Graph>,
+    version: Arc<GraphVersion>,
+    replaced: RefCell<ReplacedValues>,
+}
+
+/// The values at the pinned version of what the known steps have replaced.
+#[derive(Default)]
+struct ReplacedValues {
+    /// The pinned version and the later ones that have a step.
+    versions: Vec<Arc<GraphVersion>>,
+    states: HashMap<u32, u8>,
+    /// An index into `versions`, and one into that step's `freed_nodes`.
+    codes: HashMap<u32, (usize, usize)>,
+    /// The columns and words of the first `merged_count` steps. The later steps are searched one by
+    /// one, until that has cost as much as merging them.
+    links: HashMap<u32, SmallVec<[(u8, u32); 4]>>,
+    merged_count: usize,
+    lookup_count: usize,
+}
+
+impl ReplacedValues {
+    fn merge_links(&mut self) {
+        self.lookup_count += self.versions.len() - self.merged_count;
+        while let Some(step) = (self.versions.get(self.merged_count)).and_then(|v| v.get_step())
+            && let Some(lookup_count) =
+                (self.lookup_count).checked_sub(step.old_links.len() / MERGED_LINKS_PER_LOOKUP)
+        {
+            for link in &step.old_links {
+                let row = self.links.entry(link.node).or_default();
+                if row.iter().all(|&(column, _)| column != link.column) {
+                    row.push((link.column, link.value));
+                }
+            }
+            (self.merged_count, self.lookup_count) = (self.merged_count + 1, lookup_count);
+        }
+    }
+}
+
+impl PinnedGraph {
+    /// Pins the published version.
+    pub fn new(graph: Arc<Graph>) -> Self {
+        Self {
+            version: graph.get_version(),
+            graph,
+            replaced: RefCell::default(),
+        }
+    }
+
+    pub fn get_graph(&self) -> &Arc<Graph> {
+        &self.graph
+    }
+
+    pub fn get_version(&self) -> &GraphVersion {
+        &self.version
+    }
+
+    /// Returns whether the history has ended, so that the searches so far may have read later values.
+    pub fn is_lost(&self) -> bool {
+        self.read_new_steps().is_some_and(|replaced| {
+            let step = replaced.versions.last().and_then(|last| last.get_step());
+            step.is_none_or(|step| matches!(step.next_version.next_step.get(), Some(None)))
+        })
+    }
+
+    /// Returns `None` if no delta has begun since the version. Call it after reading the current values.
+    #[inline(always)]
+    fn read_new_steps(&self) -> Option<RefMut<'_, ReplacedValues>> {
+        fence(Acquire);
+        self.version.next_step.get().map(|_| self.index_new_steps())
+    }
+
+    #[inline(never)]
+    fn index_new_steps(&self) -> RefMut<'_, ReplacedValues> {
+        let mut guard = self.replaced.borrow_mut();
+        let replaced = &mut *guard;
+        let get_codes = |version: &GraphVersion| version.view.codes.as_ref().map(Arc::as_ptr);
+        loop {
+            let last_step = replaced.versions.last().and_then(|last| last.get_step());
+            let version = last_step.map_or(&self.version, |step| &step.next_version);
+            let Some(step) = version.get_step() else {
+                return guard;
+            };
+            for &(node, state) in &step.old_states {
+                replaced.states.entry(node).or_insert(state);
+            }
+            // A code table is not written after it has been replaced.
+            if get_codes(version) == get_codes(&self.version) {
+                for (index, &node) in step.freed_nodes.iter().enumerate() {
+                    (replaced.codes.entry(node)).or_insert((replaced.versions.len(), index));
+                }
+            }
+            replaced.versions.push(version.clone());
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn read_state(&self, rows: &Rows, node: u32) -> u8 {
+        let state = rows.get_state(node);
+        (self.read_new_steps()).map_or(state, |old| *old.states.get(&node).unwrap_or(&state))
+    }
+
+    /// Replaces `words`, a copy of the current row of a used slot, by the row at the version.
+    #[inline(always)]
+    pub(crate) fn restore_words(&self, node: u32, words: &mut [u32]) {
+        let Some(mut replaced) = self.read_new_steps() else {
+            return;
+        };
+        replaced.merge_links();
+        let versions = replaced.versions[replaced.merged_count..].iter().rev();
+        for step in versions.filter_map(|version| version.get_step()) {
+            let links = &step.old_links[step.old_links.partition_point(|link| link.node < node)..];
+            for link in links.iter().take_while(|link| link.node == node) {
+                words[usize::from(link.column)] = link.value;
+            }
+        }
+        for &(column, value) in replaced.links.get(&node).into_iter().flatten() {
+            words[usize::from(column)] = value;
+        }
+    }
+
+    /// Returns the codes of `nodes` at the version, concatenated, unless `codes` still had them all
+    /// when the caller read it.
+    #[inline(always)]
+    pub(crate) fn restore_codes(&self, codes: &CodeTable, nodes: &[u32]) -> Option<Vec<CodeLine>> {
+        let is_needed = {
+            let old = self.read_new_steps()?;
+            !old.codes.is_empty() && nodes.iter().any(|node| old.codes.contains_key(node))
+        };
+        is_needed.then(|| self.copy_codes(codes, nodes))
+    }
+
+    #[inline(never)]
+    fn copy_codes(&self, codes: &CodeTable, nodes: &[u32]) -> Vec<CodeLine> {
+        let line_count = codes.quantizer.get_line_count();
+        let mut lines = Vec::with_capacity(nodes.len() * line_count);
+        (nodes.iter()).for_each(|&node| lines.extend_from_slice(codes.get_code(node)));
+        fence(Acquire);
+        let replaced = self.index_new_steps();
+        for (code, node) in lines.chunks_mut(line_count).zip(nodes) {
+            if let Some(&(version_index, index)) = replaced.codes.get(node)
+                && let Some(step) = replaced.versions[version_index].get_step()
+            {
+                code.clone_from_slice(&step.freed_codes[index * line_count..][..line_count]);
+            }
+        }
+        lines
+    }
+}
