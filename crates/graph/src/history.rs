@@ -8,14 +8,14 @@
 
 use crate::codes::CodeTable;
 use crate::graph::View;
-use crate::rows::{Edit, FREE, Rows, STATE_COLUMN};
+use crate::rows::{Edit, FREE, LIVE, STATE_COLUMN};
 use crate::{Graph, SlotCounts};
 use hashbrown::HashMap;
 use smallvec::SmallVec;
-use std::cell::{RefCell, RefMut};
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicUsize, fence};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use vecgraft_distance::CodeLine;
 use vecgraft_model::NodeId;
 
@@ -186,7 +186,7 @@ impl Graph {
 pub struct PinnedGraph {
     graph: Arc<Graph>,
     version: Arc<GraphVersion>,
-    replaced: RefCell<ReplacedValues>,
+    replaced: Mutex<ReplacedValues>,
 }
 
 /// The values at the pinned version of what the known steps have replaced.
@@ -228,7 +228,7 @@ impl PinnedGraph {
         Self {
             version: graph.get_version(),
             graph,
-            replaced: RefCell::default(),
+            replaced: Mutex::default(),
         }
     }
 
@@ -250,14 +250,14 @@ impl PinnedGraph {
 
     /// Returns `None` if no delta has begun since the version. Call it after reading the current values.
     #[inline(always)]
-    fn read_new_steps(&self) -> Option<RefMut<'_, ReplacedValues>> {
+    fn read_new_steps(&self) -> Option<MutexGuard<'_, ReplacedValues>> {
         fence(Acquire);
         self.version.next_step.get().map(|_| self.index_new_steps())
     }
 
     #[inline(never)]
-    fn index_new_steps(&self) -> RefMut<'_, ReplacedValues> {
-        let mut guard = self.replaced.borrow_mut();
+    fn index_new_steps(&self) -> MutexGuard<'_, ReplacedValues> {
+        let mut guard = self.replaced.lock().expect("a search must not panic");
         let replaced = &mut *guard;
         let get_codes = |version: &GraphVersion| version.view.codes.as_ref().map(Arc::as_ptr);
         loop {
@@ -280,9 +280,24 @@ impl PinnedGraph {
     }
 
     #[inline(always)]
-    pub(crate) fn read_state(&self, rows: &Rows, node: u32) -> u8 {
-        let state = rows.get_state(node);
+    pub(crate) fn read_state(&self, node: u32) -> u8 {
+        let state = self.graph.rows.get_state(node);
         (self.read_new_steps()).map_or(state, |old| *old.states.get(&node).unwrap_or(&state))
+    }
+
+    #[inline]
+    pub fn is_live(&self, node: NodeId) -> bool {
+        self.read_state(node.0) == LIVE
+    }
+
+    /// Replaces `nodes` by the live ones among `slots`.
+    pub fn list_live_nodes(&self, slots: Range<u32>, nodes: &mut Vec<NodeId>) {
+        let states = Vec::from_iter(slots.clone().map(|node| self.graph.rows.get_state(node)));
+        let replaced = self.read_new_steps();
+        let get_old_state = |node| replaced.as_ref()?.states.get(&node).copied();
+        let is_live = |&(node, state): &(u32, u8)| get_old_state(node).unwrap_or(state) == LIVE;
+        nodes.clear();
+        nodes.extend((slots.zip(states).filter(is_live)).map(|(node, _)| NodeId(node)));
     }
 
     /// Replaces `words`, a copy of the current row of a used slot, by the row at the version.

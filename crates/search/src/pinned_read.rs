@@ -139,7 +139,9 @@ impl<'a> PinnedSource<'a> {
                 vectors,
                 links,
             } = state.sum_digests();
-            format!("{documents:016x}{vectors:016x}{links:016x}").into()
+            let hash_digests = (state.tables.iter()).map(|table| table.vectors.get_hash_digest());
+            let vector_hashes = hash_digests.fold(0, u64::wrapping_add);
+            format!("{documents:016x}{vectors:016x}{links:016x}{vector_hashes:016x}").into()
         });
         Ok(Self {
             store,

@@ -1,4 +1,4 @@
-//! Per-slot fingerprints, and the order-independent digest of their checksums.
+//! Per-slot fingerprints, and the order-independent digests of their checksums and hashes.
 //!
 //! Invariants: the digest is the wrapping sum of [`compute_slot_digest`] over all slots. An
 //! all-zero vector has a fingerprint of zeros and adds 0, so a slot that was never written needs no marker.
@@ -19,6 +19,18 @@ fn compute_slot_digest(table_id: TableId, slot: NodeId, checksum: u32) -> u64 {
     mix_bits(location.wrapping_add(u64::from(checksum)))
 }
 
+/// Returns what a slot with `hash` adds to the hash digest.
+#[inline]
+fn compute_hash_digest(table_id: TableId, slot: NodeId, hash: [u32; HASH_WORD_COUNT]) -> u64 {
+    if hash == [0; HASH_WORD_COUNT] {
+        return 0;
+    }
+    let location = mix_bits(u64::from(table_id.0) << 32 | u64::from(slot.0));
+    (hash.into_iter()).fold(location, |digest, word| {
+        mix_bits(digest.wrapping_add(word.into()))
+    })
+}
+
 /// The SplitMix64 finalizer, a bijection.
 #[inline]
 fn mix_bits(mut value: u64) -> u64 {
@@ -36,6 +48,8 @@ pub(crate) struct Checksums {
     started_write_count: AtomicU64,
     finished_write_count: AtomicU64,
     digest: AtomicU64,
+    /// The wrapping sum of [`compute_hash_digest`] over all slots.
+    hash_digest: AtomicU64,
 }
 
 impl Checksums {
@@ -51,6 +65,7 @@ impl Checksums {
             started_write_count: AtomicU64::new(0),
             finished_write_count: AtomicU64::new(0),
             digest: AtomicU64::new(0),
+            hash_digest: AtomicU64::new(0),
         }
     }
 
@@ -71,6 +86,10 @@ impl Checksums {
 
     pub fn get_digest(&self) -> u64 {
         self.digest.load(Relaxed)
+    }
+
+    pub fn get_hash_digest(&self) -> u64 {
+        self.hash_digest.load(Relaxed)
     }
 
     #[inline]
@@ -122,13 +141,17 @@ impl Checksums {
         first_slot: NodeId,
         fingerprints: impl IntoIterator<Item = Fingerprint>,
     ) {
-        let mut digest_delta = 0u64;
+        let (mut digest_delta, mut hash_digest_delta) = (0u64, 0u64);
         self.started_write_count.fetch_add(1, Relaxed);
         fence(Release);
         for (Fingerprint { checksum, hash }, slot) in
             fingerprints.into_iter().zip((first_slot.0..).map(NodeId))
         {
             digest_delta = digest_delta.wrapping_add(self.compute_digest_delta(slot, checksum));
+            let old_hash = self.peek_fingerprint(slot).hash;
+            hash_digest_delta = hash_digest_delta
+                .wrapping_add(compute_hash_digest(self.table_id, slot, hash))
+                .wrapping_sub(compute_hash_digest(self.table_id, slot, old_hash));
             for (cell, word) in self.hashes.get_row(slot.to_index()).iter().zip(hash) {
                 cell.store(word, Relaxed);
             }
@@ -138,5 +161,6 @@ impl Checksums {
         }
         self.finished_write_count.fetch_add(1, Release);
         self.digest.fetch_add(digest_delta, Relaxed);
+        self.hash_digest.fetch_add(hash_digest_delta, Relaxed);
     }
 }

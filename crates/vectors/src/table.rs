@@ -126,6 +126,11 @@ impl VectorTable {
         self.checksums.get_digest()
     }
 
+    /// Like [`Self::get_digest`] over the SHA-256 of each vector, whose value a client cannot choose.
+    pub fn get_hash_digest(&self) -> u64 {
+        self.checksums.get_hash_digest()
+    }
+
     /// Returns what writing `vector` to `slot` would add to the digest, with wrapping. It reads no
     /// stored vector, and `slot` need not exist yet.
     pub fn compute_digest_delta(&self, slot: NodeId, vector: &[u8]) -> u64 {

@@ -6,11 +6,9 @@ use crate::graph::View;
 use crate::rows::{LIVE, Rows};
 use crate::{Graph, PinnedGraph};
 use arc_swap::Guard;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_distance::{CodeLine, CodeQuery};
-use vecgraft_model::NodeId;
 
 #[derive(Clone, Copy)]
 pub struct RowReader<'a> {
@@ -30,19 +28,6 @@ impl Graph {
             Some(pinned) => Guard::from_inner(pinned.get_version().view.clone()),
             None => self.view.load(),
         }
-    }
-}
-
-impl PinnedGraph {
-    #[inline]
-    pub fn is_live(&self, node: NodeId) -> bool {
-        self.get_graph().read_rows(Some(self)).is_live(node.0)
-    }
-
-    /// Replaces `nodes` by the live ones among `slots`.
-    pub fn list_live_nodes(&self, slots: Range<u32>, nodes: &mut Vec<NodeId>) {
-        nodes.clear();
-        nodes.extend(slots.map(NodeId).filter(|&node| self.is_live(node)));
     }
 }
 
@@ -70,7 +55,7 @@ impl RowReader<'_> {
     #[inline(always)]
     pub fn get_state(self, node: u32) -> u8 {
         match self.pinned {
-            Some(pinned) => pinned.read_state(self.rows, node),
+            Some(pinned) => pinned.read_state(node),
             None => self.rows.get_state(node),
         }
     }
