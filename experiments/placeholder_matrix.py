@@ -21,7 +21,7 @@ from typing import Any
 import hiredis
 import numpy as np
 
-QUERY_COUNT = 1000
+QUERY_COUNT = 500
 TRAFFIC_SECONDS = 8
 DIMENSION, RANK, DOCUMENTS_PER_TOPIC = 64, 32, 20
 NOISE_NORM = 0.02
