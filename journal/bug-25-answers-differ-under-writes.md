@@ -1,13 +1,13 @@
-# Bug 25: two nodes at one position differ under writes (open)
+# Bug 25: two nodes at one position differ under writes
 
 **Found** earlier, and stated as an exception in `docs/search.md`.
 
 **How it shows.** A transaction of 3,000 searches on 20,000 vectors, during which 500 are replaced, differs in 2% of its answers from
 the same transaction on an idle node at that position. Every hit is right for the position; the searches find or miss other neighbors.
 
-**Cause.** The undo log has documents and vectors. A traversal reads the current links, slot states, entry points, codes and filter indexes.
+**Cause.** The undo log has documents and vectors. A traversal read the current links, slot states, entry points, codes and filter indexes.
 
-## The attempt
+## The first attempt
 
 `878e868`, reverted by the next commit, pins the graph of an unfiltered `KNN`. Each delta first saves the cells that it overwrites. A search
 copies a row and then undoes the edits of all later deltas, and does the same for a slot's state. It uses the entry points and the
@@ -30,16 +30,39 @@ So it cures the case that first showed the bug, and makes sustained writes worse
   for each read would bound that; it was not built.
 - **The remaining differences** are, by reading the code, reused slots: the old links lead to a slot that now has another code and vector.
 
-## What a whole fix needs
+## The fix
 
-- The old codes and vectors of reused slots, dead ones included. A node without local vectors would need them from its holder.
-- The filter index at the position. Matches can be corrected from the old documents, but the estimated match count, which chooses
-  between traversal and scan and sets the budget, has no history.
-- The effort of the pinned catalog, and no wait for links on an event loop.
-- The saved cells within the undo log's limit. An insert edits some 60 cells, several times the bytes of a small document, so long reads
-  would get `TIMEOUT` sooner.
+A vector search on the shared graph now reads everything as of its position.
 
-Holding back writes during a search would be simple, but breaks the promise that a read never does. Repeating a search until no record
-overlaps it never ends for a long one under steady writes.
+| What a search reads | How it gets the value at the position |
+|---|---|
+| Links and states | Each delta first appends the cells that it overwrites to a list (`graph/src/history.rs`). A search reads the current cell, then the list. |
+| The links of its own position | `apply` changes the graph before it publishes the record, not after, so no search waits for them. |
+| Entry points, counts, quantizer, effort | Pinned with the position |
+| Codes and vectors of reused slots | The list has the codes of freed slots, and the undo log now also keeps the vectors of nodes that were dead at the position. |
+| Matches of the filter | The current filter index, corrected by the old versions of the changed documents (`search/src/pinned_matches.rs`) |
+| The estimated match count | It is a function of exact counts, so each count is corrected the same way. |
+| Changed documents | Resolve admits one only if the search has proposed its node. |
 
-**Test.** `return_the_same_hits_whether_or_not_writes_overlap_a_search` in `crates/store/tests/search/pinned_links.rs`, an expected failure.
+A read looks a row up in each later step by binary search until that has cost as much as merging the step into its own hash table. So a
+short search pays nothing for a large record, and a long one pays once for each step.
+
+The list shares the undo log's limit. Only vector searches hold it, so `KEYS` and the like do not time out sooner. A node that has rebuilt its
+graph works as before: it has no answers to equal.
+
+Holding back writes during a search would be simple, but breaks the promise that a read never does. Validating afterwards that no visited
+row has changed, and repeating the search otherwise, needs the same old values as soon as a transaction's position is fixed.
+
+**Cost.** Differing answers and CPU seconds of 3,000 searches in one transaction (20,000 × 48, `EF_RUNTIME 64`), one run each on a machine
+with a load of 300, where equal work varies by a factor of two. A slower transaction overlaps more of the updates.
+
+| Updates during the transaction | Unfiltered, before | After | With a filter, before | After |
+|---|---|---|---|---|
+| None | 0, 0.14 | 0, 0.27 | 0, 0.30 | 0, 0.39 |
+| 500 at once | 508, 0.26 | **0**, 0.60 | 1,042, 0.70 | **0**, 1.8 |
+| 20 batches of 500 | 641, 0.39 | **0**, 4.0 | 1,765, 12 | **0**, 28 |
+| 1,000 batches of 10 | 70, 0.15 | **0**, 0.29 | 514, 0.63 | **0**, 1.7 |
+
+The applier took 9 µs for an insert instead of 5.
+
+**Tests.** `crates/store/tests/search/pinned_links.rs`.

@@ -19,7 +19,8 @@ vector is written or loaded and is never stored, so no file format changed. The 
 | Telling a stale cached page of the vector file from a current one | Fingerprint |
 | Counting an absent slot as zero | Fingerprint |
 | Comparing a written field with a stored vector | Unchanged: the CRC only saves a read, and the bytes decide |
-| Frames of the log, of files and on the wire; the vectors digest | Unchanged: they detect damage, which no client chooses. Stored records hold that digest. |
+| `DEBUG DIGEST` | A fourth part, the sum of a hash of each slot and its SHA-256 bits. Every node has the fingerprints, so it needs no vector and no disk read. The first three parts stay, so they can be compared across an upgrade. |
+| Frames of the log, of files and on the wire; the vectors digest in records | Unchanged: they detect damage, which no client chooses. Stored records hold that digest. |
 
 Two other designs were rejected on paper. A log index for each slot is exact and needs no hashing, but checkpoints lack it, and two nodes
 would have to prove a common history for each request. A keyed fast hash needs one key for the life of the data, across restores.
@@ -33,4 +34,4 @@ A fingerprint is four words, so a search that races with `apply` reads it under 
 written, loaded, installed or read from disk: by the usual rate of about 2 GB/s with the CPU's SHA instructions, 0.3 µs at 128
 dimensions and 1.6 µs at 768. That was not measured.
 
-**Tests.** `crates/vectors/tests/colliding_checksums.rs`.
+**Tests.** `crates/vectors/tests/colliding_checksums.rs`, `tests/test_digest_collision.py`.

@@ -77,7 +77,7 @@ def test_open_a_stored_directory_with_another_shard_count(
 
     info = primary.get_info()
     assert (info["last_sync_mode"], info["rebuild_count"]) == ("resume", "0")
-    # Before 0.3.0 the digest had only its first 48 digits.
+    # A stored digest may have only the first 48 digits.
     expected_digest = (tmp_path / "digest").read_bytes()
     assert primary.get_digest()[1][: max(48, len(expected_digest))] == expected_digest
     check_documents(primary, documents)
