@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Measures recall@10 with placeholder vectors, on a primary and on a replica that rebuilds its graph.
+"""Measures recall@10 with placeholder vectors, on a primary and on a rebuilt replica.
 
-Prints one JSON line for each combination of the listed options. The unfiltered, `embedded` (all but the
-placeholders) and `tenth` (a random 10%) searches are the first that each node gets. Needs numpy and hiredis.
+Prints one JSON line for each combination of the listed options, with the recall and the CPU
+microseconds of each kind of search: `all`, `embedded` (no placeholders) and `tenth` (a random
+10%). They are the first searches that each node gets. Needs numpy and hiredis.
 """
 
 import argparse
@@ -18,8 +19,10 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-import hiredis
+import hiredis  # type: ignore[import-not-found]
 import numpy as np
+
+Matrix = Any
 
 QUERY_COUNT = 500
 TRAFFIC_SECONDS = 8
@@ -52,7 +55,7 @@ class Node:
         pairs = info[info.index(b"vector_fields") + 1][0]
         return dict(zip(pairs[::2], pairs[1::2], strict=True))
 
-    def search_nearest(self, queries: np.ndarray, condition: str) -> list[list[int]]:
+    def search_nearest(self, queries: Matrix, condition: str) -> list[list[int]]:
         head = ("FT.SEARCH", "i", f"{condition}=>[KNN 10 @v $q]", "NOCONTENT", "PARAMS", 2, "q")
         replies = self.execute_commands((*head, query.tobytes()) for query in queries)
         return [list(map(int, reply[1:])) for reply in replies]
@@ -86,7 +89,7 @@ def start_node(binary: str, port: int, *flags: str) -> Iterator[Node]:
             process.wait()
 
 
-def normalize_rows(vectors: np.ndarray) -> np.ndarray:
+def normalize_rows(vectors: Matrix) -> Matrix:
     return (vectors / np.linalg.norm(vectors, axis=-1, keepdims=True)).astype(np.float32)
 
 
@@ -101,7 +104,7 @@ def create_sampler(data: str, count: int, random: np.random.Generator) -> Callab
     basis = np.linalg.qr(random.standard_normal((DIMENSION, RANK)))[0].T.astype(np.float32)
     centers = 0.5 + random.standard_normal((count // DOCUMENTS_PER_TOPIC, RANK), np.float32)
 
-    def sample_vectors(n: int) -> np.ndarray:
+    def sample_vectors(n: int) -> Matrix:
         offsets = 0.5 * random.standard_normal((n, RANK), np.float32)
         noise = 0.1 * random.standard_normal((n, DIMENSION), np.float32)
         return normalize_rows((random.choice(centers, n) + offsets) @ basis + noise)
@@ -109,13 +112,13 @@ def create_sampler(data: str, count: int, random: np.random.Generator) -> Callab
     return sample_vectors
 
 
-def compute_scores(metric: str, vectors: np.ndarray, queries: np.ndarray) -> np.ndarray:
+def compute_scores(metric: str, vectors: Matrix, queries: Matrix) -> Matrix:
     """A higher score is nearer. Under COSINE the vectors have unit length."""
     products = queries @ vectors.T
     return products - 0.5 * (vectors**2).sum(axis=1) if metric == "L2" else products
 
 
-def compute_limits(metric: str, vectors: np.ndarray, queries: np.ndarray) -> np.ndarray:
+def compute_limits(metric: str, vectors: Matrix, queries: Matrix) -> Matrix:
     """Returns the 10th highest score of each query."""
     best = np.full((len(queries), 10), -np.inf, np.float32)
     for start in range(0, len(vectors), 20_000):

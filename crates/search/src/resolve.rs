@@ -41,7 +41,19 @@ impl Search<'_> {
             self.remove_changed_rows(layout, matches)?;
         }
         let changed_ids = &mut self.context.changed_ids;
-        changed_ids.extend(self.undo.list_changes().map(|(document_id, _)| document_id));
+        match (&proposal, self.pinned_index.and(self.plan.clauses.last())) {
+            _ if !self.undo.has_changes() => {}
+            // The other changed documents were not proposed, so they are no hits.
+            (Proposal::Nearest { .. }, Some(clause)) => {
+                let hit_ids = self.context.hits.iter().map(|hit| hit.document_id);
+                changed_ids.extend(hit_ids.filter(|&id| self.undo.is_changed(id)));
+                let nodes = self.context.neighbors.iter().map(|neighbor| neighbor.node);
+                changed_ids.extend(
+                    nodes.filter_map(|node| self.undo.find_old_label(clause.table.id, node)),
+                );
+            }
+            _ => changed_ids.extend(self.undo.list_changes().map(|(document_id, _)| document_id)),
+        }
         if !changed_ids.is_empty() {
             changed_ids.sort_unstable();
             changed_ids.dedup();

@@ -69,6 +69,8 @@ impl State {
                 changes: HashMap::new(),
                 old_ids: HashMap::new(),
                 keyed_step_count: 0,
+                old_labels: HashMap::new(),
+                labeled_step_count: 0,
                 vectors: HashMap::new(),
                 remaining_cache_bytes: self.undo_log.get_byte_limit(),
             },
@@ -110,6 +112,9 @@ pub struct UndoReader {
     /// The ids that the changed keys had, for the first `keyed_step_count` steps.
     old_ids: HashMap<Box<[u8]>, DocumentId>,
     keyed_step_count: usize,
+    /// The labels that the nodes of changed documents had, for the first `labeled_step_count` steps.
+    old_labels: HashMap<VectorReference, DocumentId>,
+    labeled_step_count: usize,
     /// Vectors at the position that are overwritten, or that cost a disk read.
     vectors: HashMap<VectorReference, OldVector>,
     remaining_cache_bytes: usize,
@@ -289,6 +294,17 @@ impl UndoReader {
             old_ids.insert(document.get_key().into(), document_id);
         }
         (self.old_ids, self.keyed_step_count) = (old_ids, step_count);
+    }
+
+    /// Returns the document that referred to a node at the position, if that has changed since.
+    pub fn find_old_label(&mut self, table_id: TableId, node_id: NodeId) -> Option<DocumentId> {
+        let mut old_labels = std::mem::take(&mut self.old_labels);
+        let mut step_count = self.labeled_step_count;
+        for (id, document) in self.list_changes_after(&mut step_count) {
+            old_labels.extend((document.get_vector_references()).map(|reference| (reference, id)));
+        }
+        (self.old_labels, self.labeled_step_count) = (old_labels, step_count);
+        (self.old_labels.get(&VectorReference { table_id, node_id })).copied()
     }
 
     /// Call it after reading the current vectors of `node_ids`. Returns the indexes and ids of those

@@ -5,6 +5,7 @@ mod lookahead;
 use crate::plan::VectorClause;
 use lookahead::Lookahead;
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use vecgraft_distance::ExactQuery;
 use vecgraft_graph::VectorSource;
 use vecgraft_model::NodeId;
@@ -12,6 +13,9 @@ use vecgraft_state::Store;
 use vecgraft_state::holders::AbsentVectors;
 use vecgraft_state::pin::{ReadError, UndoReader};
 use vecgraft_vectors::AlignedBuffer;
+
+/// More than an ordinary search measures at once, so that it allocates nothing.
+const INLINE_DISTANCE_COUNT: usize = 256;
 
 /// Calls `visit(index, distance)` for each `node_ids[index]` in order. `query` is that of `clause`.
 /// The distance is that at the pinned position, if the slot was live or dead there.
@@ -24,7 +28,8 @@ pub(crate) fn measure_vectors(
     buffer: &mut AlignedBuffer,
     mut visit: impl FnMut(usize, f32),
 ) -> Result<(), ReadError> {
-    let (table, mut distances) = (&*clause.table, Vec::with_capacity(node_ids.len()));
+    let table = &*clause.table;
+    let mut distances = SmallVec::<[f32; INLINE_DISTANCE_COUNT]>::with_capacity(node_ids.len());
     measure_current_vectors(store, clause, query, node_ids, buffer, |_, distance| {
         distances.push(distance);
     })?;

@@ -8,6 +8,8 @@ use std::ops::Bound;
 use std::sync::atomic::{AtomicBool, Ordering};
 use vecgraft_model::*;
 use vecgraft_search::PinnedSource;
+use vecgraft_state::pin::ReadError;
+use vecgraft_state::undo_log::UndoLog;
 use vecgraft_store::ExecuteReads;
 use vecgraft_vectors::StorageConfig;
 
@@ -169,6 +171,31 @@ fn return_the_same_hits_under_an_inner_product() {
 #[test]
 fn return_the_same_hits_without_codes() {
     check_searches_after_writes(Workload::new(UNCODED_DIMENSION, Metric::L2));
+}
+
+/// The documents of these writes take a fraction of the limit, and their links exceed it.
+#[test]
+fn limit_the_links_that_a_search_holds() {
+    let mut workload = Workload::new(UNCODED_DIMENSION, Metric::L2);
+    let store = workload.fixture.store.clone();
+    store.state.write().undo_log = UndoLog::new(0);
+    let (searches, counts) = (
+        workload.generate_searches(8),
+        [ReadCommand::HashLength { key: "d:0".into() }],
+    );
+    let search_source = PinnedSource::pin_position(&store, &searches).unwrap();
+    let count_source = PinnedSource::pin_position(&store, &counts).unwrap();
+    for _ in 0..30 {
+        workload.commit_changes(1000);
+    }
+    let result = search_source.execute_commands(&searches);
+    assert!(matches!(result, Err(ReadError::PinLost)));
+    count_source.execute_commands(&counts).unwrap();
+
+    let expected = store.read(&searches);
+    let source = PinnedSource::pin_position(&store, &searches).unwrap();
+    workload.commit_changes(1000);
+    assert_equal_answers(&source.execute_commands(&searches).unwrap(), &expected);
 }
 
 #[test]
