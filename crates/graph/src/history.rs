@@ -292,7 +292,13 @@ impl PinnedGraph {
 
     /// Replaces `nodes` by the live ones among `slots`.
     pub fn list_live_nodes(&self, slots: Range<u32>, nodes: &mut Vec<NodeId>) {
-        let states = Vec::from_iter(slots.clone().map(|node| self.graph.rows.get_state(node)));
+        let rows = &self.graph.rows;
+        nodes.clear();
+        nodes.extend((slots.clone().filter(|&node| rows.is_live(node))).map(NodeId));
+        if self.read_new_steps().is_none() {
+            return;
+        }
+        let states = Vec::from_iter(slots.clone().map(|node| rows.get_state(node)));
         let replaced = self.read_new_steps();
         let get_old_state = |node| replaced.as_ref()?.states.get(&node).copied();
         let is_live = |&(node, state): &(u32, u8)| get_old_state(node).unwrap_or(state) == LIVE;

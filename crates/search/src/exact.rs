@@ -89,18 +89,12 @@ impl SearchContext {
     ) -> Result<(), Interruption> {
         check_cancellation()?;
         let (query, buffer) = (&self.exact_query, &mut self.vector_buffer);
-        measure_vectors(
-            store,
-            undo,
-            clause,
-            query,
-            &self.node_ids,
-            buffer,
-            |index, distance| {
-                let node = self.node_ids[index];
-                visit(Neighbor { node, distance });
-            },
-        )?;
+        let (node_ids, distances) = (&self.node_ids, &mut self.distances);
+        distances.resize(node_ids.len(), 0.0);
+        measure_vectors(store, undo, clause, query, node_ids, buffer, distances)?;
+        for (&node, &distance) in node_ids.iter().zip(&*distances) {
+            visit(Neighbor { node, distance });
+        }
         Ok(())
     }
 }

@@ -58,6 +58,8 @@ pub struct SearchContext {
     exact_query: ExactQuery,
     vector_buffer: AlignedBuffer,
     node_ids: Vec<NodeId>,
+    /// One for each of `node_ids`.
+    distances: Vec<f32>,
     neighbors: Vec<Neighbor>,
     hits: Vec<Hit>,
     changed_ids: Vec<DocumentId>,
@@ -211,7 +213,7 @@ impl SearchContext {
         if lengths.iter().any(|&length| length > MAX_RETAINED_LENGTH) {
             (self.node_ids, self.neighbors, self.hits) = Default::default();
             (self.changed_ids, self.changed_distances) = Default::default();
-            (self.tied_hits, self.tied_keys) = Default::default();
+            (self.tied_hits, self.tied_keys, self.distances) = Default::default();
         }
     }
 }

@@ -244,7 +244,7 @@ impl VectorTable {
     }
 
     #[inline]
-    fn copy_vector(&self, slot: NodeId, vector: &mut [u8]) -> Result<(), VectorError> {
+    pub fn copy_vector(&self, slot: NodeId, vector: &mut [u8]) -> Result<(), VectorError> {
         self.check_presence(&[slot])?;
         match &self.rows {
             Rows::Memory(rows) => load_shared_bytes(rows.get_row(slot.to_index()), vector),

@@ -17,8 +17,8 @@ use vecgraft_vectors::AlignedBuffer;
 /// More than an ordinary search measures at once, so that it allocates nothing.
 const INLINE_DISTANCE_COUNT: usize = 256;
 
-/// Calls `visit(index, distance)` for each `node_ids[index]` in order. `query` is that of `clause`.
-/// The distance is that at the pinned position, if the slot was live or dead there.
+/// Sets one of `distances` for each of `node_ids`. `query` is that of `clause`.
+/// A distance is that at the pinned position, if the slot was live or dead there.
 pub(crate) fn measure_vectors(
     store: &Store,
     undo: &mut UndoReader,
@@ -26,13 +26,10 @@ pub(crate) fn measure_vectors(
     query: &ExactQuery,
     node_ids: &[NodeId],
     buffer: &mut AlignedBuffer,
-    mut visit: impl FnMut(usize, f32),
+    distances: &mut [f32],
 ) -> Result<(), ReadError> {
     let table = &*clause.table;
-    let mut distances = SmallVec::<[f32; INLINE_DISTANCE_COUNT]>::with_capacity(node_ids.len());
-    measure_current_vectors(store, clause, query, node_ids, buffer, |_, distance| {
-        distances.push(distance);
-    })?;
+    measure_current_vectors(store, clause, query, node_ids, buffer, distances)?;
     let (indexes, overwritten_ids) = undo.list_overwritten_slots(table.id, node_ids)?;
     if !indexes.is_empty() {
         let absent =
@@ -43,7 +40,6 @@ pub(crate) fn measure_vectors(
             distances[indexes[index]] = distance;
         })?;
     }
-    (distances.into_iter().enumerate()).for_each(|(index, distance)| visit(index, distance));
     Ok(())
 }
 
@@ -54,24 +50,23 @@ fn measure_current_vectors(
     query: &ExactQuery,
     node_ids: &[NodeId],
     buffer: &mut AlignedBuffer,
-    mut visit: impl FnMut(usize, f32),
+    distances: &mut [f32],
 ) -> Result<(), ReadError> {
     let table = &*clause.table;
     if !table.has_absent_vectors() {
+        let visit = |index: usize, distance| distances[index] = distance;
         return Ok((table.vectors).measure_vectors(query, node_ids, buffer, visit)?);
     }
     let mut absent = AbsentVectors::default();
     let (local_indexes, local_ids): (Vec<usize>, Vec<NodeId>) = (node_ids.iter().enumerate())
         .filter(|&(index, &node_id)| !absent.add_if_absent(table, index, node_id))
         .unzip();
-    let mut distances = vec![0.0; node_ids.len()];
     (table.vectors).measure_vectors(query, &local_ids, buffer, |index, distance| {
         distances[local_indexes[index]] = distance;
     })?;
     absent.measure_vectors(store, table, &clause.vector, |index, distance| {
         distances[index] = distance;
     })?;
-    (distances.into_iter().enumerate()).for_each(|(index, distance)| visit(index, distance));
     Ok(())
 }
 
@@ -116,27 +111,24 @@ impl<'a> ClauseSource<'a> {
         let table = &*self.clause.table;
         let vector_bytes = table.vectors.get_vector_bytes();
         buffer.resize(nodes.len() * vector_bytes, 0);
-        let mut store_vector = |index: usize, vector: &[u8]| {
-            buffer[index * vector_bytes..][..vector_bytes].copy_from_slice(vector);
-        };
         let mut copy_vectors = |undo: &mut UndoReader| -> Result<(), ReadError> {
-            let (mut absent, mut aligned) = (AbsentVectors::default(), AlignedBuffer::default());
-            for (index, &node) in nodes.iter().enumerate() {
-                if !absent.add_if_absent(table, index, node) {
-                    store_vector(index, table.vectors.read_vector(node, &mut aligned)?);
+            let mut absent = AbsentVectors::default();
+            for (index, vector) in buffer.chunks_mut(vector_bytes).enumerate() {
+                if !absent.add_if_absent(table, index, nodes[index]) {
+                    table.vectors.copy_vector(nodes[index], vector)?;
                 }
             }
+            let mut store_vector = |index: usize, vector: &[u8]| {
+                buffer[index * vector_bytes..][..vector_bytes].copy_from_slice(vector);
+            };
             absent.fetch_vectors(self.store, table, &mut store_vector)?;
-            let (indexes, overwritten_ids) = undo.list_overwritten_slots(table.id, nodes)?;
-            undo.visit_vectors(
-                self.store,
-                table,
-                &overwritten_ids,
-                &mut aligned,
-                |index, vector| {
-                    store_vector(indexes[index], vector);
-                },
-            )
+            let (indexes, node_ids) = undo.list_overwritten_slots(table.id, nodes)?;
+            if !indexes.is_empty() {
+                let store_old_vector = |index, vector: &[u8]| store_vector(indexes[index], vector);
+                let aligned = &mut AlignedBuffer::default();
+                undo.visit_vectors(self.store, table, &node_ids, aligned, store_old_vector)?;
+            }
+            Ok(())
         };
         let reads = &mut *self.reads.lock();
         if reads.error.is_none() {
@@ -151,17 +143,20 @@ impl<'a> ClauseSource<'a> {
         }: &mut Reads,
         query: &ExactQuery,
         nodes: &[NodeId],
-        visit: impl FnMut(usize, f32),
+        mut visit: impl FnMut(usize, f32),
     ) -> Result<(), ReadError> {
         let (store, clause, buffer) = (self.store, self.clause, &mut AlignedBuffer::default());
         let Some(lookahead) = lookahead else {
             *lookahead = clause.table.has_absent_vectors().then(Lookahead::default);
-            return measure_vectors(store, undo, clause, query, nodes, buffer, visit);
+            let mut distances =
+                SmallVec::<[f32; INLINE_DISTANCE_COUNT]>::from_elem(0.0, nodes.len());
+            measure_vectors(store, undo, clause, query, nodes, buffer, &mut distances)?;
+            (distances.iter().enumerate()).for_each(|(index, &distance)| visit(index, distance));
+            return Ok(());
         };
         let measure = |nodes: &[NodeId]| {
-            let mut distances = Vec::with_capacity(nodes.len());
-            let add_distance = |_, distance| distances.push(distance);
-            measure_vectors(store, undo, clause, query, nodes, buffer, add_distance)
+            let mut distances = vec![0.0; nodes.len()];
+            measure_vectors(store, undo, clause, query, nodes, buffer, &mut distances)
                 .map(|()| distances)
         };
         let graph = clause.table.graph.load_full();
