@@ -2,7 +2,9 @@
 
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
+use std::time::Duration;
 use tempfile::TempDir;
 use vecgraft_model::{NodeId, TableId};
 use vecgraft_vectors::{AlignedBuffer, StorageConfig, VectorError, VectorTable, WriteBarrier};
@@ -155,4 +157,41 @@ fn keep_only_checksums_once_a_remote_table_stops_storing() {
         ));
     }
     assert_eq!(remote.get_memory_bytes(), 100_001 * 16 + 32 * 512);
+}
+
+#[test]
+#[should_panic = "the chunk waited for the flush"]
+// Expected to fail: a flush excludes every chunk, and not only those that have its slots.
+fn install_a_chunk_during_a_flush_of_other_slots() {
+    const VECTOR_BYTES: usize = 512;
+    let directory = TempDir::new().unwrap();
+    let (flush_sender, flush_starts) = mpsc::channel();
+    let log_gate = Arc::new(Mutex::new(()));
+    let log_guard = log_gate.lock().unwrap();
+    let barrier_gate = log_gate.clone();
+    let config = StorageConfig::Disk {
+        directory: directory.path().to_owned(),
+        write_barrier: WriteBarrier::new(move || {
+            let _ = flush_sender.send(());
+            drop(barrier_gate.lock());
+            Ok(())
+        }),
+        min_vector_bytes: 0,
+    };
+    let table = VectorTable::new(&config, TableId(1), VECTOR_BYTES);
+    let vector = create_vector(1, VECTOR_BYTES);
+    let fingerprints = vec![table.compute_fingerprint(&vector); SLOT_COUNT as usize];
+    table.import_fingerprints(NodeId(0), &fingerprints);
+    (table.write_vector(NodeId(SLOT_COUNT - 1), &create_vector(2, VECTOR_BYTES))).unwrap();
+    flush_starts.recv().unwrap();
+    let (result_sender, results) = mpsc::channel();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let buffer = &mut AlignedBuffer::default();
+            result_sender.send(table.install_vectors(NodeId(0), &vector.repeat(8), buffer))
+        });
+        let result = results.recv_timeout(Duration::from_secs(1));
+        drop(log_guard);
+        result.expect("the chunk waited for the flush").unwrap();
+    });
 }
