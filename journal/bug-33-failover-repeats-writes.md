@@ -12,7 +12,7 @@ The first version also waited those 20 ms for a burst whose only write had been 
 
 An independent tester (a model) who attacked the fix split node-redis's 16 MB pipelines in 7 of 45 failovers and 8 of 10 shutdowns: on a busy machine the client paused for over 20 ms, and a shutdown cut any input after 100 ms. Longer times for every client would give a client that streams small writes seconds of errors at each failover. So only pieces, 6,000 bytes or more of several requests at once, keep a burst open for 300 ms, and are read for 1.5 s before a handover and 3 s before a close (`test_keep_pipeline_that_pauses_whole_across_a_handover`).
 
-A third tester split a pipeline at a shutdown with one TCP retransmission, and on a 400 kbit/s link, because less than 6,000 bytes arrived at a time. Now any input that ends inside a request is a piece, and so is one large request; a burst that has had a piece is complete only after 300 ms of silence. A handover then waits 300 ms for a client that writes requests of 6,000 bytes or more. A short pause exactly between two small requests cannot be told from two pipelines.
+A third tester split a pipeline at a shutdown with one TCP retransmission, and on a 400 kbit/s link, because less than 6,000 bytes arrived at a time. Now a request that arrives together with the start of the next is a piece too, and a burst that has had a piece is complete only after 300 ms of silence. Counting one large request as a piece was tried and undone: the next tester showed that single writes of 1,536 dimensions then formed an endless pipeline, and failed for 5 s at each failover; that depends on the client's timing, so the suite has no test for it. A pause exactly between two requests cannot be told from two pipelines.
 
 The wait was 2 s at first, which those pipelines outlasted in 1 to 3 of 15 failovers at a load average of 200.
 

@@ -1,12 +1,13 @@
 """A pipeline that has begun to write and exceeds --max-client-memory gets all its replies."""
 
 import socket
+import time
 
 import pytest
 import redis
 
 from harness import Cluster, Node
-from harness.raw_client import RawClient, encode_request
+from harness.raw_client import ErrorReply, RawClient, encode_request
 
 MIB = 1 << 20
 
@@ -43,3 +44,31 @@ def test_acknowledge_exactly_the_applied_writes(node: Node) -> None:
     assert replies[::3][:applied_count] == list(range(1, applied_count + 1))
     assert 0 < applied_count < 160
     assert all("--max-client-memory" in reply.message for reply in replies[3 * applied_count :])
+
+
+def test_answer_a_write_that_is_in_flight_at_the_eviction(cluster: Cluster) -> None:
+    primary, *followers = cluster.start_voters(max_client_memory="16mb")
+    with RawClient(primary.port) as writer, RawClient(primary.port) as other_client:
+        for follower in followers:
+            follower.pause()
+        writer.send_bytes(encode_request("HSET", "k", "f", bytes(10 * MIB)))
+        time.sleep(0.2)  # Only makes the write likelier to be in flight.
+        other_client.send_bytes(encode_request("EXISTS", bytes(8 * MIB))[:-1])
+        time.sleep(0.2)
+        for follower in followers:
+            follower.resume()
+        # A write that outlasts the leadership gets an error. No outcome may be a bare close.
+        reply = writer.read_reply()
+        assert reply == 1 or isinstance(reply, ErrorReply)
+
+
+def test_answer_a_pipeline_that_arrives_slowly(cluster: Cluster) -> None:
+    node = cluster.start_primary(max_client_memory="16mb")
+    with RawClient(node.port) as client:
+        assert client.execute("HINCRBY", "counter", "n", 1) == 1
+        request = encode_request("EXISTS", bytes(20 * MIB))
+        client.send_bytes(request[:-1])
+        assert "--max-client-memory" in client.read_reply().message
+        time.sleep(3.5)  # Longer than any other wait of a closing connection.
+        client.send_bytes(request[-1:] + b"PING\n")
+        assert "--max-client-memory" in client.read_reply().message

@@ -15,19 +15,19 @@ use std::time::Duration;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 use vecgraft_model::CommandError;
 
-/// Input that arrives together is a piece of a pipeline if it ends inside a request, or has this size.
-/// redis-py sends the smallest pieces.
+/// Several requests that arrive together are a piece of a pipeline if the last is incomplete, or if
+/// they have this size. redis-py sends the smallest pieces.
 pub(super) const MIN_PIECE_BYTES: usize = 6000;
 /// The longest pause between two pieces, such as a garbage collection in the client.
 pub(super) const MAX_PIECE_INTERVAL: Duration = Duration::from_millis(300);
 /// Any other client that gets no replies and sends nothing for this long has sent all.
-const QUIET_TIME: Duration = Duration::from_millis(20);
+pub(super) const QUIET_TIME: Duration = Duration::from_millis(20);
 /// Cuts the input of a client that sends without a pause, whatever replies it gets.
 const MAX_LAST_INPUT_TIME: Duration = Duration::from_millis(100);
 /// The same if it sends pieces. It leaves time to execute them before a handover stops waiting.
 const MAX_LAST_PIECE_TIME: Duration = Duration::from_millis(1500);
 /// A connection that must close answers further pieces for this long.
-const MAX_DRAIN_TIME: Duration = Duration::from_secs(3);
+pub(super) const MAX_DRAIN_TIME: Duration = Duration::from_secs(3);
 /// A node that accepts writes refuses the rest of a refused pipeline for this long, and then closes.
 const MAX_REFUSAL_TIME: Duration = Duration::from_secs(1);
 /// Time for the reset with which a closed socket, unlike a half-closed one, answers a reply.
@@ -192,7 +192,7 @@ impl Channel {
         })
     }
 
-    pub(super) fn has_drained_for_too_long(&mut self) -> bool {
+    fn has_drained_for_too_long(&mut self) -> bool {
         let now = Instant::now();
         now > *(self.pipeline.drain_deadline).get_or_insert(now + MAX_DRAIN_TIME)
     }

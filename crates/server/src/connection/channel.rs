@@ -35,7 +35,7 @@ const MAX_OUTPUT_BYTES: usize = 64 << 20;
 const LOW_BUDGET_QUEUE_BYTES: usize = 256 << 10;
 /// Enough for a handshake's replies. A client without the password must not hold more.
 const MAX_UNAUTHENTICATED_OUTPUT_BYTES: usize = 16 << 10;
-/// An evicted connection that holds more than this is closed without its error reply.
+/// An evicted connection that holds more replies than this is closed without its error reply.
 const MAX_EVICTED_QUEUE_BYTES: usize = 128 << 10;
 /// Lets one pipelining client fill large batches, and bounds its reply queue.
 const MAX_PENDING_WRITE_COUNT: usize = 8192;
@@ -67,7 +67,7 @@ pub struct Channel {
     external_bytes: usize,
     has_input_buffer: bool,
     has_grown_input: bool,
-    /// Set once `close` has begun. An eviction then leaves time to send the error.
+    /// Set once the connection executes no further request. An eviction then leaves time to send the error.
     is_draining: bool,
     /// Set until the client has authenticated.
     authentication_timer: Option<Pin<Box<Sleep>>>,
@@ -408,9 +408,9 @@ impl Channel {
 
     /// Ends an eviction after the connection has freed memory. Fails if that was not enough.
     pub(super) fn readmit(&mut self) -> Result<(), CloseReason> {
-        if self.update_charge().is_err() {
-            self.registration.readmit();
-        }
+        self.is_draining = true;
+        let _ = self.update_charge();
+        self.registration.readmit();
         self.update_charge()
     }
 
@@ -420,10 +420,12 @@ impl Channel {
         let input_bytes = (self.input.len())
             .max(usize::from(self.has_input_buffer) * INPUT_BUFFER_BYTES)
             + self.read_ahead.get_memory_bytes();
-        let queue_bytes = self.replies.get_reply_bytes() + self.replies.get_pending_write_bytes();
+        let reply_bytes = self.replies.get_reply_bytes();
+        let queue_bytes = reply_bytes + self.replies.get_pending_write_bytes();
         (self.registration).set_buffer_bytes(input_bytes + queue_bytes + self.external_bytes);
+        // A close would not free the writes in flight.
         let may_drain = self.is_draining
-            && (queue_bytes <= MAX_EVICTED_QUEUE_BYTES || !self.server.clients.exceeds_budget());
+            && (reply_bytes <= MAX_EVICTED_QUEUE_BYTES || !self.server.clients.exceeds_budget());
         match self.get_client().is_evicted() && !may_drain {
             true => Err(CloseReason::ClientMemoryLimit(
                 self.server.settings.max_client_memory_bytes,

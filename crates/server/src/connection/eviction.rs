@@ -4,15 +4,18 @@
 //! So every remaining request gets an error before the connection closes. Only their number is held.
 
 use super::CloseReason;
-use super::burst::MAX_PIECE_INTERVAL;
+use super::burst::{MAX_DRAIN_TIME, MAX_PIECE_INTERVAL, QUIET_TIME};
 use super::channel::Channel;
 use bytes::BytesMut;
 use std::task::Poll;
+use std::time::{Duration, Instant};
 use tokio::time::timeout;
 use vecgraft_protocol::RequestCounter;
 
 /// Errors that are encoded at a time.
 const ERROR_BATCH_SIZE: usize = 256;
+/// Ends the errors of a client that never pauses, so that it connects again.
+const MAX_REFUSAL_TIME: Duration = Duration::from_secs(60);
 
 impl Channel {
     /// Replies with `reason` to `unanswered_count` requests that were parsed, and to all that follow
@@ -31,7 +34,13 @@ impl Channel {
         self.set_external_bytes(0);
         self.readmit()?;
         let mut has_input_ended = false;
+        let start_time = Instant::now();
         loop {
+            // A client that has had its errors and goes on sending makes only shorter pauses.
+            let pause_time = match start_time.elapsed() < MAX_DRAIN_TIME {
+                true => MAX_PIECE_INTERVAL,
+                false => QUIET_TIME,
+            };
             let step = self.poll_until(|channel, context| {
                 if channel.replies.get_pending_write_count() == 0 {
                     channel.burst = None;
@@ -48,12 +57,12 @@ impl Channel {
                 (channel.poll_receive(context))
                     .map_ok(|byte_count| has_input_ended = byte_count == 0)
             });
-            let result = timeout(MAX_PIECE_INTERVAL, step).await.ok().transpose()?;
+            let result = timeout(pause_time, step).await.ok().transpose()?;
             unanswered_count += counter.skip_requests(&mut self.input)?;
             let has_paused = result.is_none() && !counter.is_inside_request();
             if unanswered_count == 0
                 && self.replies.is_empty()
-                && (has_paused || has_input_ended || self.has_drained_for_too_long())
+                && (has_paused || has_input_ended || start_time.elapsed() > MAX_REFUSAL_TIME)
             {
                 return Ok(());
             }

@@ -218,7 +218,9 @@ impl Connection {
     async fn execute_buffered_requests(&mut self) -> Result<(), CloseReason> {
         let mut slice_start = Instant::now();
         let is_large = self.channel.input.len() >= burst::MIN_PIECE_BYTES;
+        let mut request_count = 0;
         while self.parse_request()? {
+            request_count += 1;
             self.is_request_unanswered = true;
             self.execute_request().await?;
             self.is_request_unanswered = false;
@@ -230,7 +232,8 @@ impl Connection {
                 slice_start = Instant::now();
             }
         }
-        if is_large || !self.channel.input.is_empty() {
+        let ends_inside_request = !self.channel.input.is_empty();
+        if (request_count > 1 && is_large) || (request_count > 0 && ends_inside_request) {
             self.channel.pipeline.record_piece();
         }
         self.record_busy_time(slice_start);
