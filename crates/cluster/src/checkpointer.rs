@@ -41,7 +41,7 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
                 || context.local.get_lifecycle().promotion_index.is_some()
         };
         let is_paced = || is_recoverable || !is_awaited();
-        match write_checkpoint(&context, &is_paced) {
+        match write_checkpoint(&context, &is_paced, false) {
             Ok(()) | Err(NodeError::StateReplaced) => {}
             Err(error) => {
                 tracing::error!(%error, "cannot write a checkpoint; the log is kept");
@@ -135,6 +135,7 @@ fn is_checkpoint_due(context: &Context, lifecycle: &Lifecycle) -> bool {
 pub(crate) fn write_checkpoint(
     context: &Context,
     is_paced: &dyn Fn() -> bool,
+    repairs_vectors: bool,
 ) -> Result<(), NodeError> {
     let checkpoints = context.checkpoints.lock();
     let lifecycle = context.local.get_lifecycle();
@@ -148,6 +149,7 @@ pub(crate) fn write_checkpoint(
     let options = WriteOptions {
         is_paced,
         is_cancelled: &is_cancelled,
+        repairs_vectors,
         step_hook: Default::default(),
     };
     let has_links = store.holds_shared_graph();

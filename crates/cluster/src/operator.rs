@@ -83,7 +83,7 @@ impl Node {
         self.get_data_directory("SAVE")?;
         self.wait_for_vectors("SAVE").await?;
         let context = self.context.clone();
-        self.run_blocking(move || write_checkpoint(&context, &|| false))
+        self.run_blocking(move || write_checkpoint(&context, &|| false, true))
             .await
             .map_err(|error| CommandError::Invalid(format!("the checkpoint failed: {error}")))
     }

@@ -2,7 +2,7 @@
 
 use fs_err::{File, OpenOptions};
 use rustix::fs::Mode;
-use std::io::ErrorKind::{NotADirectory, NotFound};
+use std::io::ErrorKind::{NotADirectory, NotFound, UnexpectedEof};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Instant;
@@ -29,6 +29,11 @@ pub fn list_file_names(directory: &Path) -> io::Result<Vec<String>> {
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect(),
     }
+}
+
+/// Returns whether a read that failed with `error` may succeed later, unlike one of missing bytes.
+pub fn is_read_failure(error: &io::Error) -> bool {
+    !matches!(error.kind(), NotFound | UnexpectedEof)
 }
 
 /// Returns whether `name` is a `u64` as 16 hexadecimal digits, followed by `suffix`.

@@ -12,7 +12,7 @@ pub use aligned_buffer::AlignedBuffer;
 pub use block_file::{BLOCK_BYTES, BlockFile};
 pub use descriptor_budget::BudgetedFile;
 pub use directory::{
-    get_free_bytes, is_id_name, list_file_names, remove_file_gradually,
+    get_free_bytes, is_id_name, is_read_failure, list_file_names, remove_file_gradually,
     restrict_new_files_to_owner, sync_directory,
 };
 pub use page_cache::CachedPages;

@@ -178,10 +178,17 @@ impl<Store> Lifecycle<Store> {
             (Event::OnlyStoreDamaged(reason), _)
                 if self.may_accept_writes() && self.has_data_directory =>
             {
-                (self.needs_reload, self.may_replay_log) = (true, true);
-                self.drop_store(Some(reason));
+                self.reload_store(reason);
             }
-            (Event::DataDamaged(reason) | Event::OnlyStoreDamaged(reason), _) => {
+            (Event::ReadFailed(reason), _) if self.is_recoverable && self.has_data_directory => {
+                self.reload_store(reason);
+            }
+            (
+                Event::DataDamaged(reason)
+                | Event::OnlyStoreDamaged(reason)
+                | Event::ReadFailed(reason),
+                _,
+            ) => {
                 self.is_snapshot_rejected = self.sync_mode == SyncMode::Graph && self.is_redoing();
                 self.may_replay_log &= !self.is_verified();
                 self.drop_store(Some(reason));
@@ -193,6 +200,11 @@ impl<Store> Lifecycle<Store> {
             (Event::DamageDescribed(detail), _) => self.damage = Some(detail),
         }
         self.advance_store(cluster);
+    }
+
+    fn reload_store(&mut self, reason: String) {
+        (self.needs_reload, self.may_replay_log) = (true, true);
+        self.drop_store(Some(reason));
     }
 
     fn drop_store(&mut self, damage: Option<String>) {

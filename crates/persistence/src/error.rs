@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::PathBuf;
+use vecgraft_disk::is_read_failure;
 use vecgraft_log::LogError;
 use vecgraft_store::SnapshotError;
 use vecgraft_vectors::VectorError;
@@ -46,4 +47,18 @@ pub enum PersistenceError {
     Snapshot(#[from] SnapshotError),
     #[error(transparent)]
     Vector(#[from] VectorError),
+}
+
+impl PersistenceError {
+    /// Returns whether the system has failed an operation on files that may be intact.
+    pub fn is_read_failure(&self) -> bool {
+        match self {
+            Self::Io(error) => is_read_failure(error),
+            Self::Vector(VectorError::Io(error))
+            | Self::Snapshot(SnapshotError::Storage(VectorError::Io(error))) => {
+                is_read_failure(error)
+            }
+            _ => false,
+        }
+    }
 }

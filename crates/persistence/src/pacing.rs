@@ -25,6 +25,8 @@ pub struct WriteOptions<'a> {
     pub is_paced: &'a dyn Fn() -> bool,
     /// Polled after each write. Returning true ends the write with an error.
     pub is_cancelled: &'a dyn Fn() -> bool,
+    /// Compares the saved vectors with those in memory, and overwrites the damaged ones.
+    pub repairs_vectors: bool,
     pub step_hook: StepHook,
 }
 
@@ -33,6 +35,7 @@ impl Default for WriteOptions<'_> {
         Self {
             is_paced: &|| true,
             is_cancelled: &|| false,
+            repairs_vectors: false,
             step_hook: StepHook::default(),
         }
     }
@@ -61,6 +64,18 @@ impl<'a> Pacer<'a> {
 
     pub fn get_written_bytes(&self) -> u64 {
         self.written_bytes
+    }
+
+    /// Returns whether the write must read the saved vectors of a table. A complete log can replace
+    /// them, and may be purged only if they are intact.
+    pub fn checks_vectors(&self, is_resident: bool) -> bool {
+        self.log.get_bounds().first_index == 1 || (is_resident && self.options.repairs_vectors)
+    }
+
+    pub fn pace_read(&mut self, byte_count: usize) -> io::Result<()> {
+        let result = self.pace_write(byte_count);
+        self.written_bytes -= byte_count as u64;
+        result
     }
 
     pub fn begin_step(&self, step_name: &'static str) -> io::Result<()> {

@@ -46,7 +46,12 @@ pub(crate) fn write_snapshot(
         };
         let path = directory.join(file.get_name());
         match vector_write {
-            VectorWrite::InPlace => table.save_file(&path, slot_count, pacer)?,
+            VectorWrite::InPlace => {
+                if pacer.checks_vectors(table.is_resident()) {
+                    table.check_saved_file(&path, |byte_count| pacer.pace_read(byte_count))?;
+                }
+                table.save_file(&path, slot_count, pacer)?
+            }
             VectorWrite::Copy => table.write_copy(&path, slot_count, pacer)?,
         }
         manifest.vector_files.push(file);

@@ -13,6 +13,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_disk::{AlignedBuffer, BLOCK_BYTES, BlockFile};
 use vecgraft_memory::CONTIGUOUS_ROW_COUNT;
+use vecgraft_model::NodeId;
 
 /// Blocks copied before each wait for the log.
 const BATCH_BLOCK_COUNT: usize = 2048;
@@ -99,6 +100,40 @@ impl VectorTable {
         self.saved_slot_count.store(slot_count, Relaxed);
         self.released.mark_refills_saved(refilled_count);
         Ok(())
+    }
+
+    /// Reads the saved file at `path`, and calls `pace_read` after each read. In memory mode, the next
+    /// [`Self::save_file`] then overwrites the vectors that are damaged there. In disk mode it fails on one.
+    pub fn check_saved_file(
+        &self,
+        path: &Path,
+        mut pace_read: impl FnMut(usize) -> io::Result<()>,
+    ) -> Result<(), VectorError> {
+        let Rows::Memory(rows) = &self.rows else {
+            let slot_count = self.get_slot_count();
+            return self.visit_steps(slot_count, |_, bytes| Ok(pace_read(bytes.len())?));
+        };
+        if !fs_err::exists(path)? {
+            return Ok(());
+        }
+        let (file, mut buffer) = (BlockFile::open(path)?, AlignedBuffer::default());
+        let vector_bytes = self.layout.vector_bytes;
+        self.visit_steps(self.saved_slot_count.load(Relaxed), |offset, vectors| {
+            let saved_vectors = buffer.get_bytes_mut(vectors.len());
+            let is_readable = file.read_uncached(saved_vectors, offset).is_ok();
+            let pairs = (vectors.chunks(vector_bytes)).zip(saved_vectors.chunks(vector_bytes));
+            let first_index = (offset - HEADER_BYTES) as usize / vector_bytes;
+            for (index, (vector, saved_vector)) in (first_index..).zip(pairs) {
+                // The file may hold the intact copy of a vector that is damaged in memory.
+                if (!is_readable || vector != saved_vector)
+                    && self.checksums.compute_checksum(vector)
+                        == self.checksums.get_checksum(NodeId(index as u32))
+                {
+                    rows.mark_rows_dirty(index..index + 1);
+                }
+            }
+            Ok(pace_read(vectors.len())?)
+        })
     }
 
     /// Finds out whether a failed fsync has lost writes to the `file` of a table in disk mode. A

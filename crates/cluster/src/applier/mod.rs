@@ -15,8 +15,9 @@ use std::future::pending;
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
+use vecgraft_disk::is_read_failure;
 use vecgraft_lifecycle::{Action, Progress, State};
-use vecgraft_log::{LogBounds, LogEntry};
+use vecgraft_log::{LogBounds, LogEntry, LogError};
 use vecgraft_model::{LogIndex, SyncMode};
 use vecgraft_store::{ApplyError, LoadedStore, Store};
 
@@ -37,6 +38,7 @@ pub(crate) struct Applier {
     dropped_store: Weak<Store>,
     memory_watch: MemoryWatch,
     disk_check_time: Instant,
+    reload_time: Option<Instant>,
     /// The bounds of the log before consensus started, or when a verified store was last dropped.
     stored_bounds: LogBounds,
 }
@@ -54,15 +56,18 @@ pub(crate) fn run_applier(
         dropped_store: Weak::new(),
         memory_watch: MemoryWatch::default(),
         disk_check_time: Instant::now(),
+        reload_time: None,
         stored_bounds: bounds,
     };
     loop {
         let (Ok(mut event) | Err(mut event)) = applier.run_action(&snapshots);
-        if let Event::DataDamaged(reason) = event {
+        let has_read_failed = matches!(event, Event::ReadFailed(_));
+        if let Event::DataDamaged(reason) | Event::ReadFailed(reason) = event {
             if reason != restore::INTERRUPTED_SYNC_REASON {
                 tracing::error!(%reason, "the local data is unusable");
             }
             event = match context.is_only_voter() {
+                true if has_read_failed => Event::ReadFailed(reason),
                 true => Event::OnlyStoreDamaged(reason),
                 false => Event::DataDamaged(reason),
             };
@@ -103,6 +108,7 @@ impl Applier {
                     (self.store.take().as_ref()).map_or_else(Weak::new, Arc::downgrade);
                 if lifecycle.needs_reload {
                     self.keep_log();
+                    self.delay_repeated_reload();
                 }
                 if needs_resync {
                     let history = read_stored_history(&self.context, &lifecycle);
@@ -174,7 +180,13 @@ impl Applier {
             return Ok(Vec::new());
         }
         log.read(applied_index + 1, commit_index, max_bytes)
-            .map_err(|error| Event::DataDamaged(format!("cannot read the log: {error}")))
+            .map_err(|error| {
+                let reason = format!("cannot read the log: {error}");
+                match error {
+                    LogError::Io(error) if is_read_failure(&error) => Event::ReadFailed(reason),
+                    _ => Event::DataDamaged(reason),
+                }
+            })
     }
 }
 

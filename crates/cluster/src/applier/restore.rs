@@ -15,7 +15,16 @@ pub(super) const INTERRUPTED_SYNC_REASON: &str =
 /// After this time a reload begins although a read or a backup still holds the previous store.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
 
+const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
+
 impl Applier {
+    pub(super) fn delay_repeated_reload(&mut self) {
+        if let Some(time) = self.reload_time {
+            std::thread::sleep(RELOAD_INTERVAL.saturating_sub(time.elapsed()));
+        }
+        self.reload_time = Some(Instant::now());
+    }
+
     /// Stops the purge of the log, because the checkpoint that allowed it is about to be reloaded.
     pub(super) fn keep_log(&mut self) {
         // The lock waits for a checkpoint that would allow the purge again.
@@ -43,9 +52,17 @@ impl Applier {
             })
         });
         set_progress(None);
-        let restored = restored
-            .transpose()
-            .map_err(|error| Event::DataDamaged(format!("cannot load the checkpoint: {error}")))?;
+        let restored = restored.transpose().map_err(|error| {
+            let reason = format!("cannot load the checkpoint: {error}");
+            let has_other_copy = !context.is_only_voter() || self.stored_bounds.first_index == 1;
+            if has_other_copy || !error.is_read_failure() {
+                return Event::DataDamaged(reason);
+            }
+            tracing::error!(%reason, "the load will be repeated");
+            context.handle_event(Event::DamageDescribed(reason));
+            std::thread::sleep(RELOAD_INTERVAL);
+            Event::Tick
+        })?;
         let LogBounds {
             first_index,
             last_index,
