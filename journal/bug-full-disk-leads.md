@@ -10,3 +10,7 @@
 | A redo in disk mode trusts cached pages after a failed writeback | Already fixed with [bug 50](bug-50-failed-checkpoints.md): a restore fsyncs each vector file and evicts its pages before it reads them. | None; it needs a failing block device |
 
 The tests are in `tests/storage/test_full_disk.py`. The changes cost nothing.
+
+One regression of this release was caught by `test_purge_the_retained_log_to_start_on_a_full_disk`: a copied directory changes the consensus
+state at its start, and on a disk without a free block the node exited before it could purge its log. The state is now overwritten in place
+if no new file fits. A power loss at that moment can tear it, which counts as a damaged state.

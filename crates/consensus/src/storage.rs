@@ -169,9 +169,18 @@ pub fn write_state_file(directory: &Path, bytes: &[u8]) -> io::Result<()> {
     let path = directory.join(STATE_FILE_NAME);
     let temporary_path = path.with_extension("tmp");
     fs_err::create_dir_all(directory)?;
-    let mut file = fs_err::File::create(&temporary_path)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    fs_err::rename(temporary_path, path)?;
+    let write_bytes = |mut file: fs_err::File| {
+        file.write_all(bytes)?;
+        file.set_len(bytes.len() as u64)?;
+        file.sync_all()
+    };
+    match fs_err::File::create(&temporary_path).and_then(write_bytes) {
+        // A node must start before it can purge its log. The old file has a block already, and its
+        // checksum shows a torn write as damage, from which a start recovers.
+        Err(error) if error.kind() == io::ErrorKind::StorageFull && path.exists() => {
+            write_bytes(fs_err::OpenOptions::new().write(true).open(path)?)?;
+        }
+        result => result.and_then(|()| fs_err::rename(temporary_path, path))?,
+    }
     fs_err::File::open(directory)?.sync_all()
 }
