@@ -184,6 +184,7 @@ commit after it restores 5ac28ac.
 - [A blocked standard error stopped the node](bug-blocked-standard-error.md)
 - [A replica with a damaged manifest followed any primary](bug-damaged-manifest-forgets-history.md)
 - [The second stage of a disk-mode node is slow under vector updates](bug-disk-second-stage-under-writes.md)
+- [Voters with a round trip of over 400 ms elected no primary](bug-distant-voters.md)
 - [After a clock step, due keys vanished in steps, and writes to them were deleted](bug-due-keys-linger-after-clock-step.md)
 - [A durable primary acknowledged a write on one disk during `VOTER REMOVE`](bug-durable-write-during-removal.md)
 - [A traversal could run without end](bug-endless-traversal.md)
@@ -209,7 +210,9 @@ commit after it restores 5ac28ac.
 - [A large loose cluster ended a search](bug-loose-cluster-ends-search.md)
 - [A replica on a slow link never received a large write](bug-move-discards-large-record.md)
 - [A forced primary with a new address never contacted the old voters](bug-moved-forced-primary.md)
+- [A voter of a restored or moved group took its primary for another cluster](bug-new-group-strands-voter.md)
 - [A new primary listed no replicas](bug-new-primary-lists-no-replicas.md)
+- [A first voter with an old disk led alone despite the current `--voters`](bug-old-disk-ignores-voters-flag.md)
 - [A paused replica kept its upstream node from purging the log](bug-paused-replica-pins-log.md)
 - [A queued write could outlive its leadership](bug-queued-write-outlives-leadership.md)
 - [A rebuilt replica ignored later raises of the effort](bug-rebuilt-replica-ignores-raises.md)
@@ -217,6 +220,7 @@ commit after it restores 5ac28ac.
 - [A primary that redid its log reported the lineage of its checkpoint](bug-redoing-primary-reports-old-lineage.md)
 - [An earlier release deleted a running replica's temporary log](bug-release-deletes-temporary-log.md)
 - [A reload beside the old store got the only voter killed](bug-reload-beside-old-store.md)
+- [A replica gave up its last writes for a primary with an old disk](bug-replica-truncates-last-writes.md)
 - [A search reply of many short fields got the node killed](bug-reply-offsets.md)
 - [A retried checkpoint lacked a vector file's header](bug-retried-checkpoint-lacks-header.md)
 - [Effort levels that a scan replaced counted as having no misses](bug-scan-levels-count-as-perfect.md)
@@ -229,7 +233,9 @@ commit after it restores 5ac28ac.
 - [redisvl's filter for a tag with a backtick was refused](bug-tag-backtick.md)
 - [One step of a backfill blocked all writes for seconds](bug-disk-mode-backfill-stalls-writes.md)
 - [A word that ends in 々 was not found before a digit or a letter](bug-iteration-mark.md)
+- [Two forced primaries stayed primaries on a healthy network](bug-two-forced-primaries.md)
 - [A non-ASCII space turned AND into a phrase](bug-unicode-space-in-query.md)
 - [A power loss after a restore lost acknowledged writes](bug-copied-files-not-durable.md)
 - [Leads about full disks](bug-full-disk-leads.md)
 - [Two kinds of memory that no budget counts](bug-uncounted-memory.md)
+- [Voters that had moved waited for an unmoved one, which waited for their old addresses](bug-unmoved-voter-waits.md)

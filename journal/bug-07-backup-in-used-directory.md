@@ -18,8 +18,17 @@ original cluster and replayed the `FLUSHALL` that the restore was to undo. After
 
 Rejected: treating a mismatch as a backup. The directory may then hold files of both clusters.
 
-**Not covered.** A released backup that is copied over a directory of the same cluster looks like an old disk.
+A released backup that was copied over a directory of the *same* cluster still looked like an old disk. The difference is that an
+old disk's state knows its checkpoint. So version 2 of the manifest marks a checkpoint that a node wrote for its own directory, and
+the state keeps the id of the unmarked one that it began with, after a restore or an upgrade. Any other unmarked checkpoint is a
+backup's. It starts a new cluster if the log begins at it, and is refused otherwise.
 
-**Cost.** The state's format is version 2, which earlier releases refuse.
+Rejected: storing a recent commit in the state, which a backup's log would lack. It costs periodic fsyncs, and would refuse a voter
+whose log alone is old.
+
+**What remains.** If an earlier release was the last to use the directory, its state says nothing of the checkpoint. The backup's files
+are then those of a node that has just synced, which must rejoin.
+
+**Cost.** The state and the manifest have version 2, which earlier releases refuse.
 
 **Test.** `tests/failover/test_identity.py`.

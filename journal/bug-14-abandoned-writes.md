@@ -25,8 +25,8 @@ has stored its commit. Across a force, the stream no longer truncates such a rec
    commands in real time and step the clocks by as much: each node sees the same. So no rule picks the
    later one in both runs. A force that reaches a node of the other history is already ordered after it.
 
-The second argument was first taken to cover every wrong clock. It covers only one that steps after the node has last heard
-from a primary. A clock that was wrong all along is now [corrected](bug-30-forced-positions.md#the-clusters-clock).
+The second argument was first taken to cover every wrong clock. It covers only one that steps during a reboot.
+Any other is now [corrected](bug-30-forced-positions.md#the-clusters-clock).
 
 **Cost.** The abandoned copy takes disk space until the operator deletes it. A node with an uncommitted
 record that the forced history lacks now syncs, where it used to resume.

@@ -22,17 +22,18 @@ the later history, and would then abandon it.
 We then argued that a node with a slow clock, and no node of the other history in reach, cannot know how far that history has
 come. The argument forgot their common past: both nodes have followed one primary.
 
-Each poll's reply now has the primary's time. A node keeps its offset from it, in `consensus.state` too, and passes the corrected
-time on once it leads (`consensus/src/cluster_clock.rs`). The first position and the rank of a forced history come from that time.
-Expiry does not use it.
+Each poll's reply now has the primary's time. A node advances that by `CLOCK_BOOTTIME`, and passes it on once it leads
+(`consensus/src/cluster_clock.rs`). The first position and the rank of a forced history come from that time. Expiry does not use it.
+`consensus.state` keeps it for the current boot, and as an offset from the wall clock for the next.
 
-- A reply only bounds the offset, by the poll's round trip. Taking it as exact would turn a pause of the process into an error.
+- A reply only bounds the time, by the poll's round trip. Taking it as exact would turn a pause of the process into an error.
 - A primary whose clock is unset is ignored. Otherwise it would take the order away from nodes with right clocks.
-- Counting from the monotonic clock would survive a step of the wall clock. It was rejected because a suspended machine with a
-  right clock would then fall behind.
+- The first version kept only the offset. An independent tester (a model) showed that correcting a clock then reversed the order,
+  where the release had kept it: the offset of a node that was down no longer fitted.
 
-**What no fix can give.** If a clock steps after the node has last heard from a primary, the node sees the same as in a run where
-that much time has passed. A step that corrects a wrong clock counts too.
+**What no fix can give.** If a machine reboots and its clock steps meanwhile, it sees the same as in a run where that much time has
+passed. That holds for a step that corrects the clock, for the primary's machine while the other node is down, and for a virtual
+machine whose uptime stood still.
 
 **Cost.** A force takes 0.25 s longer, and 0.6 s if a known node is silent. Two forces within about 0.5 s have no order.
 

@@ -7,6 +7,7 @@ import pytest
 import redis
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness.checksum import compute_crc32c
 
 
 def stop_replica_with_checkpoint(cluster: Cluster, primary: Node) -> Node:
@@ -14,15 +15,6 @@ def stop_replica_with_checkpoint(cluster: Cluster, primary: Node) -> Node:
     replica.execute("SAVE")
     assert replica.terminate() == 0
     return replica
-
-
-def compute_crc32c(content: bytes) -> int:
-    checksum = 0xFFFFFFFF
-    for byte in content:
-        checksum ^= byte
-        for _ in range(8):
-            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
-    return checksum ^ 0xFFFFFFFF
 
 
 def force_failover(cluster: Cluster, node: Node) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from failover_load import force_failover, wait_for_voters
 
-from harness import Cluster, Node, require_program, wait_for_convergence
+from harness import Cluster, Node, require_program, wait_for_convergence, wait_until
 
 CLOCK_ERROR_S = 3600
 
@@ -19,6 +19,9 @@ def start_replica_with_clock(cluster: Cluster, primary: Node, offset_s: int) -> 
     replica = cluster.create_node(replica_of=primary.address)
     replica.environment |= {"LD_PRELOAD": str(library_path), "CLOCK_OFFSET_S": str(offset_s)}
     replica.start().wait_for_all_vectors().execute("SAVE")
+    # The update that adds the voters to the seed has the primary's time too.
+    state_path = replica.data_directory / "consensus.state"
+    wait_until(lambda: state_path.read_bytes().count(primary.address.encode()) > 1, "its voters")
     return replica
 
 
@@ -40,6 +43,17 @@ def test_start_the_later_history_at_a_higher_position(
     second.resume()
 
     assert write_in_forced_history(cluster, second, "later") > first_position
+
+
+def test_order_histories_across_a_correction_of_the_clock(cluster: Cluster, primary: Node) -> None:
+    first, second = (start_replica_with_clock(cluster, primary, s) for s in (0, CLOCK_ERROR_S))
+    for node in cluster.nodes:
+        node.kill()
+    second.environment["CLOCK_OFFSET_S"] = "0"
+    first_position = write_in_forced_history(cluster, first.start(), "earlier")
+    first.kill()
+
+    assert write_in_forced_history(cluster, second.start(), "later") > first_position
 
 
 @pytest.mark.parametrize("link", ["seed_of_earlier", "seed_of_later", "old_primary"])

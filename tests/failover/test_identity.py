@@ -60,6 +60,30 @@ def test_refuse_a_backup_without_a_state_in_a_used_directory(
     assert "copy it into an empty directory" in restored.read_log()
 
 
+@pytest.mark.parametrize("removes_old_files", [False, True])
+@pytest.mark.parametrize("voter_count", [1, 3])
+def test_restore_a_backup_without_a_state_in_a_directory_of_its_cluster(
+    cluster: Cluster, voter_count: int, removes_old_files: bool
+) -> None:
+    restored = cluster.start_voters([4] * voter_count)[0]
+    load_products(restored)
+    replica = cluster.start_replica(restored)
+    restored.execute("BACKUP", "nightly")
+    restored.execute("FLUSHALL")
+    wait_for_convergence(cluster.nodes)
+    restored.kill()
+    if removes_old_files:
+        for name in ("log", "checkpoint"):
+            shutil.rmtree(restored.data_directory / name)
+    copy_backup(restored, restored, has_state=False)
+
+    cluster.wait_for_primary([restored.start(voters=None)]).execute("HSET", "restored", "f", 1)
+    assert cluster.wait_for_primary([restored.restart()]).execute("DBSIZE") == PRODUCT_COUNT + 1
+    assert replica.execute("DBSIZE") == 0
+    if voter_count == 1:
+        wait_until(lambda: "another cluster" in replica.get_info().get("detail", ""), "the refusal")
+
+
 def test_refuse_a_backup_whose_log_another_has_replaced(cluster: Cluster, primary: Node) -> None:
     load_products(primary)
     primary.execute("BACKUP", "nightly")

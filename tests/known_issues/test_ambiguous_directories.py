@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness.checksum import compute_crc32c
 
 FORMATION_TIMEOUT_S = 10
 
@@ -47,8 +48,16 @@ def test_form_no_group_of_a_stale_voter_an_old_disk_and_a_removed_voter(
     assert new_primary is None or new_primary.execute("EXISTS", "acknowledged") == 1
 
 
-@pytest.mark.xfail(reason="a backup without consensus.state looks like an old disk", strict=False)
-def test_restore_or_refuse_a_released_backup_in_a_directory_of_its_cluster(
+def write_released_state(node: Node, voters: Sequence[Node]) -> None:
+    """Writes the `consensus.state` of version 1 for a voter."""
+    own, *others = (bytes([len(n.address)]) + n.address.encode() for n in (node, *voters))
+    content = b"\x01" + own + bytes([len(others)]) + b"".join(others) + b"\x01" + bytes(6)
+    checksum = compute_crc32c(content).to_bytes(4, "little")
+    (node.data_directory / "consensus.state").write_bytes(content + checksum)
+
+
+@pytest.mark.xfail(reason="an earlier release has recorded nothing of its checkpoint", strict=False)
+def test_restore_or_refuse_a_released_backup_in_a_released_directory_of_its_cluster(
     cluster: Cluster,
 ) -> None:
     primary, restored, _ = cluster.start_voters()
@@ -57,6 +66,7 @@ def test_restore_or_refuse_a_released_backup_in_a_directory_of_its_cluster(
     primary.execute("FLUSHALL")
     wait_for_convergence(cluster.nodes)
     restored.kill()
+    write_released_state(restored, cluster.nodes)
     for name in ("log", "checkpoint"):
         shutil.rmtree(restored.data_directory / name)
     shutil.copytree(

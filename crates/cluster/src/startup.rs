@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
-use vecgraft_consensus::{Consensus, ConsensusConfig, Role, is_lone_primary, mark_backup};
+use vecgraft_consensus::{
+    Consensus, ConsensusConfig, Role, UnmarkedCheckpoint, is_lone_primary, mark_backup,
+};
 use vecgraft_disk::{list_file_names, restrict_new_files_to_owner};
 use vecgraft_log::{FsyncMode, Log, LogError, LogOptions, is_segment_file_name};
 use vecgraft_persistence::{Checkpoints, LOG_DIRECTORY, create_disk_storage};
@@ -46,8 +48,17 @@ impl Node {
         let log = open_log(&directory.join(LOG_DIRECTORY), &config)?;
         let initial_bounds = log.get_bounds();
         let has_complete_log = initial_bounds.first_index == 1 && initial_bounds.last_index > 0;
-        let is_alone = is_lone_primary(&get_consensus_config(&config), Some(&log))?;
         let checkpoint = checkpoints.as_ref().and_then(Checkpoints::get_latest);
+        let consensus_config = ConsensusConfig {
+            unmarked_checkpoint: checkpoint.and_then(|checkpoint| {
+                Some(UnmarkedCheckpoint {
+                    id: checkpoint.unmarked_id?,
+                    starts_log: initial_bounds.first_index == checkpoint.cursor.log_index.max(1),
+                })
+            }),
+            ..get_consensus_config(&config)
+        };
+        let is_alone = is_lone_primary(&consensus_config, Some(&log))?;
         let redo_until = checkpoint.map_or(0, |checkpoint| checkpoint.redo_until);
         // Each start appends entries, which would in time pass for the missing ones.
         if is_alone && (1..redo_until).contains(&initial_bounds.last_index) {
@@ -95,7 +106,6 @@ impl Node {
             host.clone(),
         );
         context.transfer.get_or_init(|| transfer);
-        let consensus_config = get_consensus_config(config);
         let consensus = Consensus::start(consensus_config, log.clone(), transport.clone(), host);
         let consensus = roles::CONSENSUS.start_runtime()?.block_on(consensus)?;
         context.consensus.get_or_init(|| consensus);
@@ -185,6 +195,7 @@ fn get_consensus_config(config: &NodeConfig) -> ConsensusConfig {
         seed_addresses: config.seed_addresses.clone(),
         directory: config.data_directory.clone(),
         requires_durable: config.requires_durable,
+        unmarked_checkpoint: None,
     }
 }
 

@@ -1,33 +1,61 @@
-//! The clock that orders forced histories: a node's own, corrected by its offset from the primary's.
+//! The clock that orders forced histories. A node takes it from its primary, and advances it by the
+//! time since the machine's boot, which no step of the wall clock changes.
 //!
 //! Two nodes that are forced without a message between them have followed one primary before, so
-//! this clock orders them however wrong their own clocks are, unless one has stepped since.
+//! this clock orders them however wrong their wall clocks are. Those only bridge a reboot.
 
+use crate::runtime::LocalTime;
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
 
 /// A smaller error is not worth an fsync.
 const TOLERANCE_MS: i64 = 250;
-/// The years 2004 to 2200. Any other clock has not been set, and is not adopted.
-const PLAUSIBLE_UNIX_MS: Range<u64> = 1 << 40..7_258_118_400_000;
+/// The years 2004 to 2200. Any other clock has not been set.
+const PLAUSIBLE_UNIX_MS: Range<i64> = 1 << 40..7_258_118_400_000;
 
-/// Returns the offset that replaces `offset_ms`, given that the primary read `primary_unix_ms`
-/// within `round_trip` before this node read `own_unix_ms`.
-pub fn correct_offset(
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct ClusterClock {
+    /// The cluster's time minus the wall clock's.
     offset_ms: i64,
-    primary_unix_ms: u64,
-    own_unix_ms: u64,
-    round_trip: Duration,
-) -> i64 {
-    if !PLAUSIBLE_UNIX_MS.contains(&primary_unix_ms) {
-        return offset_ms;
+    /// The id of a boot of the machine, and the cluster's time at that boot.
+    boot: Option<(u128, i64)>,
+}
+
+impl ClusterClock {
+    /// Returns the cluster's time, and adapts the clock to a reboot or a step of the wall clock.
+    pub fn read_unix_ms(&mut self, now: LocalTime) -> u64 {
+        let boot = self.boot.filter(|(id, _)| *id == now.boot_id);
+        let unix_ms = boot.map_or(now.unix_ms + self.offset_ms, |(_, boot_unix_ms)| {
+            boot_unix_ms + now.uptime_ms
+        });
+        let unix_ms = match PLAUSIBLE_UNIX_MS.contains(&unix_ms) {
+            true => unix_ms,
+            false => now.unix_ms,
+        };
+        if PLAUSIBLE_UNIX_MS.contains(&unix_ms) {
+            self.set_time(unix_ms, now);
+        }
+        unix_ms as u64
     }
-    let min_offset_ms = primary_unix_ms as i64 - own_unix_ms as i64;
-    let max_offset_ms = min_offset_ms + round_trip.as_millis() as i64;
-    let possible_offsets = min_offset_ms - TOLERANCE_MS..=max_offset_ms + TOLERANCE_MS;
-    ([offset_ms, 0].into_iter())
-        .find(|offset_ms| possible_offsets.contains(offset_ms))
-        .unwrap_or(min_offset_ms.midpoint(max_offset_ms))
+
+    /// Adopts the time that the primary has read within `round_trip` before `now`.
+    pub fn record_primary_time(&mut self, unix_ms: u64, round_trip: Duration, now: LocalTime) {
+        let min_unix_ms = unix_ms as i64;
+        let max_unix_ms = min_unix_ms + round_trip.as_millis() as i64;
+        let possible_times = min_unix_ms - TOLERANCE_MS..=max_unix_ms + TOLERANCE_MS;
+        let own_unix_ms = self.read_unix_ms(now) as i64;
+        if PLAUSIBLE_UNIX_MS.contains(&min_unix_ms) && !possible_times.contains(&own_unix_ms) {
+            self.set_time(min_unix_ms.midpoint(max_unix_ms), now);
+        }
+    }
+
+    fn set_time(&mut self, unix_ms: i64, now: LocalTime) {
+        self.boot = Some((now.boot_id, unix_ms - now.uptime_ms));
+        if (unix_ms - now.unix_ms - self.offset_ms).abs() > TOLERANCE_MS {
+            self.offset_ms = unix_ms - now.unix_ms;
+        }
+    }
 }
 
 #[cfg(test)]
@@ -35,22 +63,38 @@ mod tests {
     use super::*;
 
     const UNIX_MS: u64 = 1_800_000_000_000;
-    const ROUND_TRIP: Duration = Duration::from_millis(20);
+    const HOUR_MS: i64 = 3_600_000;
 
-    #[test]
-    fn follow_the_clock_of_the_primary() {
-        let slow_unix_ms = UNIX_MS - 60_000;
-        assert_eq!(correct_offset(0, UNIX_MS, slow_unix_ms, ROUND_TRIP), 60_010);
-        assert_eq!(correct_offset(60_010, UNIX_MS, UNIX_MS + 9, ROUND_TRIP), 0);
+    /// Returns the time of a machine `elapsed_ms` after `UNIX_MS`.
+    fn create_time(boot_id: u128, elapsed_ms: i64, error_ms: i64) -> LocalTime {
+        LocalTime {
+            boot_id,
+            uptime_ms: elapsed_ms + 1000 * boot_id as i64,
+            unix_ms: UNIX_MS as i64 + elapsed_ms + error_ms,
+        }
     }
 
     #[test]
-    fn keep_the_offset_after_a_pause_or_an_unset_clock() {
-        let pause = Duration::from_secs(100);
-        assert_eq!(
-            correct_offset(7_000, UNIX_MS, UNIX_MS + 92_990, pause),
-            7_000
-        );
-        assert_eq!(correct_offset(7_000, 5_000, UNIX_MS, ROUND_TRIP), 7_000);
+    fn follow_the_primary_across_a_step_and_a_reboot() {
+        let mut clock = ClusterClock::default();
+        clock.record_primary_time(UNIX_MS, Duration::ZERO, create_time(1, 0, -HOUR_MS));
+        assert_eq!(clock.read_unix_ms(create_time(1, 5, -HOUR_MS)), UNIX_MS + 5);
+        assert_eq!(clock.read_unix_ms(create_time(1, 7, HOUR_MS)), UNIX_MS + 7);
+        assert_eq!(clock.read_unix_ms(create_time(2, 9, HOUR_MS)), UNIX_MS + 9);
+    }
+
+    #[test]
+    fn ignore_a_reply_from_before_a_pause_and_an_unset_primary() {
+        let (mut clock, now) = (ClusterClock::default(), create_time(1, 99_000, 0));
+        clock.record_primary_time(UNIX_MS, Duration::from_secs(100), now);
+        clock.record_primary_time(5_000, Duration::ZERO, now);
+        assert_eq!(clock.read_unix_ms(now), UNIX_MS + 99_000);
+    }
+
+    #[test]
+    fn start_once_the_wall_clock_is_set() {
+        let mut clock = ClusterClock::default();
+        assert_eq!(clock.read_unix_ms(create_time(1, 5, -(UNIX_MS as i64))), 5);
+        assert_eq!(clock.read_unix_ms(create_time(1, 9, 0)), UNIX_MS + 9);
     }
 }

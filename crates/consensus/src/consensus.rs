@@ -2,7 +2,6 @@
 
 use crate::announcement::inherit_superseded_voters;
 use crate::cached_log::CachedLog;
-use crate::cluster_clock::correct_offset;
 use crate::context::{Command, Context, Environment};
 use crate::durable_state::DurableState;
 use crate::identity::{check_cluster_id, resolve_start};
@@ -11,7 +10,7 @@ use crate::main_loop::run_supervisor;
 use crate::monitor::monitor_commits;
 use crate::proposal::{self, Origin};
 use crate::round_trips::run_measurements;
-use crate::runtime::{Task, get_unix_ms};
+use crate::runtime::{Task, get_local_time};
 use crate::storage::{DiskLog, DiskStateFile};
 use crate::tcp::{TcpNetwork, serve_peer};
 use crate::{
@@ -20,7 +19,6 @@ use crate::{
 };
 use bytes::Bytes;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use vecgraft_log::Log;
@@ -86,6 +84,8 @@ impl Consensus {
         }
         let bounds = environment.log.get_bounds();
         state.is_log_committed = !state.is_voter && bounds.commit_index == bounds.last_index;
+        // The first tick would otherwise write the state again.
+        state.clock.read_unix_ms(get_local_time());
         let ignores_flags = state.is_lone_primary(last_header.as_ref())
             && state.configured_voters.len() > 1
             && (stored.as_ref())
@@ -162,10 +162,8 @@ impl Consensus {
     /// Adopts the result of `get_cluster_unix_ms` that the primary has sent in its reply to a
     /// request of `send_time`.
     pub fn record_primary_time(&self, primary_unix_ms: u64, send_time: std::time::Instant) {
-        let (own_unix_ms, offset) = (get_unix_ms(), &self.context.clock_offset_ms);
-        let (old_offset_ms, round_trip) = (offset.load(Relaxed), send_time.elapsed());
-        let offset_ms = correct_offset(old_offset_ms, primary_unix_ms, own_unix_ms, round_trip);
-        offset.store(offset_ms, Relaxed);
+        let (now, round_trip) = (get_local_time(), send_time.elapsed());
+        (self.context.clock.lock()).record_primary_time(primary_unix_ms, round_trip, now);
     }
 
     /// Appends a record, if this node still has `leadership_id`. Resolves once

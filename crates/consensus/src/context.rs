@@ -3,6 +3,7 @@
 //! Invariant: only the supervisor changes `session` and `is_following`, and never has both.
 
 use crate::cached_log::CachedLog;
+use crate::cluster_clock::ClusterClock;
 use crate::control_channels::ControlChannels;
 use crate::disk_health::DiskHealth;
 use crate::durable_state::DurableState;
@@ -14,7 +15,7 @@ use crate::message::{Fitness, Formation, Request, Response};
 use crate::network::{CallResult, Network, describe_failure};
 use crate::peer_state::PeerState;
 use crate::raft_clock::scale_timeout;
-use crate::runtime::get_unix_ms;
+use crate::runtime::get_local_time;
 use crate::session::Session;
 use crate::status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role};
 use crate::storage::StateFile;
@@ -22,7 +23,7 @@ use parking_lot::Mutex;
 use std::io;
 use std::mem::replace;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use vecgraft_model::NodeAddress;
@@ -60,7 +61,7 @@ pub struct Context {
     /// The `leadership_id` of the latest `Role::Leader`.
     pub leadership_count: AtomicU64,
     /// As in `DurableState`, where it arrives a tick later.
-    pub clock_offset_ms: AtomicI64,
+    pub clock: Mutex<ClusterClock>,
     durable: Mutex<DurableState>,
     state_file: tokio::sync::Mutex<Arc<dyn StateFile>>,
     channels: ControlChannels,
@@ -102,7 +103,7 @@ impl Context {
             status: watch::Sender::default(),
             volatile: Mutex::default(),
             leadership_count: AtomicU64::new(0),
-            clock_offset_ms: AtomicI64::new(durable.clock_offset_ms),
+            clock: Mutex::new(durable.clock),
             durable: Mutex::new(durable),
             state_file: tokio::sync::Mutex::new(environment.state_file),
         }
@@ -136,7 +137,7 @@ impl Context {
     }
 
     pub fn get_cluster_unix_ms(&self) -> u64 {
-        get_unix_ms().saturating_add_signed(self.clock_offset_ms.load(Relaxed))
+        self.clock.lock().read_unix_ms(get_local_time())
     }
 
     pub fn is_voter(&self) -> bool {
@@ -168,7 +169,9 @@ impl Context {
         let own = self.read_peer_state().await?;
         let update = self.update_durable_state(|state| {
             state.record_commit(own.known_commit.as_ref());
-            state.clock_offset_ms = self.clock_offset_ms.load(Relaxed);
+            let mut clock = self.clock.lock();
+            clock.read_unix_ms(get_local_time());
+            state.clock = *clock;
             // A former voter keeps its uncommitted entries until the stream has passed them.
             let bounds = self.log.get_bounds();
             state.is_log_committed |= bounds.commit_index == bounds.last_index;

@@ -7,6 +7,7 @@
 //! file = STATE_VERSION: u8 | DurableState (postcard) | crc32c(all before): u32le
 //! ```
 
+use crate::cluster_clock::ClusterClock;
 use crate::entry::Header;
 use crate::known_commit::KnownCommit;
 use crate::membership::{Addresses, list_addresses};
@@ -18,7 +19,7 @@ use vecgraft_model::{LogIndex, NodeAddress};
 
 const STATE_VERSION: u8 = 2;
 /// The encoded defaults of the fields that version 2 has appended to version 1.
-const VERSION_2_DEFAULTS: [u8; 11] = [0; 11];
+const VERSION_2_DEFAULTS: [u8; 12] = [0; 12];
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct DurableState {
@@ -57,13 +58,12 @@ pub struct DurableState {
     /// Only the stream appends to the log, so its entries are committed beyond the stored commit
     /// index too. Never true on a voter.
     pub is_log_committed: bool,
-    /// The cluster's clock minus this node's.
-    pub clock_offset_ms: i64,
     /// The first `--voters`, and all voters that the node has known of since.
     pub seen_voters: Addresses,
-    /// The id of the `UnmarkedCheckpoint` on which a node has last started here, or 0.
-    /// `None` if no node of this version has.
+    /// The id of the latest `UnmarkedCheckpoint` on which a node has started here, or 0.
+    /// `None` in a state of version 1.
     pub adopted_checkpoint_id: Option<u64>,
+    pub clock: ClusterClock,
 }
 
 impl DurableState {

@@ -63,7 +63,9 @@ pub fn resolve_start(
     last_header: Option<&Header>,
 ) -> Result<DurableState, StartError> {
     let configured_voters = validate_voters(config)?;
+    let checkpoint_id = config.unmarked_checkpoint.map(|checkpoint| checkpoint.id);
     let initial = DurableState {
+        adopted_checkpoint_id: Some(checkpoint_id.unwrap_or(0)),
         address: config.address.clone(),
         is_voter: !configured_voters.is_empty(),
         seen_voters: configured_voters.clone(),
@@ -78,6 +80,15 @@ pub fn resolve_start(
         None | Some(None) => return recreate_state(initial, &directory, last_header),
         Some(Some(state)) => state,
     };
+    // A backup without a state was copied over this directory.
+    let adopted_id = state.adopted_checkpoint_id;
+    let imported_checkpoint = (config.unmarked_checkpoint)
+        .filter(|checkpoint| adopted_id.is_some_and(|id| id != checkpoint.id));
+    match imported_checkpoint {
+        Some(checkpoint) if checkpoint.starts_log => state = create_backup_state(last_header),
+        Some(_) => return Err(StartError::MixedBackup { directory }),
+        None => state.adopted_checkpoint_id = adopted_id.or(initial.adopted_checkpoint_id),
+    }
     let restored_until = last_header.map(locate_entry);
     if state.address.is_empty() {
         if restored_until.is_none()

@@ -65,4 +65,4 @@ pub use error::{OperatorError, ProposeError, StartError};
 pub use host::Host;
 pub use identity::{is_lone_primary, mark_backup};
 pub use proposal::Origin;
-pub use status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role};
+pub use status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role, UnmarkedCheckpoint};

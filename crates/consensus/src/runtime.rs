@@ -9,6 +9,8 @@ use futures_util::future::{AbortHandle, abortable};
 use openraft::{AsyncRuntime, TokioRuntime};
 use rand::RngExt;
 use rand::rngs::SmallRng;
+use rustix::time::{ClockId, clock_gettime};
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 use tokio::sync::oneshot;
 
@@ -28,13 +30,36 @@ pub fn create_rng() -> SmallRng {
     rand::make_rng()
 }
 
-pub fn get_unix_ms() -> u64 {
+#[derive(Clone, Copy)]
+pub struct LocalTime {
+    pub boot_id: u128,
+    /// Includes the time for which the machine was suspended.
+    pub uptime_ms: i64,
+    pub unix_ms: i64,
+}
+
+pub fn get_local_time() -> LocalTime {
+    /// Without the kernel's id, each process counts as another boot.
+    static BOOT_ID: LazyLock<u128> = LazyLock::new(|| {
+        let text = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        u128::from_str_radix(&text.trim().replace('-', ""), 16).unwrap_or_else(|_| rand::random())
+    });
     #[cfg(test)]
     if scheduler::is_running() {
-        return scheduler::get_elapsed().as_millis() as u64;
+        let elapsed_ms = scheduler::get_elapsed().as_millis() as i64;
+        return LocalTime {
+            boot_id: 0,
+            uptime_ms: elapsed_ms,
+            unix_ms: elapsed_ms,
+        };
     }
+    let uptime = clock_gettime(ClockId::Boottime);
     let elapsed = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    elapsed.as_millis() as u64
+    LocalTime {
+        boot_id: *BOOT_ID,
+        uptime_ms: uptime.tv_sec * 1000 + uptime.tv_nsec / 1_000_000,
+        unix_ms: elapsed.as_millis() as i64,
+    }
 }
 
 /// Returns a random nonzero id.

@@ -18,7 +18,7 @@ use vecgraft_model::{Cursor, LogIndex, TableId};
 use vecgraft_store::{ChunkId, Manifest};
 
 const MAGIC: &[u8; 8] = b"VGCHKPNT";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 pub(crate) const MANIFEST_NAME: &str = "manifest";
 const STAGED_MANIFEST_NAME: &str = "manifest.new";
 
@@ -48,6 +48,8 @@ pub struct CheckpointInfo {
     pub byte_count: u64,
     /// The part of `byte_count` that is freed when the checkpoint is replaced.
     pub section_bytes: u64,
+    /// The checkpoint's id, if it is part of a backup or an earlier release wrote it.
+    pub unmarked_id: Option<u64>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -72,6 +74,8 @@ pub(crate) struct CheckpointManifest {
     pub chunks: Vec<(ChunkId, ChunkLocation)>,
     /// A table that was dropped while the checkpoint was written may have no file.
     pub vector_files: Vec<VectorFile>,
+    /// A node wrote it for its own data directory. Version 1 lacks this field.
+    pub is_in_place: bool,
 }
 
 /// Lets a manifest, which holds every quantizer, reach its file without a copy in memory.
@@ -99,6 +103,7 @@ impl CheckpointManifest {
         CheckpointInfo {
             cursor: self.snapshot.get_cursor(),
             redo_until: self.redo_until,
+            unmarked_id: (!self.is_in_place).then_some(self.id),
             byte_count: self.snapshot.get_total_bytes(),
             section_bytes: self.chunks.iter().map(|chunk| chunk.1.byte_count).sum(),
         }
@@ -135,14 +140,14 @@ impl CheckpointManifest {
             .and_then(|(content, _)| content.strip_prefix(MAGIC)?.split_first_chunk())
             .ok_or_else(|| describe_damage("its magic number or checksum is wrong".to_owned()))?;
         let (version, expected_version) = (u32::from_le_bytes(*version), FORMAT_VERSION);
-        if version != expected_version {
+        if !(1..=expected_version).contains(&version) {
             return Err(PersistenceError::UnsupportedVersion {
                 path,
                 version,
                 expected_version,
             });
         }
-        postcard::from_bytes(body)
+        postcard::from_bytes(&[body, &[0]].concat())
             .map(Some)
             .map_err(|error| describe_damage(error.to_string()))
     }

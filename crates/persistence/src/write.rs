@@ -29,6 +29,7 @@ pub(crate) fn write_snapshot(
         redo_until: 0,
         chunks: Vec::new(),
         vector_files: Vec::new(),
+        is_in_place: matches!(vector_write, VectorWrite::InPlace),
     };
     write_sections(store, directory, &mut manifest, pacer)?;
     for (table_id, slot_count) in manifest.snapshot.list_tables() {

@@ -184,6 +184,7 @@ impl World {
             directory: Some("simulated".into()),
             seed_addresses: Vec::new(),
             requires_durable: self.settings.requires_durable,
+            unmarked_checkpoint: None,
         };
         let environment = Environment {
             log: Arc::new(CachedLog::new(disk.clone())),
