@@ -12,6 +12,9 @@ primary's. The entries that the moved voter had received since the move had the 
 be of one cluster, and a formation is refused otherwise. The coordinator also tells every participant up to which entry the log
 belongs to the former cluster.
 
+A third tester found that a moved voter, killed within 50 ms of its first commit, refused its own directory. That commit named only
+its old address, which passed for a foreign backup. The check now spares a directory that is known to have moved.
+
 **Cost.** None.
 
-**Tests.** `tests/failover/test_new_group.py`.
+**Tests.** `tests/failover/test_new_group.py`, and the unit test in `identity.rs`.

@@ -12,6 +12,9 @@ because a flag often names a voter that was removed long ago.
 the flag is newer than the disk, so a formation waits until that node answers. Its later commit then vetoes. A removed voter is
 among them, and delays nothing.
 
+**What remains.** Another independent tester added the new voters at the addresses of former ones. The old disk and its flag then equal
+those of a primary whose other voters were removed or lost, which must start alone.
+
 **Cost.** A lone primary that is restarted with the addresses of future voters waits until those run. `detail` names them.
 
 **Test.** `test_wait_with_old_disks_for_the_other_voters_of_the_flag` in `tests/failover/test_second_cluster.py`.

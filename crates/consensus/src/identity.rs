@@ -218,9 +218,10 @@ pub fn check_cluster_id(
     let is_foreign = match &stored.known_commit {
         Some(commit) => commit.history.cluster_id != commit_header.history.cluster_id,
         // The state is of version 1, or its voters have never formed a group. A voter that no
-        // primary has added is a voter from the first entry on.
+        // primary has added, and that has not moved, is a voter from the first entry on.
         None => {
             stored.announced_voters.is_empty()
+                && stored.restored_until.is_none()
                 && !stored.configured_voters.is_empty()
                 && !stored
                     .list_voters(Some(commit_header))
@@ -251,4 +252,40 @@ fn validate_voters(config: &ConsensusConfig) -> Result<Addresses, StartError> {
         });
     }
     Ok(voters)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entry::{History, StoredMembership, create_log_id};
+    use crate::membership::create_membership;
+
+    #[test]
+    fn accept_a_commit_that_names_only_the_former_address_of_a_moved_voter() {
+        let config = ConsensusConfig {
+            address: "new".into(),
+            voters: vec!["new".into(), "other".into()],
+            seed_addresses: Vec::new(),
+            directory: Some("absent".into()),
+            requires_durable: false,
+            unmarked_checkpoint: None,
+        };
+        let nodes = [(1, "old".to_owned()), (2, "other".to_owned())];
+        let membership = create_membership(nodes.into(), [1, 2].into());
+        let create_header = |index| Header {
+            log_id: create_log_id(1, 1, index),
+            history: History {
+                cluster_id: 7,
+                forced_at_unix_ms: 0,
+            },
+            membership: StoredMembership::new(Some(create_log_id(1, 1, 1)), membership.clone()),
+        };
+        let stored = DurableState {
+            address: "old".into(),
+            is_voter: true,
+            ..DurableState::default()
+        };
+        let state = resolve_start(Some(&stored.encode()), &config, Some(&create_header(5)));
+        check_cluster_id(&state.unwrap(), &config, &create_header(9)).unwrap();
+    }
 }
