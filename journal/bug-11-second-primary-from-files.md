@@ -28,3 +28,6 @@ A state of an earlier release names no directory until this one has started on i
 
 **Tests.** `test_rejoin_as_the_first_node_of_a_grown_cluster`, `test_start_a_copy_of_a_promoted_primary_as_a_replica` and
 `test_make_no_primary_of_a_copy_while_the_promoted_original_is_down` in `tests/failover/test_identity.py`.
+
+The first version of this fix wrote the state at the start of every copy, and so kept one from starting on a full disk. A start now
+goes on if it cannot store what it has merely observed (`tests/storage/test_full_disk.py`).

@@ -91,7 +91,11 @@ impl Consensus {
             && (stored.as_ref())
                 .is_some_and(|old| old.configured_voters != state.configured_voters);
         if stored.as_ref() != Some(&state) {
-            environment.state_file.write_state(state.encode()).await?;
+            let result = environment.state_file.write_state(state.encode()).await;
+            // A node must start on a full disk. The next change of the state stores the rest too.
+            if stored.is_none_or(|stored| state.has_essential_change(stored)) {
+                result?;
+            }
         }
         let mut voters = state.list_voters(last_header.as_ref());
         if !state.is_voter {

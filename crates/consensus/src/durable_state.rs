@@ -91,6 +91,19 @@ impl DurableState {
         }
     }
 
+    /// False if `stored` lacks only observations, without which the node can run safely.
+    pub fn has_essential_change(&self, stored: Self) -> bool {
+        *self
+            != Self {
+                directory_id: self.directory_id,
+                is_log_committed: stored.is_log_committed || self.is_log_committed,
+                seen_voters: self.seen_voters.clone(),
+                adopted_checkpoint_id: stored.adopted_checkpoint_id.or(self.adopted_checkpoint_id),
+                clock: self.clock,
+                ..stored
+            }
+    }
+
     /// True if the membership in `header` is not this node's.
     pub fn is_restored(&self, header: &Header) -> bool {
         Some(locate_entry(header)) <= self.restored_until
