@@ -176,7 +176,7 @@ impl Segment {
                 old_document: None,
                 new_document: Some(document),
             };
-            self.update_rows(definitions, &[update]);
+            self.update_rows(definitions, &[update], TermUpdate::Immediate);
         }
     }
 }

@@ -3,7 +3,8 @@
 use crate::numeric_index::LEAST_KEY;
 use crate::predicate::encode_expired_keys;
 use crate::segment::{
-    DocumentFields, RowUpdate, SEGMENT_ROW_COUNT, Segment, get_segment_index, get_segment_rows,
+    DocumentFields, FieldIndex, RowUpdate, SEGMENT_ROW_COUNT, Segment, TermUpdate,
+    get_segment_index, get_segment_rows,
 };
 use rayon::prelude::*;
 use roaring::RoaringBitmap;
@@ -53,12 +54,34 @@ impl FilterIndex {
     /// `update.old_document` must have been inserted at that row.
     #[inline]
     pub fn update_row<Document: DocumentFields>(&mut self, update: RowUpdate<Document>) {
+        self.update_row_with(update, TermUpdate::Immediate);
+    }
+
+    #[inline]
+    pub fn update_row_with<Document: DocumentFields>(
+        &mut self,
+        update: RowUpdate<Document>,
+        term_update: TermUpdate,
+    ) {
         let segment_index = get_segment_index(update.row);
         self.reserve_segments(segment_index + 1);
         let segment = &mut self.segments[segment_index];
         self.document_count -= segment.members.len();
-        segment.update_rows(&self.definition.fields, &[update]);
+        segment.update_rows(&self.definition.fields, &[update], term_update);
         self.document_count += segment.members.len();
+    }
+
+    /// Performs a part of a deferred update. For each field that it changed, remove all terms of the
+    /// old value and then insert those of the new one. Until then, results about `row` are wrong.
+    #[inline]
+    pub fn edit_posting(&mut self, row: u32, field_index: usize, term: &[u8], is_insert: bool) {
+        let segment = &mut self.segments[get_segment_index(row)];
+        if let FieldIndex::Terms(terms, _) = &mut segment.fields[field_index] {
+            match is_insert {
+                true => terms.insert_postings(term, &[row]),
+                false => terms.remove_posting(term, row),
+            }
+        }
     }
 
     /// Applies `list_updates(segment_index)` to each of the first `segment_count` segments, on the
@@ -72,7 +95,9 @@ impl FilterIndex {
         let definitions = &self.definition.fields;
         (self.segments[..segment_count].par_iter_mut().enumerate())
             .with_max_len(1)
-            .for_each(|(index, segment)| segment.update_rows(definitions, &list_updates(index)));
+            .for_each(|(index, segment)| {
+                segment.update_rows(definitions, &list_updates(index), TermUpdate::Batched)
+            });
         self.document_count = (self.segments.iter().map(|segment| segment.members.len())).sum();
     }
 

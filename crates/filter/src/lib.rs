@@ -29,6 +29,6 @@ pub use numeric_index::{parse_numeric, parse_numeric_key};
 pub use predicate::{CompiledFilter, RangeClause, find_field_index};
 pub use reader::IndexReader;
 pub use segment::{
-    DocumentFields, RowUpdate, SEGMENT_ROW_COUNT, Segment, VectorOnlyDocument, get_segment_index,
-    get_segment_rows,
+    DocumentFields, RowUpdate, SEGMENT_ROW_COUNT, Segment, TermUpdate, VectorOnlyDocument,
+    get_segment_index, get_segment_rows, visit_terms,
 };

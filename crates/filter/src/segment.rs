@@ -69,6 +69,16 @@ pub struct RowUpdate<Document> {
     pub new_document: Option<Document>,
 }
 
+/// How an update changes the postings of TAG and TEXT fields.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub enum TermUpdate {
+    Immediate,
+    /// Grouped by term. The removals from a row must precede its insertions.
+    Batched,
+    /// Left to the caller: see [`FilterIndex::edit_posting`](crate::FilterIndex::edit_posting).
+    Deferred,
+}
+
 pub(crate) enum FieldIndex {
     /// A TAG or TEXT field, and the rows that have the field.
     Terms(TermIndex, RoaringBitmap),
@@ -80,19 +90,18 @@ pub(crate) enum FieldIndex {
 }
 
 impl FieldIndex {
-    /// With `uses_batches`, the removals from a row must precede its insertions.
     #[inline]
     fn update_rows<'a, Document: DocumentFields + 'a>(
         &mut self,
         definition: &FieldDefinition,
         updates: impl Iterator<Item = RowUpdate<&'a Document>>,
-        uses_batches: bool,
+        term_update: TermUpdate,
     ) {
         let identifier = &definition.identifier;
         let get_value = |document: Option<&'a Document>| document?.get_value(identifier);
         match self {
             Self::Terms(terms, present) => {
-                let mut batch = uses_batches.then(TermBatch::default);
+                let mut batch = (term_update == TermUpdate::Batched).then(TermBatch::default);
                 for RowUpdate {
                     row,
                     old_document,
@@ -101,6 +110,13 @@ impl FieldIndex {
                 {
                     let (old_value, new_value) = (get_value(old_document), get_value(new_document));
                     if old_value == new_value {
+                        continue;
+                    }
+                    if term_update == TermUpdate::Deferred {
+                        _ = match new_value {
+                            Some(_) => present.insert(row),
+                            None => present.remove(row),
+                        };
                         continue;
                     }
                     if let Some(value) = old_value {
@@ -183,7 +199,11 @@ impl Segment {
         &mut self,
         definitions: &[FieldDefinition],
         updates: &[RowUpdate<Document>],
+        mut term_update: TermUpdate,
     ) {
+        if term_update == TermUpdate::Batched && updates.len() < MIN_BATCH_UPDATE_COUNT {
+            term_update = TermUpdate::Immediate;
+        }
         for update in updates {
             if update.new_document.is_none() {
                 self.members.remove(update.row);
@@ -203,11 +223,7 @@ impl Segment {
                     new_document: update.new_document.as_ref(),
                 }
             });
-            field.update_rows(
-                definition,
-                prefetched_updates,
-                updates.len() >= MIN_BATCH_UPDATE_COUNT,
-            );
+            field.update_rows(definition, prefetched_updates, term_update);
         }
         let expiries = self.get_expiries_mut();
         for update in updates {
@@ -285,7 +301,7 @@ pub(crate) fn sort_offsets(offsets: &mut Vec<u32>) {
 }
 
 #[inline]
-pub(crate) fn visit_terms(kind: &FieldKind, value: &[u8], mut visit: impl FnMut(&[u8])) {
+pub fn visit_terms(kind: &FieldKind, value: &[u8], mut visit: impl FnMut(&[u8])) {
     match *kind {
         FieldKind::Tag {
             separator,

@@ -19,7 +19,7 @@ fn get_newest_position(store: &Store) -> (LogIndex, Arc<Version>) {
     let state = store.state.read();
     (
         state.cursor.log_index,
-        state.undo_log.get_newest_version().clone(),
+        state.get_published_version().clone(),
     )
 }
 

@@ -123,7 +123,7 @@ impl PinnedMatches<'_> {
             |reader, correction| {
                 undo.read_new_steps()?;
                 if undo.has_changes() {
-                    let (counted, mut result) = (&mut reader.state.pin_position().undo, Ok(()));
+                    let (counted, mut result) = (&mut reader.state.pin_keyspace(), Ok(()));
                     reader.run_unlocked(|| result = correct_counts(undo, counted, correction));
                     result?;
                 }

@@ -81,6 +81,7 @@ impl ExecuteReads for Store {
             ReadCommand::HashGetAll { .. }
             | ReadCommand::HashValues { .. }
             | ReadCommand::HashValueLength { .. } => self.may_block_on_vectors(),
+            ReadCommand::IndexInfo { .. } => self.state.read().has_partial_record(),
             _ => false,
         }
     }
@@ -123,9 +124,14 @@ impl<'a> PinnedSource<'a> {
             }));
         searched_names.sort_unstable();
         searched_names.dedup();
-        // Links match the position only between two records.
-        let _gate = needs_digest.then(|| store.apply_gate.read());
-        let state = store.state.read();
+        // Links, and the counts of an index, match the position only between two records.
+        let mut _gate = needs_digest.then(|| store.apply_gate.read());
+        let mut state = store.state.read();
+        if state.has_partial_record() && !index_names.is_empty() {
+            drop(state);
+            _gate = Some(store.apply_gate.read());
+            state = store.state.read();
+        }
         let mut overlay = &Overlay::new(&state, 0);
         let mut index_infos = HashMap::new();
         for index_name in index_names {
@@ -151,7 +157,7 @@ impl<'a> PinnedSource<'a> {
                 .filter_map(|name| state.pin_index(name)))
             .collect(),
             key_count: if needs_key_count {
-                overlay.count_keys()
+                state.count_keys()
             } else {
                 0
             },

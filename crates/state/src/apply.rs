@@ -4,22 +4,26 @@
 //! 1. Check the record and its document digest. A malformed one changes nothing.
 //! 2. Write vectors and codes to slots that no visible document refers to, and check their digest.
 //! 3. Change the shared graphs. Searches still read their preceding versions.
-//! 4. Under the publish lock, change the catalog, documents, labels, cursor and graph versions.
+//! 4. Under the publish lock, change the catalog, documents, labels, cursor and graph versions. The
+//!    documents of a large record take many holds (`slices`).
 //! 5. Change the graphs that this node plans itself. Until then searches find the new documents in
 //!    the undo log.
 //!
 //! Steps 2 to 4 first copy what a running read may still need.
 
-use crate::keyspace::KeyLocation;
+use crate::keyspace::{DocumentId, KeyLocation};
 use crate::local_graph::GraphMode;
 use crate::local_graph::PendingLinks;
-use crate::record::Record;
+use crate::record::{DocumentChange, Record};
 use crate::record_check::{check_documents, check_structure, compare_digest};
 use crate::replay::*;
+use crate::slices::{SlicePolicy, TimedSlices, write_in_slices};
 use crate::store::{State, Store};
 use crate::table::Table;
+use crate::undo_log::StepBuilder;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use vecgraft_filter::TermUpdate;
 use vecgraft_graph::{GraphError, GraphVersion, HistoryBytes};
 use vecgraft_model::{LogIndex, TableId};
 use vecgraft_vectors::VectorError;
@@ -59,9 +63,18 @@ pub enum ApplyError {
 impl Store {
     /// Applies the committed log entry `log_index`. An empty `record` only advances the cursor.
     pub fn apply(&self, log_index: LogIndex, record: &[u8]) -> Result<ApplyOutcome, ApplyError> {
+        self.apply_with(log_index, record, &mut TimedSlices::default())
+    }
+
+    pub fn apply_with(
+        &self,
+        log_index: LogIndex,
+        record: &[u8],
+        policy: &mut dyn SlicePolicy,
+    ) -> Result<ApplyOutcome, ApplyError> {
         let _gate = self.apply_gate.write();
         let mut pending_links = PendingLinks::default();
-        let outcome = self.apply_entry(log_index, record, &mut pending_links)?;
+        let outcome = self.apply_entry(log_index, record, &mut pending_links, policy)?;
         self.link_pending_nodes(&mut pending_links)?;
         Ok(outcome)
     }
@@ -76,7 +89,8 @@ impl Store {
         let _gate = self.apply_gate.write();
         let mut pending_links = PendingLinks::default();
         for (log_index, record) in entries {
-            let outcome = self.apply_entry(log_index, record, &mut pending_links)?;
+            let policy = &mut TimedSlices::default();
+            let outcome = self.apply_entry(log_index, record, &mut pending_links, policy)?;
             if outcome == ApplyOutcome::Skipped && !record.is_empty() {
                 report_skipped(log_index);
             }
@@ -93,6 +107,7 @@ impl Store {
         log_index: LogIndex,
         bytes: &[u8],
         pending_links: &mut PendingLinks,
+        policy: &mut dyn SlicePolicy,
     ) -> Result<ApplyOutcome, ApplyError> {
         let state = self.state.read();
         if log_index <= state.cursor.log_index {
@@ -110,10 +125,10 @@ impl Store {
             // The record's graph mode depends on the digest of the complete graphs.
             drop(state);
             self.link_pending_nodes(pending_links)?;
-            return self.apply_entry(log_index, bytes, pending_links);
+            return self.apply_entry(log_index, bytes, pending_links, policy);
         }
         let tables = check_structure(log_index, record, &state, &self.options.vector_storage)?;
-        let locations = check_documents(log_index, record, &state)?;
+        let (locations, replaced_bytes) = check_documents(log_index, record, &state)?;
         let graph_mode = state.get_graph_mode_for(record);
         let epoch_error = (record.epoch_links_digest)
             .filter(|_| graph_mode == GraphMode::Stale && state.has_usable_graph())
@@ -154,18 +169,25 @@ impl Store {
             GraphMode::Shared => apply_graph_deltas(record, &tables, &history_bytes),
             _ => epoch_error.map_or(Ok(()), Err),
         };
-        let old_versions = {
+        let superseded = {
             let mut state = self.state.write();
+            let change_count = record.changes.len();
+            // Reads go on at the earlier position, with its catalog, and need every old document.
+            let sliced_ids = (policy.is_large_record(change_count, replaced_bytes + bytes.len())
+                && record.catalog.is_none()
+                && !record.clears_keyspace
+                && state.undo_log.has_capacity(change_count, replaced_bytes))
+            .then(|| write_in_slices(self, &mut state, (record, &locations), policy));
             state.begin_record(entry, &tables);
             let old_versions = publish_graph_versions(record, &tables);
-            state.publish_changes(record, &locations, &old_versions);
+            state.publish_changes(record, &locations, &old_versions, sliced_ids);
             state.graph_mode = match graph_result {
                 Ok(()) => graph_mode,
                 Err(_) => GraphMode::Stale,
             };
-            old_versions
+            (old_versions, state.published.take())
         };
-        drop(old_versions);
+        drop(superseded);
         self.limit_graph_history();
         match graph_mode {
             GraphMode::Local => pending_links.add_record(record),
@@ -186,35 +208,48 @@ impl Store {
 }
 
 impl State {
+    /// With `sliced_ids`, the documents are written already.
     fn publish_changes(
         &mut self,
         record: &Record,
         locations: &[KeyLocation],
         old_versions: &[(TableId, Arc<GraphVersion>)],
+        sliced_ids: Option<Vec<DocumentId>>,
     ) {
         release_labels(record, &self.tables);
         let mut undo_step = self.undo_log.begin_step(record.changes.len());
         for (table_id, version) in old_versions {
             undo_step.add_freed_slots(*table_id, version.list_freed_slots());
         }
-        for (change, location) in record.changes.iter().zip(locations) {
-            let (key, document) = (change.get_key(), change.get_document());
-            undo_step.begin_change(|| {
-                let documents =
-                    self.keyspace.stripes[location.stripe_index as usize].get_documents();
-                Some(documents.find_document(location.stripe_hash, key)?.1)
-            });
-            let Some(document_id) =
-                (self.keyspace).write_document(&self.catalog, *location, key, document)
-            else {
-                continue;
-            };
-            if let Some(document) = document {
-                set_labels(&self.tables, document, document_id);
+        match sliced_ids {
+            Some(unlinked_ids) => undo_step.earlier_unlinked_ids = unlinked_ids,
+            None => {
+                for (&change, &location) in record.changes.iter().zip(locations) {
+                    self.write_change(&mut undo_step, change, location, TermUpdate::Immediate);
+                }
             }
-            undo_step.finish_change(document_id);
         }
         self.undo_log.finish_step(undo_step, &record.table_changes);
+    }
+
+    /// Returns `None` for the deletion of an absent key.
+    #[inline]
+    pub(crate) fn write_change(
+        &mut self,
+        undo_step: &mut StepBuilder,
+        change: DocumentChange,
+        location: KeyLocation,
+        term_update: TermUpdate,
+    ) -> Option<DocumentId> {
+        let (key, document) = (change.get_key(), change.get_document());
+        undo_step.begin_change(|| self.keyspace.locate_document(location, key));
+        let document_id =
+            (self.keyspace).write_document(&self.catalog, location, key, document, term_update)?;
+        if let Some(document) = document {
+            set_labels(&self.tables, document, document_id);
+        }
+        undo_step.finish_change(document_id);
+        Some(document_id)
     }
 }
 

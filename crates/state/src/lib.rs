@@ -28,6 +28,7 @@ pub mod replay;
 pub mod reply_budget;
 mod scrub;
 pub mod search_cost;
+pub mod slices;
 pub mod store;
 pub mod table;
 pub mod undo_log;

@@ -62,18 +62,28 @@ impl State {
         Pin {
             position: self.cursor.position,
             catalog: self.catalog.clone(),
-            undo: UndoReader {
-                pinned_version: self.undo_log.get_newest_version().clone(),
-                later_versions: Vec::new(),
-                has_newest_vectors: false,
-                changes: HashMap::new(),
-                old_ids: HashMap::new(),
-                keyed_step_count: 0,
-                old_labels: HashMap::new(),
-                labeled_step_count: 0,
-                vectors: HashMap::new(),
-                remaining_cache_bytes: self.undo_log.get_byte_limit(),
-            },
+            undo: self.read_undo_log(self.get_published_version()),
+        }
+    }
+
+    /// Pins the documents as they are stored, which can include a part of the next record.
+    pub fn pin_keyspace(&self) -> UndoReader {
+        self.read_undo_log(self.undo_log.get_newest_version())
+    }
+
+    #[inline]
+    fn read_undo_log(&self, version: &Arc<Version>) -> UndoReader {
+        UndoReader {
+            pinned_version: version.clone(),
+            later_versions: Vec::new(),
+            has_newest_vectors: false,
+            changes: HashMap::new(),
+            old_ids: HashMap::new(),
+            keyed_step_count: 0,
+            old_labels: HashMap::new(),
+            labeled_step_count: 0,
+            vectors: HashMap::new(),
+            remaining_cache_bytes: self.undo_log.get_byte_limit(),
         }
     }
 }

@@ -4,7 +4,6 @@
 use crate::catalog::IndexId;
 use crate::store::State;
 use smallvec::SmallVec;
-use vecgraft_filter::FilterIndex;
 use vecgraft_graph::PinnedGraph;
 use vecgraft_model::TableId;
 
@@ -39,11 +38,10 @@ impl State {
         let index_number = self.catalog.find_index_number(name).ok();
         let index = &self.catalog.indexes[index_number.filter(|_| self.holds_shared_graph())?];
         let pin_table = |&id: &TableId| {
-            let filter = self.keyspace.node_filters.find_filter(id);
             Some(PinnedTable {
                 id,
                 graph: PinnedGraph::new(self.find_table(id)?.graph.load_full()?),
-                segment_count: filter.map_or(0, FilterIndex::get_segment_count),
+                segment_count: self.count_segments(id),
             })
         };
         Some(PinnedIndex {

@@ -5,15 +5,17 @@
 
 use parking_lot::{RwLock, RwLockReadGuard};
 use std::ops::Deref;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 const MAX_YIELD_DURATION: Duration = Duration::from_millis(1);
 
-pub struct PublishLock<State>(RwLock<State>);
+/// The flag is set when a reader has to sleep.
+pub struct PublishLock<State>(RwLock<State>, AtomicBool);
 
 impl<State> PublishLock<State> {
     pub fn new(state: State) -> Self {
-        Self(RwLock::new(state))
+        Self(RwLock::new(state), AtomicBool::new(false))
     }
 
     #[inline]
@@ -27,7 +29,15 @@ impl<State> PublishLock<State> {
         while self.0.is_locked_exclusive() && start_time.elapsed() < MAX_YIELD_DURATION {
             std::thread::yield_now();
         }
-        self.0.read()
+        self.0.try_read().unwrap_or_else(|| {
+            self.1.store(true, Relaxed);
+            self.0.read()
+        })
+    }
+
+    /// Returns whether a reader has gone to sleep since the last call.
+    pub(crate) fn take_contention(&self) -> bool {
+        self.1.swap(false, Relaxed)
     }
 }
 

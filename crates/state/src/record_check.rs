@@ -41,12 +41,13 @@ pub(crate) fn check_structure(
     Ok(tables)
 }
 
-/// Checks `record` against the documents that it replaces, and returns the location of each key.
+/// Checks `record` against the documents that it replaces, and returns the location of each key and
+/// the size of those documents.
 pub fn check_documents(
     log_index: LogIndex,
     record: &Record,
     state: &State,
-) -> Result<Vec<KeyLocation>, ApplyError> {
+) -> Result<(Vec<KeyLocation>, usize), ApplyError> {
     let locations: Vec<_> = (record.changes.iter())
         .map(|change| state.keyspace.layout.locate_key(change.get_key()))
         .collect();
@@ -65,7 +66,7 @@ pub fn check_documents(
             return Err(ApplyError::Malformed { log_index, reason });
         }
     }
-    Ok(locations)
+    Ok((locations, preview.replaced_bytes))
 }
 
 /// Fails if applying `bytes` to `state` would, except for I/O errors. Changes nothing.
@@ -270,6 +271,7 @@ pub(crate) fn check_effects(
 /// What a record would do to an exact copy of the documents.
 struct Preview {
     document_digest: u64,
+    replaced_bytes: usize,
     /// Whether it inserts the nodes that documents gain and releases those that they lose.
     has_matching_nodes: bool,
 }
@@ -290,7 +292,7 @@ fn preview_changes(record: &Record, locations: &[KeyLocation], keyspace: &Keyspa
     } else {
         keyspace.sum_digests()
     });
-    let mut node_balance = Wrapping(0);
+    let (mut node_balance, mut replaced_bytes) = (Wrapping(0), 0);
     for (changes, locations) in record
         .changes
         .chunks(PREFETCH_GROUP_SIZE)
@@ -308,6 +310,7 @@ fn preview_changes(record: &Record, locations: &[KeyLocation], keyspace: &Keyspa
             if let Some((_, old_document)) = old_entry.filter(|_| !record.clears_keyspace) {
                 document_digest -= old_document.compute_digest();
                 node_balance -= hash_references(old_document);
+                replaced_bytes += old_document.get_bytes().len();
             }
             if let Some(document) = change.get_document() {
                 document_digest += document.compute_digest();
@@ -327,6 +330,7 @@ fn preview_changes(record: &Record, locations: &[KeyLocation], keyspace: &Keyspa
     }
     Preview {
         document_digest: document_digest.0,
+        replaced_bytes,
         has_matching_nodes: node_balance.0 == 0,
     }
 }

@@ -13,6 +13,7 @@ use crate::local_graph::PendingLinks;
 use crate::record::DocumentChange;
 use crate::record_check::{check_effects, check_header, check_slot_counts};
 use crate::replay::*;
+use crate::slices::TimedSlices;
 use crate::store::{State, Store};
 use crate::table::Table;
 use bytes::Bytes;
@@ -70,7 +71,12 @@ impl Store {
         drop(state);
         let mut pending_links = PendingLinks::default();
         for (log_index, bytes) in entries.iter().filter(|(index, _)| *index >= resume_index) {
-            self.apply_entry(*log_index, bytes, &mut pending_links)?;
+            self.apply_entry(
+                *log_index,
+                bytes,
+                &mut pending_links,
+                &mut TimedSlices::default(),
+            )?;
             if pending_links.is_full() {
                 self.link_pending_nodes(&mut pending_links)?;
             }

@@ -13,11 +13,13 @@ use crate::local_graph::GraphMode;
 use crate::overlay::Overlay;
 use crate::publish_lock::PublishLock;
 use crate::query_sampler::QuerySampler;
+use crate::slices::PublishedPosition;
 use crate::table::{Table, find_table};
 use crate::undo_log::UndoLog;
 use parking_lot::RwLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use vecgraft_filter::FilterIndex;
 use vecgraft_model::{Cursor, Digests, Lineage, LogIndex, TableId};
 use vecgraft_vectors::{StorageConfig, VectorError};
 
@@ -44,6 +46,8 @@ pub struct State {
     /// One for each of `catalog.tables`, in that order.
     pub tables: Vec<Arc<Table>>,
     pub undo_log: UndoLog,
+    /// Set while `keyspace` has a part of the record after `cursor`.
+    pub(crate) published: Option<PublishedPosition>,
     pub(crate) graph_mode: GraphMode,
     /// True from the start of a snapshot load until verification or a rebuild succeeds.
     pub(crate) may_be_torn: bool,
@@ -67,8 +71,31 @@ impl State {
     /// Returns whether an index holds documents that have expired but are not deleted yet.
     pub fn has_expired_members(&self, index_id: IndexId) -> bool {
         self.catalog.has_expired_documents()
-            && (self.keyspace.list_expired_groups())
-                .any(|(membership, count)| count > 0 && membership.contains_index(index_id))
+            && match &self.published {
+                Some(published) => (published.expired_memberships.iter())
+                    .any(|membership| membership.contains_index(index_id)),
+                None => (self.keyspace.list_expired_groups())
+                    .any(|(membership, count)| count > 0 && membership.contains_index(index_id)),
+            }
+    }
+
+    /// Returns the number of keys that exist for clients at `cursor`.
+    pub fn count_keys(&self) -> u64 {
+        match &self.published {
+            Some(published) => published.key_count,
+            None => Overlay::new(self, 0).count_visible_keys(),
+        }
+    }
+
+    /// Returns the segment count of a table's filter index at `cursor`.
+    pub(crate) fn count_segments(&self, table_id: TableId) -> usize {
+        let mut old_counts =
+            (self.published.iter()).flat_map(|published| &published.segment_counts);
+        match old_counts.find(|(id, _)| *id == table_id) {
+            Some(&(_, segment_count)) => segment_count,
+            None => (self.keyspace.node_filters.find_filter(table_id))
+                .map_or(0, FilterIndex::get_segment_count),
+        }
     }
 
     #[inline]
@@ -147,6 +174,7 @@ impl Store {
             keyspace,
             tables,
             undo_log: UndoLog::new(options.memory_limit_bytes),
+            published: None,
             graph_mode: if has_shared_graph {
                 GraphMode::Shared
             } else {
@@ -182,8 +210,7 @@ impl Store {
     }
 
     pub fn get_key_count(&self) -> u64 {
-        let state = self.state.read();
-        Overlay::new(&state, 0).count_visible_keys()
+        self.state.read().count_keys()
     }
 
     /// Returns the resident size of documents, filter indexes, vectors and graphs.

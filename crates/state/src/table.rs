@@ -1,8 +1,8 @@
 //! The state of one vector field: its vectors, their labels and their graph, all by `NodeId`.
 //!
-//! Invariants: a label changes only under the publish lock, and is set exactly while a stored
-//! document refers to the node. A slot's vector is overwritten only by a record that follows the
-//! one that cleared its label.
+//! Invariants: a label changes only under the publish lock, and between records it is set
+//! exactly while a stored document refers to the node. A slot's vector is overwritten only by a
+//! record that follows the one that cleared its label.
 
 use crate::catalog::TableEntry;
 use crate::effort::Calibration;

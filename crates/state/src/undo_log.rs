@@ -1,6 +1,6 @@
 //! The values that records overwrite, kept for reads that began before those records.
 //!
-//! The log is a linked list with one [`Version`] for each record. A read holds the version at which
+//! The log is a linked list with one [`Version`] for each record or slice. A read holds the version at which
 //! it began, and thereby all later ones; a version that no read holds is freed. `apply` never waits
 //! for a read. If the reads hold more than the byte limit, it ends the list and starts another, and
 //! those reads begin again.
@@ -46,6 +46,12 @@ pub struct Version {
 }
 
 impl Version {
+    /// Returns what the last change of the following step has replaced.
+    pub(crate) fn get_last_replaced_document(&self) -> Option<Document<'_>> {
+        let old_documents = &self.next_step.get()?.as_ref()?.old_documents;
+        old_documents.get_document(old_documents.end_offsets.len().checked_sub(1)?)
+    }
+
     /// Returns the documents whose nodes the graphs may not have yet, in two parts.
     pub fn list_unlinked_ids(&self) -> [&[DocumentId]; 2] {
         match self.awaits_links.load(Ordering::Acquire) {
@@ -147,6 +153,8 @@ pub struct StepBuilder {
     old_documents: Option<OldDocuments>,
     remaining_bytes: usize,
     freed_slots: Vec<VectorReference>,
+    /// For the version after the step.
+    pub(crate) earlier_unlinked_ids: Vec<DocumentId>,
 }
 
 impl StepBuilder {
@@ -248,14 +256,40 @@ impl UndoLog {
             old_documents: (is_needed && used_bytes <= self.byte_limit).then(OldDocuments::default),
             remaining_bytes: self.byte_limit.saturating_sub(used_bytes),
             freed_slots: Vec::new(),
+            earlier_unlinked_ids: self.newest_version.list_unlinked_ids().concat(),
         }
+    }
+
+    /// Returns whether `change_count` changes that replace `byte_count` bytes fit the limit.
+    pub(crate) fn has_capacity(&mut self, change_count: usize, byte_count: usize) -> bool {
+        let retention = self.retention.get_mut();
+        let used_bytes = retention.byte_count + retention.newest_vector_bytes;
+        used_bytes + byte_count + change_count * CHANGE_OVERHEAD_BYTES <= self.byte_limit
+    }
+
+    /// Begins a step for a part of a record. It never ends the list.
+    pub(crate) fn begin_slice(&self) -> StepBuilder {
+        StepBuilder {
+            changed_ids: Vec::new(),
+            old_documents: Some(OldDocuments::default()),
+            remaining_bytes: usize::MAX,
+            freed_slots: Vec::new(),
+            earlier_unlinked_ids: Vec::new(),
+        }
+    }
+
+    /// Returns the version before the slice.
+    pub(crate) fn finish_slice(&mut self, builder: StepBuilder) -> Arc<Version> {
+        let version = self.newest_version.clone();
+        self.finish_step(builder, &[]);
+        version
     }
 
     /// Appends the version after a record with `table_changes`.
     pub fn finish_step(&mut self, builder: StepBuilder, table_changes: &[TableChange]) {
         let next_version = Arc::new(Version {
             changed_ids: builder.changed_ids,
-            earlier_unlinked_ids: self.newest_version.list_unlinked_ids().concat(),
+            earlier_unlinked_ids: builder.earlier_unlinked_ids,
             awaits_links: AtomicBool::new(true),
             overwritten_vectors: OnceLock::new(),
             next_step: OnceLock::new(),

@@ -3,6 +3,7 @@
 mod arena;
 mod buffer;
 mod counts;
+mod deferred_terms;
 mod document_table;
 mod expiry_queue;
 mod layout;
@@ -10,6 +11,7 @@ mod node_filters;
 mod slot_filters;
 mod stripe;
 
+pub(crate) use deferred_terms::list_term_edits;
 pub use document_table::prefetch_lookups;
 pub use layout::*;
 pub use node_filters::{NodeFilters, RowLists, SegmentId, StripeChanges};
@@ -18,7 +20,7 @@ pub(crate) use stripe::compute_reference_digest;
 
 use crate::catalog::{Catalog, IndexSet};
 use crate::document::{Document, VectorReference};
-use vecgraft_filter::{DocumentFields, FilterIndex};
+use vecgraft_filter::{DocumentFields, FilterIndex, TermUpdate};
 use vecgraft_memory::prefetch_bytes;
 use vecgraft_model::TableId;
 
@@ -101,16 +103,24 @@ impl Keyspace {
         location: KeyLocation,
         key: &[u8],
         document: Option<Document>,
+        term_update: TermUpdate,
     ) -> Option<DocumentId> {
         let KeyLocation {
             stripe_index,
             stripe_hash,
         } = location;
-        let update_filters =
-            |_, old: Option<Document>| self.node_filters.update_document(old, document);
+        let update_filters = |_, old: Option<Document>| {
+            self.node_filters
+                .update_document(old, document, term_update)
+        };
         let stripe = &mut self.stripes[stripe_index as usize];
-        let slot_index =
-            stripe.write_document(catalog, stripe_hash, key, document, update_filters)?;
+        let slot_index = stripe.write_document_with(
+            catalog,
+            stripe_hash,
+            (key, document),
+            term_update,
+            update_filters,
+        )?;
         Some(self.layout.get_document_id(SlotAddress {
             stripe_index,
             slot_index,
@@ -130,7 +140,15 @@ impl Keyspace {
     /// Returns the stored document, which [`Catalog::is_deleted`] may hide from clients.
     #[inline]
     pub fn find_document(&self, hash: KeyHash, key: &[u8]) -> Option<Document<'_>> {
-        let location = self.layout.locate_hash(hash);
+        self.locate_document(self.layout.locate_hash(hash), key)
+    }
+
+    #[inline]
+    pub(crate) fn locate_document(
+        &self,
+        location: KeyLocation,
+        key: &[u8],
+    ) -> Option<Document<'_>> {
         let documents = self.stripes[location.stripe_index as usize].get_documents();
         Some(documents.find_document(location.stripe_hash, key)?.1)
     }

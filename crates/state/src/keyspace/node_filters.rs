@@ -11,7 +11,7 @@ use hashbrown::HashMap;
 use rayon::prelude::*;
 use roaring::RoaringBitmap;
 use std::ops::Range;
-use vecgraft_filter::{FilterIndex, RowUpdate, get_segment_index};
+use vecgraft_filter::{FilterIndex, RowUpdate, TermUpdate, get_segment_index};
 use vecgraft_model::{NodeId, TableId};
 
 /// One segment of the filter index of one table.
@@ -136,17 +136,23 @@ impl NodeFilters {
 
     /// Replaces one version of a document by another. A new vector moves it to another row.
     #[inline]
-    pub(crate) fn update_document(&mut self, old: Option<Document>, new: Option<Document>) {
+    pub(crate) fn update_document(
+        &mut self,
+        old: Option<Document>,
+        new: Option<Document>,
+        term_update: TermUpdate,
+    ) {
         let has_reference = |document: &Document, reference: VectorReference| {
             document.find_node_id(reference.table_id) == Some(reference.node_id)
         };
         let mut update_row = |reference: VectorReference, old_document, new_document| {
             if let Some(filter) = self.find_filter_mut(reference.table_id) {
-                filter.update_row(RowUpdate {
+                let update = RowUpdate {
                     row: reference.node_id.0,
                     old_document,
                     new_document,
-                });
+                };
+                filter.update_row_with(update, term_update);
             }
         };
         for reference in old.into_iter().flat_map(Document::get_vector_references) {

@@ -8,7 +8,7 @@ use super::document_table::DocumentTable;
 use crate::catalog::{Catalog, IndexEntry, IndexId, IndexSet};
 use crate::document::Document;
 use std::collections::BTreeMap;
-use vecgraft_filter::{FilterIndex, RowUpdate, get_segment_index};
+use vecgraft_filter::{FilterIndex, RowUpdate, TermUpdate, get_segment_index};
 use vecgraft_model::TableId;
 
 impl IndexEntry {
@@ -67,13 +67,22 @@ impl SlotFilters {
         self.0.get(&index_id)
     }
 
+    pub(crate) fn find_filter_mut(&mut self, index_id: IndexId) -> Option<&mut FilterIndex> {
+        self.0.get_mut(&index_id)
+    }
+
     pub(crate) fn remove_filter(&mut self, index_id: IndexId) -> Option<FilterIndex> {
         self.0.remove(&index_id)
     }
 
-    pub fn update_row(&mut self, index: &IndexEntry, update: RowUpdate<Document>) {
+    pub fn update_row(
+        &mut self,
+        index: &IndexEntry,
+        update: RowUpdate<Document>,
+        term_update: TermUpdate,
+    ) {
         let filter = self.open_filter(index);
-        filter.update_row(update);
+        filter.update_row_with(update, term_update);
         if filter.get_document_count() == 0 {
             self.0.remove(&index.id);
         }

@@ -13,7 +13,7 @@ use crate::catalog::{Catalog, IndexId, IndexSet};
 use crate::document::{Document, VectorReference};
 use crate::expired_times::ExpiredTimes;
 use smallvec::SmallVec;
-use vecgraft_filter::{FilterIndex, RowUpdate};
+use vecgraft_filter::{FilterIndex, RowUpdate, TermUpdate};
 use vecgraft_model::TableId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -55,6 +55,10 @@ impl Stripe {
     #[inline]
     pub fn find_slot_filter(&self, index_id: IndexId) -> Option<&FilterIndex> {
         self.slot_filters.find_filter(index_id)
+    }
+
+    pub(crate) fn find_slot_filter_mut(&mut self, index_id: IndexId) -> Option<&mut FilterIndex> {
+        self.slot_filters.find_filter_mut(index_id)
     }
 
     pub fn get_counts(&self) -> &DocumentCounts {
@@ -101,7 +105,13 @@ impl Stripe {
         document: Document,
     ) -> u32 {
         let slot_index = self.documents.append_document(stripe_hash, document);
-        self.update_derived_state(catalog, slot_index, Write::Append, Some(document));
+        self.update_derived_state(
+            catalog,
+            slot_index,
+            Write::Append,
+            Some(document),
+            TermUpdate::Immediate,
+        );
         slot_index
     }
 
@@ -153,15 +163,33 @@ impl Stripe {
         document: Option<Document>,
         observe_write: impl FnOnce(u32, Option<Document>),
     ) -> Option<u32> {
+        self.write_document_with(
+            catalog,
+            stripe_hash,
+            (key, document),
+            TermUpdate::Immediate,
+            observe_write,
+        )
+    }
+
+    #[inline]
+    pub(crate) fn write_document_with(
+        &mut self,
+        catalog: &Catalog,
+        stripe_hash: u32,
+        (key, document): (&[u8], Option<Document>),
+        term_update: TermUpdate,
+        observe_write: impl FnOnce(u32, Option<Document>),
+    ) -> Option<u32> {
         let Some((slot_index, old_document)) = self.documents.find_document(stripe_hash, key)
         else {
             let slot_index = self.documents.insert_document(stripe_hash, document?);
             observe_write(slot_index, None);
-            self.update_derived_state(catalog, slot_index, Write::Insert, document);
+            self.update_derived_state(catalog, slot_index, Write::Insert, document, term_update);
             return Some(slot_index);
         };
         observe_write(slot_index, Some(old_document));
-        self.update_derived_state(catalog, slot_index, Write::Replace, document);
+        self.update_derived_state(catalog, slot_index, Write::Replace, document, term_update);
         match document {
             Some(document) => self.documents.replace_document(slot_index, document),
             None => self.documents.remove_document(slot_index),
@@ -177,6 +205,7 @@ impl Stripe {
         slot_index: u32,
         write: Write,
         document: Option<Document>,
+        term_update: TermUpdate,
     ) {
         let old_document = (write == Write::Replace)
             .then(|| self.documents.get_document(slot_index))
@@ -227,7 +256,7 @@ impl Stripe {
                 if write == Write::Append {
                     return self.deferred_slots.push(slot_index);
                 }
-                self.slot_filters.update_row(index, update);
+                self.slot_filters.update_row(index, update, term_update);
             }
         }
     }

@@ -14,3 +14,4 @@ mod rebuild;
 mod records;
 mod reference_model;
 mod scan;
+mod sliced_records;

@@ -119,7 +119,7 @@ fn generate_reads(random: &mut StdRng) -> Vec<ReadCommand> {
 }
 
 /// The order of the keys of `KEYS` and `SCAN` is unspecified.
-fn sort_keys(reply: Reply) -> Reply {
+pub fn sort_keys(reply: Reply) -> Reply {
     let Reply::Array(elements) = reply else {
         return reply;
     };

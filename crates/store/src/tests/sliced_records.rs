@@ -1,0 +1,197 @@
+//! Reads between the holds of the publish lock in which one record is written.
+
+use super::fixture::*;
+use super::pinned_reads::sort_keys;
+use crate::*;
+use rand::prelude::*;
+use vecgraft_model::*;
+use vecgraft_search::PinnedSource;
+use vecgraft_state::slices::SlicePolicy;
+
+const KEY_COUNT: usize = 40;
+const WORD_COUNT: usize = 6;
+
+/// Pauses after every document and term, and compares reads with those before the record.
+struct CheckedSlices<'a> {
+    commands: &'a [ReadCommand],
+    expected: TransactionResult,
+    pause_count: usize,
+}
+
+impl SlicePolicy for CheckedSlices<'_> {
+    fn is_large_record(&self, _: usize, _: usize) -> bool {
+        true
+    }
+
+    fn is_large_change(&self, byte_count: usize) -> bool {
+        !byte_count.is_multiple_of(3)
+    }
+
+    fn is_hold_over(&mut self) -> bool {
+        true
+    }
+
+    fn wait_for_reads(&mut self, store: &Store) {
+        self.pause_count += 1;
+        check_replies(store.read(self.commands), &self.expected, self.commands);
+    }
+}
+
+fn check_replies(
+    actual: TransactionResult,
+    expected: &TransactionResult,
+    commands: &[ReadCommand],
+) {
+    assert_eq!(actual.position, expected.position);
+    for ((actual, expected), command) in actual
+        .replies
+        .into_iter()
+        .zip(&expected.replies)
+        .zip(commands)
+    {
+        assert!(!matches!(expected, Reply::Error(_)), "{expected:?}");
+        assert_eq!(
+            sort_keys(actual),
+            sort_keys(expected.clone()),
+            "{command:?}"
+        );
+    }
+}
+
+fn generate_write(random: &mut StdRng) -> WriteCommand {
+    let key = format!("p:{}", random.random_range(0..KEY_COUNT));
+    let numbers = [(); 4].map(|()| random.random_range(0..WORD_COUNT));
+    let words = Vec::from_iter(
+        numbers[..1 + numbers[3] % 3]
+            .iter()
+            .map(|number| format!("w{number}")),
+    );
+    let field = *["text", "tag", "v", "w"].choose(random).unwrap();
+    match (random.random_range(0..10), field) {
+        (0, _) => delete_key(&key),
+        (1, _) => WriteCommand::HashDelete {
+            key: to_bytes(key),
+            fields: vec![field.into()],
+        },
+        (2, _) => WriteCommand::Expire {
+            key: to_bytes(key),
+            time: ExpiryTime::UnixMs(1_000_000 + 20 * random.random_range(1..5)),
+            conditions: ExpiryConditions::default(),
+        },
+        (_, "text" | "tag") => set_field(&key, field, words.join(",")),
+        _ => set_field(
+            &key,
+            field,
+            encode_vector(&[numbers[0] as f32, numbers[1] as f32]),
+        ),
+    }
+}
+
+fn list_reads() -> Vec<ReadCommand> {
+    let mut filters = vec![
+        Filter::All,
+        Filter::Missing {
+            attribute: "text".into(),
+        },
+    ];
+    for word in (0..WORD_COUNT).map(|number| to_bytes(format!("w{number}"))) {
+        let text = Filter::Text {
+            attribute: None,
+            phrase: word.clone(),
+        };
+        let tag = Filter::Tag {
+            attribute: "tag".into(),
+            tags: vec![word],
+        };
+        filters.extend([text, Filter::Not(tag.into())]);
+    }
+    let mut commands = vec![
+        ReadCommand::DatabaseSize,
+        ReadCommand::Keys {
+            pattern: "*".into(),
+        },
+    ];
+    commands.extend((0..KEY_COUNT).map(|number| ReadCommand::HashGetAll {
+        key: format!("p:{number}").into(),
+    }));
+    for (filter, attribute) in filters
+        .iter()
+        .flat_map(|filter| [None, Some("v"), Some("w")].map(|own| (filter, own)))
+    {
+        commands.push(ReadCommand::Search(Box::new(SearchRequest {
+            index_name: "i".into(),
+            filter: filter.clone(),
+            knn: attribute.map(|attribute| KnnClause {
+                attribute: attribute.into(),
+                neighbor_count: 4,
+                vector: encode_vector(&[2.1, 3.3]),
+                score_field: None,
+                ef_runtime: None,
+                epsilon: 0.0,
+            }),
+            projection: Projection::AllFields,
+            sort_order: None,
+            offset: 0,
+            limit: KEY_COUNT,
+        })));
+    }
+    commands
+}
+
+#[test]
+fn answer_at_the_earlier_position_until_the_last_slice_of_a_record() {
+    let (mut primary, mut random) = (Primary::new(2), StdRng::seed_from_u64(1));
+    primary.restart_planner(SMALL_LIMITS);
+    let tag_kind = FieldKind::Tag {
+        separator: b',',
+        is_case_sensitive: false,
+    };
+    let vector_kind = create_vector_kind(ElementType::Float32, 2, Metric::L2);
+    let fields = vec![
+        ("text", FieldKind::Text),
+        ("tag", tag_kind),
+        ("v", vector_kind.clone()),
+        ("w", vector_kind),
+    ];
+    primary.write_one(WriteCommand::CreateIndex(
+        create_definition("i", "p:", fields).into(),
+    ));
+    primary.finish_background_work();
+    let (commands, followers) = (&list_reads()[..], [1, 5].map(create_store));
+    followers
+        .iter()
+        .for_each(|follower| primary.feed_follower(follower));
+    followers[1].rebuild_graphs();
+    let mut pause_count = 0;
+    for _ in 0..60 {
+        primary.now_unix_ms += 1;
+        let (expected, old_length) = (primary.store.read(commands), primary.log.len());
+        primary.write_all((0..12).map(|_| generate_write(&mut random)));
+        assert_eq!(primary.log.len(), old_length + 1);
+        let (log_index, record) = &primary.log[old_length];
+        for follower in &followers {
+            let earlier_read = PinnedSource::pin_position(follower, commands).unwrap();
+            let mut policy = CheckedSlices {
+                commands,
+                expected: expected.clone(),
+                pause_count,
+            };
+            follower
+                .apply_with(*log_index, record, &mut policy)
+                .unwrap();
+            pause_count = policy.pause_count;
+            check_replies(
+                earlier_read.execute_commands(commands).unwrap(),
+                &expected,
+                commands,
+            );
+            check_replies(
+                follower.read(commands),
+                &primary.store.read(commands),
+                commands,
+            );
+            check_derived_state(follower);
+        }
+    }
+    assert!(pause_count > 1000, "{pause_count}");
+}
