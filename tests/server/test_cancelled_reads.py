@@ -6,7 +6,8 @@ import pytest
 
 from harness import Cluster, wait_until
 from harness.long_read import start_long_read, wait_for_read_progress, write_long_keys
-from harness.raw_client import RawClient
+from harness.raw_client import RawClient, encode_request
+from harness.search import execute_commands
 
 
 @pytest.mark.parametrize("client_count", [1, 2])
@@ -26,3 +27,19 @@ def test_cancel_running_reads_of_clients_that_disconnected(
         start_long_read(client)
         wait_for_read_progress(primary)
         assert primary.execute("KEYS", "absent") == []
+
+
+def test_cancel_searches_in_the_middle_of_their_filter(cluster: Cluster) -> None:
+    """Each search would split 3 TB of text into words."""
+    primary = cluster.start_primary(threads=1)
+    schema = "SCHEMA text TEXT v VECTOR FLAT 6 TYPE FLOAT32 DIM 1 DISTANCE_METRIC L2"
+    primary.execute("FT.CREATE", "i", *schema.split())
+    fields = ("text", "a c b c " * 6000, "v", bytes(4))
+    execute_commands(primary, (("HSET", number, *fields) for number in range(1000)))
+    search = encode_request("FT.SEARCH", "i", "|".join(['"a b"'] * 60_000))
+    with RawClient(primary.port) as first, RawClient(primary.port) as second:
+        first.send_bytes(search)
+        second.send_bytes(search)
+        wait_for_read_progress(primary)
+    wait_until(lambda: primary.get_info("clients")["connected_clients"] == "1", "closes")
+    assert primary.execute("KEYS", "absent") == []

@@ -61,6 +61,11 @@ impl Host for NodeHost {
     fn get_state(&self) -> HostState {
         self.context.local.get_lifecycle().get_host_state()
     }
+
+    fn get_publishing_index(&self) -> LogIndex {
+        let store = self.context.local.get_lifecycle().store;
+        store.map_or(0, |store| store.get_publishing_index())
+    }
 }
 
 impl TransferHost for NodeHost {

@@ -7,6 +7,7 @@
 use crate::error::OperatorError;
 use futures_util::future::BoxFuture;
 use vecgraft_lifecycle::HostState;
+use vecgraft_model::LogIndex;
 
 /// The state machine that the log feeds, and the follower that fetches snapshots and entries.
 pub trait Host: Send + Sync + 'static {
@@ -25,4 +26,9 @@ pub trait Host: Send + Sync + 'static {
 
     /// Called for each replication message, so it must not block.
     fn get_state(&self) -> HostState;
+
+    /// Returns the last entry whose application has only work in memory left, which ends in any case.
+    fn get_publishing_index(&self) -> LogIndex {
+        0
+    }
 }

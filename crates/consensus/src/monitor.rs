@@ -46,7 +46,7 @@ pub async fn monitor_session(context: Arc<Context>, session: Arc<Session>) {
         }
         context.publish_status();
         let bounds = context.log.get_bounds();
-        session.sample_bounds(bounds);
+        session.sample_bounds(bounds, context.host.get_publishing_index());
         session.forward_purges(bounds).await;
         session.wait_for_change().await;
     }

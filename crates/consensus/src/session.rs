@@ -70,6 +70,8 @@ pub struct Session {
     quorum_contact: Mutex<Option<((u64, RaftInstant), Instant)>>,
     /// Oldest first, back to one sample that is older than `STALL_TIMEOUT`.
     bounds_samples: Mutex<VecDeque<(Instant, LogBounds)>>,
+    /// From the host. One large record can take longer than `STALL_TIMEOUT`.
+    publishing_index: Mutex<LogIndex>,
 }
 
 /// After this much silence, a leader or a follower is taken to be lost.
@@ -127,6 +129,7 @@ impl Session {
             state_machine,
             membership_changed_at: Mutex::default(),
             quorum_contact: Mutex::default(),
+            publishing_index: Mutex::default(),
             bounds_samples: Mutex::new([(Instant::now(), log.get_bounds())].into()),
         })
     }
@@ -275,7 +278,7 @@ impl Session {
         let samples = self.bounds_samples.lock();
         let (oldest_time, oldest_bounds) = samples[0];
         let is_stalled = oldest_time.elapsed() >= STALL_TIMEOUT
-            && (host.applied_index < oldest_bounds.commit_index
+            && (host.applied_index.max(*self.publishing_index.lock()) < oldest_bounds.commit_index
                 || bounds.synced_index < oldest_bounds.last_index.min(bounds.last_index));
         let recent_sample = samples.iter().rfind(|(time, _)| time.elapsed() >= MAX_LAG);
         let target = CatchUpTarget {
@@ -323,7 +326,8 @@ impl Session {
         }
     }
 
-    pub fn sample_bounds(&self, bounds: LogBounds) {
+    pub fn sample_bounds(&self, bounds: LogBounds, publishing_index: LogIndex) {
+        *self.publishing_index.lock() = publishing_index;
         let mut samples = self.bounds_samples.lock();
         samples.push_back((Instant::now(), bounds));
         // After a pause of the process, even the new sample can be that old.

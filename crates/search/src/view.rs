@@ -89,6 +89,8 @@ pub(crate) struct PartitionReader<'a> {
     layout: RowLayout,
     index_id: IndexId,
     ranges: &'a [RangeMatches],
+    /// The index then reads as empty, which ends an evaluation soon.
+    is_cancelled: bool,
 }
 
 impl<'a> PartitionReader<'a> {
@@ -108,6 +110,7 @@ impl<'a> PartitionReader<'a> {
             index_id: index.id,
             state,
             ranges,
+            is_cancelled: false,
         })
     }
 
@@ -132,6 +135,7 @@ impl IndexReader for PartitionReader<'_> {
     fn get_index(&self) -> Option<&FilterIndex> {
         let keyspace = &self.state.keyspace;
         match self.partition_index.checked_sub(1) {
+            _ if self.is_cancelled => None,
             Some(stripe_index) => keyspace.stripes[stripe_index].find_slot_filter(self.index_id),
             None => keyspace.node_filters.find_filter(self.layout.table_id?),
         }
@@ -152,10 +156,12 @@ impl IndexReader for PartitionReader<'_> {
     #[inline]
     fn yield_lock(&mut self) {
         RwLockReadGuard::bump(&mut self.state);
+        self.is_cancelled = check_cancellation().is_err();
     }
 
     fn run_unlocked(&mut self, task: impl FnOnce()) {
         RwLockReadGuard::unlocked(&mut self.state, task);
+        self.is_cancelled = check_cancellation().is_err();
     }
 }
 

@@ -169,6 +169,7 @@ impl Store {
             GraphMode::Shared => apply_graph_deltas(record, &tables, &history_bytes),
             _ => epoch_error.map_or(Ok(()), Err),
         };
+        self.publishing_index.store(log_index, Ordering::Relaxed);
         let superseded = {
             let mut state = self.state.write();
             let change_count = record.changes.len();

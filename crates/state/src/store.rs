@@ -60,6 +60,8 @@ pub struct Store {
     pub state: PublishLock<State>,
     /// Set before an entry changes anything.
     pub started_index: AtomicU64,
+    /// Set once only work in memory is left of an entry.
+    pub(crate) publishing_index: AtomicU64,
     pub query_sampler: QuerySampler,
     /// What `scrub_memory` has found.
     pub memory_damage: OnceLock<String>,
@@ -187,6 +189,7 @@ impl Store {
             options,
             apply_gate: RwLock::default(),
             started_index: AtomicU64::new(state.cursor.log_index),
+            publishing_index: AtomicU64::new(0),
             state: PublishLock::new(state),
             query_sampler: QuerySampler::default(),
             memory_damage: OnceLock::new(),
@@ -203,6 +206,11 @@ impl Store {
     pub fn get_started_index(&self) -> LogIndex {
         std::sync::atomic::fence(Ordering::SeqCst);
         self.started_index.load(Ordering::SeqCst)
+    }
+
+    /// Takes no lock.
+    pub fn get_publishing_index(&self) -> LogIndex {
+        self.publishing_index.load(Ordering::Relaxed)
     }
 
     pub fn get_lineage(&self) -> Lineage {

@@ -38,6 +38,7 @@ pub struct Process {
 pub struct Memory {
     pub has_rebuilt_graph: bool,
     pub is_applier_stopped: bool,
+    pub publishing_index: LogIndex,
     pub is_follower_stopped: bool,
     pub is_accepting_writes: bool,
     /// A graceful stop has begun, or will once the process resumes.
@@ -76,6 +77,10 @@ impl Host for Weak<Process> {
 
     fn get_state(&self) -> HostState {
         self.upgrade().unwrap().get_state()
+    }
+
+    fn get_publishing_index(&self) -> LogIndex {
+        self.upgrade().unwrap().memory.lock().publishing_index
     }
 }
 

@@ -201,6 +201,21 @@ fn refuse_writes_while_no_follower_applies() {
 }
 
 #[test]
+fn keep_a_leader_that_publishes_one_record_for_long_unless_it_is_stuck() {
+    run_scenario(Settings::default(), |world, leader| async move {
+        let process = world.get_process(leader).unwrap();
+        process.memory.lock().is_applier_stopped = true;
+        for (publishing_index, keeps_leading) in [(u64::MAX, true), (0, false)] {
+            process.memory.lock().publishing_index = publishing_index;
+            sleep(Duration::from_secs(20)).await;
+            assert_eq!(world.list_leaders()[0].node == leader, keeps_leading);
+        }
+        process.memory.lock().is_applier_stopped = false;
+        process.disk.changes.send_replace(());
+    });
+}
+
+#[test]
 fn leave_no_write_unknown_in_a_rolling_restart() {
     run_scenario(Settings::default(), |world, _| async move {
         for node in [0, 1, 2, 0, 1, 2] {
