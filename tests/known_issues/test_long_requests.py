@@ -15,7 +15,7 @@ def is_readable(client: RawClient, timeout_s: float) -> bool:
     return bool(select.select([client.socket], [], [], timeout_s)[0])
 
 
-@pytest.mark.xfail(reason="one record is planned and applied as a whole", strict=False)
+@pytest.mark.xfail(reason="one transaction is planned and committed as a whole", strict=False)
 def test_serve_other_writes_during_a_large_transaction(primary: Node) -> None:
     schema = "SCHEMA v VECTOR HNSW 6 TYPE FLOAT32 DIM 32 DISTANCE_METRIC L2"
     primary.execute("FT.CREATE", "i", "PREFIX", 1, "d:", *schema.split())

@@ -195,3 +195,20 @@ fn answer_at_the_earlier_position_until_the_last_slice_of_a_record() {
     }
     assert!(pause_count > 1000, "{pause_count}");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn serve_reads_during_a_large_record_that_changes_the_catalog() {
+    let (mut primary, follower) = (Primary::new(1), create_store(1));
+    primary.write_all([create_index("i", "p:"), set_point(1)]);
+    let commands = &[ReadCommand::DatabaseSize];
+    let mut policy = CheckedSlices {
+        commands,
+        expected: follower.read(commands),
+        pause_count: 0,
+    };
+    follower
+        .apply_with(1, &primary.log[0].1, &mut policy)
+        .unwrap();
+    assert!(policy.pause_count > 0, "known issue: it takes one hold");
+}
