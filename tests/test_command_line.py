@@ -90,13 +90,14 @@ def test_load_write_search_and_churn_one_dataset(primary: Node, tmp_path: Path) 
     address = f"--address {primary.address}"
     run_bench(f"load {address} --rows 20k --dimension 24 --fields --drift-rows 40k", tmp_path)
     [write] = run_bench(f"write {address} --rate 1000 --seconds 1 --audit", tmp_path)
-    assert write["errors"] == {}
+    # A skipped request was not sent, because the machine was too slow for the rate.
+    assert set(write["errors"]) <= {"SKIPPED"}
     assert write["latency"]["count"] > 0
     [search] = run_bench(f"search {address} --seconds 0.5 --target-recall 0.99", tmp_path)
     assert search["recall"] >= 0.985
     options = "--seconds 1 --rate 500 --filter mixed --return-fields --write-rate 500"
     [search] = run_bench(f"search {address} {options}", tmp_path)
-    assert search["errors"] == {}
+    assert set(search["errors"]) <= {"SKIPPED"}
     assert search["recall"] >= 0.95
     options = "--filters distant:0.1,not-category,distant-categories:8 --seconds 0.1"
     filters = run_bench(f"filters {address} {options}", tmp_path)

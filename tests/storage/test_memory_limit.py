@@ -156,6 +156,7 @@ def start_voters_under_primary(cluster: Cluster, *voter_flags: dict[str, object]
     """Makes the first voter the primary."""
     voters = [cluster.create_node(**flags) for flags in voter_flags]
     primary = cluster.start_group(voters)[0]
+    wait_until(lambda: all(node.get_info()["voter_state"] == "voting" for node in voters), "votes")
     if primary is not voters[0]:
         primary.execute("FAILOVER", "TO", "127.0.0.1", voters[0].port)
     create_index(cluster.wait_for_primary(voters[:1]), "items")

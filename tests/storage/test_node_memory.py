@@ -46,6 +46,7 @@ def test_refuse_a_write_that_only_the_process_of_a_follower_cannot_hold(
     join_cgroup(voters[2], small_cgroup)
     primary = cluster.start_group(voters)[0]
     if primary is voters[2]:
+        wait_until(lambda: voters[0].get_info()["voter_state"] == "voting", "a successor")
         primary.execute("FAILOVER", "TO", "127.0.0.1", voters[0].port)
         primary = cluster.wait_for_primary(voters[:1])
 
@@ -89,6 +90,6 @@ def test_name_the_memory_limit_in_the_detail_while_writes_are_refused(cluster: C
 def test_give_a_detail_while_a_snapshot_is_received(cluster: Cluster) -> None:
     primary, proxy = cluster.start_proxied_primary()
     primary.execute("HSET", "large", "field", random.Random(1).randbytes(8 * MIB))
-    proxy.bytes_per_second = MIB
+    proxy.bytes_per_second = MIB // 8
     replica = cluster.start_replica(proxy)
     wait_until(lambda: replica.get_info().get("detail") == "receiving a snapshot", "a detail")

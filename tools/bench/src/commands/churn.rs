@@ -141,7 +141,14 @@ fn run_step(
     let write_output = recording.collect_tasks([writers]);
     let write_count = write_output.latencies.get_count();
     let writes_per_second = write_count as f64 / start.elapsed().as_secs_f64();
-    let search_errors = recording.collect_tasks(searchers).errors;
+    let mut search_errors = recording.collect_tasks(searchers).errors;
+    // These searches only sample the recall, so a machine that is too slow for their rate is no fault.
+    if let Some(skipped) = search_errors.remove("SKIPPED") {
+        eprintln!(
+            "warning: {} searches were skipped: lower --search-rate",
+            skipped.count
+        );
+    }
     recording.record_audits(&[cluster.get_primary()], false)?;
     let check_options = CheckOptions {
         recall_sample_count: options.recall_query_count.div_ceil(2) as usize,
