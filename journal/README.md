@@ -236,6 +236,8 @@ commit after it restores 5ac28ac.
 - [Two forced primaries stayed primaries on a healthy network](bug-two-forced-primaries.md)
 - [A non-ASCII space turned AND into a phrase](bug-unicode-space-in-query.md)
 - [A power loss after a restore lost acknowledged writes](bug-copied-files-not-durable.md)
+- [A transient read error stopped the only voter until a restart](bug-read-error-stops-only-voter.md)
+- [`SAVE` confirmed a checkpoint with a damaged vector file](bug-save-keeps-damaged-vectors.md)
 - [Leads about full disks](bug-full-disk-leads.md)
 - [Two kinds of memory that no budget counts](bug-uncounted-memory.md)
 - [Voters that had moved waited for an unmoved one, which waited for their old addresses](bug-unmoved-voter-waits.md)
