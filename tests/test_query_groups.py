@@ -69,8 +69,10 @@ def test_keep_recall_on_near_duplicates_when_a_restart_drops_the_sampled_queries
     truth = GroundTruth(vectors, range(ROW_COUNT), generate_directions(random, QUERY_COUNT, 48))
     index = load_index(cluster, vectors)
     assert measure_min_recall(truth, index.primary, seconds=1) >= PROMISED_RECALL
+    cluster.wait_for_primary([index.primary.restart()])
+    # The sampled queries can lower the effort until the kill. This write follows their last record.
+    index.primary.execute("HSET", "barrier", "field", "value")
     effort = get_vector_info(index.primary)["search_effort"]
-    index.primary.restart()
     # Time for a calibration on stored vectors alone, which must change nothing.
     time.sleep(3)
     assert get_vector_info(index.primary)["search_effort"] >= effort
