@@ -121,7 +121,7 @@ commit after it restores 5ac28ac.
 - 22: [A range lost matches when one element dominated](bug-22-range-with-dominant-element.md)
 - 23: [A repaired graph had less recall than a rebuilt one](bug-23-repair-loses-long-links.md)
 - 24: [An index below 512 KiB was not searched exactly](bug-24-small-index-not-exact.md)
-- 25: [Two nodes at one position differ under writes (open)](bug-25-answers-differ-under-writes.md)
+- 25: [Two nodes at one position differ under writes](bug-25-answers-differ-under-writes.md)
 - 26: [`LOADING` made redis-py resend a pipeline](bug-26-loading-repeats-pipeline.md)
 - 27: [A pipeline that was sent before any read deadlocked or timed out](bug-27-pipeline-deadlock.md)
 - 28: [A node served an abandoned history with `lag_ms:0`](bug-28-stale-replica-after-force.md)

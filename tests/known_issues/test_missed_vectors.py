@@ -36,3 +36,17 @@ def test_find_every_isolated_vector_between_tight_clusters(primary: Node) -> Non
         if str(key) not in parse_answer(reply).keys:
             miss_count += int(((vectors - query) ** 2).sum(axis=1).argmin() == key)
     assert miss_count == 0
+
+
+@pytest.mark.xfail(reason="the central rows lack room for links to all long vectors", strict=False)
+def test_find_every_unstructured_vector_right_after_a_load(primary: Node) -> None:
+    vectors = np.random.default_rng(1).standard_normal((60_000, 64), np.float32)
+    schema = "SCHEMA v VECTOR HNSW 6 TYPE FLOAT32 DIM 64 DISTANCE_METRIC L2"
+    primary.execute("FT.CREATE", "i", *schema.split())
+    execute_commands(primary, (("HSET", n, "v", encode_vector(v)) for n, v in enumerate(vectors)))
+
+    longest_keys = np.argsort((vectors**2).sum(axis=1))[-3000:]
+    replies = execute_commands(primary, (build_knn_command(10, vectors[n]) for n in longest_keys))
+
+    pairs = zip(longest_keys, replies, strict=True)
+    assert [key for key, reply in pairs if str(key) not in parse_answer(reply).keys] == []
