@@ -12,8 +12,12 @@ the last answered heartbeat. Probes and the confirmation of a commit index had f
 - Longer fixed timeouts would slow down every failover.
 - openraft's timeouts are fixed for a session. Choosing them at its start does not help a lone primary that adds a distant voter,
   or a link that becomes slower, and a new session needs all voters.
-- Chosen: openraft reads the time from our runtime, so that clock runs slower (`raft_clock.rs`). Its scale is the longest round trip
-  to a voter, in units of 250 ms and rounded up. Our own timeouts take the same factor. No safety rule uses a clock.
+- Chosen: openraft reads the time from our runtime, so that clock runs slower (`raft_clock.rs`). Its scale is the round trip
+  to a majority, in units of 250 ms and rounded up. Our own timeouts take the same factor. No safety rule uses a clock.
+
+The first version scaled by the most distant voter. An independent tester (a model) showed that one congested voter of five then
+stretched a failover from 1.5 s to 9.6 s. The clock now follows the closest voters that make a majority after the loss of one.
+Only the timeouts of single calls follow the most distant.
 
 Each voter pings the others once a second on connections of their own (`round_trips.rs`). The control connection would count an
 fsync as distance, and its own timeout would close it before the first measurement. The least of three pings ignores a pause.

@@ -14,7 +14,7 @@ use crate::membership::{Addresses, finish_change, list_address_sets, list_addres
 use crate::message::{Fitness, Formation, Request, Response};
 use crate::network::{CallResult, Network, describe_failure};
 use crate::peer_state::PeerState;
-use crate::raft_clock::scale_timeout;
+use crate::raft_clock::scale_call_timeout;
 use crate::runtime::get_local_time;
 use crate::session::Session;
 use crate::status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role};
@@ -250,7 +250,7 @@ impl Context {
         request: Request,
         timeout: Duration,
     ) -> CallResult {
-        let timeout = scale_timeout(timeout);
+        let timeout = scale_call_timeout(timeout);
         let call = self.channels.get_channel(address).call(request, timeout);
         let result = tokio::time::timeout(timeout, call).await;
         result.unwrap_or_else(|_| Err(format!("no response within {timeout:?}")))
@@ -277,7 +277,7 @@ impl Context {
         extract_peer_state(
             address,
             channel
-                .call(Request::Probe(None), scale_timeout(timeout))
+                .call(Request::Probe(None), scale_call_timeout(timeout))
                 .await,
         )
     }

@@ -6,7 +6,7 @@
 use crate::membership::Addresses;
 use crate::message::Request;
 use crate::network::{Channel, Network};
-use crate::raft_clock::scale_timeout;
+use crate::raft_clock::scale_call_timeout;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,7 +45,7 @@ impl ControlChannels {
     /// Makes the channels to `addresses` connect if they have to, and closes all others.
     pub fn ping_nodes(&self, addresses: &Addresses) {
         self.retain_channels(addresses);
-        let timeout = scale_timeout(PING_INTERVAL);
+        let timeout = scale_call_timeout(PING_INTERVAL);
         for address in addresses {
             drop(self.get_channel(address).call(Request::Ping, timeout));
         }

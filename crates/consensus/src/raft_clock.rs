@@ -19,6 +19,7 @@ static CLOCK: Mutex<Option<Clock>> = Mutex::new(None);
 #[derive(Clone, Copy)]
 pub struct Clock {
     scale: u32,
+    call_scale: u32,
     /// When `scale` was set, in real time and on this clock.
     origin: (Instant, RaftInstant),
 }
@@ -29,7 +30,7 @@ impl Clock {
     }
 }
 
-/// `None` until the scale first differs from 1.
+/// `None` until a scale first differs from 1.
 fn with_clock<T>(access: impl FnOnce(&mut Option<Clock>) -> T) -> T {
     #[cfg(test)]
     if scheduler::is_running() {
@@ -42,15 +43,30 @@ pub fn scale_timeout(timeout: Duration) -> Duration {
     timeout * with_clock(|clock| clock.map_or(1, |clock| clock.scale))
 }
 
-/// Adapts the scale to the longest round trip to a voter.
-pub fn set_round_trip(round_trip: Duration) {
-    let scale = (round_trip.div_duration_f32(UNSCALED_ROUND_TRIP).ceil() as u32).max(1);
+/// For one call, which may go to a voter that is too distant to matter to a quorum.
+pub fn scale_call_timeout(timeout: Duration) -> Duration {
+    timeout * with_clock(|clock| clock.map_or(1, |clock| clock.call_scale))
+}
+
+/// Adapts the scales to the longest round trips to a voter that a quorum needs, and to any voter.
+pub fn set_round_trips(quorum_round_trip: Duration, max_round_trip: Duration) {
+    let [scale, call_scale] = [quorum_round_trip, max_round_trip]
+        .map(|time| (time.div_duration_f32(UNSCALED_ROUND_TRIP).ceil() as u32).max(1));
     with_clock(|clock| {
-        if scale != clock.map_or(1, |clock| clock.scale) {
-            tracing::info!(?round_trip, scale, "scaling the timeouts between voters");
+        if (scale, call_scale) != clock.map_or((1, 1), |clock| (clock.scale, clock.call_scale)) {
+            tracing::info!(
+                ?quorum_round_trip,
+                ?max_round_trip,
+                scale,
+                "scaling the timeouts between voters"
+            );
             let now = Instant::now();
             let origin = (now, clock.map_or(RaftInstant(now), |c| c.read_time(now)));
-            *clock = Some(Clock { scale, origin });
+            *clock = Some(Clock {
+                scale,
+                call_scale,
+                origin,
+            });
         }
     });
 }
@@ -63,7 +79,7 @@ impl RaftInstant {
     pub fn get_real_time(self) -> Instant {
         with_clock(|clock| match *clock {
             None => self.0,
-            Some(Clock { scale, origin }) => {
+            Some(Clock { scale, origin, .. }) => {
                 origin.0 + (self - origin.1) * scale - (origin.1 - self) * scale
             }
         })

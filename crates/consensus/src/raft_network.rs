@@ -4,7 +4,7 @@ use crate::control_channels::ControlChannels;
 use crate::entry::{Entry, RaftTypes, SessionId, Vote};
 use crate::message::{AppendOutcome, Fitness, RaftRequest, Readiness, Request, Response};
 use crate::network::{CallResult, Channel, Network, describe_failure};
-use crate::raft_clock::scale_timeout;
+use crate::raft_clock::scale_call_timeout;
 use futures_util::future::{BoxFuture, ready};
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt};
@@ -135,7 +135,7 @@ impl RaftClient {
                 session_id,
                 request,
             },
-            scale_timeout(timeout),
+            scale_call_timeout(timeout),
         )
     }
 

@@ -8,7 +8,7 @@ use crate::control_channels::{ControlChannels, PING_INTERVAL};
 use crate::membership::Addresses;
 use crate::message::Request;
 use crate::network::Channel;
-use crate::raft_clock::{UNSCALED_ROUND_TRIP, set_round_trip};
+use crate::raft_clock::{UNSCALED_ROUND_TRIP, set_round_trips};
 use futures_util::future::join_all;
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,10 +39,14 @@ pub async fn run_measurements(context: Arc<Context>) {
         channels.retain_channels(&addresses);
         let measurements =
             (addresses.iter()).map(|address| measure_round_trip(channels.get_channel(address)));
-        let round_trip = join_all(measurements).await.into_iter().flatten().max();
+        let mut round_trips: Vec<_> = join_all(measurements).await.into_iter().flatten().collect();
+        round_trips.sort();
+        let max_round_trip = round_trips.last().copied().unwrap_or_default();
+        // The closest voters that make a majority with this one, even after the loss of one of them.
+        let quorum_round_trip = round_trips.get(addresses.len().div_ceil(2)).copied();
         // `VOTER ADD` may have set the round trip to another node meanwhile.
         if addresses == list_measured_nodes(&context) {
-            set_round_trip(round_trip.unwrap_or_default());
+            set_round_trips(quorum_round_trip.unwrap_or(max_round_trip), max_round_trip);
             sleep(PING_INTERVAL).await;
         }
     }

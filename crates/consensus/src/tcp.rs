@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::handler::handle_request;
 use crate::message::{RaftRequest, Request, Response};
 use crate::network::{CallResult, Channel, Network};
-use crate::raft_clock::scale_timeout;
+use crate::raft_clock::scale_call_timeout;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, try_join};
 use futures_util::{TryStreamExt, stream};
@@ -68,8 +68,8 @@ async fn run_channel(transport: Arc<Transport>, address: String, mut calls: mpsc
     while let Some(first_call) = calls.recv().await {
         let connect_timeout = match first_call.request {
             // It may be the one that measures the round trip.
-            Request::Ping => scale_timeout(CONNECT_TIMEOUT).max(2 * first_call.timeout),
-            _ => scale_timeout(CONNECT_TIMEOUT),
+            Request::Ping => scale_call_timeout(CONNECT_TIMEOUT).max(2 * first_call.timeout),
+            _ => scale_call_timeout(CONNECT_TIMEOUT),
         };
         match timeout(
             connect_timeout,

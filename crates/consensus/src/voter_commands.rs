@@ -8,7 +8,7 @@ use crate::handover::transfer_leadership;
 use crate::membership::{begin_change, finish_change, is_write_quorum};
 use crate::message::{Readiness, Request, Response};
 use crate::network::describe_failure;
-use crate::raft_clock::{UNSCALED_ROUND_TRIP, scale_timeout, set_round_trip};
+use crate::raft_clock::{UNSCALED_ROUND_TRIP, scale_timeout, set_round_trips};
 use crate::round_trips::measure_round_trip;
 use crate::session::get_contact_timeout;
 use std::time::Duration;
@@ -59,7 +59,7 @@ pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), Op
     session.invited_addresses.lock().insert(address.clone());
     // The quorum may depend on the new voter before the next measurement has ended.
     if round_trip > scale_timeout(UNSCALED_ROUND_TRIP) {
-        set_round_trip(round_trip);
+        set_round_trips(round_trip, round_trip);
     }
     let join = async {
         drop(announce_leader(context, &address).await);

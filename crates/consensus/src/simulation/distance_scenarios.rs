@@ -4,7 +4,7 @@ use super::formation_scenarios::add_voter;
 use super::scenarios::{create_settings, run_scenario};
 use super::world::World;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const SETTLING_PERIOD: Duration = Duration::from_secs(15);
 
@@ -32,6 +32,19 @@ fn elect_and_restart_with_a_round_trip_of_600_ms() {
 fn elect_and_restart_with_a_round_trip_of_1200_ms() {
     run_scenario(create_settings(3, 0), |world, _| async move {
         check_failovers(&world, 1200).await
+    });
+}
+
+#[test]
+fn fail_over_as_fast_with_one_distant_voter_of_five() {
+    run_scenario(create_settings(5, 0), |world, leader| async move {
+        world.faults.lock().distant_node = Some((leader + 1) % 5);
+        world.faults.lock().round_trip = Duration::from_millis(1000);
+        sleep(SETTLING_PERIOD).await;
+        let crash_time = Instant::now();
+        world.crash_node(world.list_leaders()[0].node);
+        world.wait_for_writes(5).await;
+        assert!(crash_time.elapsed() < Duration::from_secs(3));
     });
 }
 

@@ -59,7 +59,13 @@ impl<T> Pipe<T> {
     async fn receive_message(&mut self) -> Option<T> {
         let (sent_at, message) = self.messages.recv().await?;
         let is_unreliable = self.world.faults.lock().has_unreliable_network;
-        let delay = self.world.faults.lock().round_trip / 2;
+        let delay = {
+            let (faults, (source, target)) = (self.world.faults.lock(), self.link);
+            match faults.distant_node {
+                Some(node) if node != source && node != target => Duration::ZERO,
+                _ => faults.round_trip / 2,
+            }
+        };
         sleep_until(
             sent_at
                 + delay

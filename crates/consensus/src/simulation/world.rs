@@ -78,6 +78,8 @@ pub struct Faults {
     pub has_unreliable_network: bool,
     /// Added to each exchange of messages between voters. `end_faults` leaves it.
     pub round_trip: Duration,
+    /// Limits `round_trip` to the links of this node.
+    pub distant_node: Option<usize>,
     pub is_writing: bool,
     pub graph_epoch_count: usize,
     /// Nodes that nothing starts, `end_faults` included.
