@@ -2,6 +2,7 @@
 //!
 //! This crate knows nothing of what the rows hold. It also measures the memory of the process.
 
+mod allocator;
 mod atomic_table;
 mod huge_pages;
 mod process;
@@ -9,6 +10,7 @@ mod row_table;
 mod segment;
 mod shared_copy;
 
+pub use allocator::ReleasingAllocator;
 pub use atomic_table::{AtomicCell, AtomicTable};
 pub use huge_pages::{HUGE_PAGE_BYTES, HugePagePolicy, set_huge_page_budget};
 pub use process::{

@@ -45,6 +45,7 @@ use vecgraft_state::effort::Calibration;
 use vecgraft_state::overlay::Overlay;
 use vecgraft_state::record::compute_record_hash;
 use vecgraft_state::record_check::check_proposal;
+use vecgraft_state::reply_budget::ReplyCharge;
 use vecgraft_state::store::State;
 use vecgraft_vectors::StorageConfig;
 
@@ -85,6 +86,8 @@ pub struct PlannedBatch {
     /// hold only if the record is applied, not skipped. The rest must start the next batch.
     pub results: Vec<TransactionResult>,
     pub repair_steps: RepairSteps,
+    /// Set if a transaction reads. Keep it until the replies are encoded.
+    pub reply_charge: Option<ReplyCharge>,
 }
 
 /// One per leadership. Plan the next batch only after the last one was applied or abandoned.
@@ -158,6 +161,7 @@ struct BatchPlan<'a> {
     charge: Charge,
     /// The replies of the transactions so far.
     reply_bytes: usize,
+    reply_charge: Option<ReplyCharge>,
     memory: MemoryUse,
     limits: StepLimits,
     max_step_insert_count: usize,
@@ -248,6 +252,7 @@ impl Planner {
             entry_charges: Vec::new(),
             charge: Charge::default(),
             reply_bytes: 0,
+            reply_charge: None,
             memory: self.memory.estimate_memory(store, state),
             limits: self.limits,
             max_step_insert_count: inserts_per_thread * thread_count,
@@ -284,6 +289,7 @@ impl Planner {
             return Err(PlanError::Internal("the graph must be rebuilt".to_owned()));
         }
         let (sweep_percent, charge) = (sweep.get_percent(state), batch.charge);
+        let reply_charge = batch.reply_charge.take();
         let mut inputs = GraphInputs {
             hints: &self.hints,
             repairs: &self.repairs,
@@ -323,6 +329,7 @@ impl Planner {
             record: record.map(Bytes::from),
             results,
             repair_steps,
+            reply_charge,
         })
     }
 
@@ -401,6 +408,7 @@ fn refuse_batch(state: &State, transactions: &[Transaction], reason: String) -> 
         record: None,
         results: transactions.iter().map(refuse).collect(),
         repair_steps: RepairSteps::default(),
+        reply_charge: None,
     }
 }
 

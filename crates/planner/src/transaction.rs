@@ -100,6 +100,10 @@ impl<'a> BatchPlan<'a> {
             }
             replies.push(reply);
         }
+        drop(reader);
+        if (transaction.iter()).any(|command| matches!(command, DataCommand::Read(_))) {
+            (self.reply_charge.get_or_insert_default()).grow_for_copy(self.reply_bytes)?;
+        }
         // An `HDEL` can make a document valid for an index.
         let joins_index = self.charge.joined_index_count > old_joined_count;
         if joins_index && self.memory.is_exhausted() {

@@ -236,12 +236,15 @@ impl ReadSource for PinnedSource<'_> {
         &mut self,
         key: &[u8],
         names: Option<&[&[u8]]>,
+        charge_copy: impl FnOnce(usize) -> Result<(), CommandError>,
         visit: impl FnOnce(Option<&DecodedDocument>) -> Output,
     ) -> Result<Output, ReadError> {
         let needs_value =
             |name: &[u8]| names.is_none_or(|names| names.binary_search(&name).is_ok());
         let state = self.pin.undo.lock_state(self.store)?;
-        let bytes = (self.find_document(&state, key)).map(|hash| copy_fields(hash, needs_value));
+        let bytes = (self.find_document(&state, key))
+            .map(|hash| copy_fields(hash, needs_value, charge_copy))
+            .transpose()?;
         drop(state);
         let Some(bytes) = bytes else {
             return Ok(visit(None));
@@ -333,24 +336,33 @@ impl ReadSource for PinnedSource<'_> {
 }
 
 /// Encodes the fields of `document`, leaving blank the long values that `needs_value` rejects.
-fn copy_fields(document: Document, needs_value: impl Fn(&[u8]) -> bool) -> Vec<u8> {
+fn copy_fields(
+    document: Document,
+    needs_value: impl Fn(&[u8]) -> bool,
+    charge_copy: impl FnOnce(usize) -> Result<(), CommandError>,
+) -> Result<Vec<u8>, CommandError> {
     if document.get_bytes().len() <= MAX_CHEAP_COPY_BYTES {
-        return document.get_bytes().to_vec();
+        return Ok(document.get_bytes().to_vec());
     }
-    let mut bytes = Vec::new();
+    let is_omitted = |name, value: &[u8]| value.len() > MAX_CHEAP_COPY_BYTES && !needs_value(name);
+    let omitted_lengths = document.get_fields().map(|(name, value)| match value {
+        FieldValue::Inline(value) if is_omitted(name, value) => value.len(),
+        _ => 0,
+    });
+    let byte_count = document.get_bytes().len() - omitted_lengths.sum::<usize>();
+    charge_copy(byte_count)?;
+    let mut bytes = Vec::with_capacity(byte_count);
     let mut builder = DocumentBuilder::begin_document(&mut bytes, &[], 0, None, &[]);
     for (name, value) in document.get_fields() {
         match value {
-            FieldValue::Inline(value)
-                if value.len() <= MAX_CHEAP_COPY_BYTES || needs_value(name) =>
-            {
-                builder.push_inline_field(name, value);
+            FieldValue::Inline(value) if is_omitted(name, value) => {
+                builder.push_inline_field(name, &[])
             }
-            FieldValue::Inline(_) => builder.push_inline_field(name, &[]),
+            FieldValue::Inline(value) => builder.push_inline_field(name, value),
             FieldValue::Vector(references) => {
                 builder.push_vector_field(name, &references.collect::<ReferenceList>());
             }
         }
     }
-    bytes
+    Ok(bytes)
 }

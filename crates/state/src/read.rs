@@ -10,6 +10,7 @@ use crate::pin::ReadError;
 use crate::reply_budget::ReplyCharge;
 use bytes::Bytes;
 use smallvec::SmallVec;
+use std::cell::RefCell;
 use std::time::UNIX_EPOCH;
 use vecgraft_model::*;
 
@@ -25,10 +26,12 @@ pub trait ReadSource {
 
     /// Calls `visit` with the hash under `key`. With `names`, which are sorted, only those fields are
     /// certain to have their values. The others can be missing, unless `names` is empty.
+    /// `charge_copy` gets the size of a large temporary copy before that is made.
     fn visit_hash<Output>(
         &mut self,
         key: &[u8],
         names: Option<&[&[u8]]>,
+        charge_copy: impl FnOnce(usize) -> Result<(), CommandError>,
         visit: impl FnOnce(Option<&DecodedDocument>) -> Output,
     ) -> Result<Output, ReadError>;
 
@@ -59,6 +62,7 @@ impl ReadSource for &Overlay<'_> {
         &mut self,
         key: &[u8],
         names: Option<&[&[u8]]>,
+        _charge_copy: impl FnOnce(usize) -> Result<(), CommandError>,
         visit: impl FnOnce(Option<&DecodedDocument>) -> Output,
     ) -> Result<Output, ReadError> {
         let Some(hash) = self.find_document(key) else {
@@ -157,37 +161,58 @@ impl Reader {
     ) -> Result<Reply, ReadError> {
         Ok(match command {
             ReadCommand::HashGet { key, field } => {
-                read_hash(source, key, Some(&[field]), |hash| {
-                    self.copy_value(hash.find_field(field))
+                self.read_hash(source, key, Some(&[field]), |reader, hash| {
+                    reader.copy_value(hash.find_field(field))
                 })?
             }
             ReadCommand::HashGetMany { key, fields } => {
                 let mut names: SmallVec<[&[u8]; 8]> = fields.iter().map(|name| &name[..]).collect();
                 names.sort_unstable();
-                read_hash(source, key, Some(&names), |hash| {
-                    self.copy_values(hash, fields)
+                self.read_hash(source, key, Some(&names), |reader, hash| {
+                    reader.copy_values(hash, fields)
                 })?
             }
-            ReadCommand::HashGetAll { key } => read_hash(source, key, None, |hash| {
-                let copy_pair = |field: &Field| {
-                    Ok((self.copy_bytes(field.name)?, self.copy_value(Some(field))?))
-                };
-                (hash.fields.iter().map(copy_pair).collect::<Result<_, _>>()).map(Reply::Map)
-            })?,
-            ReadCommand::HashKeys { key } => read_hash(source, key, Some(&[]), |hash| {
-                collect_array(hash.fields.iter().map(|field| self.copy_bytes(field.name)))
-            })?,
-            ReadCommand::HashValues { key } => read_hash(source, key, None, |hash| {
-                collect_array(hash.fields.iter().map(|field| self.copy_value(Some(field))))
-            })?,
-            ReadCommand::HashLength { key } => read_hash(source, key, Some(&[]), |hash| {
-                Ok(Reply::Integer(hash.fields.len() as i64))
-            })?,
-            ReadCommand::HashExists { key, field } => read_hash(source, key, Some(&[]), |hash| {
-                Ok(Reply::Integer(hash.find_field(field).is_some().into()))
-            })?,
+            ReadCommand::HashGetAll { key } => {
+                self.read_hash(source, key, None, |reader, hash| {
+                    let copy_pair = |field: &Field| {
+                        Ok((
+                            reader.copy_bytes(field.name)?,
+                            reader.copy_value(Some(field))?,
+                        ))
+                    };
+                    (hash.fields.iter().map(copy_pair).collect::<Result<_, _>>()).map(Reply::Map)
+                })?
+            }
+            ReadCommand::HashKeys { key } => {
+                self.read_hash(source, key, Some(&[]), |reader, hash| {
+                    collect_array(
+                        hash.fields
+                            .iter()
+                            .map(|field| reader.copy_bytes(field.name)),
+                    )
+                })?
+            }
+            ReadCommand::HashValues { key } => {
+                self.read_hash(source, key, None, |reader, hash| {
+                    collect_array(
+                        hash.fields
+                            .iter()
+                            .map(|field| reader.copy_value(Some(field))),
+                    )
+                })?
+            }
+            ReadCommand::HashLength { key } => {
+                self.read_hash(source, key, Some(&[]), |_, hash| {
+                    Ok(Reply::Integer(hash.fields.len() as i64))
+                })?
+            }
+            ReadCommand::HashExists { key, field } => {
+                self.read_hash(source, key, Some(&[]), |_, hash| {
+                    Ok(Reply::Integer(hash.find_field(field).is_some().into()))
+                })?
+            }
             ReadCommand::HashValueLength { key, field } => {
-                read_hash(source, key, Some(&[field]), |hash| {
+                self.read_hash(source, key, Some(&[field]), |_, hash| {
                     let value = hash
                         .find_field(field)
                         .and_then(|field| field.value.as_deref());
@@ -253,6 +278,27 @@ impl Reader {
         })
     }
 
+    /// An absent key reads as an empty hash.
+    fn read_hash(
+        &mut self,
+        source: &mut impl ReadSource,
+        key: &[u8],
+        names: Option<&[&[u8]]>,
+        create_reply: impl FnOnce(&mut Self, &DecodedDocument) -> Result<Reply, CommandError>,
+    ) -> Result<Reply, ReadError> {
+        let (reply_bytes, reader) = (self.reply_bytes, RefCell::new(self));
+        let charge_copy = |byte_count: usize| {
+            (reader.borrow_mut().charge).grow_for_copy(reply_bytes + byte_count)
+        };
+        let visit = |hash: Option<&DecodedDocument>| {
+            create_reply(
+                &mut reader.borrow_mut(),
+                hash.unwrap_or(&DecodedDocument::new(&[])),
+            )
+        };
+        Ok(source.visit_hash(key, names, charge_copy, visit)??)
+    }
+
     /// Fails if the replies, with `byte_count` more, exceed their limit.
     pub fn count_reply_bytes(&mut self, byte_count: usize) -> Result<(), CommandError> {
         self.reply_bytes += byte_count;
@@ -301,18 +347,6 @@ impl Reader {
             remaining_ms.saturating_add(500) / 1000
         }) as i64
     }
-}
-
-/// An absent key reads as an empty hash.
-fn read_hash(
-    source: &mut impl ReadSource,
-    key: &[u8],
-    names: Option<&[&[u8]]>,
-    create_reply: impl FnOnce(&DecodedDocument) -> Result<Reply, CommandError>,
-) -> Result<Reply, ReadError> {
-    let visit =
-        |hash: Option<&DecodedDocument>| create_reply(hash.unwrap_or(&DecodedDocument::new(&[])));
-    Ok(source.visit_hash(key, names, visit)??)
 }
 
 fn collect_array(

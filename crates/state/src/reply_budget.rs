@@ -18,7 +18,7 @@ pub fn set_reply_budget(byte_count: usize) {
 }
 
 /// The share of one reply, until it is dropped.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct ReplyCharge {
     charged_bytes: usize,
 }
@@ -30,6 +30,11 @@ impl ReplyCharge {
         let limit_bytes = LIMIT_BYTES.load(Relaxed).max(reply_bytes);
         charge.grow_to((2 * reply_bytes).min(limit_bytes))?;
         Ok(charge)
+    }
+
+    /// Makes room for `byte_count` bytes and one copy of them, or takes the whole budget.
+    pub fn grow_for_copy(&mut self, byte_count: usize) -> Result<(), CommandError> {
+        self.grow_to((2 * byte_count).min(LIMIT_BYTES.load(Relaxed)))
     }
 
     /// Fails, and charges nothing more, if the budget has no room for a reply of `byte_count` bytes.

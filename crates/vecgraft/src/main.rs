@@ -8,9 +8,10 @@ mod status;
 use clap::Parser;
 use std::process::ExitCode;
 use std::time::Duration;
+use vecgraft_memory::ReleasingAllocator;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: ReleasingAllocator<mimalloc::MiMalloc> = ReleasingAllocator(mimalloc::MiMalloc);
 
 /// A primary-replica vector search store whose replicas receive the search graph itself.
 #[derive(Debug, Parser)]

@@ -29,7 +29,7 @@ impl Batch {
     pub fn fail_writes(self, error: CommandError) {
         for sender in self.reply_senders {
             // The client may have disconnected.
-            let _ = sender.send(Err(error.clone()));
+            let _ = sender.send((Err(error.clone()), None));
         }
     }
 

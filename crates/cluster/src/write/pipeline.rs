@@ -6,6 +6,7 @@
 
 use super::admission::{Admission, REFUSAL_SUFFIX, Resources};
 use super::backlog::Batch;
+use super::queue::BatchCharge;
 use crate::context::Context;
 use crate::local_state::{Event, Lifecycle};
 use crate::status::describe_missing_quorum;
@@ -237,6 +238,7 @@ impl<'a> Pipeline<'a> {
             record,
             results,
             repair_steps,
+            reply_charge,
         } = self.planner.plan(
             &self.store,
             &batch.transactions,
@@ -257,7 +259,7 @@ impl<'a> Pipeline<'a> {
             if !repair_steps.is_empty() {
                 scope.spawn(|_| repairs = repair_steps.prepare_repairs());
             }
-            self.commit_and_reply(batch, record, results)
+            self.commit_and_reply(batch, record, results, reply_charge.map(Arc::new))
         });
         self.planner.repairs = repairs;
         if start_time.elapsed() > SLOW_BATCH_THRESHOLD {
@@ -276,6 +278,7 @@ impl<'a> Pipeline<'a> {
         batch: Batch,
         record: Option<Bytes>,
         results: Vec<TransactionResult>,
+        charge: BatchCharge,
     ) -> bool {
         let outcome = self.context.runtime.block_on(async {
             match record {
@@ -302,7 +305,7 @@ impl<'a> Pipeline<'a> {
         }
         for (sender, result) in batch.reply_senders.into_iter().zip(results) {
             // The client may have disconnected.
-            let _ = sender.send(Ok(result));
+            let _ = sender.send((Ok(result), charge.clone()));
         }
         true
     }

@@ -6,29 +6,36 @@
 use super::backlog::{Backlog, Batch};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::sync::{Notify, oneshot};
 use vecgraft_model::{CommandError, LogIndex, Transaction, TransactionResult};
-use vecgraft_store::{Maintenance, NeighborHints};
+use vecgraft_store::{Maintenance, NeighborHints, ReplyCharge};
 
 /// Another lookahead thread is woken when each awake one has more writes than this waiting.
 const WRITES_PER_LOOKAHEAD_THREAD: usize = 3;
 
 type WriteResult = Result<TransactionResult, CommandError>;
-pub(super) type ReplySender = oneshot::Sender<WriteResult>;
+/// The charge of a batch's replies, which ends when all of its `PendingWrite`s are dropped.
+pub(super) type BatchCharge = Option<Arc<ReplyCharge>>;
+pub(super) type ReplySender = oneshot::Sender<(WriteResult, BatchCharge)>;
 
 /// Resolves once a transaction is committed and searchable here, or has failed.
-pub struct PendingWrite(oneshot::Receiver<WriteResult>, Option<Box<CommandError>>);
+pub struct PendingWrite(
+    oneshot::Receiver<(WriteResult, BatchCharge)>,
+    Option<Box<CommandError>>,
+    BatchCharge,
+);
 
 impl PendingWrite {
     pub fn from_error(error: CommandError) -> Self {
         let (sender, receiver) = oneshot::channel();
         sender
-            .send(Err(error.clone()))
+            .send((Err(error.clone()), None))
             .expect("the receiver is alive");
-        Self(receiver, Some(Box::new(error)))
+        Self(receiver, Some(Box::new(error)), None)
     }
 
     /// Returns the error of a write that was refused without being queued.
@@ -41,12 +48,13 @@ impl Future for PendingWrite {
     type Output = WriteResult;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<WriteResult> {
-        Pin::new(&mut self.0).poll(context).map(|result| {
-            result.unwrap_or_else(|_| {
-                Err(CommandError::Timeout(
-                    "the node stopped; the write may or may not take effect".into(),
-                ))
-            })
+        Pin::new(&mut self.0).poll(context).map(|outcome| {
+            let (result, charge) = outcome.map_err(|_| {
+                let reason = "the node stopped; the write may or may not take effect";
+                CommandError::Timeout(reason.into())
+            })?;
+            self.2 = charge;
+            result
         })
     }
 }
@@ -130,7 +138,7 @@ impl WriteQueue {
         if pending.backlog.is_batch_ready() {
             self.work_added.notify_one();
         }
-        PendingWrite(receiver, None)
+        PendingWrite(receiver, None, None)
     }
 
     pub fn push_maintenance(&self, maintenance: Maintenance) {

@@ -210,7 +210,10 @@ impl Connection {
         };
         let ReadCommand::Search(request) = read else {
             let result = store.read(std::slice::from_ref(read));
-            self.write_result(&shape, Ok(result));
+            match ReplyCharge::for_encoding(result.replies.iter().map(Reply::count_bytes).sum()) {
+                Ok(_charge) => self.write_result(&shape, Ok(result)),
+                Err(error) => self.write_result(&shape, Err(error)),
+            }
             return true;
         };
         let writer = &mut self.channel.replies.get_writer();

@@ -1,0 +1,68 @@
+//! Returns the pages of a large block to the kernel as soon as it is freed, if memory is short.
+//!
+//! The allocator keeps them for about a second, in which large requests and replies can free several
+//! times the clients' budget.
+#![allow(unsafe_code)]
+
+use crate::measure_free_memory;
+use rustix::mm::{Advice, madvise};
+use std::alloc::{GlobalAlloc, Layout};
+
+const MIN_BLOCK_BYTES: usize = 2 << 20;
+/// With more free memory, a block keeps its pages for the next one.
+const MAX_FREE_BYTES: u64 = 2 << 30;
+
+pub struct ReleasingAllocator<Inner>(pub Inner);
+
+#[inline]
+fn must_release(layout: Layout) -> bool {
+    layout.size() >= MIN_BLOCK_BYTES && measure_free_memory() < MAX_FREE_BYTES
+}
+
+// SAFETY: every block comes from `Inner` and returns to it with the same layout.
+unsafe impl<Inner: GlobalAlloc> GlobalAlloc for ReleasingAllocator<Inner> {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's guarantees are those that `Inner` needs.
+        unsafe { self.0.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: as in `alloc`.
+        unsafe { self.0.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        if must_release(layout) {
+            let page_bytes = rustix::param::page_size();
+            let offset = block.align_offset(page_bytes);
+            let length = (layout.size() - offset) / page_bytes * page_bytes;
+            // SAFETY: these whole pages lie within the block, whose content is no longer needed.
+            // After an error they are only returned later.
+            let _ = unsafe { madvise(block.add(offset).cast(), length, Advice::LinuxDontNeed) };
+        }
+        // SAFETY: as in `alloc`.
+        unsafe { self.0.dealloc(block, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // The allocator keeps a block in place unless it loses half of its size.
+        if (layout.size() / 2..=layout.size()).contains(&new_size) || !must_release(layout) {
+            // SAFETY: as in `alloc`.
+            return unsafe { self.0.realloc(block, layout, new_size) };
+        }
+        // SAFETY: the caller guarantees that `new_size` gives a valid layout. The new block is
+        // distinct from the old one, and both hold the copied bytes.
+        unsafe {
+            let new_block = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+            if !new_block.is_null() {
+                new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                self.dealloc(block, layout);
+            }
+            new_block
+        }
+    }
+}

@@ -1,0 +1,51 @@
+"""Many clients with large requests and replies, on a full node of 1 GiB."""
+
+import contextlib
+import random
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import redis
+from memory_cgroups import create_cgroups, join_cgroup
+
+from harness import Cluster
+from harness.raw_client import RawClient, encode_request
+
+MIB = 1 << 20
+CLIENT_COUNT = 24
+
+
+@pytest.fixture
+def cgroup() -> Iterator[Path]:
+    with create_cgroups(1, 1024 * MIB) as paths:
+        yield paths[0]
+
+
+@pytest.mark.xfail(reason="buffers exceed their budget while clients are evicted", strict=False)
+def test_survive_large_requests_and_replies_together(cgroup: Path, cluster: Cluster) -> None:
+    node = join_cgroup(cluster.create_node(threads=16), cgroup).start()
+    cluster.wait_for_primary().execute("HSET", "large", "f", bytes(60 * MIB))
+    with contextlib.suppress(redis.OutOfMemoryError):
+        for number in range(1000):
+            node.execute("HSET", number, "f", bytes(4 * MIB))
+    # Each with its number of replies.
+    requests = [
+        (encode_request("EXISTS", bytes(50 * MIB)), 1),
+        (b"HGET large f\n", 1),
+        (b"MULTI\nDEL absent\nHGET large f\nHGET large f\nEXEC\n", 5),
+    ]
+
+    def send_requests(seed: int) -> None:
+        for request, reply_count in random.Random(seed).choices(requests, k=12):
+            with contextlib.suppress(OSError, EOFError), RawClient(node.port) as client:
+                client.send_bytes(request)
+                for _ in range(reply_count):
+                    client.read_reply()
+
+    with ThreadPoolExecutor(CLIENT_COUNT) as executor:
+        list(executor.map(send_requests, range(CLIENT_COUNT)))
+    is_running = node.is_running()
+    node.kill()
+    assert is_running
