@@ -231,6 +231,7 @@ commit after it restores 5ac28ac.
 - [Small cosine distances were mostly rounding error](bug-small-cosine-distances.md)
 - [A tag with a tab matched the tag with a space](bug-tag-whitespace.md)
 - [redisvl's filter for a tag with a backtick was refused](bug-tag-backtick.md)
+- [Large requests and replies got a full node of 1 GiB killed](bug-large-replies-kill-full-node.md)
 - [One step of a backfill blocked all writes for seconds](bug-disk-mode-backfill-stalls-writes.md)
 - [A word that ends in 々 was not found before a digit or a letter](bug-iteration-mark.md)
 - [Two forced primaries stayed primaries on a healthy network](bug-two-forced-primaries.md)
