@@ -5,7 +5,7 @@ use super::host::Process;
 use super::scheduler::{self, draw_duration};
 use super::world::World;
 use crate::entry::{SessionId, get_generation};
-use crate::membership::{is_joint, is_write_quorum};
+use crate::membership::{is_joint, is_write_quorum, list_address_sets};
 use crate::storage::EntryLog;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -58,6 +58,20 @@ fn needs_snapshot(world: &World, nodes: &[usize]) -> bool {
     (bounds.iter()).any(|bounds| Some(bounds.commit_index.max(1)) < first_index)
 }
 
+/// True if a pending `VOTER ADD` has left `nodes` no majority of the voters that one of them knows.
+fn is_outgrown(world: &World, nodes: &[usize]) -> bool {
+    let sessions = (nodes.iter()).filter_map(|node| {
+        world
+            .get_process(*node)?
+            .get_consensus()
+            .context
+            .get_session()
+    });
+    sessions
+        .flat_map(|session| list_address_sets(session.get_membership().membership()))
+        .any(|addresses| addresses.len() >= 2 * nodes.len())
+}
+
 /// Connects the intact voters if they are a majority, and later crashes all other nodes. The
 /// majority must then acknowledge writes, unless one of them has fallen behind the retained logs.
 pub async fn check_intact_majority(world: &World) {
@@ -78,7 +92,10 @@ pub async fn check_intact_majority(world: &World) {
     others.for_each(|node| world.crash_node(node));
     let expected_count = world.count_acknowledged() + 3;
     let description = format!("the intact majority {majority:?} acknowledges writes");
-    let has_ended =
-        || world.count_acknowledged() >= expected_count || needs_snapshot(world, &majority);
+    let has_ended = || {
+        world.count_acknowledged() >= expected_count
+            || needs_snapshot(world, &majority)
+            || is_outgrown(world, &majority)
+    };
     world.wait_until(&description, has_ended).await;
 }
