@@ -7,7 +7,7 @@
 **Cause.** Each thread wrote its own log lines, some of them under the lock of the lifecycle or on the path of a commit.
 
 **Fix.** Unless standard error is a regular file, lines go to a queue of 1 MiB that one thread writes. Lines beyond that are dropped
-and counted. The exit waits up to 2 s for the queue. A regular file is still written directly: it has no reader that can stall, and
+and counted. The exit waits up to 2 s for the queue, which also takes the message of a failed start. A regular file is still written directly: it has no reader that can stall, and
 a queue would lose the last lines at a crash.
 
 **Cost.** A killed node can lose the lines that its reader had not taken.

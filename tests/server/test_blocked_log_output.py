@@ -33,4 +33,7 @@ def test_serve_and_stop_while_standard_error_is_full(cluster: Cluster) -> None:
         wait_until(has_checkpoint_line, "the delayed lines")
         assert b"accepting writes" in output
         fill_pipe()
+        second_node = cluster.create_node(data_dir=primary.data_directory)
+        second_node.command_prefix = primary.command_prefix
+        assert second_node.spawn().wait_for_exit() == 1
         assert primary.terminate() == 0

@@ -1,5 +1,6 @@
 """A seeded workload on one vector index, which knows what every key must hold."""
 
+import os
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -110,6 +111,14 @@ class StoredKeys:
         for reply in replies:
             if isinstance(reply, Exception):
                 raise reply
+
+
+def pad_log(primary: Node, retention_bytes: int) -> None:
+    """Lets the next checkpoint purge the first segment, however earlier writes were batched."""
+    # The first value may end that segment. The second one then exceeds the retention by itself.
+    for _ in range(2):
+        primary.execute("HSET", "padding", "value", os.urandom(retention_bytes))
+    primary.execute("DEL", "padding")
 
 
 def find_file(node: Node, pattern: str) -> Path:

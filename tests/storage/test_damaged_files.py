@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 import redis
-from stored_keys import StoredKeys, find_file, overwrite_bytes
+from stored_keys import StoredKeys, find_file, overwrite_bytes, pad_log
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
 
@@ -102,6 +102,7 @@ def test_serve_nothing_and_keep_the_files_on_a_lone_primary_with_damaged_data(
 ) -> None:
     primary = cluster.start_primary(log_retention="1mb")
     keys = StoredKeys(primary, key_count=10_000)
+    pad_log(primary, 1 << 20)
     first_segment_path = min(primary.data_directory.glob("log/*.segment"))
     primary.execute("SAVE")
     wait_until(lambda: not first_segment_path.exists(), "a purged log")

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 import redis
-from stored_keys import StoredKeys, overwrite_bytes
+from stored_keys import StoredKeys, overwrite_bytes, pad_log
 
 from harness import Cluster, require_program, wait_until
 
@@ -23,6 +23,7 @@ def test_write_a_usable_checkpoint_after_a_failed_fsync(
     primary = cluster.create_node(vector_storage=vector_storage, log_retention="64kb")
     primary.environment |= {"LD_PRELOAD": str(library_path), "FAILURE_PATH": str(failure_path)}
     keys = StoredKeys(cluster.wait_for_primary([primary.start()]))
+    pad_log(primary, 64 << 10)
     [first_segment_path] = primary.data_directory.glob(f"log/*-{1:020}.segment")
     failure_path.touch()
     with pytest.raises(redis.ResponseError, match="No space left"):

@@ -44,7 +44,8 @@ impl Checkpoints {
         // The previous process may have ended between a rename and the directory's fsync.
         sync_directory(&directory)?;
         let manifest = match CheckpointManifest::read(&directory) {
-            Err(PersistenceError::Damaged { .. }) => None,
+            // The restore reads the manifest again, and reports the error.
+            Err(PersistenceError::Damaged { .. } | PersistenceError::Io(_)) => None,
             result => result?,
         };
         let needed_names = match &manifest {

@@ -25,4 +25,5 @@ mod settings;
 mod write_gate;
 
 pub use lifecycle::run_server;
+pub use log_output::print_final_line;
 pub use options::ServerOptions;

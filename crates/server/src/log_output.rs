@@ -7,6 +7,7 @@ use parking_lot::{Condvar, Mutex};
 use rustix::fs::{FileType, fstat};
 use std::io::{self, Write, stderr};
 use std::mem::take;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use vecgraft_threads::roles::LOG_OUTPUT;
@@ -26,6 +27,7 @@ static QUEUE: Mutex<Queue> = Mutex::new(Queue {
     dropped_line_count: 0,
     is_writing: false,
 });
+static IS_QUEUE_USED: AtomicBool = AtomicBool::new(false);
 static QUEUE_CHANGED: Condvar = Condvar::new();
 
 /// The subscriber passes each line in one call.
@@ -52,7 +54,17 @@ pub(crate) fn create_log_writer() -> io::Result<BoxMakeWriter> {
         return Ok(BoxMakeWriter::new(stderr));
     }
     LOG_OUTPUT.spawn(write_queued_lines)?;
+    IS_QUEUE_USED.store(true, Relaxed);
     Ok(BoxMakeWriter::new(|| QueueWriter))
+}
+
+/// Prints the process's last line. After a server has run, a blocked reader cannot delay the exit.
+pub fn print_final_line(text: &str) {
+    if !IS_QUEUE_USED.load(Relaxed) {
+        return eprintln!("{text}");
+    }
+    let _ = QueueWriter.write_all(format!("{text}\n").as_bytes());
+    flush_log_output();
 }
 
 /// Waits up to `FLUSH_TIMEOUT` until the queued lines are written. Call it before the process exits.

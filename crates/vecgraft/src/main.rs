@@ -69,7 +69,7 @@ fn main() -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            vecgraft_server::print_final_line(&format!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }
