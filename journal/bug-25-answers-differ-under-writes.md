@@ -58,11 +58,12 @@ with a load of 300, where equal work varies by a factor of two. A slower transac
 
 | Updates during the transaction | Unfiltered, before | After | With a filter, before | After |
 |---|---|---|---|---|
-| None | 0, 0.14 | 0, 0.27 | 0, 0.30 | 0, 0.39 |
-| 500 at once | 508, 0.26 | **0**, 0.60 | 1,042, 0.70 | **0**, 1.8 |
-| 20 batches of 500 | 641, 0.39 | **0**, 4.0 | 1,765, 12 | **0**, 28 |
-| 1,000 batches of 10 | 70, 0.15 | **0**, 0.29 | 514, 0.63 | **0**, 1.7 |
+| None | 0, 0.14 | 0, 0.14 | 0, 0.30 | 0, 0.35 |
+| 500 at once | 508, 0.26 | **0**, 0.20 | 1,042, 0.70 | **0**, 1.5 |
+| 20 batches of 500 | 641, 0.39 | **0**, 0.22 | 1,765, 12 | **0**, 13 |
+| 1,000 batches of 10 | 70, 0.15 | **0**, 0.24 | 514, 0.63 | **0**, 1.1 |
 
-The applier took 9 µs for an insert instead of 5.
+The applier took 6 to 9 µs for an insert instead of 5. A filtered search still visits every document that has changed since its position.
+While resolve did so too, the third row took 4.0 and 28 s.
 
 **Tests.** `crates/store/tests/search/pinned_links.rs`.
