@@ -50,3 +50,13 @@ def test_charge_the_offsets_of_many_short_fields(node: Node) -> None:
     execute_commands(node, (("HSET", number, *fields) for number in range(2500)))
     with RawClient(node.port) as client:
         assert is_out_of_memory(client.execute("FT.SEARCH", "texts", "*", "LIMIT", 0, 2500))
+
+
+def test_charge_the_decoded_fields_of_a_wide_hash(node: Node) -> None:
+    for start in range(0, 200_000, 50_000):
+        node.execute(
+            "HSET", "wide", *(item for n in range(start, start + 50_000) for item in (n, n))
+        )
+    with RawClient(node.port) as client:
+        assert is_out_of_memory(client.execute("HVALS", "wide"))
+        assert client.execute("HMGET", "wide", 7, "absent", 199_999) == [b"7", None, b"199999"]

@@ -186,6 +186,17 @@ impl BatchPlan<'_> {
         })
     }
 
+    /// Fails if the fields of the hash under `key` cannot be decoded, which precedes any other check.
+    pub(crate) fn check_load_memory(&self, key: &[u8]) -> Result<(), CommandError> {
+        match self.overlay.estimate_load_bytes(key) {
+            0 => Ok(()),
+            growth_bytes => self.check_peak(Charge {
+                growth_bytes,
+                ..self.charge
+            }),
+        }
+    }
+
     fn check_peak(&self, charge: Charge) -> Result<(), CommandError> {
         if !self.memory.has_disk_capacity(charge) {
             return Err(CommandError::OutOfMemory(format!(

@@ -408,6 +408,15 @@ impl<'a> BatchPlan<'a> {
         if !self.has_step_bytes(step) || self.exceeds_batch_growth() {
             return false;
         }
+        let load_bytes = self.overlay.estimate_load_bytes(key) as u64;
+        if load_bytes > self.memory.get_peak_limit() {
+            *oversized_document = Some(OversizedDocument {
+                identity: identify_document(stored, &self.overlay.catalog),
+                charge: Charge::default(),
+                peak_bytes: load_bytes,
+            });
+            return false;
+        }
         let (old_charge, old_peak_bytes) = (self.charge, self.compute_peak_bytes(self.charge));
         let entry_index = self.overlay.load_entry(key);
         let (catalog, tables) = (&self.overlay.catalog, &self.overlay.state.tables);

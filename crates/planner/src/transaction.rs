@@ -78,6 +78,7 @@ impl<'a> BatchPlan<'a> {
         let mut reader = Reader::new(Some(self.now_unix_ms));
         let mut replies = Vec::with_capacity(transaction.len());
         for command in transaction {
+            find_decoded_key(command).map_or(Ok(()), |key| self.check_load_memory(key))?;
             let reply = match command {
                 DataCommand::Read(command) => {
                     self.load_for_read(command);
@@ -209,6 +210,33 @@ fn sets_expiry(command: &DataCommand) -> bool {
 
 fn deletes_one_key(transaction: &Transaction) -> bool {
     matches!(&transaction[..], [DataCommand::Write(WriteCommand::Delete { keys })] if keys.len() == 1)
+}
+
+/// Returns the key of the hash whose fields `command` decodes.
+fn find_decoded_key(command: &DataCommand) -> Option<&Bytes> {
+    use {ReadCommand::*, WriteCommand::*};
+    match command {
+        DataCommand::Write(
+            HashSet { key, .. }
+            | HashSetIfAbsent { key, .. }
+            | HashDelete { key, .. }
+            | HashIncrement { key, .. }
+            | HashIncrementFloat { key, .. }
+            | Expire { key, .. }
+            | Persist { key },
+        )
+        | DataCommand::Read(
+            HashGet { key, .. }
+            | HashGetMany { key, .. }
+            | HashGetAll { key }
+            | HashKeys { key }
+            | HashValues { key }
+            | HashLength { key }
+            | HashExists { key, .. }
+            | HashValueLength { key, .. },
+        ) => Some(key),
+        _ => None,
+    }
 }
 
 fn list_written_keys(transaction: &Transaction) -> impl Iterator<Item = &Bytes> {

@@ -7,7 +7,7 @@ use vecgraft_model::*;
 use vecgraft_state::Store;
 use vecgraft_state::cancellation::check_cancellation;
 use vecgraft_state::catalog::Catalog;
-use vecgraft_state::decoded_document::DecodedDocument;
+use vecgraft_state::decoded_document::{DecodedDocument, estimate_decoded_bytes};
 use vecgraft_state::document::{
     Document, DocumentBuilder, FieldValue, ReferenceList, VectorReference,
 };
@@ -16,6 +16,7 @@ use vecgraft_state::overlay::Overlay;
 use vecgraft_state::pin::{Pin, ReadError};
 use vecgraft_state::pinned_index::PinnedIndex;
 use vecgraft_state::read::{ReadSource, Reader};
+use vecgraft_state::reply_budget::ReplyCharge;
 use vecgraft_state::store::State;
 use vecgraft_vectors::AlignedBuffer;
 
@@ -24,6 +25,8 @@ use vecgraft_vectors::AlignedBuffer;
 const MAX_CHEAP_KEY_COUNT: usize = 1000;
 /// Copying this many bytes costs about as much as finding out whether they are needed.
 const MAX_CHEAP_COPY_BYTES: usize = 4096;
+/// Covers the lengths of a field, or one reference to a vector.
+const FIELD_HEADER_BYTES: usize = 16;
 
 /// Answers reads from a [`Store`].
 pub trait ExecuteReads {
@@ -243,13 +246,23 @@ impl ReadSource for PinnedSource<'_> {
             |name: &[u8]| names.is_none_or(|names| names.binary_search(&name).is_ok());
         let state = self.pin.undo.lock_state(self.store)?;
         let bytes = (self.find_document(&state, key))
-            .map(|hash| copy_fields(hash, needs_value, charge_copy))
+            .map(|hash| {
+                copy_fields(
+                    hash,
+                    needs_value,
+                    names.is_some_and(|names| !names.is_empty()),
+                    charge_copy,
+                )
+            })
             .transpose()?;
         drop(state);
         let Some(bytes) = bytes else {
             return Ok(visit(None));
         };
-        let mut hash = DecodedDocument::decode_document(Document::from_valid_bytes(&bytes));
+        let document = Document::from_valid_bytes(&bytes);
+        let mut charge = ReplyCharge::default();
+        charge.grow_to(estimate_decoded_bytes(document))?;
+        let mut hash = DecodedDocument::decode_document(document);
         for field in &mut hash.fields {
             if field.value.is_none() && needs_value(field.name) {
                 field.value = Some(self.read_vector(field.references[0])?.into());
@@ -336,24 +349,30 @@ impl ReadSource for PinnedSource<'_> {
 }
 
 /// Encodes the fields of `document`, leaving blank the long values that `needs_value` rejects.
+/// With `omits_fields`, it may leave out the fields that `needs_value` rejects.
 fn copy_fields(
     document: Document,
     needs_value: impl Fn(&[u8]) -> bool,
+    omits_fields: bool,
     charge_copy: impl FnOnce(usize) -> Result<(), CommandError>,
 ) -> Result<Vec<u8>, CommandError> {
     if document.get_bytes().len() <= MAX_CHEAP_COPY_BYTES {
         return Ok(document.get_bytes().to_vec());
     }
+    let list_fields =
+        || (document.get_fields()).filter(|(name, _)| !omits_fields || needs_value(name));
     let is_omitted = |name, value: &[u8]| value.len() > MAX_CHEAP_COPY_BYTES && !needs_value(name);
-    let omitted_lengths = document.get_fields().map(|(name, value)| match value {
-        FieldValue::Inline(value) if is_omitted(name, value) => value.len(),
-        _ => 0,
-    });
-    let byte_count = document.get_bytes().len() - omitted_lengths.sum::<usize>();
+    let count_bytes = |(name, value)| match value {
+        FieldValue::Inline(value) if !is_omitted(name, value) => {
+            FIELD_HEADER_BYTES + name.len() + value.len()
+        }
+        _ => FIELD_HEADER_BYTES + name.len(),
+    };
+    let byte_count = FIELD_HEADER_BYTES + list_fields().map(count_bytes).sum::<usize>();
     charge_copy(byte_count)?;
     let mut bytes = Vec::with_capacity(byte_count);
     let mut builder = DocumentBuilder::begin_document(&mut bytes, &[], 0, None, &[]);
-    for (name, value) in document.get_fields() {
+    for (name, value) in list_fields() {
         match value {
             FieldValue::Inline(value) if is_omitted(name, value) => {
                 builder.push_inline_field(name, &[])

@@ -19,6 +19,15 @@ const MAX_UNINDEXED_FIELD_COUNT: usize = 128;
 /// The memory of a field in a list that has just doubled, or in a list and a [`FieldIndex`].
 pub const DECODED_FIELD_BYTES: usize = 2 * size_of::<Field>();
 
+/// Returns the memory that decoding `document` takes, or 0 if that is evidently a few MiB at most.
+pub fn estimate_decoded_bytes(document: Document) -> usize {
+    const MIN_COUNTED_BYTES: usize = 256 << 10;
+    match document.get_bytes().len() < MIN_COUNTED_BYTES {
+        true => 0,
+        false => DECODED_FIELD_BYTES * document.get_fields().count(),
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct DecodedDocument<'a> {
     pub key: &'a [u8],

@@ -4,7 +4,7 @@
 //! the state, so reads have one implementation.
 
 use crate::catalog::{Catalog, IndexSet};
-use crate::decoded_document::{DECODED_FIELD_BYTES, DecodedDocument};
+use crate::decoded_document::{DECODED_FIELD_BYTES, DecodedDocument, estimate_decoded_bytes};
 use crate::document::Document;
 use crate::keyspace::{KeyHash, Stripe};
 use crate::store::State;
@@ -62,6 +62,16 @@ impl<'a> Overlay<'a> {
                 .filter(|document| !self.catalog.is_deleted(*document))
                 .map(|document| Cow::Owned(DecodedDocument::decode_document(document))),
         }
+    }
+
+    /// Returns the memory that reading or loading `key` would take for its list of fields.
+    pub fn estimate_load_bytes(&self, key: &[u8]) -> usize {
+        let hash = KeyHash::compute_hash(key);
+        (self.find_stored_document(hash, key))
+            .filter(|stored| {
+                !self.catalog.is_deleted(*stored) && self.find_entry_index(hash, key).is_none()
+            })
+            .map_or(0, estimate_decoded_bytes)
     }
 
     /// Returns `None` if a client does not see `key`, and otherwise its `expiry_unix_ms`.

@@ -397,3 +397,20 @@ fn charge_the_replies_of_a_transaction_that_writes() {
         Reply::Integer(1)
     );
 }
+
+#[test]
+fn refuse_to_decode_a_wide_hash_that_does_not_fit_the_process() {
+    let mut primary = Primary::new(1);
+    let fields = (0..200_000).map(|number| (to_bytes(number.to_string()), "1".into()));
+    primary.write_one(WriteCommand::HashSet {
+        key: "wide".into(),
+        fields: fields.collect(),
+        replies_ok: false,
+    });
+    set_free_memory(&mut primary, 0);
+    let read = DataCommand::Read(ReadCommand::HashKeys { key: "wide".into() });
+    let transaction = vec![read, DataCommand::Write(delete_key("absent"))];
+    let mut replies = primary.run_batch(&[transaction], &[]).remove(0).replies;
+    assert_error_contains(replies.remove(0), "a voter can spare");
+    assert_eq!(primary.write_one(delete_key("wide")), Reply::Integer(1));
+}
