@@ -17,4 +17,5 @@ An fsync of the status for each batch would slow every replica down.
 
 **Cost.** None: the state is written anyway when a role changes.
 
-**Test.** `tests/failover/test_last_copy.py`. The simulation checks that no such start commits a wrong entry.
+**Test.** `tests/failover/test_last_copy.py`. A scenario in `simulation/formation_scenarios.rs` checks that a removed voter does not
+commit its own last entries. It was added because 128 random seeds missed that defect when it was planted.

@@ -88,3 +88,21 @@ def test_restore_or_refuse_a_released_backup_in_a_released_directory_of_its_clus
         assert not restored.is_running() or restored.execute("EXISTS", "key") == 1
     finally:
         restored.kill()
+
+
+@pytest.mark.xfail(reason="a block-level clone has the inode of its original", strict=False)
+def test_make_no_second_primary_of_a_clone_while_the_promoted_original_is_down(
+    cluster: Cluster, primary: Node
+) -> None:
+    promoted = cluster.start_replica(primary).wait_for_all_vectors()
+    primary.kill()
+    wait_until(lambda: "no primary" in promoted.get_info().get("detail", ""), "a lost primary")
+    promoted.execute("FAILOVER", "FORCE")
+    cluster.wait_for_primary([promoted]).kill()
+    clone = cluster.create_node(replica_of=primary.address)
+    promoted.data_directory.rename(clone.data_directory)
+    shutil.copytree(clone.data_directory, promoted.data_directory)
+
+    primaries = [find_primary([node.start()]) for node in (clone, promoted)]
+
+    assert primaries != [clone, promoted] or not clone.is_primary()

@@ -91,6 +91,16 @@ mod tests {
         assert_eq!(clock.read_unix_ms(now), UNIX_MS + 99_000);
     }
 
+    /// An expected failure: nothing tells such a step from the time that the reboot took.
+    #[test]
+    #[should_panic(expected = "the step has moved the clock")]
+    fn ignore_a_step_during_a_reboot() {
+        let mut clock = ClusterClock::default();
+        clock.record_primary_time(UNIX_MS, Duration::ZERO, create_time(1, 0, HOUR_MS));
+        let unix_ms = clock.read_unix_ms(create_time(2, 9, 0));
+        assert_eq!(unix_ms, UNIX_MS + 9, "the step has moved the clock");
+    }
+
     #[test]
     fn start_once_the_wall_clock_is_set() {
         let mut clock = ClusterClock::default();

@@ -315,3 +315,30 @@ fn demote_the_first_primary_after_a_second_forced_failover() {
     run_scenario(create_settings(1, 2), force_twice::<false>);
     run_scenario(create_settings(1, 2), force_twice::<true>);
 }
+
+#[test]
+fn commit_no_entry_of_a_removed_leader_when_it_restarts_as_a_read_replica() {
+    run_scenario(create_settings(3, 0), |world, removed| async move {
+        world.isolate_node(removed);
+        sleep(OBSERVATION_PERIOD).await;
+        let (leader, address) = (
+            world.list_leaders()[0].node,
+            world.addresses[removed].clone(),
+        );
+        let result = world.call_node(leader, |consensus| consensus.remove_voter(address).boxed());
+        assert_eq!(result.await, Some(Ok(())));
+        world.heal_network();
+        let context = world
+            .get_process(removed)
+            .unwrap()
+            .get_consensus()
+            .context
+            .clone();
+        while context.is_voter() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        world.isolate_node(removed);
+        sleep(OBSERVATION_PERIOD).await;
+        world.crash_node(removed);
+    });
+}
