@@ -251,7 +251,9 @@ def test_keep_the_data_of_a_full_replica_that_cannot_store_a_snapshot(
     replica.wait_for_all_vectors().execute("SAVE")
     filler_path = fill_disk(small_disk)
     write_until_log_fails(keys, primary, replica)
-    wait_until(lambda: "a snapshot needs" in replica.get_info()["detail"], "a refused snapshot")
+    wait_until(
+        lambda: "a snapshot needs" in replica.get_info().get("detail", ""), "a refused snapshot"
+    )
     keys.check_node(replica, replica.get_position())
     assert (small_disk / "data/checkpoint/manifest").exists()
 
@@ -360,7 +362,9 @@ def test_keep_abandoned_writes_on_a_full_disk_until_space_returns(
     write_until_log_fails(keys, primary, replica)
     primary.kill()
     forced.start().wait_until_loaded().execute("FAILOVER", "FORCE")
-    wait_until(lambda: "kept in abandoned/" in replica.get_info()["detail"], "a refused snapshot")
+    wait_until(
+        lambda: "kept in abandoned/" in replica.get_info().get("detail", ""), "a refused snapshot"
+    )
 
     filler_path.unlink()
     wait_for_convergence([forced, replica])

@@ -58,8 +58,9 @@ fn write_the_entries_again_after_a_failed_append() {
         is_failing.store(true, SeqCst);
         log.append(create_entries(6..=200, 1)).unwrap();
         // While no segment can be created, each repair adds one entry to the last one.
+        let can_advance = !matches!(failing_step, "log_write" | "log_sync");
         wait_until("the log has failed", || {
-            log.get_failure().is_some() || log.get_bounds().synced_index == 200
+            log.get_failure().is_some() || (can_advance && log.get_bounds().synced_index == 200)
         });
         is_failing.store(false, SeqCst);
         assert_repaired(&log, &directory, create_entries(1..=200, 1));
