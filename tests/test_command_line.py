@@ -98,6 +98,7 @@ def test_load_write_search_and_churn_one_dataset(primary: Node, tmp_path: Path) 
     options = "--seconds 1 --rate 500 --filter mixed --return-fields --write-rate 500"
     [search] = run_bench(f"search {address} {options}", tmp_path)
     assert set(search["errors"]) <= {"SKIPPED"}
+    assert search["latency"]["count"] > 0
     assert search["recall"] >= 0.95
     options = "--filters distant:0.1,not-category,distant-categories:8 --seconds 0.1"
     filters = run_bench(f"filters {address} {options}", tmp_path)

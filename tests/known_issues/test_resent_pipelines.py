@@ -1,12 +1,14 @@
 """Pipelines that a stock client resends after some of their writes were applied."""
 
+import contextlib
 import time
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from harness.raw_client import ErrorReply, RawClient, encode_request
 
+MIB = 1 << 20
 INCREMENT = encode_request("HINCRBY", "counter", "n", 1)
 
 
@@ -22,3 +24,39 @@ def test_send_no_readonly_to_a_pipeline_that_pauses_across_a_failover(cluster: C
         replies = [client.read_reply() for _ in range(201)]
     assert replies[:200] == list(range(1, 201))
     assert not (isinstance(replies[200], ErrorReply) and "READONLY" in replies[200].message)
+
+
+@pytest.mark.xfail(reason="a shutdown answers further pieces for 3 s only", strict=False)
+def test_answer_a_long_pipeline_to_its_end_at_a_shutdown(cluster: Cluster) -> None:
+    primary = cluster.start_primary()
+    with RawClient(primary.port) as client, RawClient(primary.port) as operator:
+        client.send_bytes(INCREMENT * 200)
+        assert client.read_reply() == 1
+        operator.send_bytes(b"SHUTDOWN\n")
+        for _ in range(80):
+            client.send_bytes(INCREMENT * 200)
+            time.sleep(0.1)
+        assert len(client.read_until_closed().splitlines()) == 81 * 200 - 1
+
+
+@pytest.mark.xfail(reason="input is read ahead only up to 3/8 of the budget", strict=False)
+def test_read_a_pipeline_within_the_budget_before_the_timeout_of_its_client(
+    cluster: Cluster,
+) -> None:
+    primary = cluster.start_primary(max_client_memory="64mb")
+    with RawClient(primary.port) as client:
+        client.socket.settimeout(5)
+        client.send_bytes(INCREMENT + b"WAIT 1 0\n" + encode_request("EXISTS", bytes(MIB)) * 56)
+
+
+@pytest.mark.xfail(reason="unread replies cannot be dropped without a close", strict=False)
+def test_acknowledge_a_write_behind_replies_that_are_the_largest_charge(cluster: Cluster) -> None:
+    primary = cluster.start_primary(max_client_memory="64mb")
+    primary.execute("HSET", "large", "f", bytes(MIB))
+    with RawClient(primary.port) as client, contextlib.ExitStack() as stack:
+        client.send_bytes(encode_request("HGET", "large", "f") * 30 + INCREMENT)
+        wait_until(lambda: primary.execute("HGET", "counter", "n"), "the write")
+        for _ in range(6):
+            other_client = stack.enter_context(RawClient(primary.port))
+            other_client.send_bytes(encode_request("EXISTS", bytes(12 * MIB))[:-1])
+        assert [client.read_reply() for _ in range(31)][-1] == 1

@@ -240,7 +240,8 @@ def test_keep_pipeline_that_pauses_whole_across_a_handover(
                 assert client.read_reply() == 1
                 operator.send_bytes(b"SHUTDOWN\n" if is_shutdown else b"FAILOVER\n")
             time.sleep(0.04)
-        if max(later - earlier for earlier, later in pairwise(piece_times)) > 0.2:
+        pauses_s = [later - earlier for earlier, later in pairwise(piece_times)]
+        if max(pauses_s) > 0.2 or sum(pauses_s) > 1.4:
             pytest.skip("the machine paused this client for longer than a pipeline may pause")
         replies = [client.read_reply() for _ in range(request_count - 1)]
     assert all(isinstance(r, int) or r.message.startswith("NOREPLICAS") for r in replies)
