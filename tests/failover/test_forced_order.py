@@ -1,6 +1,7 @@
 """The order of two forced histories whose nodes have wrong clocks and cannot reach each other."""
 
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -26,6 +27,8 @@ def start_replica_with_clock(cluster: Cluster, primary: Node, offset_s: int) -> 
 
 
 def write_in_forced_history(cluster: Cluster, node: Node, value: str) -> int:
+    # Exceeds the errors of two nodes' cluster clocks, within which forces have no order.
+    time.sleep(1)
     force_failover(node.wait_until_loaded())
     command = ("WITHPOSITION", "HSET", "key", "field", value)
     return int(cluster.wait_for_primary([node]).execute(*command)[0])

@@ -1,5 +1,6 @@
 """A node that holds the only copy of some writes keeps them from a primary that lacks them."""
 
+import redis
 from failover_load import copy_disk, force_failover, replace_disk
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
@@ -43,7 +44,15 @@ def test_keep_the_data_of_a_new_primary_at_the_address_of_a_lost_voter(cluster: 
         voter.resume()
     wait_until(lambda: "VOTER REMOVE" in lost.get_info().get("detail", ""), "the fence")
 
-    cluster.wait_for_primary(others).execute("VOTER", "REMOVE", "127.0.0.1", lost.port)
+    def remove_voter() -> bool:
+        """An election may follow the pause, and interrupt the command."""
+        try:
+            cluster.wait_for_primary(others).execute("VOTER", "REMOVE", "127.0.0.1", lost.port)
+        except redis.ResponseError as error:
+            return "it is not a voter" in str(error)
+        return True
+
+    wait_until(remove_voter, "the removal")
     wait_for_convergence(others)
     force_failover(lost.restart().wait_until_loaded())
     assert cluster.wait_for_primary([lost]).execute("EXISTS", "own") == 1

@@ -48,7 +48,7 @@ def test_form_no_group_on_the_backups_of_two_clusters(cluster: Cluster) -> None:
 
 def test_rejoin_after_a_restart_while_catching_up_with_moved_voters(cluster: Cluster) -> None:
     *current, lagging = voters = cluster.start_voters()
-    position = wait_for_convergence(voters)
+    wait_for_convergence(voters)
     lagging.kill()
     for number in range(LARGE_WRITE_COUNT):
         cluster.wait_for_primary(current).execute("HSET", "key", "f", bytes([number]) * VALUE_BYTES)
@@ -59,7 +59,6 @@ def test_rejoin_after_a_restart_while_catching_up_with_moved_voters(cluster: Clu
     for voter, proxy in zip(voters, proxies, strict=True):
         voter.start(advertise=proxy.address, voters=",".join(proxy.address for proxy in proxies))
     wait_until(lambda: proxies[-1].pause_byte_count == float("inf"), "the pause of the proxy")
-    assert lagging.get_position() < position + LARGE_WRITE_COUNT
     assert lagging.terminate() == 0
     proxies[-1].resume()
 

@@ -4,7 +4,7 @@ use super::disk::DiskCondition;
 use super::host::Process;
 use super::scheduler::{self, draw_duration};
 use super::world::World;
-use crate::entry::{SessionId, get_generation};
+use crate::entry::{LogId, SessionId, get_generation};
 use crate::membership::{is_joint, is_write_quorum, list_address_sets};
 use crate::storage::EntryLog;
 use std::collections::BTreeMap;
@@ -58,8 +58,8 @@ fn needs_snapshot(world: &World, nodes: &[usize]) -> bool {
     (bounds.iter()).any(|bounds| Some(bounds.commit_index.max(1)) < first_index)
 }
 
-/// True if a pending `VOTER ADD` has left `nodes` no majority of the voters that one of them knows.
-fn is_outgrown(world: &World, nodes: &[usize]) -> bool {
+/// True if a `VOTER ADD` after the entry `log_id` has left `nodes` no majority of the voters.
+fn is_outgrown(world: &World, nodes: &[usize], log_id: Option<LogId>) -> bool {
     let sessions = (nodes.iter()).filter_map(|node| {
         world
             .get_process(*node)?
@@ -68,7 +68,9 @@ fn is_outgrown(world: &World, nodes: &[usize]) -> bool {
             .get_session()
     });
     sessions
-        .flat_map(|session| list_address_sets(session.get_membership().membership()))
+        .map(|session| session.get_membership())
+        .filter(|membership| *membership.log_id() > log_id)
+        .flat_map(|membership| list_address_sets(membership.membership()))
         .any(|addresses| addresses.len() >= 2 * nodes.len())
 }
 
@@ -78,6 +80,11 @@ pub async fn check_intact_majority(world: &World) {
     let Some(majority) = find_intact_majority(world) else {
         return;
     };
+    let log_id = world
+        .checker
+        .lock()
+        .get_latest_header()
+        .map(|header| header.log_id);
     tracing::info!(?majority, "FAULT: connect a majority");
     {
         let mut faults = world.faults.lock();
@@ -95,7 +102,7 @@ pub async fn check_intact_majority(world: &World) {
     let has_ended = || {
         world.count_acknowledged() >= expected_count
             || needs_snapshot(world, &majority)
-            || is_outgrown(world, &majority)
+            || is_outgrown(world, &majority, log_id)
     };
     world.wait_until(&description, has_ended).await;
 }
