@@ -196,6 +196,8 @@ commit after it restores 5ac28ac.
 - [With an invalid `log/status`, `FAILOVER FORCE` called an intact copy damaged](bug-force-fails-without-log-status.md)
 - [`FAILOVER FORCE` before the cluster's first record started another cluster](bug-forced-before-first-record.md)
 - [A lagging replica without vectors refused searches of an index that its holder had dropped](bug-holder-forgets-dropped-index.md)
+- [Distant relays kept a replica from serving](bug-distant-relays-block-replicas.md)
+- [A distant replica refused its first searches](bug-first-holder-connection.md)
 - [Node lists filled the link of a primary that did not accept writes](bug-node-lists-fill-link.md)
 - [A long read fails after a reconnection to its holder](bug-holder-reconnection.md)
 - [The first request for vectors aborted a holder at its thread limit](bug-holder-runtime-at-thread-limit.md)

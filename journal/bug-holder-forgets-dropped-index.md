@@ -13,4 +13,7 @@ until the replica had applied the alias change, its searches got `LOADING`. `FLU
 **Cost.** While a replica without all vectors is connected, the memory or file of a dropped index is freed up to 2 s after that replica has applied the
 drop. The limit is checked once a second.
 
+**What remains**, found by another independent tester. The primary clears the slots of a dropped index in steps before it removes the table. Those
+vectors pass through the undo log, so an index above a sixteenth of the memory limit still fails. No fix was tried. The file below has an expected failure for that overflow, which it causes by overwrites.
+
 **Test.** `keep_a_dropped_table_for_a_reader_that_is_behind_while_memory_allows` in `crates/holder/tests/positions.rs`.

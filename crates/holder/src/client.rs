@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use rand::seq::SliceRandom;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
@@ -164,6 +164,11 @@ impl HolderClient {
         })
     }
 
+    fn is_opening_link(&self) -> bool {
+        let shared_links = &self.link_sets.read()[0].links;
+        (shared_links.iter()).any(|known| known.link.status.is_opening.load(Acquire))
+    }
+
     async fn ask_holders(
         &self,
         thread_id: Option<ThreadId>,
@@ -175,10 +180,12 @@ impl HolderClient {
         let (mut tried_links, mut failure_count) = (Vec::new(), 0);
         let mut reason = "no node that has them is reachable".to_owned();
         while start_time.elapsed() < REQUEST_TIMEOUT {
+            // The handshake with a distant holder can outlast the time for which a read is repeated.
+            let is_opening = self.is_opening_link();
             let next_link = self.choose_link(thread_id, &tried_links);
             match &next_link {
                 Some(link) => link.queue_request(request.clone(), result_sender.clone()),
-                None if failure_count == tried_links.len() => return Err(reason),
+                None if failure_count == tried_links.len() && !is_opening => return Err(reason),
                 None => {}
             }
             tried_links.extend(next_link.clone());

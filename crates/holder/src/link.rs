@@ -5,7 +5,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
@@ -33,6 +33,8 @@ pub(crate) type ResultSender = UnboundedSender<Result<Bytes, String>>;
 pub(crate) struct LinkStatus {
     pub address: String,
     pub is_connected: AtomicBool,
+    /// True until the first dial has succeeded or failed.
+    pub is_opening: AtomicBool,
     pub unanswered_count: AtomicUsize,
     failure_time: Mutex<Option<Instant>>,
 }
@@ -85,6 +87,7 @@ impl Link {
         let status = Arc::new(LinkStatus {
             address,
             is_connected: AtomicBool::new(false),
+            is_opening: AtomicBool::new(true),
             unanswered_count: AtomicUsize::new(0),
             failure_time: Mutex::default(),
         });
@@ -123,9 +126,10 @@ async fn run_link(
 ) {
     loop {
         let result = async {
-            let connection = transport.connect(&status.address, Service::Reads).await?;
-            status.is_connected.store(true, Relaxed);
-            exchange_messages(connection, &reader_status, &mut calls).await
+            let connection = transport.connect(&status.address, Service::Reads).await;
+            status.is_connected.store(connection.is_ok(), Relaxed);
+            status.is_opening.store(false, Release);
+            exchange_messages(connection?, &reader_status, &mut calls).await
         };
         if let Err(error) = result.await {
             tracing::debug!(%error, holder = status.address, "the connection to a holder failed");

@@ -149,6 +149,16 @@ fn fail_with_a_reason_until_a_holder_recovers() {
 }
 
 #[test]
+fn wait_for_the_first_connection_to_a_holder() {
+    let fixture = Fixture::new(&[Behavior::Answer]);
+    for _ in 0..20 {
+        fixture.client.close_links();
+        fixture.client.set_holders(&fixture.holders);
+        assert_eq!(fixture.send_request(1).as_deref(), Ok("0:1"));
+    }
+}
+
+#[test]
 fn keep_a_connected_holder_that_leaves_the_node_list() {
     let fixture = Fixture::new(&[Behavior::Answer]);
     fixture.client.set_holders(&[]);

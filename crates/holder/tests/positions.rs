@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 use vecgraft_holder::*;
 use vecgraft_model::{LogIndex, Metric, NodeId, WriteCommand};
 use vecgraft_state::holders::{VectorQuery, VectorVersion};
-use vecgraft_store::Store;
+use vecgraft_store::{Store, StoreOptions};
 use vecgraft_transport::Transport;
 
 const KEY_COUNT: u32 = 200;
@@ -171,6 +171,28 @@ fn keep_a_dropped_table_for_a_reader_that_is_behind_while_memory_allows() {
             (has_free_memory && is_behind).then_some(expected)
         );
     }
+}
+
+#[test]
+#[should_panic = "Overwritten"]
+// Expected to fail: the undo log starts anew at its limit. The cleared slots of a dropped index fill it too.
+fn keep_overwritten_vectors_that_exceed_the_undo_log() {
+    let mut source = Source::with_dimension(1, 4, KEY_COUNT, 2048);
+    let options = StoreOptions {
+        memory_limit_bytes: 256 << 20,
+        ..create_options(3)
+    };
+    let holder = Store::create(options).unwrap();
+    source.update_replica(&holder);
+    let (request, mut versions) = (request_all_vectors(&holder), RecentVersions::default());
+    versions.advance_positions(Some(&holder), Some(request.log_index));
+    // About 30 MB, for an undo log of 16 MiB.
+    (0..20).for_each(|_| replace_all_vectors(&mut source));
+    source.update_replica(&holder);
+    versions.advance_positions(Some(&holder), Some(request.log_index));
+    answer_request(&holder, &versions, &request)
+        .map(drop)
+        .unwrap();
 }
 
 #[test]

@@ -53,7 +53,7 @@ impl Stream {
     /// `leadership_nonce` is the latest one of the primary whose history this node accepted.
     pub async fn open(
         context: &Context,
-        Assignment { upstream, slot }: &Assignment,
+        Assignment { upstream, slot, .. }: &Assignment,
         leadership_nonce: Option<u64>,
     ) -> Result<Self, StreamEnd> {
         tracing::debug!(upstream, "opening a stream");

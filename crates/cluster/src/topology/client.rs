@@ -323,7 +323,8 @@ impl PrimaryLink {
             let mut lag = context.topology.lag.lock();
             lag.add_sample(send_time, reply.commit_index, applied_index);
         }
-        *context.topology.round_trip.lock() = self.round_trip;
+        let relay_delay = (reply.assignment.as_ref()).map_or(Duration::ZERO, |new| new.relay_delay);
+        *context.topology.round_trip.lock() = self.round_trip + relay_delay;
         context.topology.upstream.set_assignment(reply.assignment);
         self.view = Some(view);
         self.nodes = reply.nodes;

@@ -49,6 +49,8 @@ pub(crate) struct Assignment {
     pub upstream: NodeAddress,
     /// Absent for a voter, which takes no slot.
     pub slot: Option<TreeSlot>,
+    /// The most by which the distance of the relays delays the stream.
+    pub relay_delay: Duration,
 }
 
 /// What a read replica presents to its upstream node.

@@ -60,7 +60,8 @@ pub(crate) struct Topology {
     registry: Mutex<Registry>,
     list_schedule: Mutex<ListSchedule>,
     lag: Mutex<LagTracker>,
-    /// The shortest time that a poll took on the latest connection to a primary.
+    /// The shortest time that a poll took on the latest connection to a primary, plus the round trips of
+    /// the relays above this node.
     round_trip: Mutex<Duration>,
     problem: Mutex<Option<String>>,
     /// The highest position in a poll that this node has received.
@@ -115,8 +116,8 @@ impl Topology {
         self.lag.lock().get_lag(Instant::now(), log_index)
     }
 
-    /// Returns the least log index whose lag is within `MAX_LAG` plus the round trip to the primary.
-    /// No sample is younger than that round trip, however current the node is.
+    /// Returns the least log index whose lag is within `MAX_LAG` plus `round_trip`, which a node
+    /// can lag by however fast it is.
     pub fn get_recent_index(&self) -> Option<LogIndex> {
         let time = Instant::now().checked_sub(*self.round_trip.lock())?;
         self.lag.lock().find_recent_index(time)

@@ -36,13 +36,18 @@ impl Registry {
         tree.set_primary_first_index(first_index);
         let upstream = tree.assign_upstream(&report, now);
         let slot = tree.describe_slot(&report.status.address);
+        let relay_delay = tree.sum_relay_delays(&report.status.address);
         let member = Member {
             status: report.status,
             report_time: now,
             expiry_time: now + REPORT_LIFETIME + report.round_trip,
         };
         self.members.insert(member.status.address.clone(), member);
-        upstream.map(|upstream| Assignment { upstream, slot })
+        upstream.map(|upstream| Assignment {
+            upstream,
+            slot,
+            relay_delay,
+        })
     }
 
     pub fn remove_node(&mut self, address: &str) {

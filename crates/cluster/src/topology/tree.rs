@@ -37,6 +37,8 @@ struct TreeNode {
     is_voter: bool,
     is_serving: bool,
     log: LogReport,
+    /// To the primary.
+    round_trip: Duration,
     /// The node that it streams from now. That slot stays in use until it has switched.
     reported_upstream: Option<NodeAddress>,
     /// `None` for a voter, and for a read replica that awaits an assignment.
@@ -83,6 +85,7 @@ impl TreeNode {
         Self {
             is_voter: true,
             is_serving: true,
+            round_trip: Duration::ZERO,
             reported_upstream: None,
             upstream: None,
             failed_upstreams: Vec::new(),
@@ -186,6 +189,16 @@ impl StreamTree {
         })
     }
 
+    /// Returns the most by which the relays above `address` lengthen the path of its stream: each by its
+    /// round trip to the primary.
+    pub fn sum_relay_delays(&self, address: &str) -> Duration {
+        let path = std::iter::successors(self.nodes.get(address), |node| {
+            self.nodes.get(node.upstream.as_ref()?)
+        });
+        let relays = path.take(self.nodes.len()).skip(1);
+        relays.map(|relay| relay.round_trip).sum()
+    }
+
     fn get_node(&mut self, address: &str) -> &mut TreeNode {
         (self.nodes.get_mut(address)).expect("address is that of a node in the tree")
     }
@@ -200,6 +213,7 @@ impl StreamTree {
         let entry = self.nodes.entry(status.address.clone());
         let node = entry.or_insert_with(|| TreeNode::new(log, now));
         (node.log, node.is_voter) = (log, status.is_voter());
+        node.round_trip = report.round_trip;
         node.is_serving = status.state == ServingState::Serving;
         node.reported_upstream = status.upstream_address.clone().filter(|_| !node.is_voter);
         node.upstream = node.upstream.take().filter(|_| !node.is_voter);
