@@ -16,6 +16,16 @@ The server's CPU time for each document was equal within the noise. Hashes lose 
 
 ## The random test
 
-`tests/storage/test_random_limits.py` runs three voters and a replica in 1 GiB cgroups on 1,400 MiB of ext4 each. Its long form passed once for 7 minutes in memory mode and once for 15 in disk mode. It has not run for 30. Its short form took 2 to 7 minutes on a loaded machine, and is not part of CI yet.
+`tests/storage/test_random_limits.py` runs three voters and a replica in 1 GiB cgroups on 1,400 MiB of ext4 each. Its long form first passed for 7 minutes in memory mode and for 15 in disk mode. Later it passed these runs of 30 minutes, on a loaded machine. They precede the [charges for large replies](bug-large-replies-kill-full-node.md).
 
-The first of those runs, before followers reported their memory, peaked at 1,012 MiB on one voter and 977 on another. After `FLUSHALL` a lone node kept 223 MiB resident, of which 75 were allocated. The rest is in the allocator's partly used pages, more on 32 cores than on 4. Collecting on each worker thread returned only 10 to 25 MiB, and was not kept. Instead, writes now stop 128 MiB below the machine's limit, not 64, and on any voter that must keep its data. The second run peaked at 931 MiB.
+| Mode | Seed | Actions | Peak in MiB |
+|---|---|---|---|
+| Disk | 1 | 107, mostly below the limit | 813 |
+| Memory | 2 | About 1,200 | 895 |
+| Disk | 3 | 122 | 770 |
+
+Disk mode was ten times slower. With four cores for all nodes and other work, single batches there took up to 33 s even with the shorter backfill steps, and the last run had an election. The cause was not found.
+
+The short form runs in CI without cgroups, at an eighth of the sizes. It bounds resident memory by the documented shares, 448 MiB in all; its peak was 207 MiB in the one run of each mode that was read.
+
+The very first run, before followers reported their memory, peaked at 1,012 MiB on one voter and 977 on another. After `FLUSHALL` a lone node kept 223 MiB resident, of which 75 were allocated. The rest is in the allocator's partly used pages, more on 32 cores than on 4. Collecting on each worker thread returned only 10 to 25 MiB, and was not kept. Instead, writes now stop 128 MiB below the machine's limit, not 64, and on any voter that must keep its data. The second run peaked at 931 MiB.

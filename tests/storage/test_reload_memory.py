@@ -22,6 +22,7 @@ def test_reload_only_after_a_long_read_has_released_the_store(cluster: Cluster) 
         with pytest.raises((redis.ResponseError, redis.BusyLoadingError)):
             primary.execute("BACKUP", "nightly")
         wait_until(lambda: "the local data is unusable" in primary.read_log(), "a dropped store")
+        assert "checksum" in primary.read_log()
         wait_for_read_progress(primary)
         assert "checkpoint loaded" not in primary.read_log()
     wait_until(lambda: "replaying the whole log" in primary.read_log(), "a replay", 120)
