@@ -11,7 +11,7 @@ Found by an independent tester (a model): the list of promises.
 | Subject | Outcome |
 |---|---|
 | How words are split; escapes in tag parameters; a read's `TIMEOUT`; `SAVE` and `BACKUP` during `LOADING`; when a replica stops at its memory limit; `local_vector_percent` in remote mode; what every node holds; the Kubernetes example; what a damaged lone primary does | One page was outdated, and was rewritten |
-| Equal answers at equal positions | [Known issue](../README.md#known-issues), for a search that overlaps a write |
+| Equal answers at equal positions | [The product was fixed](bug-25-answers-differ-under-writes.md) |
 | A rebuilt replica's recall | The product was fixed |
 | An isolated match under a filter | Known issue. search.md had omitted the case, and the README had offered a filter as a sure way around it. |
 | The total of `VECTOR_RANGE` | Known issue. A total of all matches needs a scan for every query; search.md now agrees with the promised 99%. |
