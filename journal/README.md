@@ -52,6 +52,7 @@ product as it is.
 - [Choosing the search effort](calibration.md)
 - [Filtered search](filtered-search.md)
 - [Convergence, links between clusters, and the recall promise measured as a whole](recall-convergence.md)
+- [Recall with placeholders, across data, metrics, shares and orders](placeholder-matrix.md)
 - [Filter rows: the same answer on every node](filter-rows.md)
 - [Answering at one position: a publish lock and a ring of changes](publish-lock.md)
 - [Reads at a pinned position, with an undo log](pinned-reads.md)
