@@ -3,7 +3,6 @@
 import threading
 import time
 from contextlib import AbstractContextManager
-from functools import partial
 from typing import Any
 
 import numpy as np
@@ -16,7 +15,6 @@ from harness.search import build_knn_command, get_vector_info, wait_for_backgrou
 from harness.support import encode_vector, wait_until
 
 BATCH_SIZE = 50
-MAX_REPEAT_COUNT = 2
 
 
 class Catalog:
@@ -105,21 +103,10 @@ def assert_equal_answers(catalog: Catalog, primary: Node, replica: Node, count: 
         replies = [node.execute(*command) for node in (primary, replica)]
         return replies if replies[0][0] == replies[1][0] else None
 
-    def map_hits(reply: list[Any]) -> dict[bytes, list[bytes]]:
-        return dict(zip(reply[1][1::2], reply[1][2::2], strict=True))
-
     random = np.random.default_rng(2)
     for index in range(count):
         fields = ("s", "v") if index % 2 else ("s",)
         command = build_knn_command(10, catalog.create_vectors(random, 1), returned_fields=fields)
-        expected, actual = wait_until(partial(fetch_pair, command), "equal positions")
-        # A search that overlaps a write can find other neighbors, in about one of 50,000 pairs.
-        for _ in range(MAX_REPEAT_COUNT):
-            expected_hits, actual_hits = map(map_hits, (expected, actual))
-            if expected_hits.keys() == actual_hits.keys():
-                break
-            for key in expected_hits.keys() & actual_hits.keys():
-                assert actual_hits[key] == expected_hits[key]
-            expected, actual = wait_until(partial(fetch_pair, command), "equal positions")
+        expected, actual = wait_until(lambda c=command: fetch_pair(c), "equal positions")  # type: ignore[misc]
         assert actual == expected
         assert actual[1][0] == 10
