@@ -239,6 +239,7 @@ commit after it restores 5ac28ac.
 - [A word that ends in 々 was not found before a digit or a letter](bug-iteration-mark.md)
 - [Two forced primaries stayed primaries on a healthy network](bug-two-forced-primaries.md)
 - [Two pauses of writes without a known cause](bug-unexplained-write-pauses.md)
+- [`SAVE` on a new replica confirmed a checkpoint that a restart could not load](bug-save-before-first-entry.md)
 - [A non-ASCII space turned AND into a phrase](bug-unicode-space-in-query.md)
 - [A power loss after a restore lost acknowledged writes](bug-copied-files-not-durable.md)
 - [A transient read error stopped the only voter until a restart](bug-read-error-stops-only-voter.md)
