@@ -8,6 +8,8 @@ Found by an independent tester (a model): clients and connectors.
 
 **Fix.** Both directions use one bound: a file whose leading elements are all below 2^29, the bits of 2^-63, holds integers. The format has no type field, so indexes into more than 536 million rows still pass for floats unless the file is named `.ibin`.
 
-**Cost.** None.
+The sample was first the file's first 4,096 elements, so leading rows of zeros hid the type. It now skips zeros wherever they end.
 
-**Test.** `refuse_files_of_another_element_type`.
+**Cost.** A file of nothing but zeros is read twice.
+
+**Test.** `refuse_files_of_another_element_type` and `refuse_integers_that_follow_rows_of_zeros`.

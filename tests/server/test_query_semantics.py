@@ -55,6 +55,12 @@ def test_separate_operands_at_non_ascii_spaces_and_commas(node, separator):
         assert search_keys(node, separator.join(operands)) == expected_keys, operands
 
 
+@pytest.mark.parametrize("space", ["\u3000", "\u00a0"])
+def test_end_a_parameter_name_at_a_non_ascii_space(node, space):
+    parameters = ["PARAMS", 4, "色・名", "blue", "p", "levi"]
+    assert search_keys(node, f"$色・名{space}$p{space}-foo", *parameters) == ["typographic"]
+
+
 def test_read_escapes_and_punctuation_in_text_terms(node):
     assert search_keys(node, r"@text:(a\!b)") == ["escaped"]
     assert search_keys(node, r"\-5") == ["escaped"]

@@ -252,7 +252,13 @@ pub(super) fn parse_parameter<'a>(input: &mut Input<'a>) -> ParseResult<&'a Byte
     if !accept_symbol(input, "$") {
         return fail_expecting(input, "a parameter such as $name");
     }
-    let name = take_while(0.., is_word_byte).parse_next(input)?;
+    // A name may contain non-ASCII punctuation, but no space.
+    let is_name_end = |index: &usize| {
+        !is_word_byte(input[*index])
+            || peek_unicode_separator(&input[*index..]).is_some_and(char::is_whitespace)
+    };
+    let name_length = (0..input.len()).find(is_name_end).unwrap_or(input.len());
+    let name = input.next_slice(name_length);
     let parameter = input.state.parameters.iter().find(|(key, _)| key == name);
     let Some((_, value)) = parameter else {
         let message = format!("No such parameter {}", quote_bytes(name));

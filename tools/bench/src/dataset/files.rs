@@ -61,10 +61,16 @@ impl MatrixFile {
     /// Returns whether the leading elements other than 0 and -1 exist and all satisfy `is_match`.
     fn matches_sample(&self, is_match: impl Fn(u32) -> bool) -> Result<bool> {
         let element_count = self.row_count as usize * self.column_count;
-        let mut sample = vec![0u32; element_count.min(SAMPLE_ELEMENT_COUNT)];
-        self.file
-            .read_exact_at(bytemuck::cast_slice_mut(&mut sample), self.data_offset)?;
-        sample.retain(|&bits| bits != 0 && bits != u32::MAX);
+        let mut sample = Vec::new();
+        for start in (0..element_count).step_by(SAMPLE_ELEMENT_COUNT) {
+            let mut block = vec![0u32; SAMPLE_ELEMENT_COUNT.min(element_count - start)];
+            let offset = self.data_offset + (start * size_of::<u32>()) as u64;
+            (self.file).read_exact_at(bytemuck::cast_slice_mut(&mut block), offset)?;
+            sample.extend((block.into_iter()).filter(|&bits| bits != 0 && bits != u32::MAX));
+            if sample.len() >= SAMPLE_ELEMENT_COUNT {
+                break;
+            }
+        }
         Ok(!sample.is_empty() && sample.into_iter().all(is_match))
     }
 
@@ -265,6 +271,17 @@ mod tests {
             );
             assert_eq!(results, expected_results, "{name}");
         }
+        Ok(())
+    }
+
+    #[test]
+    fn refuse_integers_that_follow_rows_of_zeros() -> Result<()> {
+        let file = tempfile::NamedTempFile::new()?;
+        let writer = MatrixWriter::create(file.path(), 10_001, 2)?;
+        writer.write_rows(10_000, &[7u32, 9])?;
+        assert!(MatrixFile::open(file.path()).is_err());
+        writer.write_rows(10_000, &[7.0f32, 9.0])?;
+        assert!(MatrixFile::open(file.path()).is_ok());
         Ok(())
     }
 
