@@ -243,6 +243,7 @@ commit after it restores 5ac28ac.
 - [A non-ASCII space turned AND into a phrase](bug-unicode-space-in-query.md)
 - [A power loss after a restore lost acknowledged writes](bug-copied-files-not-durable.md)
 - [A transient read error stopped the only voter until a restart](bug-read-error-stops-only-voter.md)
+- [Read errors stopped all voters until a restart, or one node at every start](bug-read-errors-stop-several-nodes.md)
 - [`SAVE` confirmed a checkpoint with a damaged vector file](bug-save-keeps-damaged-vectors.md)
 - [Leads about full disks](bug-full-disk-leads.md)
 - [Two kinds of memory that no budget counts](bug-uncounted-memory.md)

@@ -8,16 +8,11 @@ for that state, to restore a backup, would have dropped writes that a restart br
 **Cause.** The one reload met the same error, and every error counted as damage.
 
 **Fix.** The only voter repeats the load every 2 s if the system failed a read of its checkpoint, its log or its vectors. Wrong or missing bytes
-still end it. A node with a complete log replays that instead, and one of several voters fetches the data as before.
+still end it. A node with a complete log replays that instead.
 
 An unreadable manifest no longer ends a start; it counts as a damaged one.
 
-**Open.** A second independent tester (a model), of storage, showed two more cases. Each has an expected failure in the same test file.
-
-- Voters whose reads all fail together drop their stores, and need a restart. Their files stay. A reload would have to be ordered with a
-  snapshot that may be promised meanwhile, which was not attempted.
-- A node exits if it cannot read its log or its consensus state at a start. Treating that as damage was rejected: after a short outage of
-  shared storage, all voters would set their intact logs aside.
+Voters and replicas had [two related bugs](bug-read-errors-stop-several-nodes.md).
 
 **Cost.** None.
 

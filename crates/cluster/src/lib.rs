@@ -29,6 +29,7 @@ mod stored_history;
 mod stream;
 mod temporary_directory;
 mod topology;
+mod unreadable_files;
 mod write;
 
 pub use config::{NodeConfig, VectorStorage};

@@ -6,6 +6,7 @@ use crate::host::NodeHost;
 use crate::local_state::{Event, Lifecycle, LocalState};
 use crate::temporary_directory::create_node_directory;
 use crate::topology::{self, Topology};
+use crate::unreadable_files::{move_aside, open_files};
 use crate::{
     Node, NodeConfig, NodeError, VectorStorage, calibration, checkpointer, graph_adoption, holders,
     second_stage, write,
@@ -42,10 +43,8 @@ impl Node {
         if is_unmarked_backup(&directory)? {
             mark_backup(&directory, None)?;
         }
-        // This takes the directory lock, so it comes before any other change.
-        let checkpoints = config.data_directory.as_deref().map(Checkpoints::open);
-        let checkpoints = checkpoints.transpose()?;
-        let log = open_log(&directory.join(LOG_DIRECTORY), &config)?;
+        let consensus_runtime = roles::CONSENSUS.start_runtime()?;
+        let (checkpoints, log) = open_files(&directory, &config, &consensus_runtime)?;
         let initial_bounds = log.get_bounds();
         let has_complete_log = initial_bounds.first_index == 1 && initial_bounds.last_index > 0;
         let checkpoint = checkpoints.as_ref().and_then(Checkpoints::get_latest);
@@ -107,7 +106,7 @@ impl Node {
         );
         context.transfer.get_or_init(|| transfer);
         let consensus = Consensus::start(consensus_config, log.clone(), transport.clone(), host);
-        let consensus = roles::CONSENSUS.start_runtime()?.block_on(consensus)?;
+        let consensus = consensus_runtime.block_on(consensus)?;
         context.consensus.get_or_init(|| consensus);
 
         let applier_context = context.clone();
@@ -141,7 +140,7 @@ fn is_unmarked_backup(directory: &Path) -> io::Result<bool> {
 }
 
 /// Opens the log. A damaged log is set aside on a node that can fetch its data from others.
-fn open_log(directory: &Path, config: &NodeConfig) -> Result<Arc<Log>, NodeError> {
+pub(crate) fn open_log(directory: &Path, config: &NodeConfig) -> Result<Arc<Log>, NodeError> {
     let mut options = LogOptions::default();
     if let Some(retention_bytes) = config.log_retention_bytes {
         options.min_retained_bytes = retention_bytes;
@@ -155,12 +154,7 @@ fn open_log(directory: &Path, config: &NodeConfig) -> Result<Arc<Log>, NodeError
                 Ok(false)
             ) =>
         {
-            let damaged_directory = directory.with_extension("damaged");
-            tracing::error!(%error, ?damaged_directory, "moving the damaged log aside");
-            if damaged_directory.exists() {
-                fs_err::remove_dir_all(&damaged_directory)?;
-            }
-            fs_err::rename(directory, &damaged_directory)?;
+            move_aside(directory, &error)?;
             Ok(Log::open(directory, options)?)
         }
         result => Ok(result?),
@@ -185,7 +179,7 @@ async fn watch_role(context: Arc<Context>) {
     }
 }
 
-fn get_consensus_config(config: &NodeConfig) -> ConsensusConfig {
+pub(crate) fn get_consensus_config(config: &NodeConfig) -> ConsensusConfig {
     ConsensusConfig {
         address: config.address.clone(),
         voters: match config.is_lone_primary() {

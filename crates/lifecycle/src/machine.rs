@@ -120,7 +120,8 @@ impl<Store> Lifecycle<Store> {
             (Event::DonorsScrubbed, _) => self.is_snapshot_rejected = false,
             (Event::SnapshotPromised, _) => {
                 (self.may_replay_log, self.needs_reload) = (false, false);
-                if self.store.is_some() {
+                // A reload may have begun since the follower examined the store.
+                if self.store.is_some() || self.state == State::Restoring {
                     self.drop_store(None);
                 }
             }
@@ -178,14 +179,18 @@ impl<Store> Lifecycle<Store> {
             (Event::OnlyStoreDamaged(reason), _)
                 if self.may_accept_writes() && self.has_data_directory =>
             {
-                self.reload_store(reason);
+                self.reload_store(reason, true);
             }
-            (Event::ReadFailed(reason), _) if self.is_recoverable && self.has_data_directory => {
-                self.reload_store(reason);
+            (Event::OnlyStoreUnreadable(reason), _) if self.is_reloadable() => {
+                self.reload_store(reason, true);
+            }
+            (Event::ReadFailed(reason), _) if self.is_reloadable() => {
+                self.reload_store(reason, false);
             }
             (
                 Event::DataDamaged(reason)
                 | Event::OnlyStoreDamaged(reason)
+                | Event::OnlyStoreUnreadable(reason)
                 | Event::ReadFailed(reason),
                 _,
             ) => {
@@ -202,15 +207,19 @@ impl<Store> Lifecycle<Store> {
         self.advance_store(cluster);
     }
 
-    fn reload_store(&mut self, reason: String) {
-        (self.needs_reload, self.may_replay_log) = (true, true);
+    fn is_reloadable(&self) -> bool {
+        self.is_recoverable && self.has_data_directory
+    }
+
+    fn reload_store(&mut self, reason: String, may_replay_log: bool) {
+        (self.needs_reload, self.may_replay_log) = (true, may_replay_log);
         self.drop_store(Some(reason));
     }
 
     fn drop_store(&mut self, damage: Option<String>) {
-        let needs_resync = damage.is_some() && !self.may_replay_log;
+        let needs_resync = damage.is_some() && !self.may_replay_log && !self.needs_reload;
         self.state = State::Dropping { needs_resync };
-        if self.is_recoverable && self.has_data_directory {
+        if self.is_reloadable() {
             self.stored_history = Some((self.progress.lineage.clone(), self.progress.cursor));
         }
         self.promotion_index = None;

@@ -35,8 +35,10 @@ pub enum Event<Store> {
     DataDamaged(String),
     /// Like `DataDamaged`, on the only voter, which has no other copy than its own files.
     OnlyStoreDamaged(String),
-    /// A read of the only voter's files has failed, and may succeed when it is repeated.
+    /// A read of the node's files has failed, and may succeed when it is repeated.
     ReadFailed(String),
+    /// Like `ReadFailed`, on the only voter.
+    OnlyStoreUnreadable(String),
     MemoryExceeded(String),
     /// Replaces `Lifecycle::damage` and changes nothing else.
     DamageDescribed(String),

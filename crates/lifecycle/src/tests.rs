@@ -104,6 +104,30 @@ impl Fixture {
 }
 
 #[test]
+fn reload_the_files_after_a_failed_read_without_leaving_the_group() {
+    let mut node = Fixture::start_serving(SyncMode::Resume, 20);
+    let needs_resync = false;
+    let state = node.send_event(Event::ReadFailed("EIO".into()));
+    assert_eq!(state, State::Dropping { needs_resync });
+    assert_eq!(node.send_event(Event::Dropped), State::Restoring);
+    node.send_event(Event::DataDamaged("EIO again".into()));
+    let needs_resync = true;
+    assert_eq!(node.lifecycle.state, State::Dropping { needs_resync });
+    assert_eq!(node.send_event(Event::Dropped), State::Empty);
+}
+
+#[test]
+fn abandon_a_reload_for_a_snapshot_that_is_promised_meanwhile() {
+    let mut node = Fixture::start_serving(SyncMode::Resume, 20);
+    node.send_event(Event::ReadFailed("EIO".into()));
+    node.send_event(Event::Dropped);
+    node.send_event(Event::SnapshotPromised);
+    node.load_store(SyncMode::Resume, 20);
+    assert_eq!(node.send_event(Event::Dropped), State::Empty);
+    assert!(node.lifecycle.store.is_none());
+}
+
+#[test]
 fn redo_and_verify_a_snapshot_before_serving() {
     let mut node = Fixture::new(false);
     let redoing = State::Redoing { redo_until: 20 };

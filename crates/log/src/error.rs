@@ -1,7 +1,7 @@
 //! Errors of the log.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use vecgraft_model::LogIndex;
 
@@ -12,6 +12,12 @@ pub enum LogError {
     /// Bytes that were durable have changed or are missing. The entries must come from another node.
     #[error("log file {path:?} is damaged: {reason}")]
     Damaged { path: PathBuf, reason: String },
+    /// The system failed a read of an open file, whose bytes may be intact.
+    #[error("log file {path:?} is unreadable: {cause}")]
+    Unreadable {
+        path: PathBuf,
+        cause: Arc<io::Error>,
+    },
     #[error("log file {path:?} has format version {version}: expected {expected_version}")]
     UnsupportedVersion {
         path: PathBuf,
@@ -44,6 +50,13 @@ pub enum LogError {
     },
     #[error("the log is closed")]
     Closed,
+}
+
+impl LogError {
+    pub(crate) fn from_failed_read(path: &Path, cause: io::Error) -> Self {
+        let (path, cause) = (path.to_owned(), Arc::new(cause));
+        Self::Unreadable { path, cause }
+    }
 }
 
 impl From<io::Error> for LogError {

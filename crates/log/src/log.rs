@@ -195,7 +195,7 @@ impl Log {
         max_bytes: usize,
     ) -> Result<Vec<LogEntry>, LogError> {
         let result = self.shared.read(first_index, last_index, max_bytes);
-        if let Err(LogError::Damaged { path, .. }) = &result {
+        if let Err(LogError::Damaged { path, .. } | LogError::Unreadable { path, .. }) = &result {
             self.shared.abandon_segment(path);
         }
         result

@@ -3,6 +3,7 @@
 //!
 //! Invariant: the buffers in use own the spare ones, so no memory is kept after the last is dropped.
 
+use crate::LogError;
 use bytes::Bytes;
 use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
@@ -47,8 +48,8 @@ impl Drop for PooledMapping {
 /// Returns `byte_count` block-aligned bytes, all of which `fill` must overwrite.
 pub(crate) fn fill_read_buffer(
     byte_count: usize,
-    fill: impl FnOnce(&mut [u8]) -> io::Result<()>,
-) -> io::Result<Bytes> {
+    fill: impl FnOnce(&mut [u8]) -> Result<(), LogError>,
+) -> Result<Bytes, LogError> {
     if byte_count < HUGE_PAGE_BYTES {
         let mut buffer = AlignedBuffer::default();
         fill(buffer.get_bytes_mut(byte_count))?;

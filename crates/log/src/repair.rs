@@ -22,7 +22,11 @@ impl Shared {
             }
             drop(state);
             // Damage is permanent, and an almost full disk would fail the log again at once.
-            if !matches!(self.check_failure(), Err(LogError::Io(_))) || self.is_space_exhausted() {
+            let may_be_transient = matches!(
+                self.check_failure(),
+                Err(LogError::Io(_) | LogError::Unreadable { .. })
+            );
+            if !may_be_transient || self.is_space_exhausted() {
                 continue;
             }
             match self.rewrite_tail() {

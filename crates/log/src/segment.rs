@@ -171,7 +171,7 @@ impl SegmentReader {
     }
 
     /// Returns the next entry, or `None` if no valid frame with the next index follows.
-    pub fn read_next_entry(&mut self) -> io::Result<Option<LogEntry>> {
+    pub fn read_next_entry(&mut self) -> Result<Option<LogEntry>, LogError> {
         if !self.fill_buffer(PREFIX_BYTES)? {
             return Ok(None);
         }
@@ -212,7 +212,7 @@ impl SegmentReader {
     }
 
     /// Returns false if the file ends before `byte_count` bytes.
-    fn fill_buffer(&mut self, byte_count: usize) -> io::Result<bool> {
+    fn fill_buffer(&mut self, byte_count: usize) -> Result<bool, LogError> {
         let offset = self.location.offset;
         let available_bytes = self.file_bytes.saturating_sub(offset) as usize;
         if (self.buffer.len() + 1..=available_bytes).contains(&byte_count) {
@@ -227,10 +227,17 @@ impl SegmentReader {
 }
 
 /// Reads the blocks that hold `byte_count` bytes from `offset`, and returns those bytes.
-pub(crate) fn read_bytes(file: &BlockFile, offset: u64, byte_count: usize) -> io::Result<Bytes> {
+pub(crate) fn read_bytes(
+    file: &BlockFile,
+    offset: u64,
+    byte_count: usize,
+) -> Result<Bytes, LogError> {
     let skipped_bytes = offset as usize % BLOCK_BYTES;
     let block_bytes = (skipped_bytes + byte_count).next_multiple_of(BLOCK_BYTES);
     let block_offset = offset - skipped_bytes as u64;
-    let blocks = fill_read_buffer(block_bytes, |bytes| file.read_uncached(bytes, block_offset))?;
+    let blocks = fill_read_buffer(block_bytes, |bytes| {
+        (file.read_uncached(bytes, block_offset))
+            .map_err(|error| LogError::from_failed_read(file.get_path(), error))
+    })?;
     Ok(blocks.slice(skipped_bytes..skipped_bytes + byte_count))
 }

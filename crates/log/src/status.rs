@@ -9,12 +9,13 @@
 //!
 //! Invariant: the file never names an index above the last durable entry of its generation.
 
+use crate::LogError;
 use crate::state::State;
 use bytes::{Buf, BufMut};
 use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
 use parking_lot::{Mutex, MutexGuard};
-use std::io;
+use std::io::{self, Read};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use vecgraft_model::LogIndex;
@@ -63,14 +64,15 @@ pub(crate) struct StatusFile {
 
 impl StatusFile {
     /// An absent or invalid file gives the trivial bounds, which are 0.
-    pub fn open(directory: &Path) -> io::Result<Self> {
+    pub fn open(directory: &Path) -> Result<Self, LogError> {
         let path = directory.join("status");
-        let file = OpenOptions::new()
+        let mut file = OpenOptions::new()
             .read(true)
             .write(true)
             .create(true)
             .open(&path)?;
-        let bytes = fs_err::read(&path)?;
+        let mut bytes = Vec::new();
+        (file.read_to_end(&mut bytes)).map_err(|error| LogError::from_failed_read(&path, error))?;
         let status = Status::decode(&bytes);
         if status.is_none() && !bytes.is_empty() {
             tracing::warn!(?path, "ignoring an invalid log status file");

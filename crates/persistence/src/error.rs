@@ -54,9 +54,8 @@ impl PersistenceError {
     pub fn is_read_failure(&self) -> bool {
         match self {
             Self::Io(error) => is_read_failure(error),
-            Self::Vector(VectorError::Io(error))
-            | Self::Snapshot(SnapshotError::Storage(VectorError::Io(error))) => {
-                is_read_failure(error)
+            Self::Vector(error) | Self::Snapshot(SnapshotError::Storage(error)) => {
+                error.is_read_failure()
             }
             _ => false,
         }

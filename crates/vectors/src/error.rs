@@ -4,6 +4,7 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use vecgraft_disk::is_read_failure;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum VectorError {
@@ -23,6 +24,13 @@ pub enum VectorError {
     },
     #[error("vector file {path:?} is damaged: {reason}")]
     DamagedFile { path: PathBuf, reason: String },
+}
+
+impl VectorError {
+    /// Returns whether the system has failed an operation on a file that may be intact.
+    pub fn is_read_failure(&self) -> bool {
+        matches!(self, Self::Io(error) if is_read_failure(error))
+    }
 }
 
 impl From<io::Error> for VectorError {

@@ -12,13 +12,11 @@ use crate::local_state::Event;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use vecgraft_consensus::Role;
-use vecgraft_disk::is_read_failure;
 use vecgraft_log::LogEntry;
 use vecgraft_model::{NodeAddress, NodeRole, NodeStatus, ServingState};
 use vecgraft_store::{
     LoaderOptions, NodeLimits, Store, get_spare_memory_bytes, measure_free_memory,
 };
-use vecgraft_vectors::VectorError;
 
 /// A primary can exceed its limit by its free slots and one batch, and nodes with other shard
 /// counts measure the same data differently. So a node stops only when it is beyond its limit by
@@ -256,12 +254,7 @@ impl Applier {
                 return Err(Event::Tick);
             }
             if let Some(error) = store.get_damage() {
-                return Err(match &error {
-                    VectorError::Io(cause) if is_read_failure(cause) => {
-                        Event::ReadFailed(error.to_string())
-                    }
-                    _ => report_data_damage(error),
-                });
+                return Err(report_data_damage(error));
             }
             store.check_memory_damage().map_err(report_data_damage)?;
             let failure = store.get_write_failure();

@@ -39,6 +39,8 @@ pub(crate) struct Applier {
     memory_watch: MemoryWatch,
     disk_check_time: Instant,
     reload_time: Option<Instant>,
+    /// When the first read failed since a store was last verified.
+    read_failure_time: Option<Instant>,
     /// The bounds of the log before consensus started, or when a verified store was last dropped.
     stored_bounds: LogBounds,
 }
@@ -57,18 +59,26 @@ pub(crate) fn run_applier(
         memory_watch: MemoryWatch::default(),
         disk_check_time: Instant::now(),
         reload_time: None,
+        read_failure_time: None,
         stored_bounds: bounds,
     };
     loop {
         let (Ok(mut event) | Err(mut event)) = applier.run_action(&snapshots);
-        let has_read_failed = matches!(event, Event::ReadFailed(_));
+        // A failed read of a vector can also show as a wrong digest.
+        let has_read_failed = matches!(event, Event::ReadFailed(_))
+            || (matches!(event, Event::DataDamaged(_))
+                && (applier.store.as_ref().and_then(|store| store.get_damage()))
+                    .is_some_and(|error| error.is_read_failure()));
         if let Event::DataDamaged(reason) | Event::ReadFailed(reason) = event {
             if reason != restore::INTERRUPTED_SYNC_REASON {
                 tracing::error!(%reason, "the local data is unusable");
             }
             event = match context.is_only_voter() {
-                true if has_read_failed => Event::ReadFailed(reason),
+                true if has_read_failed => Event::OnlyStoreUnreadable(reason),
                 true => Event::OnlyStoreDamaged(reason),
+                false if has_read_failed && applier.should_repeat_read() => {
+                    Event::ReadFailed(reason)
+                }
                 false => Event::DataDamaged(reason),
             };
         }
@@ -98,7 +108,10 @@ impl Applier {
             Action::FetchGraph(store) => self.fetch_graph(store, damage),
             Action::RebuildGraph(store) => self.rebuild_graph(store, damage),
             Action::RemoveCheckpoint => Ok(self.remove_checkpoint()),
-            Action::Apply(store) => self.apply_entries(store),
+            Action::Apply(store) => {
+                self.read_failure_time = None;
+                self.apply_entries(store)
+            }
             Action::DropStore { needs_resync } => {
                 if needs_resync {
                     self.context.get_consensus().request_resync();
@@ -184,6 +197,7 @@ impl Applier {
                 let reason = format!("cannot read the log: {error}");
                 match error {
                     LogError::Io(error) if is_read_failure(&error) => Event::ReadFailed(reason),
+                    LogError::Unreadable { .. } => Event::ReadFailed(reason),
                     _ => Event::DataDamaged(reason),
                 }
             })

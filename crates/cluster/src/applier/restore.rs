@@ -25,6 +25,15 @@ impl Applier {
         self.reload_time = Some(Instant::now());
     }
 
+    /// Records a failed read. Returns false once the failure has outlasted a reload and a primary can
+    /// supply the data. All nodes may share the fault, so without a primary the files stay in use.
+    pub(super) fn should_repeat_read(&mut self) -> bool {
+        let failure_time = self.read_failure_time.get_or_insert_with(Instant::now);
+        let primary = self.context.topology.get_primary();
+        failure_time.elapsed() < RELOAD_INTERVAL
+            || primary.is_none_or(|primary| primary.confirmed_index.is_none())
+    }
+
     /// Stops the purge of the log, because the checkpoint that allowed it is about to be reloaded.
     pub(super) fn keep_log(&mut self) {
         // The lock waits for a checkpoint that would allow the purge again.
@@ -43,7 +52,7 @@ impl Applier {
 
     pub(super) fn restore_checkpoint(&mut self) -> Outcome {
         self.wait_for_dropped_store();
-        let context = &self.context;
+        let context = self.context.clone();
         let set_progress = |progress| context.local.diagnostics.lock().restore_progress = progress;
         let restored = context.checkpoints.lock().as_ref().map(|checkpoints| {
             let options = (context.get_store_options(), context.get_loader_options());
@@ -54,8 +63,8 @@ impl Applier {
         set_progress(None);
         let restored = restored.transpose().map_err(|error| {
             let reason = format!("cannot load the checkpoint: {error}");
-            let has_other_copy = !context.is_only_voter() || self.stored_bounds.first_index == 1;
-            if has_other_copy || !error.is_read_failure() {
+            let may_replay_log = context.is_only_voter() && self.stored_bounds.first_index == 1;
+            if may_replay_log || !error.is_read_failure() || !self.should_repeat_read() {
                 return Event::DataDamaged(reason);
             }
             tracing::error!(%reason, "the load will be repeated");
@@ -66,9 +75,10 @@ impl Applier {
         let LogBounds {
             first_index,
             last_index,
+            commit_index,
             ..
         } = self.stored_bounds;
-        let Some(loaded) = restored.flatten() else {
+        let Some(mut loaded) = restored.flatten() else {
             return match (first_index, last_index) {
                 (2.., _) if !context.is_only_voter() => {
                     Err(report_data_damage(INTERRUPTED_SYNC_REASON))
@@ -88,6 +98,11 @@ impl Applier {
             )));
         }
         context.log.set_commit_index(redo_until);
+        // The vector files can be as new as the dropped store, and so newer than the commit index
+        // that a primary confirmed at the start of this process.
+        if self.reload_time.is_some() {
+            loaded.redo_until = redo_until.max(commit_index);
+        }
         Ok(self.install_store(loaded, SyncMode::Resume))
     }
 

@@ -28,6 +28,12 @@ struct SnapshotStart {
     position: Position,
 }
 
+/// Why a node no longer follows the stream that continued its snapshot.
+enum SyncEnd {
+    StoreDropped,
+    LogRefused,
+}
+
 pub(crate) async fn run_follower(context: Arc<Context>, snapshots: Sender<LoadedStore>) {
     let local = &context.local;
     let (mut retry_delay, mut may_resume) = (RECONNECT_DELAY, true);
@@ -39,12 +45,13 @@ pub(crate) async fn run_follower(context: Arc<Context>, snapshots: Sender<Loaded
         if may_resume && has_store && context.log.get_bounds().last_index > 0 {
             tokio::select! {
                 () = follow_history(&context, None) => {}
-                _ = local.wait_for_lifecycle(|lifecycle| lifecycle.generation != generation) => {}
+                // The store may be reloaded from the data directory.
+                _ = local.wait_for_lifecycle(|l| l.generation != generation) => continue,
             }
         }
         let result = sync_and_follow(&context, &snapshots).await;
-        // The reason for the sync may have passed while the store remains.
-        may_resume = result.is_err();
+        // After an error, the reason for the sync may have passed while the store remains.
+        may_resume = !matches!(result, Ok(SyncEnd::LogRefused));
         if let Err(error) = result {
             report_problem(
                 &context,
@@ -60,7 +67,7 @@ pub(crate) async fn run_follower(context: Arc<Context>, snapshots: Sender<Loaded
 async fn sync_and_follow(
     context: &Context,
     snapshots: &Sender<LoadedStore>,
-) -> Result<(), NodeError> {
+) -> Result<SyncEnd, NodeError> {
     let local = &context.local;
     if local.get_lifecycle().is_snapshot_rejected {
         context.get_transfer().scrub_donors().await;
@@ -93,11 +100,11 @@ async fn sync_and_follow(
         local
             .wait_for_lifecycle(|lifecycle| lifecycle.generation != generation)
             .await;
-        Ok(())
+        Ok(SyncEnd::StoreDropped)
     };
     tokio::select! {
         result = load_snapshot => result,
-        () = follow_history(context, Some(&start)) => Ok(()),
+        () = follow_history(context, Some(&start)) => Ok(SyncEnd::LogRefused),
     }
 }
 

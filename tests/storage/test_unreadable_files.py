@@ -1,0 +1,158 @@
+"""Reads that the system fails on voters and replicas: for a while, or for good."""
+
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+import pytest
+import redis
+from failing_read import preload_failing_reads
+from stored_keys import StoredKeys, find_file, pad_log
+
+from harness import Cluster, Node, wait_until
+
+START_PATTERNS = ["log/*.segment", "log/status", "consensus.state"]
+
+
+def wait_for_log_line(node: Node, text: str, previous_count: int = 0) -> None:
+    wait_until(lambda: node.read_log().count(text) > previous_count, f"{text!r} on {node.address}")
+
+
+def wait_until_voting(voter: Node) -> None:
+    wait_until(lambda: voter.get_info()["voter_state"] == "voting", f"{voter.address} voting")
+
+
+def write_batch(cluster: Cluster, voters: list[Node], keys: StoredKeys) -> None:
+    def is_acknowledged() -> bool:
+        with suppress(redis.RedisError):
+            keys.write_batches(cluster.wait_for_primary(voters))
+            return True
+        return False
+
+    wait_until(is_acknowledged, "an acknowledged batch")
+
+
+def save_checkpoints(nodes: list[Node], keys: StoredKeys) -> None:
+    for node in nodes:
+        node.wait_until_serving(keys.get_position()).wait_for_all_vectors().execute("SAVE")
+
+
+def fail_stores(nodes: list[Node], start_failure: Callable[[], None]) -> None:
+    """Makes each node in turn read its vectors, and waits until a reload has failed as well."""
+    text = "cannot load the checkpoint"
+    previous_counts = [node.read_log().count(text) for node in nodes]
+    start_failure()
+    for node, previous_count in zip(nodes, previous_counts, strict=True):
+        with suppress(redis.RedisError):
+            node.execute("BACKUP", "nightly")
+        wait_for_log_line(node, text, previous_count)
+
+
+@pytest.mark.parametrize("pattern", ["checkpoint/manifest", *START_PATTERNS])
+def test_start_a_replica_with_an_unreadable_file(
+    cluster: Cluster, primary: Node, pattern: str
+) -> None:
+    keys = StoredKeys(primary, key_count=200)
+    replica = cluster.start_replica(primary)
+    save_checkpoints([replica], keys)
+    assert replica.terminate() == 0
+    preload_failing_reads(cluster, [replica]).hardlink_to(find_file(replica, pattern))
+    keys.write_batches(primary)
+    keys.check_node(replica.start())
+
+
+@pytest.mark.parametrize("shard_counts", [(4, 2), (4, 2, 7)])
+@pytest.mark.parametrize("pattern", ["checkpoint/manifest", *START_PATTERNS])
+def test_start_all_voters_while_one_has_an_unreadable_file(
+    cluster: Cluster, shard_counts: tuple[int, ...], pattern: str
+) -> None:
+    voters = cluster.start_voters(shard_counts)
+    keys = StoredKeys(voters[0], key_count=200)
+    save_checkpoints(voters, keys)
+    write_batch(cluster, voters, keys)
+    for voter in voters:
+        voter.kill()
+    preload_failing_reads(cluster, voters[:1]).hardlink_to(find_file(voters[0], pattern))
+    for voter in voters:
+        voter.spawn()
+    write_batch(cluster, voters, keys)
+    for voter in voters:
+        keys.check_node(voter)
+        wait_until_voting(voter)
+
+
+def test_rejoin_with_an_unreadable_segment_before_the_checkpoint(cluster: Cluster) -> None:
+    voters = cluster.start_voters(log_retention="8mb")
+    keys = StoredKeys(voters[0], key_count=200)
+    pad_log(voters[0], 2 << 20)
+    write_batch(cluster, voters, keys)
+    save_checkpoints(voters, keys)
+    voter = voters[-1]
+    assert voter.terminate() == 0
+    first_segment_path, *later_paths = sorted(voter.data_directory.glob("log/*.segment"))
+    assert later_paths
+    preload_failing_reads(cluster, [voter]).hardlink_to(first_segment_path)
+    wait_until_voting(voter.start())
+    keys.check_node(voter)
+
+
+def test_keep_the_logs_while_reads_fail_on_all_voters_at_their_start(cluster: Cluster) -> None:
+    voters = cluster.start_voters()
+    keys = StoredKeys(voters[0], key_count=200)
+    for voter in voters:
+        voter.kill()
+    failure_path = preload_failing_reads(cluster, voters)
+    failure_path.touch()
+    for voter in voters:
+        wait_for_log_line(voter.spawn(), "is unreadable")
+    assert voters[0].terminate() == 0
+    voters[0].spawn()
+    time.sleep(5)  # Exceeds the time after which a node looks for another copy.
+    failure_path.unlink()
+    for voter in voters:
+        keys.check_node(voter)
+        assert not (voter.data_directory / "log.damaged").exists()
+
+
+@pytest.mark.parametrize("voter_count", [2, 3])
+def test_serve_again_after_reads_failed_on_all_voters(cluster: Cluster, voter_count: int) -> None:
+    voters = [cluster.create_node(vector_storage="disk") for _ in range(voter_count)]
+    failure_path = preload_failing_reads(cluster, voters)
+    keys = StoredKeys(cluster.start_group(voters)[0], key_count=200)
+    for is_primary_first in [True, False]:
+        save_checkpoints(voters, keys)
+        # The vector files become newer than the checkpoints.
+        write_batch(cluster, voters, keys)
+        primary = cluster.wait_for_primary(voters)
+        order = sorted(voters, key=lambda voter: (voter is primary) != is_primary_first)
+        fail_stores(order, failure_path.touch)
+        failure_path.unlink()
+        write_batch(cluster, voters, keys)
+        for voter in voters:
+            keys.check_node(voter)
+            wait_until_voting(voter)
+
+
+def test_reload_a_replica_without_a_primary_and_fetch_an_unreadable_file(
+    cluster: Cluster, primary: Node
+) -> None:
+    keys = StoredKeys(primary, key_count=200)
+    replica = cluster.create_node(replica_of=primary.address, vector_storage="disk")
+    failure_path = preload_failing_reads(cluster, [replica])
+    save_checkpoints([replica.start()], keys)
+    loss_count = replica.read_log().count("no primary is reachable")
+    primary.kill()
+    wait_for_log_line(replica, "no primary is reachable", loss_count)
+    fail_stores([replica], failure_path.touch)
+    failure_path.unlink()
+    replica.wait_until_loaded()
+    primary.start()
+    write_batch(cluster, [primary], keys)
+    keys.check_node(replica)
+    assert replica.get_info()["last_sync_mode"] == "resume"
+
+    vector_path = find_file(replica, "checkpoint/*.vectors")
+    fail_stores([replica], lambda: failure_path.hardlink_to(vector_path))
+    write_batch(cluster, [primary], keys)
+    keys.check_node(replica)
+    assert replica.get_info()["last_sync_mode"] == "graph"
