@@ -37,6 +37,7 @@ its flags. It loses nothing: `VOTER REMOVE` and `FAILOVER FORCE` make it a prima
 
 The argument above needs equal flags. With the current `--voters`, [an old disk now waits too](bug-old-disk-ignores-voters-flag.md).
 Letting read replicas claim was rejected: one that is left over from a former cluster would fence a new one at its seed address.
+They [do claim](bug-old-lone-primary.md) a lone primary of their own cluster.
 
 **Tests.** `form_no_second_cluster_from_two_founders_that_the_others_can_reach` in `simulation/formation_scenarios.rs`;
 `tests/failover/test_second_cluster.py`, whose last test is the expected failure.

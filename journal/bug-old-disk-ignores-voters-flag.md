@@ -18,3 +18,4 @@ those of a primary whose other voters were removed or lost, which must start alo
 **Cost.** A lone primary that is restarted with the addresses of future voters waits until those run. `detail` names them.
 
 **Test.** `test_wait_with_old_disks_for_the_other_voters_of_the_flag` in `tests/failover/test_second_cluster.py`.
+`test_wait_with_an_old_disk_for_voters_at_reused_addresses` is the expected failure for the rest.

@@ -52,6 +52,7 @@ def test_keep_data_that_a_primary_with_an_old_disk_lost(
 
     wait_for_detail(replica, "old disk")
     assert replica.execute("WITHPOSITION", "HGET", "lost", "field") == [position, b"value"]
+    wait_until(lambda: primary.get_info()["state"] != "serving", "the end of the primary's reads")
     assert primary.execute("SENTINEL", "REPLICAS", "vecgraft") == []
 
     wait_for_detail(replica.restart(), "old disk")

@@ -25,7 +25,7 @@ def test_keep_the_writes_after_the_stored_commit_index_of_a_replica(
 
     def has_decided() -> bool:
         info = replica.get_info()
-        return info["state"] == "serving" or "lacks this node's writes" in info.get("detail", "")
+        return info["state"] == "serving" or "old disk" in info.get("detail", "")
 
     replica.start()
     wait_until(has_decided, "a replica that follows or refuses")

@@ -106,3 +106,63 @@ def test_make_no_second_primary_of_a_clone_while_the_promoted_original_is_down(
     primaries = [find_primary([node.start()]) for node in (clone, promoted)]
 
     assert primaries != [clone, promoted] or not clone.is_primary()
+
+
+@pytest.mark.xfail(reason="no reachable node knows of the later write", strict=False)
+def test_serve_no_old_data_on_a_lone_primary_before_its_replica_arrives(
+    cluster: Cluster, primary: Node, tmp_path: Path
+) -> None:
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    primary.pause()
+    shutil.copytree(primary.data_directory, tmp_path / "image")
+    primary.resume()
+    primary.execute("HSET", "acknowledged", "field", 1)
+    wait_for_convergence(cluster.nodes)
+    replica.pause()
+    primary.kill()
+    shutil.rmtree(primary.data_directory)
+    (tmp_path / "image").rename(primary.data_directory)
+
+    assert not find_primary([primary.start()]) or primary.execute("EXISTS", "acknowledged") == 1
+
+
+@pytest.mark.xfail(reason="the replica may be left over from a former cluster", strict=False)
+def test_serve_no_empty_data_on_a_lone_primary_that_its_replica_reaches(
+    cluster: Cluster, primary: Node
+) -> None:
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    primary.execute("HSET", "acknowledged", "field", 1)
+    wait_for_convergence(cluster.nodes)
+    primary.kill()
+    shutil.rmtree(primary.data_directory)
+    primary.start()
+    wait_until(lambda: "keeps its data" in replica.get_info().get("detail", ""), "the refusal")
+
+    assert not find_primary([primary]) or primary.execute("EXISTS", "acknowledged") == 1
+
+
+@pytest.mark.xfail(reason="the old disk knows the flag's voters as removed ones", strict=False)
+def test_wait_with_an_old_disk_for_voters_at_reused_addresses(
+    cluster: Cluster, primary: Node, tmp_path: Path
+) -> None:
+    others = [cluster.start_replica(primary).wait_for_all_vectors() for _ in range(2)]
+    state_path = primary.data_directory / "consensus.state"
+    for node in others:
+        primary.execute("VOTER", "ADD", "127.0.0.1", node.port)
+    wait_until(lambda: others[1].address.encode() in state_path.read_bytes(), "the stored voters")
+    for node in others:
+        cluster.wait_for_primary([primary]).execute("VOTER", "REMOVE", "127.0.0.1", node.port)
+    assert primary.terminate() == 0
+    shutil.copytree(primary.data_directory, tmp_path / "image")
+    cluster.wait_for_primary([primary.start()])
+    for node in others:
+        primary.execute("VOTER", "ADD", "127.0.0.1", node.port)
+    primary.execute("HSET", "acknowledged", "field", 1)
+    for node in cluster.nodes:
+        node.kill()
+    shutil.rmtree(primary.data_directory)
+    (tmp_path / "image").rename(primary.data_directory)
+
+    primary.start(voters=",".join(node.address for node in cluster.nodes))
+
+    assert not find_primary([primary]) or primary.execute("EXISTS", "acknowledged") == 1

@@ -4,10 +4,12 @@ use crate::announcement::inherit_superseded_voters;
 use crate::cached_log::CachedLog;
 use crate::context::{Command, Context, Environment};
 use crate::durable_state::DurableState;
+use crate::handler::send_repeated_command;
 use crate::identity::{check_cluster_id, resolve_start};
 use crate::leadership;
 use crate::main_loop::run_supervisor;
 use crate::monitor::monitor_commits;
+use crate::peer_state::PeerState;
 use crate::proposal::{self, Origin};
 use crate::round_trips::run_measurements;
 use crate::runtime::{Task, get_local_time};
@@ -222,6 +224,36 @@ impl Consensus {
     /// other voters therefore has all committed entries, and the host may follow and replace the log.
     pub fn report_passed_log(&self, last_index: LogIndex) {
         self.context.volatile.lock().passed_index = Some(last_index);
+    }
+
+    /// Returns the voters of the latest commit that this node knows of.
+    pub fn list_committed_voters(&self) -> Vec<NodeAddress> {
+        let commit = self.context.get_durable_state().known_commit;
+        commit
+            .into_iter()
+            .flat_map(|commit| commit.voters)
+            .collect()
+    }
+
+    /// The read replica at `address` holds writes of this cluster that `voters` have committed, and
+    /// that the history of `leadership_id` lacks. If this node is one of them and now the only
+    /// voter, it stops leading and serving. The replica must repeat its claim until then.
+    pub fn report_lost_writes(
+        &self,
+        leadership_id: u64,
+        address: NodeAddress,
+        voters: Vec<NodeAddress>,
+    ) {
+        let replica = Box::new(PeerState {
+            address,
+            voters: voters.into_iter().collect(),
+            ..PeerState::default()
+        });
+        let command = Command::FenceLonePrimary {
+            leadership_id,
+            replica,
+        };
+        send_repeated_command(&self.context, command);
     }
 
     /// The local state is damaged or missing: leave Raft, follow, and rejoin once the host has

@@ -39,6 +39,10 @@ pub enum Command {
     },
     ContactLeader(Box<PeerState>),
     HandleClaim(Box<PeerState>),
+    FenceLonePrimary {
+        leadership_id: u64,
+        replica: Box<PeerState>,
+    },
     ForceNewHistory(oneshot::Sender<Result<ForcedHistory, OperatorError>>),
     Stop(oneshot::Sender<()>),
 }

@@ -3,6 +3,7 @@
 //! The first voters of a cluster that has grown can return with empty or old disks, on which they
 //! are the only voters. They cannot tell that from an ordinary start. The others *claim* them: by a
 //! leader's announcement, or by `Request::Claim` if they would form a group but for those voters.
+//! A lone primary with an old disk is claimed by a read replica that holds its later writes.
 //!
 //! Invariant: a fenced node neither leads, votes nor answers reads, and keeps its files. The side
 //! that names the other as a voter wins; a term would not tell, since either can be higher.
@@ -12,6 +13,7 @@ use crate::formation_rules::check_logs;
 use crate::log_relation::{LogRelation, compare_log};
 use crate::message::Request;
 use crate::peer_state::PeerState;
+use crate::status::Role;
 use crate::supervisor::Supervisor;
 use std::io;
 
@@ -69,10 +71,27 @@ impl Supervisor {
         }
     }
 
+    /// The history of `leadership_id` lacks committed writes of `replica`. That proves an old disk
+    /// only if they were committed with this address as a voter, and not by a copy of the directory.
+    pub async fn fence_lone_primary(
+        &mut self,
+        leadership_id: u64,
+        replica: &PeerState,
+    ) -> io::Result<()> {
+        let own = self.context.read_peer_state().await?;
+        let role = self.context.status.borrow().role;
+        let is_current =
+            matches!(role, Role::Leader { leadership_id: id, .. } if id == leadership_id);
+        match is_current && own.is_alone() && replica.voters.contains(&own.address) {
+            true => self.fence_node(&own, replica).await,
+            false => Ok(()),
+        }
+    }
+
     pub async fn fence_node(&mut self, own: &PeerState, claimant: &PeerState) -> io::Result<()> {
         tracing::error!(
             claimant.address,
-            "this node is a voter of the claimant's cluster, but its old or empty disk names other voters"
+            "this node is a voter of the claimant's cluster, but has an old or empty disk; it stops serving"
         );
         self.stop_session().await;
         let update = self.context.update_durable_state(|state| {
@@ -81,7 +100,7 @@ impl Supervisor {
             state.witnessed_cluster_id = None;
         });
         update.await?;
-        self.context.volatile.lock().voters = claimant.voters.clone();
+        self.context.volatile.lock().voters = &claimant.voters - &own.voters;
         Ok(())
     }
 }

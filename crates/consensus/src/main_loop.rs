@@ -12,6 +12,9 @@ use tokio::time::{Instant, timeout_at};
 const FENCED_DETAIL: &str = "this voter returned with an old or empty disk and formed a group \
     without the other voters; it keeps that group's data: empty its data directory to make it rejoin, \
     or send VOTER REMOVE to their primary and then FAILOVER FORCE to this node to keep it apart";
+const OLD_DISK_DETAIL: &str = "this primary has an old disk: a read replica holds acknowledged \
+    writes that it lacks; send FAILOVER FORCE to the node whose data must survive, and the other \
+    nodes keep theirs in abandoned/";
 const IGNORED_FLAGS_DETAIL: &str =
     "--voters is ignored, because this node is a lone primary already; use VOTER ADD";
 
@@ -46,6 +49,10 @@ pub async fn run_supervisor(context: Arc<Context>, mut commands: mpsc::Receiver<
                     drop(supervisor.handle_announcement(&leader).await)
                 }
                 Command::HandleClaim(claimant) => drop(supervisor.handle_claim(&claimant).await),
+                Command::FenceLonePrimary {
+                    leadership_id,
+                    replica,
+                } => drop(supervisor.fence_lone_primary(leadership_id, &replica).await),
                 Command::ForceNewHistory(reply) => {
                     drop(reply.send(supervisor.force_new_history().await))
                 }
@@ -78,7 +85,9 @@ impl Supervisor {
         }
         if !context.is_voter() {
             self.start_following().await;
-            return Ok(match context.get_durable_state().is_fenced {
+            let durable = context.get_durable_state();
+            return Ok(match durable.is_fenced {
+                true if durable.announced_voters.is_empty() => OLD_DISK_DETAIL.to_owned(),
                 true => FENCED_DETAIL.to_owned(),
                 false => String::new(),
             });

@@ -4,7 +4,7 @@
 //! lost writes that the node holds.
 
 use super::get_cluster_id;
-use super::messages::{LogReport, Poll, PollReply, Redirect, Report};
+use super::messages::{Claim, LogReport, Poll, PollReply, Redirect, Report};
 use crate::context::Context;
 use crate::local_state::Event;
 use crate::stream::get_resume_index;
@@ -50,6 +50,11 @@ enum PollError {
          follow that primary"
     )]
     OtherCluster,
+    #[error(
+        "it has an old disk and has stopped serving; this node keeps its data: send FAILOVER FORCE \
+         to the node whose data must survive"
+    )]
+    OldDisk,
 }
 
 /// A connection to a primary whose history this node accepted.
@@ -126,6 +131,9 @@ async fn find_primary(context: &Context, candidates: &mut BTreeSet<NodeAddress>)
         };
         match error {
             PollError::Redirected(redirect) => {
+                if redirect.has_old_disk && redirect.cluster_id == get_cluster_id(context) {
+                    report_problem(context, &address, &PollError::OldDisk);
+                }
                 new_addresses = record_redirect(context, *redirect);
                 candidates.extend(new_addresses.iter().cloned());
             }
@@ -149,6 +157,7 @@ fn record_redirect(
         status,
         voters,
         cluster_id,
+        ..
     }: Redirect,
 ) -> Vec<NodeAddress> {
     let addresses = status.primary_address.iter().chain(&voters);
@@ -254,6 +263,7 @@ async fn poll_primary(
                 || node_list_time.elapsed() + link.round_trip >= node_list_interval,
             position: context.local.get_cursor().position,
             query_samples: store.map_or_else(Vec::new, |store| store.take_query_samples()),
+            claim: None,
         };
         if let Err(error) = link.send_poll(context, &poll).await {
             return error;
@@ -280,6 +290,23 @@ fn build_report(context: &Context, round_trip: Duration) -> Report {
 }
 
 impl PrimaryLink {
+    /// Tells `primary` that it has lost writes. The next probe repeats a claim that fails.
+    async fn send_claim(&mut self, context: &Context, primary: &PrimaryView) {
+        let status = context.get_consensus_status();
+        if status.role == Role::Observer && !status.is_fenced {
+            let claim = Some(Claim {
+                address: context.config.address.clone(),
+                nonce: primary.lineage.get_latest_nonce(),
+                voters: context.get_consensus().list_committed_voters(),
+            });
+            let poll = Poll {
+                claim,
+                ..Poll::default()
+            };
+            drop(self.connection.send(&poll).await);
+        }
+    }
+
     async fn send_poll(&mut self, context: &Context, poll: &Poll) -> Result<(), PollError> {
         // The local history is read first, so it is never ahead of the reply of its own primary.
         let lifecycle = context.local.get_lifecycle();
@@ -304,13 +331,17 @@ impl PrimaryLink {
             position: reply.position,
             confirmed_index: reply.confirmed_index,
         };
-        match history.map(|(lineage, position)| view.relate_history(&lineage, position)) {
+        match (history.as_ref()).map(|(lineage, position)| view.relate_history(lineage, *position))
+        {
             Some(HistoryRelation::Diverged { .. } | HistoryRelation::OtherCluster)
                 if !reply.is_history_complete =>
             {
                 return Err(PollError::Unconfirmed);
             }
             Some(HistoryRelation::Diverged { fork_position }) => {
+                if history.is_some_and(|(lineage, _)| !view.is_forced_after(&lineage)) {
+                    self.send_claim(context, &view).await;
+                }
                 return Err(PollError::Diverged(fork_position));
             }
             Some(HistoryRelation::OtherCluster) => return Err(PollError::OtherCluster),

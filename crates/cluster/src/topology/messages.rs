@@ -14,6 +14,17 @@ pub(super) struct Poll {
     pub position: Position,
     /// Queries that the node received, for search-effort calibration.
     pub query_samples: Vec<QuerySample>,
+    pub claim: Option<Claim>,
+}
+
+/// A read replica holds committed writes that the history in the last reply lacks.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Claim {
+    pub address: NodeAddress,
+    /// The latest nonce of that history.
+    pub nonce: Option<u64>,
+    /// The voters that committed the last of these writes.
+    pub voters: Vec<NodeAddress>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,6 +78,8 @@ pub(super) struct Redirect {
     pub status: NodeStatus,
     pub voters: Vec<NodeAddress>,
     pub cluster_id: Option<u64>,
+    /// The node was the only voter until a read replica's `Claim`.
+    pub has_old_disk: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -57,7 +57,14 @@ async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: 
             && (context.local.get_lifecycle()).may_report_history(first_index);
         copy_history(context).filter(|_| is_primary)
     };
+    let role = context.get_role();
     let mut history = get_history();
+    if let (Some(claim), Some((lineage, _)), Role::Leader { leadership_id, .. }) =
+        (poll.claim, &history, role)
+        && claim.nonce == lineage.get_latest_nonce()
+    {
+        (context.get_consensus()).report_lost_writes(leadership_id, claim.address, claim.voters);
+    }
     let mut is_history_complete = false;
     if let Some((lineage, _)) = &history
         && (peer.sent_nonce != Some(lineage.get_latest_nonce()) || peer.confirmed_index.is_none())
@@ -88,8 +95,9 @@ async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: 
     }
     let voters = context.list_voters();
     let Some((lineage, position)) = history else {
-        let status = context.get_status();
+        let (status, consensus) = (context.get_status(), context.get_consensus_status());
         return PollReply::Redirect(Box::new(Redirect {
+            has_old_disk: consensus.is_fenced && consensus.voters.is_empty(),
             status,
             voters,
             cluster_id: get_cluster_id(context),

@@ -1,0 +1,75 @@
+"""A lone primary that starts on an old disk, while a read replica holds its later writes."""
+
+import shutil
+
+import pytest
+import redis
+from failover_load import copy_disk, force_failover, replace_disk, try_write
+
+from harness import Cluster, Node, wait_for_convergence, wait_until
+
+
+def wait_for_detail(node: Node, text: str) -> None:
+    wait_until(lambda: text in node.get_info().get("detail", ""), f"{text!r} in the detail")
+
+
+def start_on_old_disk(cluster: Cluster, primary: Node) -> Node:
+    """Returns the paused replica that alone holds the key `later`."""
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    image = copy_disk(primary)
+    primary.execute("HSET", "later", "field", 1)
+    wait_for_convergence([primary, replica])
+    replica.execute("SAVE")
+    replica.pause()
+    replace_disk(primary, image)
+    cluster.wait_for_primary([primary.start()])
+    return replica
+
+
+def check_fence(primary: Node) -> None:
+    wait_for_detail(primary, "this primary has an old disk")
+    wait_until(lambda: primary.get_info()["state"] != "serving", "the end of reads")
+    assert try_write(primary) == "READONLY"
+    with pytest.raises(redis.BusyLoadingError):
+        primary.execute("EXISTS", "later")
+
+
+@pytest.mark.parametrize("restarts_primary", [False, True])
+@pytest.mark.parametrize("forced_node", ["replica", "primary"])
+def test_stop_serving_once_the_replica_arrives_until_one_node_is_forced(
+    cluster: Cluster, primary: Node, forced_node: str, restarts_primary: bool
+) -> None:
+    replica = start_on_old_disk(cluster, primary)
+    primary.execute("HSET", "mistaken", "field", 1)
+
+    replica.resume()
+
+    check_fence(primary)
+    wait_for_detail(replica, "has stopped serving")
+    if restarts_primary:
+        replica.pause()
+        check_fence(primary.restart().wait_until_loaded())
+        replica.resume()
+    winner, loser = (replica, primary) if forced_node == "replica" else (primary, replica)
+    force_failover(winner)
+    assert try_write(cluster.wait_for_primary([winner])) == "OK"
+    loser.wait_until_serving(winner.get_position())
+    wait_for_convergence([winner, loser])
+    assert loser.execute("KEYS", "[lm]*") == [b"later" if winner is replica else b"mistaken"]
+    assert len(list((loser.data_directory / "abandoned").iterdir())) == 1
+
+
+def test_keep_serving_when_a_replica_of_a_copy_arrives(cluster: Cluster, primary: Node) -> None:
+    copy = cluster.create_node()
+    shutil.copytree(copy_disk(primary), copy.data_directory)
+    cluster.wait_for_primary([copy.start()]).execute("HSET", "copy", "field", 1)
+    replica = cluster.start_replica(copy).wait_for_all_vectors()
+    wait_for_convergence([copy, replica])
+    replica.execute("SAVE")
+    copy.kill()
+
+    # The first replica process has sent its claim before the second one starts.
+    for _ in range(2):
+        wait_for_detail(replica.restart(replica_of=primary.address), "lacks this node's writes")
+
+    assert try_write(primary) == "OK"
