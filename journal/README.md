@@ -216,6 +216,7 @@ commit after it restores 5ac28ac.
 - [A voter of a restored or moved group took its primary for another cluster](bug-new-group-strands-voter.md)
 - [A new primary listed no replicas](bug-new-primary-lists-no-replicas.md)
 - [A lone primary went on with an old disk although its replica had reached it](bug-old-lone-primary.md)
+- [Voters that had taken one another's addresses did not resume](bug-swapped-voter-directories.md)
 - [A first voter with an old disk led alone despite the current `--voters`](bug-old-disk-ignores-voters-flag.md)
 - [A paused replica kept its upstream node from purging the log](bug-paused-replica-pins-log.md)
 - [A queued write could outlive its leadership](bug-queued-write-outlives-leadership.md)

@@ -1,13 +1,9 @@
-# `SAVE` on a new replica confirmed a checkpoint that a restart could not load
+**Fix.** The snapshot becomes the node's store only once the log holds that entry.
 
-Found by running `tests/failover/test_forced_order.py` in a loop: 1 of 50 runs.
+The first fix made `SAVE` and `BACKUP` wait for the entry, and left three other users of the same state. The automatic first checkpoint was
+unusable until the entry arrived, but counted as done, for `SIGTERM` too. `FAILOVER FORCE` refused a node that served. And by reading, a voter
+could take itself for caught up and end its stream, again and again, while a large entry was in transit.
 
-**How it showed.** A replica synced from an idle primary, answered `SAVE` with `OK`, and was killed together with the primary. At its start it logged "the checkpoint needs the log entries 5..=5, but the log holds 5..=4", and had no data.
+**Cost.** A replica of an idle primary serves only once its stream has begun, as one of a busy primary always did.
 
-**Cause.** A sync resets the log so that the stream begins with the entry at the snapshot's cursor. If no write follows, the node serves before that entry arrives. A checkpoint made durable only the entries that the log had.
-
-**Fix.** `SAVE` and `BACKUP` first wait until the log holds the applied entry, and answer `LOADING` after 5 s. The automatic first checkpoint does not wait: it becomes loadable when the entry arrives, and a kill before that is the known issue of a replica that syncs again.
-
-**Cost.** The time that the stream takes to start.
-
-**Test.** Only the test above, now and then. No failpoint delays the stream alone.
+**Test.** `tests/test_first_entry.py`, whose proxy blocks the stream alone.

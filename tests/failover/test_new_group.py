@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from failover_load import replace_disk, try_write, wait_for_voters
 
 from harness import Cluster, wait_for_convergence, wait_until
@@ -65,3 +66,27 @@ def test_rejoin_after_a_restart_while_catching_up_with_moved_voters(cluster: Clu
     lagging.start()
     wait_for_voters(voters)
     wait_for_convergence(voters)
+
+
+@pytest.mark.parametrize("lagging_index", [0, 2])
+@pytest.mark.parametrize("moved_count", [2, 3])
+def test_resume_after_voters_have_taken_the_addresses_of_one_another(
+    cluster: Cluster, moved_count: int, lagging_index: int
+) -> None:
+    voters = cluster.start_voters()
+    wait_for_convergence(voters)
+    voters[lagging_index].kill()
+    wait_until(lambda: try_write(cluster.wait_for_primary(), "latest") == "OK", "a write")
+    for voter in voters:
+        voter.kill()
+    directories = [voter.data_directory for voter in voters[:moved_count]]
+    spare_directory = directories[0].with_name("spare")
+    sources, targets = [*directories, spare_directory], [spare_directory, *directories]
+    for source, target in zip(sources, targets, strict=True):
+        source.rename(target)
+
+    cluster.start_group(voters)
+
+    wait_for_voters(voters)
+    wait_for_convergence(voters)
+    assert voters[0].execute("EXISTS", "latest") == 1

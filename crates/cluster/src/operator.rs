@@ -14,8 +14,6 @@ const MAX_BACKUP_NAME_BYTES: usize = 100;
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Spares a script that has waited for `serving` a retry, unless the data set is large.
 const VECTOR_TIMEOUT: Duration = Duration::from_secs(5);
-/// Outlasts the start of a stream.
-const ENTRY_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Context {
     /// Fails if this node follows a primary that has a quorum.
@@ -84,7 +82,6 @@ impl Node {
     pub async fn write_checkpoint(&self) -> Result<(), CommandError> {
         self.get_data_directory("SAVE")?;
         self.wait_for_vectors("SAVE").await?;
-        self.wait_for_applied_entry("SAVE").await?;
         let context = self.context.clone();
         self.run_blocking(move || write_checkpoint(&context, &|| false, true))
             .await
@@ -108,7 +105,6 @@ impl Node {
             .join(vecgraft_persistence::BACKUP_DIRECTORY)
             .join(name);
         self.wait_for_vectors("BACKUP").await?;
-        self.wait_for_applied_entry("BACKUP").await?;
         let store = self.get_serving_store()?.clone();
         let log = self.context.log.clone();
         self.run_blocking(move || {
@@ -135,20 +131,6 @@ impl Node {
             100 => Ok(()),
             percent => Err(CommandError::Loading(format!(
                 "{command} needs all vectors: local_vector_percent is {percent}"
-            ))),
-        }
-    }
-
-    /// A sync empties the log, and the entry at the snapshot's cursor can arrive after the node has
-    /// begun to serve. A checkpoint cannot be loaded without it.
-    async fn wait_for_applied_entry(&self, command: &str) -> Result<(), CommandError> {
-        let log_index = self.get_serving_store()?.get_cursor().log_index;
-        let mut bounds = self.context.log.watch_bounds();
-        let has_entry = bounds.wait_for(|bounds| bounds.last_index >= log_index);
-        match tokio::time::timeout(ENTRY_TIMEOUT, has_entry).await {
-            Ok(_) => Ok(()),
-            Err(_) => Err(CommandError::Loading(format!(
-                "{command} needs log entry {log_index}, which this node has not received yet"
             ))),
         }
     }

@@ -196,13 +196,19 @@ fn check_witnesses(own: &PeerState, peers: &[PeerState], cluster_id: u64) -> Res
         (peers.iter().chain([own]))
             .any(|node| node.address == **address && node.is_witness(cluster_id))
     };
+    let moved_nodes: Vec<_> = (peers.iter().chain([own]))
+        .filter(|node| node.has_moved() && node.history == own.history)
+        .collect();
     for addresses in &own.address_sets {
         let (witnesses, others): (Vec<_>, Vec<_>) = addresses.iter().partition(is_witness);
-        // Each moved directory stands for one of the addresses that no longer answer.
-        let moved_count = (peers.iter().chain([own]))
-            .filter(|node| node.has_moved() && node.history == own.history)
-            .filter(|node| !addresses.contains(&node.address))
-            .count();
+        // Each moved directory stands for its former address. One that is at another voter's
+        // address, although that voter has not moved, is taken for a copy.
+        let moved_count = match moved_nodes[..] {
+            [node] if addresses.contains(&node.address) => 0,
+            _ => (moved_nodes.iter())
+                .filter(|node| !witnesses.contains(&&node.address))
+                .count(),
+        };
         if 2 * (witnesses.len() + moved_count) < addresses.len() {
             return Err(format!(
                 "the voters {others:?} have lost their logs, so this node's log may be stale; waiting for a primary, or for FAILOVER FORCE"

@@ -31,6 +31,8 @@ mod fencing;
 mod forced_failover;
 mod formation;
 mod formation_rules;
+#[cfg(test)]
+mod formation_rules_tests;
 mod handler;
 mod handover;
 mod host;

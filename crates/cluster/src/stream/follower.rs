@@ -88,6 +88,9 @@ async fn sync_and_follow(
 
     let load_snapshot = async {
         let loaded = fetch.run().await?;
+        // Without the entry at its cursor, the store can be neither restored nor promoted.
+        let mut bounds = context.log.watch_bounds();
+        drop((bounds.wait_for(|bounds| bounds.commit_index >= cursor.log_index)).await);
         // No await separates the hand-over from its effect, so a cancelled follower leaves no
         // snapshot in the channel.
         block_in_place(|| {

@@ -56,3 +56,37 @@ fn add_distant_voters_to_a_lone_primary() {
         add_voter(&world, 2).await;
     });
 }
+
+#[test]
+fn fail_over_as_fast_just_after_a_pause_of_a_follower() {
+    run_scenario(create_settings(3, 0), |world, leader| async move {
+        world.set_paused((leader + 1) % 3, true);
+        sleep(Duration::from_millis(2500)).await;
+        world.end_faults();
+        sleep(Duration::from_millis(200)).await;
+        let isolation_time = Instant::now();
+        world.isolate_node(leader);
+        world.wait_for_writes(5).await;
+        assert!(isolation_time.elapsed() < Duration::from_secs(2));
+    });
+}
+
+#[test]
+fn keep_writing_when_two_of_five_voters_are_cut_off_after_a_long_round_trip() {
+    run_scenario(create_settings(5, 0), |world, _| async move {
+        world.faults.lock().round_trip = Duration::from_millis(1000);
+        sleep(SETTLING_PERIOD).await;
+        world.wait_for_writes(5).await;
+        world.faults.lock().round_trip = Duration::ZERO;
+        world.wait_for_writes(5).await;
+        let leader = world.list_leaders()[0].node;
+        world.isolate_node((leader + 1) % 5);
+        world.isolate_node((leader + 2) % 5);
+        let end_time = Instant::now() + SETTLING_PERIOD;
+        while Instant::now() < end_time {
+            let start_time = Instant::now();
+            world.wait_for_writes(1).await;
+            assert!(start_time.elapsed() < Duration::from_secs(1));
+        }
+    });
+}

@@ -5,6 +5,7 @@ use super::scenarios::{create_settings, expect_no_writes, run_scenario, try_scen
 use super::scheduler::{draw_duration, run_simulation};
 use super::world::{Defect, Settings, World};
 use crate::OperatorError;
+use crate::Role;
 use crate::storage::EntryLog;
 use futures_util::FutureExt;
 use std::sync::Arc;
@@ -341,4 +342,25 @@ fn commit_no_entry_of_a_removed_leader_when_it_restarts_as_a_read_replica() {
         sleep(OBSERVATION_PERIOD).await;
         world.crash_node(removed);
     });
+}
+
+#[test]
+fn ignore_a_claim_on_an_earlier_leadership_or_on_one_of_several_voters() {
+    for voter_count in [1, 3] {
+        run_scenario(
+            create_settings(voter_count, 0),
+            |world, leader| async move {
+                let process = world.get_process(leader).unwrap();
+                let role = world.get_role(leader);
+                let Some(Role::Leader { leadership_id, .. }) = role else {
+                    panic!("expected a leader, found {role:?}");
+                };
+                let claimed_id = leadership_id - u64::from(world.settings.voter_count == 1);
+                let voters = vec![world.addresses[leader].clone()];
+                (process.get_consensus()).report_lost_writes(claimed_id, "replica".into(), voters);
+                sleep(OBSERVATION_PERIOD).await;
+                assert_eq!(world.get_role(leader), role);
+            },
+        );
+    }
 }
