@@ -250,3 +250,4 @@ commit after it restores 5ac28ac.
 - [Leads about full disks](bug-full-disk-leads.md)
 - [Two kinds of memory that no budget counts](bug-uncounted-memory.md)
 - [Voters that had moved waited for an unmoved one, which waited for their old addresses](bug-unmoved-voter-waits.md)
+- [A failover ends ioredis 5 with `failoverDetector`](bug-failover-detector-ends-client.md)

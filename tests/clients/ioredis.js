@@ -51,9 +51,21 @@ async function runPlannedFailover(options) {
   await support.reportStep(`${failureCount} failed`);
 }
 
+// Reports whether the client reaches the next primary or gives up.
+async function runFailoverDetector() {
+  const client = connectThroughSentinel({ failoverDetector: true });
+  await client.hset("steps", "first", 1);
+  const outcome = new Promise((resolve) => {
+    for (const status of ["ready", "end"]) client.once(status, () => resolve(status));
+  });
+  await support.reportStep("written");
+  await support.reportStep(await outcome);
+}
+
 await support.runScenario({
   documents: runDocuments,
   failover: runFailover,
+  failover_detector: runFailoverDetector,
   planned_failover: runPlannedFailover,
   planned_failover_without_role_check: () => runPlannedFailover({ enableReadyCheck: false }),
   replica: runReplica,

@@ -65,6 +65,21 @@ def test_follow_failovers_through_sentinel(cluster: Cluster, name: str) -> None:
     assert cluster.wait_for_primary().execute("HLEN", "steps") == 3
 
 
+@pytest.mark.xfail(reason="+switch-master during its discovery ends the client", strict=False)
+@pytest.mark.parametrize("package", ["ioredis5", "iovalkey"])
+def test_follow_a_failover_with_the_failover_detector(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, package: str
+) -> None:
+    monkeypatch.setenv("CLIENT_PACKAGE", package)
+    voters = cluster.start_voters()
+    with run_script("ioredis.js", "failover_detector", voters) as script:
+        script.wait_for_step("written")
+        voters[0].kill()
+        script.resume()
+        script.wait_for_step("ready")
+        script.resume()
+
+
 @pytest.mark.parametrize("package", ["ioredis", "ioredis5", "iovalkey"])
 @pytest.mark.parametrize(
     ("scenario", "failure_count"),
