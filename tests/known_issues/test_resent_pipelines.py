@@ -1,11 +1,10 @@
 """Pipelines that a stock client resends after some of their writes were applied."""
 
-import contextlib
 import time
 
 import pytest
 
-from harness import Cluster, wait_until
+from harness import Cluster
 from harness.raw_client import ErrorReply, RawClient, encode_request
 
 MIB = 1 << 20
@@ -47,16 +46,3 @@ def test_read_a_pipeline_within_the_budget_before_the_timeout_of_its_client(
     with RawClient(primary.port) as client:
         client.socket.settimeout(5)
         client.send_bytes(INCREMENT + b"WAIT 1 0\n" + encode_request("EXISTS", bytes(MIB)) * 56)
-
-
-@pytest.mark.xfail(reason="unread replies cannot be dropped without a close", strict=False)
-def test_acknowledge_a_write_behind_replies_that_are_the_largest_charge(cluster: Cluster) -> None:
-    primary = cluster.start_primary(max_client_memory="64mb")
-    primary.execute("HSET", "large", "f", bytes(MIB))
-    with RawClient(primary.port) as client, contextlib.ExitStack() as stack:
-        client.send_bytes(encode_request("HGET", "large", "f") * 30 + INCREMENT)
-        wait_until(lambda: primary.execute("HGET", "counter", "n"), "the write")
-        for _ in range(6):
-            other_client = stack.enter_context(RawClient(primary.port))
-            other_client.send_bytes(encode_request("EXISTS", bytes(12 * MIB))[:-1])
-        assert [client.read_reply() for _ in range(31)][-1] == 1

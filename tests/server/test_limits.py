@@ -78,8 +78,7 @@ def test_refuse_reply_that_repeats_large_field(node: Node) -> None:
     with RawClient(node.port) as client:
         assert isinstance(client.execute("HMGET", "large", *["f"] * 100_000), ErrorReply)
         client.send_bytes(b"MULTI\n" + b"HGETALL large\n" * 5000 + b"EXEC\n")
-        assert len(client.read_until_closed()) < 64 * MIB
-    assert "--max-client-memory" in node.read_log()
+        assert "--max-client-memory" in [client.read_reply() for _ in range(5002)][-1].message
 
 
 def test_refuse_replies_that_exceed_the_budget_before_they_are_built(cluster: Cluster) -> None:

@@ -23,9 +23,12 @@ def cgroup() -> Iterator[Path]:
         yield paths[0]
 
 
-@pytest.mark.xfail(reason="buffers exceed their budget while clients are evicted", strict=False)
-def test_survive_large_requests_and_replies_together(cgroup: Path, cluster: Cluster) -> None:
-    node = join_cgroup(cluster.create_node(threads=16), cgroup).start()
+@pytest.mark.parametrize("max_memory", [None, "750mb"])
+def test_survive_large_requests_and_replies_together(
+    cgroup: Path, cluster: Cluster, max_memory: str | None
+) -> None:
+    """With 750 MiB of data, the budgets of clients and reads no longer fit the process."""
+    node = join_cgroup(cluster.create_node(threads=16, max_memory=max_memory), cgroup).start()
     cluster.wait_for_primary().execute("HSET", "large", "f", bytes(60 * MIB))
     with contextlib.suppress(redis.OutOfMemoryError):
         for number in range(1000):

@@ -53,6 +53,7 @@ pub struct RequestParser {
     argument_count: Option<usize>,
     /// Bytes at the start of the input that earlier calls have examined.
     offset: usize,
+    declared_bytes: usize,
     ranges: Vec<Range<usize>>,
 }
 
@@ -74,7 +75,7 @@ impl RequestParser {
             if !is_complete {
                 return Ok(false);
             }
-            self.offset = 0;
+            (self.offset, self.declared_bytes) = (0, 0);
         }
         Ok(true)
     }
@@ -82,6 +83,11 @@ impl RequestParser {
     /// Returns the memory that describes the request in progress.
     pub fn get_scratch_bytes(&self) -> usize {
         self.ranges.capacity() * size_of::<Range<usize>>()
+    }
+
+    /// Returns the size of the request in progress up to the end of its last known argument.
+    pub fn get_declared_bytes(&self) -> usize {
+        self.declared_bytes
     }
 
     fn parse_array(
@@ -116,6 +122,7 @@ impl RequestParser {
                 return Err(ProtocolError::RequestTooLarge { byte_count, limit });
             }
             let end = start + length as usize;
+            self.declared_bytes = end + 2;
             match input.get(end..end + 2) {
                 None => return Ok(false),
                 Some(b"\r\n") => self.ranges.push(start..end),

@@ -2,6 +2,7 @@
 //!
 //! Invariant: once the charges exceed the budget, the connections with the largest ones are evicted
 //! until the others fit. An evicted connection frees its buffers when its event loop next runs it.
+//! The replies of a connection that has written count last: its client would resend the writes.
 
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -10,6 +11,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
+
+/// A request or reply of this size is charged before it is allocated.
+pub const LARGE_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct ClientLabels {
@@ -36,6 +40,8 @@ pub struct Client {
     is_draining: AtomicBool,
     is_evicted: AtomicBool,
     buffer_bytes: AtomicUsize,
+    /// The part of `buffer_bytes` that cannot be freed without the loss of an acknowledgement.
+    owed_bytes: AtomicUsize,
 }
 
 impl Client {
@@ -67,6 +73,18 @@ impl Client {
     /// Returns whether the connection must drop its buffers and close.
     pub fn is_evicted(&self) -> bool {
         self.is_evicted.load(Relaxed)
+    }
+
+    fn evict(&self) {
+        self.is_evicted.store(true, Relaxed);
+        self.waker.wake();
+    }
+
+    /// Returns `buffer_bytes`, and the part of it that is not `owed_bytes`.
+    fn get_charge(&self) -> (usize, usize) {
+        let buffer_bytes = self.buffer_bytes.load(Relaxed);
+        let owed_bytes = self.owed_bytes.load(Relaxed);
+        (buffer_bytes, buffer_bytes.saturating_sub(owed_bytes))
     }
 
     /// Formats a line of `CLIENT LIST`.
@@ -141,6 +159,7 @@ impl ClientRegistry {
             is_draining: AtomicBool::new(false),
             is_evicted: AtomicBool::new(false),
             buffer_bytes: AtomicUsize::new(0),
+            owed_bytes: AtomicUsize::new(0),
         });
         members.clients.insert(client.id, client.clone());
         Some(Registration {
@@ -204,19 +223,22 @@ impl ClientRegistry {
         let members = self.members.lock();
         let mut charges: Vec<_> = (members.clients.values())
             .filter(|client| !client.is_evicted())
-            .map(|client| (client.buffer_bytes.load(Relaxed), client))
+            .map(|client| (client.get_charge(), client))
             .collect();
-        let mut total_bytes: usize = charges.iter().map(|(byte_count, _)| byte_count).sum();
+        let mut total_bytes: usize = charges.iter().map(|((byte_count, _), _)| byte_count).sum();
         if total_bytes <= self.max_buffer_bytes {
             return;
         }
-        charges.sort_by_key(|(byte_count, _)| *byte_count);
+        charges.sort_by_key(|&((byte_count, freeable_bytes), _)| {
+            let is_large = freeable_bytes >= LARGE_BUFFER_BYTES;
+            (is_large.then_some(freeable_bytes), byte_count)
+        });
+        // A connection that keeps its replies competes again with them, in `readmit`.
         while total_bytes > self.max_buffer_bytes
-            && let Some((byte_count, client)) = charges.pop()
+            && let Some(((byte_count, _), client)) = charges.pop()
         {
             total_bytes -= byte_count;
-            client.is_evicted.store(true, Relaxed);
-            client.waker.wake();
+            client.evict();
         }
     }
 }
@@ -240,6 +262,68 @@ impl Registration {
         if new_bytes > old_bytes && total_bytes > registry.max_buffer_bytes {
             registry.evict_largest_clients();
         }
+    }
+
+    pub fn set_owed_bytes(&self, owed_bytes: usize) {
+        self.client.owed_bytes.store(owed_bytes, Relaxed);
+    }
+
+    pub fn get_budget_bytes(&self) -> usize {
+        self.registry.max_buffer_bytes
+    }
+
+    /// Adds `byte_count` to the charge if that fits the budget, which evicted connections still use.
+    pub fn try_reserve(&mut self, byte_count: usize) -> bool {
+        self.try_reserve_within(byte_count, self.get_budget_bytes())
+    }
+
+    /// Like `try_reserve`, but leaves 1/8 of the budget for small buffers, whose growth would
+    /// otherwise evict the large ones. The other connections' charges may be all of that eighth.
+    pub fn try_reserve_with_headroom(&mut self, byte_count: usize) -> bool {
+        let own_bytes = self.client.buffer_bytes.load(Relaxed);
+        let other_bytes = self.registry.get_buffer_bytes().saturating_sub(own_bytes);
+        let headroom_bytes = self.get_budget_bytes() / 8;
+        match other_bytes < headroom_bytes {
+            true => self.try_reserve(byte_count),
+            false => self.try_reserve_within(byte_count, self.get_budget_bytes() - headroom_bytes),
+        }
+    }
+
+    fn try_reserve_within(&mut self, byte_count: usize, max_total_bytes: usize) -> bool {
+        let add_bytes = |total| Some(total + byte_count).filter(|&sum| sum <= max_total_bytes);
+        let result = (self.registry.buffer_bytes).fetch_update(Relaxed, Relaxed, add_bytes);
+        if result.is_ok() {
+            self.client.buffer_bytes.fetch_add(byte_count, Relaxed);
+        }
+        result.is_ok()
+    }
+
+    /// Makes room for `byte_count` more by evicting connections that can free more than this one
+    /// would then have. Returns false, and evicts none, if they are not enough.
+    pub fn evict_larger_clients(&self, byte_count: usize) -> bool {
+        let members = self.registry.members.lock();
+        let min_bytes = self.client.get_charge().1 + byte_count + LARGE_BUFFER_BYTES;
+        let (mut total_bytes, mut candidates) = (byte_count, Vec::new());
+        for client in members.clients.values() {
+            let (buffer_bytes, freeable_bytes) = client.get_charge();
+            total_bytes += buffer_bytes;
+            if client.is_evicted() {
+                total_bytes -= freeable_bytes;
+            } else if freeable_bytes >= min_bytes {
+                candidates.push((freeable_bytes, client));
+            }
+        }
+        candidates.sort_by_key(|(freeable_bytes, _)| *freeable_bytes);
+        let mut victims = Vec::new();
+        while total_bytes > self.get_budget_bytes() {
+            let Some((freeable_bytes, client)) = candidates.pop() else {
+                return false;
+            };
+            total_bytes -= freeable_bytes;
+            victims.push(client);
+        }
+        victims.into_iter().for_each(|client| client.evict());
+        true
     }
 
     /// Lets an evicted connection compete again, with its current charge.
@@ -275,5 +359,44 @@ mod tests {
         assert_eq!(evictions, [false, true, false]);
         drop(registrations);
         assert_eq!(registry.get_buffer_bytes(), 0);
+    }
+
+    const MIB: usize = 1 << 20;
+
+    /// Registers one client for each pair of `buffer_bytes` and `owed_bytes`, in MiB out of 100.
+    fn register_clients<const COUNT: usize>(
+        charges: [(usize, usize); COUNT],
+    ) -> [Registration; COUNT] {
+        let registry = ClientRegistry::new(1, 100 * MIB);
+        let address = SocketAddr::from(([127, 0, 0, 1], 1));
+        charges.map(|(buffer_mib, owed_mib)| {
+            let mut registration = registry.register_client(address, Instant::now()).unwrap();
+            registration.set_owed_bytes(owed_mib * MIB);
+            registration.set_buffer_bytes(buffer_mib * MIB);
+            registration
+        })
+    }
+
+    #[test]
+    fn evict_owed_replies_only_if_no_large_buffer_can_be_freed() {
+        let list_evictions = |charges| register_clients(charges).map(|r| r.client.is_evicted());
+        let evictions = list_evictions([(60, 60), (30, 0), (20, 0)]);
+        assert_eq!(evictions, [false, true, false]);
+        let evictions = list_evictions([(60, 60), (30, 30), (20, 20)]);
+        assert_eq!(evictions, [true, false, false]);
+    }
+
+    #[test]
+    fn reserve_the_bytes_of_an_evicted_client_only_after_it_has_freed_them() {
+        let [writer, reader, mut client] = register_clients([(50, 50), (40, 0), (0, 0)]);
+        assert!(!client.try_reserve_with_headroom(5 * MIB));
+        assert!(!client.evict_larger_clients(45 * MIB));
+        assert!(!reader.client.is_evicted());
+        assert!(client.evict_larger_clients(30 * MIB));
+        assert!(reader.client.is_evicted() && !writer.client.is_evicted());
+        assert!(!client.try_reserve(30 * MIB));
+        drop(reader);
+        assert!(client.try_reserve(30 * MIB));
+        assert_eq!(client.registry.get_buffer_bytes(), 80 * MIB);
     }
 }

@@ -1,9 +1,10 @@
 //! Bounds what the reads of all threads allocate at one time: compiled queries, sort keys and replies.
 //!
 //! An encoded reply is charged to its connection. Until then only its own size limit would apply,
-//! once for each thread.
+//! once for each thread. Whatever the budget, a charge must also fit the free memory of the process.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use vecgraft_memory::{get_spare_memory_bytes, measure_free_memory};
 use vecgraft_model::CommandError;
 
 /// A reply is charged in multiples of this size, so a small one touches no shared memory.
@@ -11,6 +12,34 @@ const STEP_BYTES: usize = 1 << 20;
 
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
+static EXPECTED_INPUT_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Returns whether `byte_count` more fit the process, beside what has been charged and may not be
+/// resident yet.
+pub fn has_process_capacity(byte_count: usize) -> bool {
+    let charged_bytes = USED_BYTES.load(Relaxed) + EXPECTED_INPUT_BYTES.load(Relaxed);
+    (charged_bytes + byte_count) as u64 + get_spare_memory_bytes() / 4 <= measure_free_memory()
+}
+
+/// The part of an admitted request that has not arrived, until it is dropped.
+#[derive(Debug, Default)]
+pub struct ExpectedInput(usize);
+
+impl ExpectedInput {
+    #[inline]
+    pub fn set_bytes(&mut self, byte_count: usize) {
+        let old_bytes = std::mem::replace(&mut self.0, byte_count);
+        if byte_count != old_bytes {
+            EXPECTED_INPUT_BYTES.fetch_add(byte_count.wrapping_sub(old_bytes), Relaxed);
+        }
+    }
+}
+
+impl Drop for ExpectedInput {
+    fn drop(&mut self) {
+        self.set_bytes(0);
+    }
+}
 
 /// Without a call there is no limit.
 pub fn set_reply_budget(byte_count: usize) {
@@ -24,11 +53,10 @@ pub struct ReplyCharge {
 }
 
 impl ReplyCharge {
-    /// Charges a finished reply and its encoded copy. One that fits the budget only once takes all of it.
+    /// Charges a finished reply until it is encoded, and so finds out whether its copy fits the process.
     pub fn for_encoding(reply_bytes: usize) -> Result<Self, CommandError> {
         let mut charge = Self::default();
-        let limit_bytes = LIMIT_BYTES.load(Relaxed).max(reply_bytes);
-        charge.grow_to((2 * reply_bytes).min(limit_bytes))?;
+        charge.grow_to(reply_bytes)?;
         Ok(charge)
     }
 
@@ -52,6 +80,12 @@ impl ReplyCharge {
                 "a read that needs at least {byte_count} bytes and the others in progress exceed --max-client-memory {limit_bytes}"
             ))
         })?;
+        if !has_process_capacity(0) {
+            USED_BYTES.fetch_sub(added_bytes, Relaxed);
+            return Err(CommandError::OutOfMemory(format!(
+                "a read that needs at least {byte_count} bytes and the others in progress exceed the free memory of the process"
+            )));
+        }
         self.charged_bytes += added_bytes;
         Ok(())
     }

@@ -14,7 +14,9 @@ pub use vecgraft_state::keyspace::MAX_SHARD_COUNT;
 pub use vecgraft_state::query_sampler::QuerySample;
 pub use vecgraft_state::read::get_unix_ms;
 pub use vecgraft_state::record::{Record, compute_record_hash};
-pub use vecgraft_state::reply_budget::{ReplyCharge, set_reply_budget};
+pub use vecgraft_state::reply_budget::{
+    ExpectedInput, ReplyCharge, has_process_capacity, set_reply_budget,
+};
 pub use vecgraft_state::{
     ApplyError, ApplyOutcome, CreateError, Damage, MemoryDamage, Rebuild, Store, StoreOptions,
 };

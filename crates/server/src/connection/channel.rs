@@ -8,9 +8,10 @@
 use super::burst::{Burst, PipelineState};
 use super::read_ahead::ReadAhead;
 use super::reply_queue::ReplyQueue;
+use super::reservation::ReservationWait;
 use super::socket::{self, Socket};
 use super::{AUTHENTICATION_TIMEOUT, CloseReason};
-use crate::clients::{Client, Registration};
+use crate::clients::{Client, LARGE_BUFFER_BYTES, Registration};
 use crate::metrics::CommandKind;
 use crate::server::Server;
 use bytes::BytesMut;
@@ -24,11 +25,15 @@ use std::time::Duration;
 use tokio::io::{AsyncWrite, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
+use vecgraft_protocol::RequestLimits;
+use vecgraft_store::{ExpectedInput, has_process_capacity};
 
 /// Holds several requests with a vector each, and is small enough for every idle client.
 const INPUT_BUFFER_BYTES: usize = 32 << 10;
 /// Free space for a socket read, so that one call takes a whole typical request.
 const MIN_READ_BYTES: usize = 16 << 10;
+/// A larger request gets the capacity for any request, because growth would copy it.
+const MAX_COPIED_INPUT_BYTES: usize = 4 << 20;
 /// Replies held for one client before its requests wait for it to read.
 const MAX_OUTPUT_BYTES: usize = 64 << 20;
 /// Pending writes, and also replies, that hold back a client's requests while the budget is low.
@@ -65,6 +70,10 @@ pub struct Channel {
     registration: Registration,
     /// Memory that the connection holds outside the channel's buffers.
     external_bytes: usize,
+    /// The declared size of a large request that has not arrived completely.
+    reserved_input_bytes: usize,
+    expected_input: ExpectedInput,
+    reservation_wait: ReservationWait,
     has_input_buffer: bool,
     has_grown_input: bool,
     /// Set once the connection executes no further request. An eviction then leaves time to send the error.
@@ -89,6 +98,9 @@ impl Channel {
             pipeline: PipelineState::default(),
             has_probed_client: false,
             external_bytes: 0,
+            reserved_input_bytes: 0,
+            expected_input: ExpectedInput::default(),
+            reservation_wait: ReservationWait::default(),
             has_input_buffer: false,
             has_grown_input: false,
             is_draining: false,
@@ -128,11 +140,65 @@ impl Channel {
     /// Frees the buffer of a large request that has been parsed.
     pub(super) fn shrink_input(&mut self) {
         if self.has_grown_input && self.input.len() < MIN_READ_BYTES {
-            let rest =
-                std::mem::replace(&mut self.input, BytesMut::with_capacity(INPUT_BUFFER_BYTES));
-            self.input.extend_from_slice(&rest);
-            self.has_grown_input = false;
+            self.replace_input_buffer();
         }
+    }
+
+    fn replace_input_buffer(&mut self) {
+        let rest = std::mem::replace(&mut self.input, BytesMut::with_capacity(INPUT_BUFFER_BYTES));
+        self.input.extend_from_slice(&rest);
+        self.has_grown_input = rest.len() > INPUT_BUFFER_BYTES;
+    }
+
+    /// Waits until the budget has room for a request of `declared_bytes` that starts `input`.
+    pub async fn reserve_request(&mut self, declared_bytes: usize) -> Result<(), CloseReason> {
+        if declared_bytes < LARGE_BUFFER_BYTES || declared_bytes <= self.reserved_input_bytes {
+            return Ok(());
+        }
+        let reservation = self.read_ahead_until(|channel, context| {
+            match declared_bytes.saturating_sub(channel.count_input_bytes()) {
+                0 => Poll::Ready(true),
+                missing_bytes => channel.poll_reservation(missing_bytes, context),
+            }
+        });
+        if !reservation.await? {
+            return Err(self.describe_eviction());
+        }
+        self.reserved_input_bytes = declared_bytes;
+        self.update_charge()?;
+        let max_bytes = match declared_bytes <= MAX_COPIED_INPUT_BYTES {
+            true => declared_bytes,
+            false => RequestLimits::AUTHENTICATED.max_request_bytes,
+        };
+        (self.input).reserve(max_bytes - self.input.len() + 2 * INPUT_BUFFER_BYTES);
+        Ok(())
+    }
+
+    /// Leaves the buffer of a large request, which was just parsed, to that request and its charge.
+    pub fn release_request_buffer(&mut self) {
+        if std::mem::take(&mut self.reserved_input_bytes) > 0 {
+            self.replace_input_buffer();
+        }
+    }
+
+    /// Returns whether a reply of `byte_count` may be encoded now. No wait may precede that.
+    pub fn try_reserve_reply(&mut self, byte_count: usize) -> bool {
+        byte_count < LARGE_BUFFER_BYTES || self.registration.try_reserve_with_headroom(byte_count)
+    }
+
+    /// Like `try_reserve_reply`, but waits for room, which then stays charged until the request ends.
+    pub async fn reserve_reply(&mut self, byte_count: usize) -> Result<bool, CloseReason> {
+        let is_reserved = self
+            .read_ahead_until(|channel, context| channel.poll_reservation(byte_count, context))
+            .await?;
+        self.external_bytes += usize::from(is_reserved) * byte_count;
+        Ok(is_reserved)
+    }
+
+    fn poll_reservation(&mut self, byte_count: usize, context: &mut Context) -> Poll<bool> {
+        let (registration, fits_process) =
+            (&mut self.registration, has_process_capacity(byte_count));
+        (self.reservation_wait).poll_reservation(registration, byte_count, fits_process, context)
     }
 
     /// Sends replies until `future` finishes.
@@ -235,6 +301,7 @@ impl Channel {
     /// reset, which can discard those replies at the client.
     pub async fn close(mut self, min_linger_time: Duration) -> Result<(), CloseReason> {
         (self.input, self.external_bytes) = (BytesMut::new(), 0);
+        self.reserved_input_bytes = 0;
         (self.has_input_buffer, self.is_draining) = (false, true);
         self.read_ahead.discard_chunks();
         self.update_charge()?;
@@ -334,8 +401,15 @@ impl Channel {
     fn poll_output(&mut self, context: &mut Context) -> Result<(), CloseReason> {
         let event_loop = &self.server.event_loops[self.loop_index];
         let latencies = &event_loop.latencies[CommandKind::Write as usize];
-        self.replies
-            .poll_writes(context, |latency| latencies.record_latency(latency));
+        self.replies.poll_writes(
+            context,
+            |latency| latencies.record_latency(latency),
+            |byte_count, context| {
+                // The planner has charged the encoded copy to the process.
+                let registration = &mut self.registration;
+                (self.reservation_wait).poll_reservation(registration, byte_count, true, context)
+            },
+        );
         let is_blocked = self.poll_send(context)?.is_pending();
         self.update_charge()?;
         if !is_blocked {
@@ -408,28 +482,36 @@ impl Channel {
 
     /// Ends an eviction after the connection has freed memory. Fails if that was not enough.
     pub(super) fn readmit(&mut self) -> Result<(), CloseReason> {
-        self.is_draining = true;
+        (self.is_draining, self.reserved_input_bytes) = (true, 0);
         let _ = self.update_charge();
         self.registration.readmit();
         self.update_charge()
     }
 
+    /// The capacity of a grown buffer is not resident beyond its length.
+    fn count_input_bytes(&self) -> usize {
+        let buffer_bytes = usize::from(self.has_input_buffer) * INPUT_BUFFER_BYTES;
+        (self.input.len().max(buffer_bytes) + self.read_ahead.get_memory_bytes())
+            .max(self.reserved_input_bytes)
+    }
+
+    fn describe_eviction(&self) -> CloseReason {
+        CloseReason::ClientMemoryLimit(self.server.settings.max_client_memory_bytes)
+    }
+
     /// Charges the connection's memory to the client budget. Fails if the connection is evicted.
     fn update_charge(&mut self) -> Result<(), CloseReason> {
-        // The capacity of a grown buffer is not resident beyond its length.
-        let input_bytes = (self.input.len())
-            .max(usize::from(self.has_input_buffer) * INPUT_BUFFER_BYTES)
-            + self.read_ahead.get_memory_bytes();
+        let input_bytes = self.count_input_bytes();
+        (self.expected_input).set_bytes(self.reserved_input_bytes.saturating_sub(self.input.len()));
         let reply_bytes = self.replies.get_reply_bytes();
         let queue_bytes = reply_bytes + self.replies.get_pending_write_bytes();
+        (self.registration).set_owed_bytes(usize::from(self.replies.has_written()) * queue_bytes);
         (self.registration).set_buffer_bytes(input_bytes + queue_bytes + self.external_bytes);
         // A close would not free the writes in flight.
         let may_drain = self.is_draining
             && (reply_bytes <= MAX_EVICTED_QUEUE_BYTES || !self.server.clients.exceeds_budget());
         match self.get_client().is_evicted() && !may_drain {
-            true => Err(CloseReason::ClientMemoryLimit(
-                self.server.settings.max_client_memory_bytes,
-            )),
+            true => Err(self.describe_eviction()),
             false => Ok(()),
         }
     }

@@ -3,6 +3,7 @@
 //! A cheap read runs on the event loop. A search there allocates nothing and makes no system call.
 
 use super::reply_queue::WriteSize;
+use super::reservation::{count_reply_bytes, describe_unfitting_reply};
 use super::suspended_search::{may_need_holder, try_suspended_search};
 use super::transaction::ReplyShape;
 use super::{CloseReason, Connection};
@@ -11,6 +12,7 @@ use crate::sentinel::is_writing_to_former_primary;
 use futures_util::FutureExt;
 use std::cell::RefCell;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
@@ -36,6 +38,9 @@ const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const HALF_CLOSED_READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// An event loop keeps no larger buffer for its next search.
 const RETAINED_RESPONSE_BYTES: usize = 1 << 20;
+
+/// The replies stay charged while they wait for their event loop, and until they are encoded.
+type ReadOutput = Result<(TransactionResult, ReplyCharge), CommandError>;
 
 thread_local! {
     static SEARCH_SCRATCH: RefCell<(SearchContext, SearchResponse)> = RefCell::default();
@@ -124,54 +129,71 @@ impl Connection {
         Ok(())
     }
 
-    /// Executes `reads` at one position, on the pool unless they only wait for a holder.
+    /// Executes `reads` at one position. If the reply has to wait for room, it is built again afterwards.
     pub(super) async fn execute_reads(
         &mut self,
-        mut reads: Vec<ReadCommand>,
+        reads: Vec<ReadCommand>,
         shape: ReplyShape,
     ) -> Result<(), CloseReason> {
         self.channel.finish_writes().await?;
         let start_time = Instant::now();
         let kind = reads.first().map_or(CommandKind::Read, classify_read);
-        let search = try_suspended_search(&self.server.node, &reads);
-        let early_result = self.channel.wait_for(search).await?;
-        // The reply stays charged while it waits for this event loop, and until it is encoded.
-        let mut _charge = ReplyCharge::default();
+        let reads = Arc::new(reads);
+        let mut output = self.build_replies(&reads).await?;
+        let reply_bytes = output
+            .as_ref()
+            .map_or(0, |(result, _)| count_reply_bytes(result));
+        if !self.channel.try_reserve_reply(reply_bytes) {
+            drop(output);
+            output = match self.channel.reserve_reply(reply_bytes).await? {
+                true => self.build_replies(&reads).await?,
+                false => Err(CommandError::OutOfMemory(describe_unfitting_reply(
+                    reply_bytes,
+                ))),
+            };
+        }
+        self.write_read_result(&shape, output);
+        self.record_latency(kind, start_time);
+        Ok(())
+    }
+
+    fn write_read_result(&mut self, shape: &ReplyShape, output: ReadOutput) {
+        match output {
+            Ok((result, _charge)) => self.write_result(shape, Ok(result)),
+            Err(error) => self.write_result(shape, Err(error)),
+        }
+    }
+
+    /// Runs `reads` on the pool unless they only wait for a holder.
+    async fn build_replies(
+        &mut self,
+        reads: &Arc<Vec<ReadCommand>>,
+    ) -> Result<ReadOutput, CloseReason> {
+        let start_time = Instant::now();
+        let search = try_suspended_search(&self.server.node, reads);
+        if let Some(result) = self.channel.wait_for(search).await? {
+            return Ok(charge_result(result));
+        }
         let mut attempt_count = 0;
-        let result = loop {
-            if let Some(result) = early_result {
-                break Ok(result);
-            }
+        loop {
             let permits = self.server.acquire_pool_permits();
             // Reads that their clients have abandoned must not keep the pool from the others.
             let permits = self.channel.wait_while_open(permits).await?;
-            let cancellation = CancellationGuard::default();
-            let read = cancellation.wrap_read(move |store: &Store| {
-                let result = read_with_scratch(store, &reads);
-                let charge =
-                    ReplyCharge::for_encoding(result.replies.iter().map(Reply::count_bytes).sum())?;
-                Ok((result, charge, reads))
-            });
-            let result;
-            (result, _charge, reads) = match self.wait_for_pool_read(permits, read).await?.flatten()
-            {
-                Ok(output) => output,
-                Err(error) => break Err(error),
-            };
+            let (cancellation, reads) = (CancellationGuard::default(), reads.clone());
+            let read = cancellation
+                .wrap_read(move |store: &Store| charge_result(read_with_scratch(store, &reads)));
+            let output = self.wait_for_pool_read(permits, read).await?.flatten();
             attempt_count += 1;
             let has_timed_out =
                 attempt_count >= MIN_READ_ATTEMPT_COUNT && start_time.elapsed() > LOADING_TIMEOUT;
-            if !is_loading(&result) || has_timed_out {
-                break Ok(result);
+            if !output.as_ref().is_ok_and(|(result, _)| is_loading(result)) || has_timed_out {
+                return Ok(output);
             }
             self.channel.pipeline.has_waited_for_data = true;
             self.channel
                 .wait_for(tokio::time::sleep(LOADING_POLL_INTERVAL))
                 .await?;
-        };
-        self.write_result(&shape, result);
-        self.record_latency(kind, start_time);
-        Ok(())
+        }
     }
 
     /// Runs `read`, and fails if its client disconnects. One that has only closed its sending side
@@ -209,14 +231,15 @@ impl Connection {
             }
         };
         let ReadCommand::Search(request) = read else {
-            let result = store.read(std::slice::from_ref(read));
-            match ReplyCharge::for_encoding(result.replies.iter().map(Reply::count_bytes).sum()) {
-                Ok(_charge) => self.write_result(&shape, Ok(result)),
-                Err(error) => self.write_result(&shape, Err(error)),
+            let output = charge_result(store.read(std::slice::from_ref(read)));
+            if let Ok((result, _)) = &output
+                && !self.channel.try_reserve_reply(count_reply_bytes(result))
+            {
+                return false;
             }
+            self.write_read_result(&shape, output);
             return true;
         };
-        let writer = &mut self.channel.replies.get_writer();
         SEARCH_SCRATCH.with_borrow_mut(|(context, response)| {
             context.rejects_long_search = true;
             let result = store.search(request, context, response);
@@ -224,6 +247,10 @@ impl Connection {
             let large_response = (response.get_memory_bytes() > RETAINED_RESPONSE_BYTES)
                 .then(|| std::mem::take(response));
             let response = large_response.as_ref().unwrap_or(response);
+            if result.is_ok() && !self.channel.try_reserve_reply(response.get_memory_bytes()) {
+                return false;
+            }
+            let writer = &mut self.channel.replies.get_writer();
             match result {
                 Ok(()) => {
                     if reports_position {
@@ -242,6 +269,10 @@ impl Connection {
         let event_loop = &self.server.event_loops[self.channel.loop_index];
         event_loop.latencies[kind as usize].record_latency(start_time.elapsed());
     }
+}
+
+fn charge_result(result: TransactionResult) -> ReadOutput {
+    ReplyCharge::for_encoding(count_reply_bytes(&result)).map(|charge| (result, charge))
 }
 
 /// Like `Store::read`, but a lone search reuses this thread's context.

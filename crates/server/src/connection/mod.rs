@@ -10,6 +10,7 @@ mod eviction;
 mod output_buffer;
 mod read_ahead;
 mod reply_queue;
+mod reservation;
 mod session;
 mod socket;
 mod subscriptions;
@@ -160,11 +161,8 @@ impl Connection {
             }
             _ => tracing::debug!(%address, %reason, "closing a client connection"),
         }
-        let replies = &channel.replies;
-        let has_written = replies.get_last_acknowledgement_time().is_some()
-            || replies.get_pending_write_count() > 0;
         let linger_time = match reason {
-            CloseReason::ClientMemoryLimit(_) if has_written => {
+            CloseReason::ClientMemoryLimit(_) if channel.replies.has_written() => {
                 let unanswered_count = usize::from(is_request_unanswered);
                 match channel.refuse_pipeline(&reason, unanswered_count).await {
                     Ok(()) | Err(CloseReason::Protocol(_)) => ERROR_LINGER_TIME,
@@ -220,6 +218,7 @@ impl Connection {
         let is_large = self.channel.input.len() >= burst::MIN_PIECE_BYTES;
         let mut request_count = 0;
         while self.parse_request()? {
+            self.channel.release_request_buffer();
             request_count += 1;
             self.is_request_unanswered = true;
             self.execute_request().await?;
@@ -238,7 +237,8 @@ impl Connection {
         }
         self.record_busy_time(slice_start);
         self.charge_session_state(0);
-        Ok(())
+        let declared_bytes = self.request_parser.get_declared_bytes();
+        self.channel.reserve_request(declared_bytes).await
     }
 
     /// `request_bytes` is the memory of the request that is being executed.
@@ -390,7 +390,8 @@ impl Connection {
     }
 
     fn write_reply(&mut self, reply: &Reply) {
-        self.channel.replies.get_writer().write_reply(reply);
+        let replies = &mut self.channel.replies;
+        (replies.get_sized_writer(reply.count_bytes())).write_reply(reply);
     }
 
     fn write_invalid(&mut self, message: impl Into<String>) {

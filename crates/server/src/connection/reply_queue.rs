@@ -1,7 +1,9 @@
 //! A connection's replies, in request order, some of which wait for their writes to commit.
 
 use super::output_buffer::OutputBuffer;
+use super::reservation::{count_reply_bytes, discard_large_replies};
 use super::transaction::ReplyShape;
+use crate::clients::LARGE_BUFFER_BYTES;
 use futures_util::FutureExt;
 use std::collections::VecDeque;
 use std::task::{Context, Poll};
@@ -16,6 +18,8 @@ const RETAINED_PENDING_COUNT: usize = 16;
 /// The expected size of the replies that one connection's pending writes may produce. Their real
 /// size is known only after the commit, when back-pressure would be too late.
 const REPLY_WINDOW_BYTES: usize = 4 << 20;
+/// A smaller result does not wait for room, because the budget of reads does not count it meanwhile.
+const MIN_WAITING_RESULT_BYTES: usize = 1 << 20;
 
 /// What a submitted transaction holds and produces.
 #[derive(Clone, Copy)]
@@ -35,11 +39,20 @@ struct PendingReply {
     following_replies: Vec<u8>,
 }
 
+/// Keeps `buffer` from being copied while a large reply is encoded. Spare capacity is not resident.
+fn allocate_reply(buffer: &mut Vec<u8>, reply_bytes: usize) {
+    if reply_bytes >= LARGE_BUFFER_BYTES {
+        buffer.reserve(reply_bytes + reply_bytes / 2);
+    }
+}
+
 #[derive(Default)]
 pub struct ReplyQueue {
     pub version: RespVersion,
     pub output: OutputBuffer,
     pending: VecDeque<PendingReply>,
+    /// The result of the oldest pending write, and its size, while it waits for room in the budget.
+    unencoded_result: Option<(Result<TransactionResult, CommandError>, usize)>,
     /// Sum of `following_replies` over all pending replies but the last.
     deferred_bytes: usize,
     /// Sum of `request_bytes` over all pending replies.
@@ -57,10 +70,16 @@ pub struct ReplyQueue {
 impl ReplyQueue {
     /// Returns a writer for the reply to the current request.
     pub fn get_writer(&mut self) -> ReplyWriter<'_> {
+        self.get_sized_writer(0)
+    }
+
+    /// Like `get_writer`, for a reply of about `reply_bytes`.
+    pub fn get_sized_writer(&mut self, reply_bytes: usize) -> ReplyWriter<'_> {
         let buffer = match self.pending.back_mut() {
             Some(pending) => &mut pending.following_replies,
             None => self.output.get_last_chunk(),
         };
+        allocate_reply(buffer, reply_bytes);
         ReplyWriter::new(buffer, self.version)
     }
 
@@ -72,7 +91,8 @@ impl ReplyQueue {
         accepts_writes: bool,
     ) {
         let may_resend = !self.has_applied_write && !accepts_writes;
-        shape.write_result(&mut self.get_writer(), result, may_resend);
+        let reply_bytes = result.as_ref().map_or(0, count_reply_bytes);
+        shape.write_result(&mut self.get_sized_writer(reply_bytes), result, may_resend);
     }
 
     /// Makes the result of `write` the reply to the current request.
@@ -90,12 +110,32 @@ impl ReplyQueue {
         });
     }
 
-    /// Encodes the replies of the oldest writes that have finished.
-    pub fn poll_writes(&mut self, context: &mut Context, record_latency: impl Fn(Duration)) {
+    /// Encodes the replies of the oldest writes that have finished. `poll_reservation` gets the size
+    /// of a large one first, and returns whether it fits.
+    pub fn poll_writes(
+        &mut self,
+        context: &mut Context,
+        record_latency: impl Fn(Duration),
+        mut poll_reservation: impl FnMut(usize, &mut Context) -> Poll<bool>,
+    ) {
         while let Some(oldest) = self.pending.front_mut() {
-            let Poll::Ready(result) = unconstrained(&mut oldest.write).poll_unpin(context) else {
-                return;
+            let (mut result, result_bytes) = match self.unencoded_result.take() {
+                Some(unencoded_result) => unencoded_result,
+                None => match unconstrained(&mut oldest.write).poll_unpin(context) {
+                    Poll::Ready(result) => {
+                        let result_bytes = result.as_ref().map_or(0, count_reply_bytes);
+                        (result, result_bytes)
+                    }
+                    Poll::Pending => return,
+                },
             };
+            if oldest.size.has_reads && result_bytes >= MIN_WAITING_RESULT_BYTES {
+                match poll_reservation(result_bytes, context) {
+                    Poll::Ready(true) => allocate_reply(self.output.get_last_chunk(), result_bytes),
+                    Poll::Ready(false) => discard_large_replies(&mut result),
+                    Poll::Pending => return self.unencoded_result = Some((result, result_bytes)),
+                }
+            }
             let finished = self.pending.pop_front().expect("the queue has a front");
             let now = Instant::now();
             record_latency(now - finished.submit_time);
@@ -109,7 +149,7 @@ impl ReplyQueue {
             let writer = &mut ReplyWriter::new(chunk, finished.version);
             (finished.shape).write_result(writer, result, !self.has_applied_write);
             let reply_bytes = chunk.len() - old_length;
-            chunk.extend_from_slice(&finished.following_replies);
+            (self.output.get_last_chunk()).extend_from_slice(&finished.following_replies);
             self.request_bytes -= finished.size.request_bytes;
             if finished.size.has_reads {
                 self.reading_write_count -= 1;
@@ -128,6 +168,11 @@ impl ReplyQueue {
     /// Returns whether every reply has reached the socket.
     pub fn is_empty(&self) -> bool {
         self.pending.is_empty() && self.output.get_unsent_bytes().is_empty()
+    }
+
+    /// Returns whether the client may resend writes that were applied, if its connection is lost.
+    pub fn has_written(&self) -> bool {
+        self.last_acknowledgement_time.is_some() || !self.pending.is_empty()
     }
 
     pub fn get_pending_write_count(&self) -> usize {

@@ -1,0 +1,56 @@
+"""The client budget closes no connection whose client would then resend applied writes."""
+
+import contextlib
+import socket
+
+import pytest
+
+from harness import Cluster, Node, wait_until
+from harness.raw_client import RawClient, encode_request
+
+MIB = 1 << 20
+INCREMENT = encode_request("HINCRBY", "counter", "n", 1)
+READ = encode_request("HGET", "large", "f")
+
+
+@pytest.fixture
+def node(cluster: Cluster) -> Node:
+    return cluster.start_primary(max_client_memory="64mb", client_output_timeout_ms=600_000)
+
+
+def wait_for_read_reply(client: RawClient) -> None:
+    """The replies that precede it have less than 40 bytes."""
+    wait_until(lambda: len(client.socket.recv(40, socket.MSG_PEEK)) == 40, "the reply to HGET")
+
+
+def test_acknowledge_a_write_behind_replies_that_are_the_largest_charge(node: Node) -> None:
+    node.execute("HSET", "large", "f", bytes(MIB))
+    with RawClient(node.port) as client, contextlib.ExitStack() as stack:
+        client.send_bytes(READ * 30 + INCREMENT)
+        wait_until(lambda: node.execute("HGET", "counter", "n"), "the write")
+        # The parts of a transaction are too small to wait for room, so they cause an eviction.
+        for _ in range(4):
+            other_client = stack.enter_context(RawClient(node.port))
+            other_client.send_bytes(b"MULTI\n" + encode_request("EXISTS", bytes(100_000)) * 120)
+        wait_until(lambda: "--max-client-memory" in node.read_log(), "an eviction")
+        assert [client.read_reply() for _ in range(31)] == [bytes(MIB)] * 30 + [1]
+
+
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_answer_pipelines_whose_unread_replies_together_exceed_the_budget(
+    node: Node, is_transaction: bool
+) -> None:
+    value = bytes(14 * MIB)
+    node.execute("HSET", "large", "f", value)
+    requests = b"MULTI\n" + INCREMENT + READ + b"EXEC\n" if is_transaction else INCREMENT + READ
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(RawClient(node.port)) for _ in range(6)]
+        for client in clients:
+            client.send_bytes(requests)
+            wait_for_read_reply(client)
+        for count, client in enumerate(clients, 1):
+            replies = [client.read_reply() for _ in range(4 if is_transaction else 2)]
+            write_reply, read_reply = replies[-1] if is_transaction else replies
+            assert write_reply == count
+            assert read_reply == value or "--max-client-memory" in read_reply.message
+            assert client.execute("PING") == b"PONG"
