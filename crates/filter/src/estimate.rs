@@ -91,17 +91,39 @@ pub struct CountCorrection<'a> {
 }
 
 impl CountCorrection<'_> {
-    /// Adds `change` to each count of the filter index that includes `document` at `row`.
+    fn find_column(&self, row: u32) -> Option<usize> {
+        (self.segment_indexes.iter()).position(|&index| index == get_segment_index(row))
+    }
+
+    /// Subtracts the postings that `row` has. Call it in the hold of the lock that read the counts.
+    pub fn subtract_postings(&mut self, reader: &impl IndexReader, row: u32) {
+        let segment =
+            (reader.get_index()).and_then(|index| index.segments.get(get_segment_index(row)));
+        let Some((segment, column)) = segment.zip(self.find_column(row)) else {
+            return;
+        };
+        for (set, counts) in
+            (self.sets.iter()).zip(self.counts.chunks_mut(self.segment_indexes.len()))
+        {
+            if let RowSet::Term(field_index, term) = *set
+                && let Some(postings) = segment.get_terms(field_index).find_postings(term)
+            {
+                counts[column] -= i64::from(postings.contains_row(row));
+            }
+        }
+    }
+
+    /// Adds `change` to each count of the filter index that includes `document` at `row`, but to
+    /// those of terms only with `includes_terms`.
     pub fn add_document(
         &mut self,
         definition: &IndexDefinition,
         row: u32,
         document: &impl DocumentFields,
         change: i64,
+        includes_terms: bool,
     ) {
-        let mut segment_indexes = self.segment_indexes.iter();
-        let Some(column) = segment_indexes.position(|&index| index == get_segment_index(row))
-        else {
+        let Some(column) = self.find_column(row) else {
             return;
         };
         for (set, counts) in
@@ -110,7 +132,7 @@ impl CountCorrection<'_> {
             let is_counted = match *set {
                 RowSet::Members => true,
                 RowSet::Term(field_index, term) => {
-                    has_term(definition, document, field_index, term)
+                    includes_terms && has_term(definition, document, field_index, term)
                 }
                 RowSet::Matches(predicate) => {
                     matches_predicate(predicate, definition, document, &|_| false)

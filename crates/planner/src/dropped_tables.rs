@@ -10,6 +10,7 @@ use crate::{BatchPlan, MemoryUse};
 use std::collections::BTreeMap;
 use vecgraft_model::{NodeId, TableId};
 use vecgraft_state::catalog::TableEntry;
+use vecgraft_state::decoded_document::estimate_decoded_bytes;
 use vecgraft_state::document::{Document, FieldValue};
 use vecgraft_state::store::State;
 use vecgraft_state::table::Table;
@@ -90,6 +91,7 @@ fn estimate_rewrite(document: Document) -> Charge {
     Charge {
         record_bytes: document.get_bytes().len(),
         stored_bytes: document.get_bytes().len(),
+        growth_bytes: estimate_decoded_bytes(document),
         ..Charge::default()
     }
 }
@@ -129,7 +131,8 @@ impl<'a> BatchPlan<'a> {
             let Some(stored) = find_rewritten_document(state, table, slot, evacuates) else {
                 continue;
             };
-            let charge = self.charge + estimate_rewrite(stored);
+            let mut charge = self.charge + estimate_rewrite(stored);
+            charge.growth_bytes += self.overlay.decoded_bytes;
             if !self.has_step_bytes(step) || !self.memory.has_record_capacity(charge) {
                 return slot;
             }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use vecgraft_model::*;
 use vecgraft_state::keyspace::PREFETCH_GROUP_SIZE;
 use vecgraft_state::read::Reader;
+use vecgraft_state::slices::is_large_record;
 
 impl<'a> BatchPlan<'a> {
     /// Executes a prefix of `transactions`, which ends once the batch is full or the replies reach
@@ -17,6 +18,7 @@ impl<'a> BatchPlan<'a> {
         transactions: &'a [Transaction],
     ) -> Result<Vec<TransactionResult>, PlanError> {
         let mut results = Vec::with_capacity(transactions.len());
+        let mut has_large_transaction = false;
         for (index, transaction) in transactions.iter().enumerate() {
             if index > 0 && (self.is_full() || self.reply_bytes >= MAX_BATCH_BYTES) {
                 break;
@@ -25,11 +27,25 @@ impl<'a> BatchPlan<'a> {
                 let group = transactions[index..].iter().take(PREFETCH_GROUP_SIZE);
                 self.prefetch_keys(group.filter_map(|later| list_written_keys(later).next()));
             }
+            let (old_entry_count, old_charge) = (self.overlay.entries.len(), self.charge);
             let result = self.execute_transaction(transaction, index == 0);
             let result = result.map_err(|error| PlanError::Limit {
                 fitting_count: index,
                 error,
             })?;
+            // `apply` serves no reads in the middle of a record that creates or drops an index.
+            has_large_transaction |= is_large_record(
+                self.overlay.entries.len().saturating_sub(old_entry_count),
+                self.charge.text_bytes.saturating_sub(old_charge.text_bytes),
+            );
+            let changes_indexes =
+                self.overlay.catalog.version != self.overlay.state.catalog.version;
+            if index > 0 && has_large_transaction && changes_indexes {
+                return Err(PlanError::Limit {
+                    fitting_count: index,
+                    error: CommandError::LimitExceeded("the batch is full".into()),
+                });
+            }
             results.push(result);
         }
         Ok(results)

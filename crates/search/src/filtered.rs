@@ -63,6 +63,7 @@ impl Search<'_> {
                 None => (plan.filter)
                     .estimate_match_count(&mut PartitionReader::open_reader(store, plan, ranges)?),
             };
+            self.context.estimated_match_count = Some(match_count);
             let term_count = self.request.filter.count_terms();
             if let Some(max_distance_count) =
                 compute_traversal_budget(&traversal, match_count, term_count)

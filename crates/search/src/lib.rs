@@ -54,6 +54,8 @@ pub struct SearchContext {
     pub rejects_long_search: bool,
     /// Whether a filtered `KNN` search scans its matches instead of traversing, as a ground truth.
     pub scans_matches: bool,
+    /// The estimate by which the last filtered `KNN` search chose between a traversal and a scan.
+    pub estimated_match_count: Option<f64>,
     graph_scratch: SearchScratch,
     exact_query: ExactQuery,
     vector_buffer: AlignedBuffer,

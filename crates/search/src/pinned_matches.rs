@@ -99,20 +99,26 @@ impl PinnedMatches<'_> {
         undo: &mut UndoReader,
         ranges: &[RangeMatches],
     ) -> Result<f64, Interruption> {
-        let correct_counts =
-            |undo: &mut UndoReader, counted: &mut UndoReader, correction: &mut CountCorrection| {
-                let ids = Vec::from_iter(undo.list_changes().map(|(document_id, _)| document_id));
-                let mut add_documents = |undo: &mut UndoReader, change| {
-                    undo.visit_documents(store, &ids, DocumentId::clone, |_, document, _| {
-                        if let Some(document) = document
-                            && let Some(node) = document.find_node_id(self.table_id)
-                        {
-                            correction.add_document(self.definition, node.0, &document, change);
-                        }
-                        Ok(())
-                    })
-                };
-                add_documents(undo, 1).and_then(|()| add_documents(counted, -1))
+        let add_documents =
+            |undo: &mut UndoReader,
+             ids: &[DocumentId],
+             correction: &mut CountCorrection,
+             (change, partial_id): (i64, Option<DocumentId>)| {
+                undo.visit_documents(store, ids, DocumentId::clone, |index, document, _| {
+                    if let Some(document) = document
+                        && let Some(node) = document.find_node_id(self.table_id)
+                    {
+                        let includes_terms = Some(ids[index]) != partial_id;
+                        correction.add_document(
+                            self.definition,
+                            node.0,
+                            &document,
+                            change,
+                            includes_terms,
+                        );
+                    }
+                    Ok(())
+                })
             };
         let reader = &mut PartitionReader::open_reader(store, self.plan, ranges)?;
         let member_count = self.table.graph.get_version().get_counts().live_count;
@@ -124,7 +130,17 @@ impl PinnedMatches<'_> {
                 undo.read_new_steps()?;
                 if undo.has_changes() {
                     let (counted, mut result) = (&mut reader.state.pin_keyspace(), Ok(()));
-                    reader.run_unlocked(|| result = correct_counts(undo, counted, correction));
+                    let partial_document = reader.state.find_partial_document(self.table_id);
+                    for &row in partial_document.iter().flat_map(|(_, rows)| rows) {
+                        correction.subtract_postings(reader, row);
+                    }
+                    let partial_id = partial_document.map(|(document_id, _)| document_id);
+                    reader.run_unlocked(|| {
+                        let ids = Vec::from_iter(undo.list_changes().map(|(id, _)| id));
+                        result = add_documents(undo, &ids, correction, (1, None)).and_then(|()| {
+                            add_documents(counted, &ids, correction, (-1, partial_id))
+                        });
+                    });
                     result?;
                 }
                 Ok::<_, ReadError>(())

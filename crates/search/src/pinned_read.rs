@@ -11,9 +11,10 @@ use vecgraft_state::decoded_document::{DecodedDocument, estimate_decoded_bytes};
 use vecgraft_state::document::{
     Document, DocumentBuilder, FieldValue, ReferenceList, VectorReference,
 };
-use vecgraft_state::keyspace::{KeyHash, SlotAddress};
+use vecgraft_state::index_info::count_document;
+use vecgraft_state::keyspace::{DocumentId, KeyHash, SlotAddress};
 use vecgraft_state::overlay::Overlay;
-use vecgraft_state::pin::{Pin, ReadError};
+use vecgraft_state::pin::{Pin, ReadError, UndoReader};
 use vecgraft_state::pinned_index::PinnedIndex;
 use vecgraft_state::read::{ReadSource, Reader};
 use vecgraft_state::reply_budget::ReplyCharge;
@@ -103,6 +104,8 @@ pub struct PinnedSource<'a> {
     key_count: u64,
     /// By index number.
     index_infos: HashMap<usize, IndexInfo>,
+    /// The documents that `index_infos` has counted, if they include a part of the next record.
+    counted_documents: Option<UndoReader>,
     digest: Bytes,
 }
 
@@ -127,14 +130,9 @@ impl<'a> PinnedSource<'a> {
             }));
         searched_names.sort_unstable();
         searched_names.dedup();
-        // Links, and the counts of an index, match the position only between two records.
-        let mut _gate = needs_digest.then(|| store.apply_gate.read());
-        let mut state = store.state.read();
-        if state.has_partial_record() && !index_names.is_empty() {
-            drop(state);
-            _gate = Some(store.apply_gate.read());
-            state = store.state.read();
-        }
+        // Links match the position only between two records.
+        let _gate = needs_digest.then(|| store.apply_gate.read());
+        let state = store.state.read();
         let mut overlay = &Overlay::new(&state, 0);
         let mut index_infos = HashMap::new();
         for index_name in index_names {
@@ -164,6 +162,8 @@ impl<'a> PinnedSource<'a> {
             } else {
                 0
             },
+            counted_documents: (state.has_partial_record() && !index_infos.is_empty())
+                .then(|| state.pin_keyspace()),
             index_infos,
             digest: digest.unwrap_or_default(),
         })
@@ -174,6 +174,7 @@ impl<'a> PinnedSource<'a> {
         mut self,
         commands: &[ReadCommand],
     ) -> Result<TransactionResult, ReadError> {
+        self.correct_index_infos()?;
         let (mut reader, mut context) = (Reader::new(None), None);
         let execute_command = |command: &ReadCommand| {
             check_cancellation()?;
@@ -193,6 +194,25 @@ impl<'a> PinnedSource<'a> {
             replies: (commands.iter().map(execute_command)).collect::<Result<_, _>>()?,
             position: self.pin.position,
         })
+    }
+
+    /// Replaces the counted documents of a partly written record by those of the position.
+    fn correct_index_infos(&mut self) -> Result<(), ReadError> {
+        let Some(mut counted) = self.counted_documents.take() else {
+            return Ok(());
+        };
+        let Pin { catalog, undo, .. } = &mut self.pin;
+        undo.read_new_steps()?;
+        let ids = Vec::from_iter(undo.list_changes().map(|(document_id, _)| document_id));
+        for (undo, change) in [(undo, 1), (&mut counted, -1)] {
+            undo.visit_documents(self.store, &ids, DocumentId::clone, |_, document, _| {
+                if let Some(document) = document {
+                    count_document(&mut self.index_infos, catalog, document, change);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
     }
 
     fn search(

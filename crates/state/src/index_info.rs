@@ -1,7 +1,45 @@
 //! Collects the content of `FT.INFO` from the catalog, the keyspace and the graphs.
 
+use crate::catalog::Catalog;
+use crate::document::Document;
 use crate::overlay::Overlay;
+use hashbrown::HashMap;
 use vecgraft_model::{CommandError, FieldDefinition, IndexInfo, TableId, VectorFieldInfo};
+
+/// Adds `change` to each count that includes the stored `document`. `infos` is by index number.
+pub fn count_document(
+    infos: &mut HashMap<usize, IndexInfo>,
+    catalog: &Catalog,
+    document: Document,
+    change: i64,
+) {
+    let add_change = |count: &mut u64, is_counted: bool| {
+        *count = count.wrapping_add_signed(change * i64::from(is_counted));
+    };
+    let membership = catalog.compute_membership(document);
+    let is_expired = catalog.is_expired(document.get_expiry_unix_ms());
+    let exists = !is_expired && !membership.is_deleted(catalog);
+    for (&index_number, info) in infos {
+        let index = &catalog.indexes[index_number];
+        add_change(
+            &mut info.document_count,
+            exists && membership.contains_index(index.id),
+        );
+        add_change(
+            &mut info.indexing_failure_count,
+            exists && membership.is_invalid_for(index.id),
+        );
+        for (field, &table_id) in
+            (info.vector_fields.iter_mut()).zip(index.table_ids.iter().flatten())
+        {
+            if document.find_node_id(table_id).is_some() {
+                add_change(&mut field.live_count, !is_expired);
+                add_change(&mut field.dead_count, is_expired);
+                field.has_background_work |= is_expired;
+            }
+        }
+    }
+}
 
 pub fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo, CommandError> {
     let (state, catalog) = (overlay.state, &overlay.catalog);

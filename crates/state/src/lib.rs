@@ -11,7 +11,7 @@ pub mod document;
 pub mod effort;
 pub mod expired_times;
 pub mod holders;
-mod index_info;
+pub mod index_info;
 pub mod keyspace;
 mod local_graph;
 pub mod overlay;

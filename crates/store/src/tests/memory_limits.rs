@@ -414,3 +414,22 @@ fn refuse_to_decode_a_wide_hash_that_does_not_fit_the_process() {
     assert_error_contains(replies.remove(0), "a voter can spare");
     assert_eq!(primary.write_one(delete_key("wide")), Reply::Integer(1));
 }
+
+#[test]
+fn evacuate_the_vector_of_a_wide_hash_only_if_its_fields_fit_the_process() {
+    let mut primary = create_primary_with_vectors();
+    let fields = (0..200_000).map(|number| (to_bytes(number.to_string()), "1".into()));
+    primary.write_one(WriteCommand::HashSet {
+        key: "w:0".into(),
+        fields: fields.collect(),
+        replies_ok: false,
+    });
+    primary.write_one(drop_index("first", false));
+    set_free_memory(&mut primary, 0);
+    primary.write_all((1..VECTOR_COUNT).map(|number| delete_key(&format!("w:{number}"))));
+    for (free_memory_bytes, table_count) in [(0, 2), (u64::MAX, 1)] {
+        set_free_memory(&mut primary, free_memory_bytes);
+        primary.finish_background_work();
+        assert_eq!(primary.store.state.read().tables.len(), table_count);
+    }
+}

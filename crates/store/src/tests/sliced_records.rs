@@ -37,6 +37,20 @@ impl SlicePolicy for CheckedSlices<'_> {
     }
 }
 
+/// Omits what `FT.INFO` takes from the graph, which differs on a node that has rebuilt it.
+fn normalize_reply(mut reply: Reply) -> Reply {
+    if let Reply::IndexInfo(info) = &mut reply {
+        for field in &mut info.vector_fields {
+            (
+                field.dead_count,
+                field.slot_count,
+                field.has_background_work,
+            ) = (0, 0, false);
+        }
+    }
+    sort_keys(reply)
+}
+
 fn check_replies(
     actual: TransactionResult,
     expected: &TransactionResult,
@@ -51,8 +65,8 @@ fn check_replies(
     {
         assert!(!matches!(expected, Reply::Error(_)), "{expected:?}");
         assert_eq!(
-            sort_keys(actual),
-            sort_keys(expected.clone()),
+            normalize_reply(actual),
+            normalize_reply(expected.clone()),
             "{command:?}"
         );
     }
@@ -107,6 +121,9 @@ fn list_reads() -> Vec<ReadCommand> {
     }
     let mut commands = vec![
         ReadCommand::DatabaseSize,
+        ReadCommand::IndexInfo {
+            index_name: "i".into(),
+        },
         ReadCommand::Keys {
             pattern: "*".into(),
         },
@@ -162,13 +179,16 @@ fn answer_at_the_earlier_position_until_the_last_slice_of_a_record() {
         .iter()
         .for_each(|follower| primary.feed_follower(follower));
     followers[1].rebuild_graphs();
-    let mut pause_count = 0;
-    for _ in 0..60 {
+    let (mut pause_count, mut hiding_record_count) = (0, 0);
+    for _ in 0..110 {
         primary.now_unix_ms += 1;
+        let old_times = primary.store.state.read().catalog.expired_times.clone();
         let (expected, old_length) = (primary.store.read(commands), primary.log.len());
         primary.write_all((0..12).map(|_| generate_write(&mut random)));
         assert_eq!(primary.log.len(), old_length + 1);
         let (log_index, record) = &primary.log[old_length];
+        hiding_record_count +=
+            usize::from(primary.store.state.read().catalog.expired_times != old_times);
         for follower in &followers {
             let earlier_read = PinnedSource::pin_position(follower, commands).unwrap();
             let mut policy = CheckedSlices {
@@ -179,6 +199,7 @@ fn answer_at_the_earlier_position_until_the_last_slice_of_a_record() {
             follower
                 .apply_with(*log_index, record, &mut policy)
                 .unwrap();
+            assert!(policy.pause_count > pause_count);
             pause_count = policy.pause_count;
             check_replies(
                 earlier_read.execute_commands(commands).unwrap(),
@@ -194,13 +215,111 @@ fn answer_at_the_earlier_position_until_the_last_slice_of_a_record() {
         }
     }
     assert!(pause_count > 1000, "{pause_count}");
+    assert!(hiding_record_count > 0);
+}
+
+/// Collects the estimates of a search after every document and term.
+struct EstimatedSlices<'a> {
+    request: &'a SearchRequest,
+    estimates: Vec<f64>,
+}
+
+impl SlicePolicy for EstimatedSlices<'_> {
+    fn is_large_record(&self, _: usize, _: usize) -> bool {
+        true
+    }
+
+    fn is_large_change(&self, _: usize) -> bool {
+        true
+    }
+
+    fn is_hold_over(&mut self) -> bool {
+        true
+    }
+
+    fn wait_for_reads(&mut self, store: &Store) {
+        let mut context = SearchContext::default();
+        (store.search(self.request, &mut context, &mut SearchResponse::default())).unwrap();
+        self.estimates.push(context.estimated_match_count.unwrap());
+    }
+}
+
+#[test]
+fn estimate_the_matches_of_the_earlier_position_while_a_text_is_indexed() {
+    const POINT_COUNT: usize = 5000;
+    let (mut primary, follower) = (Primary::new(1), create_store(1));
+    let vector_kind = create_vector_kind(ElementType::Float32, 2, Metric::L2);
+    let fields = vec![("text", FieldKind::Text), ("v", vector_kind)];
+    primary.write_one(WriteCommand::CreateIndex(
+        create_definition("i", "p:", fields).into(),
+    ));
+    let set_text = |number, text| set_field(&format!("p:{number}"), "text", text);
+    primary.write_all((0..POINT_COUNT).flat_map(|number| {
+        [
+            set_point(number),
+            set_text(number, ["a b", "c d"][number % 2]),
+        ]
+    }));
+    primary.finish_background_work();
+    primary.feed_follower(&follower);
+    let request = &SearchRequest {
+        index_name: "i".into(),
+        filter: Filter::Text {
+            attribute: None,
+            phrase: "b".into(),
+        },
+        knn: Some(KnnClause {
+            attribute: "v".into(),
+            neighbor_count: 4,
+            vector: encode_vector(&[2.1, 3.3]),
+            score_field: None,
+            ef_runtime: Some(10),
+            epsilon: 0.0,
+        }),
+        projection: Projection::AllFields,
+        sort_order: None,
+        offset: 0,
+        limit: 4,
+    };
+    let move_point = set_field("p:2", "v", encode_vector(&[0.5, 0.5]));
+    let writes = [
+        set_text(0, "e f"),
+        set_text(1, "a b"),
+        move_point,
+        delete_key("p:4"),
+    ];
+    let estimates = Vec::new();
+    let mut policy = EstimatedSlices { request, estimates };
+    policy.wait_for_reads(&follower);
+    primary.write_all(writes);
+    let (log_index, record) = primary.log.last().unwrap();
+    (follower.apply_with(*log_index, record, &mut policy)).unwrap();
+    assert_eq!(
+        policy.estimates,
+        vec![policy.estimates[0]; policy.estimates.len().max(10)]
+    );
+}
+
+#[test]
+fn plan_a_large_transaction_and_a_change_of_an_index_as_two_records() {
+    let large_write = Vec::from_iter((0..5000).map(|number| DataCommand::Write(set_point(number))));
+    let creation = vec![DataCommand::Write(create_index("i", "other:"))];
+    let mut transactions = [large_write, creation];
+    for _ in 0..2 {
+        assert_eq!(
+            Primary::new(1).plan_batch(&transactions, &[]).results.len(),
+            1
+        );
+        transactions.reverse();
+    }
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn serve_reads_during_a_large_record_that_changes_the_catalog() {
+fn serve_reads_during_a_large_transaction_that_creates_an_index() {
     let (mut primary, follower) = (Primary::new(1), create_store(1));
-    primary.write_all([create_index("i", "p:"), set_point(1)]);
+    let transaction = [create_index("i", "p:"), set_point(1)].map(DataCommand::Write);
+    primary.run_batch(&[transaction.into()], &[]);
     let commands = &[ReadCommand::DatabaseSize];
     let mut policy = CheckedSlices {
         commands,
