@@ -1,6 +1,6 @@
 # Large requests and replies got a full node of 1 GiB killed
 
-Found while checking the known issue on memory that no limit counts. An independent tester (a model) found the third and fourth causes. Partly fixed.
+Found while checking the known issue on memory that no limit counts. An independent tester (a model) found the third and fourth causes.
 
 **How it showed.** A node with 16 threads was filled to its default limit in a 1 GiB cgroup. Then 24 clients repeated one kind of request, with values of 8 to 60 MiB. Each of four kinds got it killed within seconds.
 
@@ -21,8 +21,26 @@ Found while checking the known issue on memory that no limit counts. An independ
 
 Each figure is from one run, on four busy cores.
 
-**Still open.** Requests alone add over 300 MiB, although their budget is 128. Probably the other clients read on while evicted ones still hold their buffers, and small blocks wait for the allocator's purge. Neither was confirmed.
+## The kinds together
 
-**Cost.** On a small node, each large buffer takes its page faults again. Concurrent large reads get `OOM` at half of their former size. `HLEN` and `HEXISTS` get it too if a hash has more fields than the budget has units of 128 bytes.
+The next measurement gave the node room, and took the growth of its peak and the largest `client_buffer_bytes`. Both budgets were 128 MiB. Each figure is from one run.
 
-**Tests.** `crates/memory/tests/releasing_allocator.rs`, and `charge_the_replies_of_a_transaction_that_writes` in `crates/store/src/tests/memory_limits.rs`. `refuse_to_decode_a_wide_hash_that_does_not_fit_the_process` beside it, and `test_charge_the_decoded_fields_of_a_wide_hash`. The charges for copies show only under concurrency, and have no test of their own. `tests/storage/test_client_peaks.py` is expected to fail.
+| Load | Growth before, MiB | Charged | Growth after | Charged |
+|---|---|---|---|---|
+| One client, `HGET` of 60 MiB | 181 | 60 | 121 | 60 |
+| One client, two of them and a write | 240 | 120 | 181 | 120 |
+| 24 clients, requests of 50 MiB | 297 | 196 | 108 | 101 |
+| 24 clients, all kinds | 548 | 284 | 230 | 120 |
+| 48 clients, also `ECHO`, `HMGET` and requests of 500 arguments | Not run | | 325 | 140 |
+
+That confirmed two causes. Buffers were charged after they had grown, and evicted clients held theirs while the others grew on. And a buffer was copied as it grew: the CRLF after a large value doubled its reply.
+
+**Fix.** One rule: a buffer of 256 KiB or more is charged before it is allocated, and allocated once (`connection/reservation.rs`). A request is charged by its declared length. A connection waits for room, and evicted buffers count until they are freed. Of the 192 requests of 50 MiB, 171 were then answered, and 4 before.
+
+The wait ends after 2 s. Requests of many arguments, transactions and pipelines can each hold a part and wait for the rest, and a longer wait would meet redis-py's timeout, which resends. A read drops its reply while it waits, because one under 1 MiB would be in no budget.
+
+The budgets alone do not protect a node whose resident memory is far above its data. With `--max-memory 750mb` the test was still killed. So reads and large requests must also fit the process's free memory.
+
+**Cost.** On a small node, each large buffer takes its page faults again. Concurrent reads of large values get `OOM` at half of their former size. A request that does not fit is refused after 2 s, not at once. Dozens of concurrent requests of tens of MiB in small arguments still mostly get `OOM`. `HLEN` and `HEXISTS` get it too if a hash has more fields than the budget has units of 128 bytes.
+
+**Tests.** `crates/memory/tests/releasing_allocator.rs`, and `charge_the_replies_of_a_transaction_that_writes` in `crates/store/src/tests/memory_limits.rs`. `refuse_to_decode_a_wide_hash_that_does_not_fit_the_process` beside it, and `test_charge_the_decoded_fields_of_a_wide_hash`. The charges for copies show only under concurrency, and have no test of their own. `tests/storage/test_client_peaks.py` mixes the kinds, and fails without either part of the last fix. `test_refuse_reply_that_repeats_large_field` expected a disconnection, and now expects `OOM` on an open connection.

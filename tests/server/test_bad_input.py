@@ -2,7 +2,7 @@
 
 import math
 
-from harness import Node, encode_vector
+from harness import Node, encode_vector, wait_until
 from harness.products import build_search, load_products
 from harness.raw_client import ErrorReply, RawClient, encode_request
 
@@ -58,6 +58,8 @@ def test_ignore_truncated_request_and_open_transaction(primary: Node) -> None:
 def test_refuse_bad_documents(primary: Node) -> None:
     load_products(primary)
     primary.execute(*f"{CREATE_VECTOR} DIM 2 DISTANCE_METRIC COSINE".replace(" v ", " c ").split())
+    # The backfill changes the position and the digest.
+    wait_until(lambda: primary.execute("FT.SEARCH", "i", "*"), "the end of the backfill")
     assert_refused(
         primary,
         [

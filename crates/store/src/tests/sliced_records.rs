@@ -246,17 +246,20 @@ impl SlicePolicy for EstimatedSlices<'_> {
 
 #[test]
 fn estimate_the_matches_of_the_earlier_position_while_a_text_is_indexed() {
-    const POINT_COUNT: usize = 5000;
+    const POINT_COUNT: usize = 1100;
+    const DIMENSION: usize = 128;
     let (mut primary, follower) = (Primary::new(1), create_store(1));
-    let vector_kind = create_vector_kind(ElementType::Float32, 2, Metric::L2);
+    let vector_kind = create_vector_kind(ElementType::Float32, DIMENSION as u32, Metric::L2);
     let fields = vec![("text", FieldKind::Text), ("v", vector_kind)];
     primary.write_one(WriteCommand::CreateIndex(
         create_definition("i", "p:", fields).into(),
     ));
+    let create_vector = |number: usize| encode_vector(&[number as f32; DIMENSION]);
+    let set_vector = |number, value| set_field(&format!("p:{number}"), "v", create_vector(value));
     let set_text = |number, text| set_field(&format!("p:{number}"), "text", text);
     primary.write_all((0..POINT_COUNT).flat_map(|number| {
         [
-            set_point(number),
+            set_vector(number, number),
             set_text(number, ["a b", "c d"][number % 2]),
         ]
     }));
@@ -271,9 +274,9 @@ fn estimate_the_matches_of_the_earlier_position_while_a_text_is_indexed() {
         knn: Some(KnnClause {
             attribute: "v".into(),
             neighbor_count: 4,
-            vector: encode_vector(&[2.1, 3.3]),
+            vector: create_vector(7),
             score_field: None,
-            ef_runtime: Some(10),
+            ef_runtime: Some(8),
             epsilon: 0.0,
         }),
         projection: Projection::AllFields,
@@ -281,11 +284,10 @@ fn estimate_the_matches_of_the_earlier_position_while_a_text_is_indexed() {
         offset: 0,
         limit: 4,
     };
-    let move_point = set_field("p:2", "v", encode_vector(&[0.5, 0.5]));
     let writes = [
         set_text(0, "e f"),
         set_text(1, "a b"),
-        move_point,
+        set_vector(2, 9999),
         delete_key("p:4"),
     ];
     let estimates = Vec::new();
