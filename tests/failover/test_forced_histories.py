@@ -1,6 +1,8 @@
 """What becomes of the history that FAILOVER FORCE abandons."""
 
+import contextlib
 import shutil
+import socket
 import struct
 
 import pytest
@@ -102,3 +104,21 @@ def test_refuse_to_force_a_node_whose_log_ends_before_the_first_record(cluster: 
 
     with pytest.raises(redis.ResponseError, match="first record"):
         voters[1].start().wait_until_loaded().execute("FAILOVER", "FORCE")
+
+
+def test_count_no_replica_for_a_write_that_a_force_has_abandoned(
+    cluster: Cluster, primary: Node
+) -> None:
+    replica = stop_replica_with_checkpoint(cluster, primary)
+    with socket.create_connection(("127.0.0.1", primary.port), timeout=60) as connection:
+        replies = connection.makefile("rb")
+        connection.sendall(b"HSET abandoned field 1\r\n")
+        assert replies.readline() == b":1\r\n"
+        connection.sendall(b"WAIT 1 0\r\n")
+        primary.pause()
+        force_failover(cluster, replica)
+        primary.resume()
+
+        # The demotion closes the connection if WAIT has not begun.
+        with contextlib.suppress(ConnectionResetError):
+            assert replies.readline() in (b":0\r\n", b"")

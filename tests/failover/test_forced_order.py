@@ -48,8 +48,11 @@ def test_start_the_later_history_at_a_higher_position(
     assert write_in_forced_history(cluster, second, "later") > first_position
 
 
-def test_order_histories_across_a_correction_of_the_clock(cluster: Cluster, primary: Node) -> None:
-    first, second = (start_replica_with_clock(cluster, primary, s) for s in (0, CLOCK_ERROR_S))
+@pytest.mark.parametrize("error_s", [CLOCK_ERROR_S, -CLOCK_ERROR_S])
+def test_order_histories_across_a_correction_of_the_clock(
+    cluster: Cluster, primary: Node, error_s: int
+) -> None:
+    first, second = (start_replica_with_clock(cluster, primary, s) for s in (0, error_s))
     for node in cluster.nodes:
         node.kill()
     second.environment["CLOCK_OFFSET_S"] = "0"

@@ -69,21 +69,27 @@ impl Node {
     }
 
     /// Waits until `replica_count` other nodes have applied `position`, or for `max_wait`, and
-    /// returns how many have.
+    /// returns how many have. Returns 0 at once if `FAILOVER FORCE` has abandoned that write.
     pub async fn wait_for_replicas(
         &self,
         position: Position,
         replica_count: usize,
         max_wait: Duration,
     ) -> usize {
+        let (context, topology) = (&self.context, &self.context.topology);
         let count_replicas = || {
             let nodes = self.list_nodes().into_iter();
-            let others = nodes.filter(|node| node.address != self.context.config.address);
+            // Without a primary, the positions of the other nodes may be those of a forced history.
+            let has_primary = context.is_leader() || topology.get_primary().is_some();
+            if !has_primary || topology.is_abandoned(position) {
+                return 0;
+            }
+            let others = nodes.filter(|node| node.address != context.config.address);
             let serving = others.filter(|node| node.state == ServingState::Serving);
             serving.filter(|node| node.position >= position).count()
         };
-        self.poll_until(max_wait, || count_replicas() >= replica_count)
-            .await;
+        let has_ended = || count_replicas() >= replica_count || topology.is_abandoned(position);
+        self.poll_until(max_wait, has_ended).await;
         count_replicas()
     }
 
@@ -104,6 +110,11 @@ impl Node {
     /// unreachable, ordered by address.
     pub fn list_nodes(&self) -> Vec<NodeStatus> {
         self.context.list_nodes()
+    }
+
+    /// Includes a voter that runs as a read replica, because it cannot vote with its flags.
+    pub fn count_voters(&self) -> usize {
+        self.context.list_voters().len()
     }
 
     /// Sets the rate in this node's status.

@@ -272,3 +272,55 @@ impl Consensus {
         drop(receiver.await);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::handler::tests::IdleHost;
+    use crate::storage::StateFile;
+    use futures_util::FutureExt;
+    use futures_util::future::BoxFuture;
+    use std::io;
+    use vecgraft_log::LogOptions;
+
+    struct FullDiskStateFile(Vec<u8>);
+
+    impl StateFile for FullDiskStateFile {
+        fn read_state(&self) -> BoxFuture<'_, io::Result<Option<Vec<u8>>>> {
+            async { Ok(Some(self.0.clone())) }.boxed()
+        }
+
+        fn write_state(&self, _: Vec<u8>) -> BoxFuture<'_, io::Result<()>> {
+            async { Err(io::ErrorKind::StorageFull.into()) }.boxed()
+        }
+    }
+
+    #[tokio::test]
+    async fn start_on_a_full_disk_only_if_the_state_lacks_nothing_but_observations() {
+        for (address, is_start_expected) in [("stored", true), ("moved", false)] {
+            let directory = tempfile::tempdir().unwrap();
+            let log = Log::open(directory.path(), LogOptions::default()).unwrap();
+            let stored = DurableState {
+                address: "stored".into(),
+                ..DurableState::default()
+            };
+            let config = ConsensusConfig {
+                address: address.into(),
+                voters: Vec::new(),
+                directory: Some(directory.path().into()),
+                seed_addresses: Vec::new(),
+                requires_durable: false,
+                unmarked_checkpoint: None,
+            };
+            let transport = Arc::new(Transport::new(None, None));
+            let environment = Environment {
+                log: Arc::new(CachedLog::new(Arc::new(DiskLog(log)))),
+                state_file: Arc::new(FullDiskStateFile(stored.encode())),
+                network: Arc::new(TcpNetwork(transport, Handle::current())),
+                host: Arc::new(IdleHost),
+            };
+            let result = Consensus::start_in(config, environment).await;
+            assert_eq!(result.is_ok(), is_start_expected, "address {address}");
+        }
+    }
+}

@@ -28,7 +28,8 @@ pub struct DurableState {
     /// The flags of the latest start.
     pub configured_voters: Addresses,
     pub is_voter: bool,
-    /// The voters of the latest leader that changed `is_voter` or `min_forced_at_unix_ms`.
+    /// The voters of the latest leader that changed `is_voter` or `min_forced_at_unix_ms`. Without
+    /// this node if it has ever been a read replica.
     pub announced_voters: Addresses,
     /// The node refuses formations up to this term.
     pub promised_term: u64,
@@ -118,6 +119,12 @@ impl DurableState {
             (None, None) if self.announced_voters.is_empty() => self.configured_voters.clone(),
             (None, None) => self.announced_voters.clone(),
         }
+    }
+
+    /// True if the node is or was a read replica, so that its flags have not started its cluster.
+    pub fn has_been_read_replica(&self) -> bool {
+        let voters = &self.announced_voters;
+        !self.is_voter || (!voters.is_empty() && !voters.contains(&self.address))
     }
 
     /// True if the node is a voter and knows of no other.

@@ -59,9 +59,11 @@ impl Supervisor {
             context.get_durable_state(),
         );
         let is_mistake = match own.conflicts_with(claimant.history) {
-            // Only the flags start a cluster by mistake; a restore or a move is deliberate.
+            // Only the flags start a cluster by mistake; a restore, a move or `VOTER ADD` is deliberate.
             true => {
-                durable.configured_voters.contains(&own.address) && durable.restored_until.is_none()
+                durable.configured_voters.contains(&own.address)
+                    && durable.restored_until.is_none()
+                    && !durable.has_been_read_replica()
             }
             false => compare_log(&context, &own, claimant).await? == LogRelation::Diverged,
         };

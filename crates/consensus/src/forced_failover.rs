@@ -157,6 +157,11 @@ impl Supervisor {
         };
         let term = get_next_generation_term(nodes().map(|node| node.max_term).max().unwrap_or(0));
         let update = self.context.update_durable_state(|state| {
+            // The flags of the latest start predate this node's demotion, so a later start with
+            // those of a read replica asks for no other one.
+            if !state.is_voter && !state.is_fenced {
+                state.configured_voters.clear();
+            }
             state.is_voter = true;
             state.pending_forced_at_unix_ms = Some(history.forced_at_unix_ms);
             state.superseded_voters = superseded_voters;

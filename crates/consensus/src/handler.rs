@@ -125,7 +125,7 @@ async fn handle_raft_request(
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use crate::entry::Vote;
     use crate::{Consensus, ConsensusConfig, Host};
@@ -139,7 +139,7 @@ mod tests {
     use vecgraft_log::{Log, LogOptions};
     use vecgraft_transport::Transport;
 
-    struct IdleHost;
+    pub struct IdleHost;
 
     impl Host for IdleHost {
         fn start_following(&self) {}

@@ -109,6 +109,11 @@ pub fn resolve_start(
         state.seen_voters.clone_from(&state.configured_voters);
     }
     let was_lone_primary = state.is_lone_primary(last_header);
+    // Voters with one unchanged list of addresses have only exchanged their disks. That list may be
+    // older than the stored membership, so it must not start a new group.
+    if initial.configured_voters.len() > 1 && initial.configured_voters == state.configured_voters {
+        state.address.clone_from(&initial.address);
+    }
     let has_moved = state.address != initial.address;
     let has_new_flags = has_moved || state.configured_voters != initial.configured_voters;
     if initial.configured_voters.len() == 1 && has_new_flags && !was_lone_primary {

@@ -216,8 +216,12 @@ impl Supervisor {
             Verdict::Follow | Verdict::NotVoter => {
                 self.stop_session().await;
                 let update = context.update_durable_state(|state| {
+                    let mut voters = leader.voters.clone();
+                    if state.has_been_read_replica() {
+                        voters.remove(&state.address);
+                    }
+                    state.announced_voters = voters;
                     (state.is_voter, state.is_fenced) = (verdict == Verdict::Follow, false);
-                    state.announced_voters = leader.voters.clone();
                     state.min_forced_at_unix_ms = leader.get_forced_at_unix_ms();
                     state.superseded_voters = leader.superseded_voters.clone();
                     if state.is_voter {

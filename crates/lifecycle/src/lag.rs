@@ -64,6 +64,18 @@ impl LagTracker {
         now.duration_since(last_reached.time)
             .saturating_sub(POLL_INTERVAL)
     }
+
+    /// Returns the part of `get_lag` that the distance to the primary cannot explain. A sample is
+    /// `round_trip` old when it arrives, and so is its predecessor by then, which counts for as long
+    /// as the stream is a moment behind the reply.
+    pub fn get_excess_lag(
+        &self,
+        now: Instant,
+        log_index: LogIndex,
+        round_trip: Duration,
+    ) -> Duration {
+        self.get_lag(now, log_index).saturating_sub(2 * round_trip)
+    }
 }
 
 #[cfg(test)]
@@ -87,6 +99,18 @@ mod tests {
             times.map(|time| tracker.find_recent_index(time)),
             [Some(20), Some(30), None]
         );
+    }
+
+    #[test]
+    fn find_no_excess_in_the_lag_of_a_distant_node_that_lacks_only_the_last_sample() {
+        let (start, round_trip) = (Instant::now(), Duration::from_secs(2));
+        let mut tracker = LagTracker::new(start);
+        for poll_index in 0..4 {
+            tracker.add_sample(start + round_trip * poll_index, (10 * poll_index).into(), 0);
+        }
+        let get_excess = |index| tracker.get_excess_lag(start + 4 * round_trip, index, round_trip);
+        assert_eq!(get_excess(29), Duration::ZERO);
+        assert_eq!(get_excess(19), round_trip - POLL_INTERVAL);
     }
 
     #[test]

@@ -280,9 +280,11 @@ fn build_report(context: &Context, round_trip: Duration) -> Report {
         log: is_following.then(|| LogReport {
             first_index: bounds.first_index,
             resume_index: get_resume_index(bounds),
-            lag: topology
-                .get_lag(bounds.commit_index)
-                .saturating_sub(round_trip),
+            lag: (topology.lag.lock()).get_excess_lag(
+                Instant::now(),
+                bounds.commit_index,
+                round_trip,
+            ),
         }),
         failed_upstream: topology.upstream.take_failed_address(),
         round_trip,
@@ -345,6 +347,12 @@ impl PrimaryLink {
                 return Err(PollError::Diverged(fork_position));
             }
             Some(HistoryRelation::OtherCluster) => return Err(PollError::OtherCluster),
+            Some(HistoryRelation::Superseded { fork_position }) => {
+                let last_position = history.map_or(fork_position, |(_, position)| position);
+                let mut positions = context.topology.abandoned_positions.lock();
+                let entry = positions.entry(fork_position).or_default();
+                *entry = last_position.max(*entry);
+            }
             _ => {}
         }
         (context.get_consensus()).record_primary_time(reply.cluster_unix_ms, send_time);

@@ -43,7 +43,7 @@ pub(super) struct LogReport {
     pub first_index: LogIndex,
     /// The first entry that an upstream node must have.
     pub resume_index: LogIndex,
-    /// The lag of the last committed entry, without `round_trip`.
+    /// The lag of the last committed entry, without the part that `round_trip` explains.
     pub lag: Duration,
 }
 

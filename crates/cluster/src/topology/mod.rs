@@ -27,6 +27,7 @@ use directory::Directory;
 use list_schedule::ListSchedule;
 use parking_lot::Mutex;
 use registry::Registry;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
@@ -66,6 +67,9 @@ pub(crate) struct Topology {
     problem: Mutex<Option<String>>,
     /// The highest position in a poll that this node has received.
     max_polled_position: AtomicU64,
+    /// For each history of this process that `FAILOVER FORCE` has replaced: the last position that it
+    /// shares with its successor, and its own last position.
+    abandoned_positions: Mutex<BTreeMap<Position, Position>>,
 }
 
 impl Topology {
@@ -81,6 +85,7 @@ impl Topology {
             round_trip: Mutex::default(),
             problem: Mutex::default(),
             max_polled_position: AtomicU64::default(),
+            abandoned_positions: Mutex::default(),
         }
     }
 
@@ -121,6 +126,12 @@ impl Topology {
     pub fn get_recent_index(&self) -> Option<LogIndex> {
         let time = Instant::now().checked_sub(*self.round_trip.lock())?;
         self.lag.lock().find_recent_index(time)
+    }
+
+    /// Returns true if this node has had a write at `position` that the primary's history lacks.
+    pub fn is_abandoned(&self, position: Position) -> bool {
+        let positions = self.abandoned_positions.lock();
+        (positions.range(..position)).any(|(_, last_position)| position <= *last_position)
     }
 
     pub fn get_problem(&self) -> Option<String> {

@@ -52,7 +52,9 @@ fn fail_over_as_fast_with_one_distant_voter_of_five() {
 fn add_distant_voters_to_a_lone_primary() {
     run_scenario(create_settings(1, 2), |world, _| async move {
         world.faults.lock().round_trip = Duration::from_millis(600);
+        let role = world.get_role(0);
         add_voter(&world, 1).await;
+        assert_eq!(world.get_role(0), role, "the leadership has ended");
         add_voter(&world, 2).await;
     });
 }

@@ -339,8 +339,11 @@ fn commit_no_entry_of_a_removed_leader_when_it_restarts_as_a_read_replica() {
             sleep(Duration::from_millis(1)).await;
         }
         world.isolate_node(removed);
-        sleep(OBSERVATION_PERIOD).await;
-        world.crash_node(removed);
+        for _ in 0..2 {
+            sleep(OBSERVATION_PERIOD).await;
+            world.crash_node(removed);
+            world.start_node(removed);
+        }
     });
 }
 

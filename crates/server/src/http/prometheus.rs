@@ -83,7 +83,7 @@ fn write_replication_metrics(text: &mut MetricsText, server: &Server) {
         (
             "voters",
             "Configured voters.",
-            count_nodes(NodeStatus::is_voter),
+            server.node.count_voters() as u64,
         ),
         (
             "voting_voters",

@@ -153,7 +153,7 @@ fn write_replication_section(text: &mut InfoText, server: &Server, status: &Node
     let nodes = server.node.list_nodes();
     let count_nodes =
         |is_counted: fn(&NodeStatus) -> bool| nodes.iter().filter(|node| is_counted(node)).count();
-    text.write_field("voter_count", count_nodes(NodeStatus::is_voter));
+    text.write_field("voter_count", server.node.count_voters());
     text.write_field("voting_voter_count", count_nodes(NodeStatus::is_voting));
     text.write_field("rebuild_count", status.rebuild_count);
     text.write_field("holds_shared_graph", u8::from(status.holds_shared_graph));

@@ -1,0 +1,106 @@
+"""Restarts with flags that are older or newer than the role that the node had at its last start."""
+
+import shutil
+
+import redis
+from failover_load import force_failover, try_write, wait_for_voters
+
+from harness import Cluster, Node, wait_for_convergence, wait_until
+
+
+def change_voters(cluster: Cluster, voters: list[Node], action: str, node: Node) -> None:
+    """Repeats the command if an election interrupts it."""
+
+    def try_change() -> bool:
+        try:
+            cluster.wait_for_primary(voters).execute("VOTER", action, "127.0.0.1", node.port)
+        except (redis.ResponseError, redis.ConnectionError) as error:
+            return "a voter already" in str(error) or "it is not a voter" in str(error)
+        return True
+
+    wait_until(try_change, f"VOTER {action}")
+
+
+def test_form_no_group_of_first_voters_that_have_exchanged_their_disks(cluster: Cluster) -> None:
+    founders = cluster.start_voters([4, 3])
+    added = [cluster.start_replica(*founders) for _ in range(3)]
+    for node in added:
+        change_voters(cluster, cluster.nodes, "ADD", node)
+    wait_until(lambda: try_write(cluster.wait_for_primary()) == "OK", "a write after the changes")
+    wait_for_convergence(cluster.nodes)
+    wait_for_voters(cluster.nodes)
+    for node in founders:
+        node.kill()
+    wait_until(lambda: try_write(cluster.wait_for_primary(added), "durable") == "OK", "a write")
+    for node in added:
+        node.kill()
+
+    directories = [node.data_directory for node in reversed(founders)]
+    for node, directory in zip(founders, directories, strict=True):
+        node.start(data_dir=directory)
+
+    wait_until(lambda: added[0].address in founders[0].get_info().get("detail", ""), "the wait")
+    for node in added:
+        node.start()
+    wait_for_voters(cluster.nodes)
+    assert [node.execute("EXISTS", "durable") for node in founders] == [1, 1]
+
+
+def test_stay_the_primary_with_flags_that_were_updated_before_the_force(cluster: Cluster) -> None:
+    *others, removed = cluster.start_voters()
+    change_voters(cluster, cluster.nodes, "REMOVE", removed)
+    wait_until(lambda: removed.get_info()["voter_state"] == "none", "the demotion")
+    wait_for_convergence(cluster.nodes)
+    for node in others:
+        node.kill()
+    force_failover(removed)
+    cluster.wait_for_primary([removed]).execute("HSET", "forced", "field", 1)
+
+    removed.restart(voters=None, replica_of=",".join(node.address for node in others))
+
+    assert cluster.wait_for_primary([removed]).execute("EXISTS", "forced") == 1
+
+
+def test_keep_a_voter_of_a_restored_cluster_at_an_address_that_the_original_lists(
+    cluster: Cluster,
+) -> None:
+    *originals, reused = cluster.start_voters()
+    originals[0].execute("BACKUP", "nightly")
+    restored = cluster.create_node()
+    shutil.copytree(originals[0].data_directory / "backups" / "nightly", restored.data_directory)
+    cluster.wait_for_primary([restored.start()])
+    for node in originals:
+        node.pause()
+    reused.kill()
+    shutil.rmtree(reused.data_directory)
+    reused.start(voters=None, replica_of=restored.address).wait_until_serving()
+    change_voters(cluster, [restored], "ADD", reused)
+    wait_for_voters([restored, reused])
+    for node in originals:
+        node.resume()
+    cluster.wait_for_primary(originals)
+
+    # The original's primary announces itself four times a second, and two voters take 3 s to form.
+    restored.kill()
+    reused.restart(voters=f"{restored.address},{reused.address}", replica_of=None)
+    restored.start()
+
+    wait_for_voters([restored, reused])
+    assert "claimant" not in reused.read_log()
+
+
+def test_count_a_voter_whose_flags_keep_it_from_voting(cluster: Cluster) -> None:
+    voters = cluster.start_voters([4, 3])
+    added = cluster.start_replica(*voters)
+    change_voters(cluster, voters, "ADD", added)
+    wait_for_voters(cluster.nodes)
+
+    added.restart(data_dir=None).wait_until_serving()
+
+    def has_expected_counts() -> bool:
+        primary = cluster.wait_for_primary(voters)
+        is_listed = len(primary.execute("SENTINEL", "REPLICAS", "vecgraft")) == 2
+        info = primary.get_info()
+        return is_listed and (info["voter_count"], info["voting_voter_count"]) == ("3", "2")
+
+    wait_until(has_expected_counts, "three voters, of which two vote")
