@@ -216,7 +216,12 @@ commit after it restores 5ac28ac.
 - [A voter of a restored or moved group took its primary for another cluster](bug-new-group-strands-voter.md)
 - [A new primary listed no replicas](bug-new-primary-lists-no-replicas.md)
 - [A lone primary went on with an old disk although its replica had reached it](bug-old-lone-primary.md)
-- [Voters that had taken one another's addresses did not resume](bug-swapped-voter-directories.md)
+- [Voters that had taken one another's addresses did not resume, or formed a second cluster](bug-swapped-voter-directories.md)
+- [A forced primary became a read replica of nobody at its next restart](bug-forced-primary-demoted-by-flags.md)
+- [The original cluster fenced a voter of a restored one](bug-original-fences-restored-voter.md)
+- [`WAIT` confirmed a write that `FAILOVER FORCE` had abandoned](bug-wait-confirms-abandoned-write.md)
+- [`voter_count` omitted a voter that ran as a read replica](bug-voter-count-omits-replica.md)
+- [Distant replicas kept changing their upstream nodes](bug-distant-replicas-keep-moving.md)
 - [A first voter with an old disk led alone despite the current `--voters`](bug-old-disk-ignores-voters-flag.md)
 - [A paused replica kept its upstream node from purging the log](bug-paused-replica-pins-log.md)
 - [A queued write could outlive its leadership](bug-queued-write-outlives-leadership.md)
