@@ -242,6 +242,9 @@ commit after it restores 5ac28ac.
 - [A tag with a tab matched the tag with a space](bug-tag-whitespace.md)
 - [redisvl's filter for a tag with a backtick was refused](bug-tag-backtick.md)
 - [Large requests and replies got a full node of 1 GiB killed](bug-large-replies-kill-full-node.md)
+- [Reads during a large delete got a full node killed](bug-reads-during-delete-kill-node.md)
+- [Reads stalled a sliced record for minutes](bug-reads-stall-sliced-record.md)
+- [The eviction of a client that had not written hid its reason, or freed nothing](bug-eviction-without-writes.md)
 - [One step of a backfill blocked all writes for seconds](bug-disk-mode-backfill-stalls-writes.md)
 - [A word that ends in 々 was not found before a digit or a letter](bug-iteration-mark.md)
 - [Two forced primaries stayed primaries on a healthy network](bug-two-forced-primaries.md)

@@ -1,4 +1,4 @@
-"""A pipeline that has begun to write and exceeds --max-client-memory gets all its replies."""
+"""A pipeline that exceeds --max-client-memory gets all its replies."""
 
 import socket
 import time
@@ -27,6 +27,20 @@ def test_apply_a_pipeline_of_a_stock_client_once(node: Node) -> None:
         with pytest.raises(redis.OutOfMemoryError, match="--max-client-memory"):
             pipeline.execute()
     assert node.execute("HGET", "counter", "n") == b"1"
+
+
+@pytest.mark.parametrize("value_sizes", [[100_000] * 300, [20 * MIB, 1]], ids=["many", "large"])
+def test_name_the_limit_to_a_stock_client_whose_transaction_exceeds_it(
+    cluster: Cluster, value_sizes: list[int]
+) -> None:
+    node = cluster.start_primary(max_client_memory="16mb")
+    with redis.Redis(host="127.0.0.1", port=node.port, socket_timeout=60) as client:
+        pipeline = client.pipeline()
+        for number, value_bytes in enumerate(value_sizes):
+            pipeline.hset(str(number), "f", bytes(value_bytes))
+        with pytest.raises(redis.OutOfMemoryError, match="--max-client-memory"):
+            pipeline.execute()
+    assert node.execute("DBSIZE") == 0
 
 
 def test_acknowledge_exactly_the_applied_writes(node: Node) -> None:

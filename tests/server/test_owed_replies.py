@@ -54,3 +54,11 @@ def test_answer_pipelines_whose_unread_replies_together_exceed_the_budget(
             assert write_reply == count
             assert read_reply == value or "--max-client-memory" in read_reply.message
             assert client.execute("PING") == b"PONG"
+
+
+def test_free_the_replies_of_a_reader_that_a_large_request_evicts(node: Node) -> None:
+    node.execute("HSET", "large", "f", bytes(50 * MIB))
+    with RawClient(node.port) as reader, RawClient(node.port) as writer:
+        reader.send_bytes(READ)
+        wait_for_read_reply(reader)
+        assert writer.execute("HSET", "other", "f", bytes(30 * MIB)) == 1

@@ -1,5 +1,7 @@
 """A read that would allocate more than the budget gets `OOM`."""
 
+import select
+
 import pytest
 
 from harness import Cluster, Node
@@ -60,3 +62,17 @@ def test_charge_the_decoded_fields_of_a_wide_hash(node: Node) -> None:
     with RawClient(node.port) as client:
         assert is_out_of_memory(client.execute("HVALS", "wide"))
         assert client.execute("HMGET", "wide", 7, "absent", 199_999) == [b"7", None, b"199999"]
+
+
+def test_delay_a_read_that_has_no_budget_for_the_changes_of_a_large_delete(
+    cluster: Cluster,
+) -> None:
+    node = cluster.start_primary(max_client_memory="16mb", max_memory="2gb")
+    node.execute("FT.CREATE", "texts", "SCHEMA", "text", "TEXT")
+    keys = range(250_000)
+    execute_commands(node, (("HSET", key, "text", " ".join(str(key))) for key in keys))
+    with RawClient(node.port) as writer, RawClient(node.port) as reader:
+        writer.send_bytes(encode_request("DEL", *keys))
+        while not select.select([writer.socket], [], [], 0)[0]:
+            assert reader.execute("EXISTS", keys[0], keys[-1]) in (0, 2)
+        assert writer.read_reply() == len(keys)

@@ -8,12 +8,14 @@ use crate::catalog::Catalog;
 use crate::document::{Document, VectorReference};
 use crate::holders::{AbsentVectors, VectorVersion};
 use crate::keyspace::{DocumentId, PREFETCH_GROUP_SIZE, SlotAddress};
+use crate::reply_budget::ReplyCharge;
 use crate::store::{State, Store};
 use crate::table::Table;
 use crate::undo_log::{OldVector, Version};
 use bytes::Bytes;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashTable};
 use parking_lot::RwLockReadGuard;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{Ordering, fence};
 use vecgraft_model::{CommandError, NodeId, Position, TableId};
@@ -26,6 +28,8 @@ const MAX_PIN_COUNT: usize = 4;
 const MAX_BYTES_PER_LOCK: usize = 128 << 10;
 /// What the cache misses of one visit count toward `MAX_BYTES_PER_LOCK`.
 const DOCUMENT_VISIT_BYTES: usize = 64;
+/// What a read allocates for each change since its position: in its maps, and in a search's lists.
+const CHANGE_BYTES: usize = 96;
 
 /// Why a read has no answer at its position.
 #[derive(Debug)]
@@ -78,7 +82,8 @@ impl State {
             later_versions: Vec::new(),
             has_newest_vectors: false,
             changes: HashMap::new(),
-            old_ids: HashMap::new(),
+            charge: ReplyCharge::default(),
+            old_ids: HashTable::new(),
             keyed_step_count: 0,
             old_labels: HashMap::new(),
             labeled_step_count: 0,
@@ -100,6 +105,13 @@ impl Store {
                 Err(ReadError::Failure(error)) => return Err(error),
                 Err(ReadError::PinLost) => {}
             }
+            // A new pin would have to examine the same changes.
+            if self.state.read().has_partial_record() {
+                return Err(CommandError::LoadingData(
+                    "a large write is being applied, and this read has no memory for its changes"
+                        .to_owned(),
+                ));
+            }
         }
         Err(CommandError::Timeout(format!(
             "{MAX_PIN_COUNT} times in a row, writes replaced more than {} bytes or dropped the data while this read ran: split it into shorter reads",
@@ -119,8 +131,10 @@ pub struct UndoReader {
     has_newest_vectors: bool,
     /// The first change of each document id.
     changes: HashMap<DocumentId, ChangeAddress>,
-    /// The ids that the changed keys had, for the first `keyed_step_count` steps.
-    old_ids: HashMap<Box<[u8]>, DocumentId>,
+    /// For `changes` and what is derived from them. Each thread can have a copy.
+    charge: ReplyCharge,
+    /// The hashes of the changed keys and the ids that they had, for the first `keyed_step_count` steps.
+    old_ids: HashTable<(u64, DocumentId)>,
     keyed_step_count: usize,
     /// The labels that the nodes of changed documents had, for the first `labeled_step_count` steps.
     old_labels: HashMap<VectorReference, DocumentId>,
@@ -168,6 +182,8 @@ impl UndoReader {
                 return Ok(());
             };
             let next_version = &step.as_ref().ok_or(ReadError::PinLost)?.next_version;
+            let change_count = self.changes.len() + next_version.changed_ids.len();
+            (self.charge.grow_to(change_count * CHANGE_BYTES)).map_err(|_| ReadError::PinLost)?;
             self.changes.reserve(next_version.changed_ids.len());
             for (change_index, &document_id) in next_version.changed_ids.iter().enumerate() {
                 (self.changes.entry(document_id)).or_insert((step_index, change_index));
@@ -277,7 +293,10 @@ impl UndoReader {
             return Some(document);
         }
         self.index_old_keys();
-        self.get_document(state, *self.old_ids.get(key)?)
+        let hash = self.changes.hasher().hash_one(key);
+        (self.old_ids.iter_hash(hash))
+            .filter_map(|&(_, document_id)| self.get_document(state, document_id))
+            .find(|document| document.get_key() == key)
     }
 
     /// Returns the current document of `key`, unless it was written after the position.
@@ -301,7 +320,8 @@ impl UndoReader {
         let mut old_ids = std::mem::take(&mut self.old_ids);
         let mut step_count = self.keyed_step_count;
         for (document_id, document) in self.list_changes_after(&mut step_count) {
-            old_ids.insert(document.get_key().into(), document_id);
+            let hash = self.changes.hasher().hash_one(document.get_key());
+            old_ids.insert_unique(hash, (hash, document_id), |(hash, _)| *hash);
         }
         (self.old_ids, self.keyed_step_count) = (old_ids, step_count);
     }

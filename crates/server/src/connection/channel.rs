@@ -509,7 +509,8 @@ impl Channel {
         (self.registration).set_buffer_bytes(input_bytes + queue_bytes + self.external_bytes);
         // A close would not free the writes in flight.
         let may_drain = self.is_draining
-            && (reply_bytes <= MAX_EVICTED_QUEUE_BYTES || !self.server.clients.exceeds_budget());
+            && (reply_bytes <= MAX_EVICTED_QUEUE_BYTES
+                || (self.replies.has_written() && !self.server.clients.exceeds_budget()));
         match self.get_client().is_evicted() && !may_drain {
             true => Err(self.describe_eviction()),
             false => Ok(()),

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
-use vecgraft_cluster::PendingWrite;
+use vecgraft_cluster::{Node, PendingWrite};
 use vecgraft_model::{
     CommandError, DataCommand, Position, ReadCommand, Reply, SearchResponse, Transaction,
     TransactionResult,
@@ -193,6 +193,8 @@ impl Connection {
             self.channel
                 .wait_for(tokio::time::sleep(LOADING_POLL_INTERVAL))
                 .await?;
+            let record_end = wait_for_partial_record(&self.server.node);
+            self.channel.wait_for(record_end).await?;
         }
     }
 
@@ -233,7 +235,8 @@ impl Connection {
         let ReadCommand::Search(request) = read else {
             let output = charge_result(store.read(std::slice::from_ref(read)));
             if let Ok((result, _)) = &output
-                && !self.channel.try_reserve_reply(count_reply_bytes(result))
+                && (is_loading(result)
+                    || !self.channel.try_reserve_reply(count_reply_bytes(result)))
             {
                 return false;
             }
@@ -268,6 +271,19 @@ impl Connection {
     fn record_latency(&self, kind: CommandKind, start_time: Instant) {
         let event_loop = &self.server.event_loops[self.channel.loop_index];
         event_loop.latencies[kind as usize].record_latency(start_time.elapsed());
+    }
+}
+
+/// Waits until the record that is being written in slices, if any, is published.
+async fn wait_for_partial_record(node: &Node) {
+    let find_position = || {
+        let store = node.get_serving_store().ok()?;
+        let state = store.state.read();
+        state.has_partial_record().then_some(state.cursor.position)
+    };
+    let position = find_position();
+    while position.is_some() && find_position() == position {
+        tokio::time::sleep(LOADING_POLL_INTERVAL).await;
     }
 }
 

@@ -1,7 +1,8 @@
-//! Answers the rest of a pipeline that has begun to write and does not fit the client budget.
+//! Answers the rest of a pipeline or transaction that does not fit the client budget.
 //!
-//! Stock clients resend a whole pipeline whose connection is lost, which would repeat its writes.
-//! So every remaining request gets an error before the connection closes. Only their number is held.
+//! Stock clients resend a whole pipeline whose connection is lost, which would repeat its writes and
+//! hide the reason. So every remaining request gets an error before the connection closes. Only their
+//! number is held.
 
 use super::CloseReason;
 use super::burst::{MAX_DRAIN_TIME, MAX_PIECE_INTERVAL, QUIET_TIME};
@@ -16,6 +17,8 @@ use vecgraft_protocol::RequestCounter;
 const ERROR_BATCH_SIZE: usize = 256;
 /// Ends the errors of a client that never pauses, so that it connects again.
 const MAX_REFUSAL_TIME: Duration = Duration::from_secs(60);
+/// How long a client that has not written may pause inside a request.
+const PARTIAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Channel {
     /// Replies with `reason` to `unanswered_count` requests that were parsed, and to all that follow
@@ -34,7 +37,10 @@ impl Channel {
         self.set_external_bytes(0);
         self.readmit()?;
         let mut has_input_ended = false;
+        // An idle client, such as a subscriber, gets `reason` without a request.
+        let mut needs_reason = !self.replies.has_written();
         let start_time = Instant::now();
+        let mut progress_time = start_time;
         loop {
             // A client that has had its errors and goes on sending makes only shorter pauses.
             let pause_time = match start_time.elapsed() < MAX_DRAIN_TIME {
@@ -48,7 +54,7 @@ impl Channel {
                 if unanswered_count > 0 && channel.replies.is_empty() {
                     let error_count = unanswered_count.min(ERROR_BATCH_SIZE);
                     (0..error_count).for_each(|_| channel.replies.get_writer().write_error(reason));
-                    unanswered_count -= error_count;
+                    (unanswered_count, needs_reason) = (unanswered_count - error_count, false);
                     return Poll::Ready(Ok(()));
                 }
                 if has_input_ended {
@@ -59,11 +65,20 @@ impl Channel {
             });
             let result = timeout(pause_time, step).await.ok().transpose()?;
             unanswered_count += counter.skip_requests(&mut self.input)?;
-            let has_paused = result.is_none() && !counter.is_inside_request();
+            if result.is_some() {
+                progress_time = Instant::now();
+            }
+            let awaits_request = counter.is_inside_request()
+                && (self.replies.has_written()
+                    || progress_time.elapsed() < PARTIAL_REQUEST_TIMEOUT);
+            let has_paused = result.is_none() && !awaits_request;
             if unanswered_count == 0
                 && self.replies.is_empty()
                 && (has_paused || has_input_ended || start_time.elapsed() > MAX_REFUSAL_TIME)
             {
+                if needs_reason {
+                    self.replies.get_writer().write_error(reason);
+                }
                 return Ok(());
             }
         }

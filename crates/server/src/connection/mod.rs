@@ -162,7 +162,7 @@ impl Connection {
             _ => tracing::debug!(%address, %reason, "closing a client connection"),
         }
         let linger_time = match reason {
-            CloseReason::ClientMemoryLimit(_) if channel.replies.has_written() => {
+            CloseReason::ClientMemoryLimit(_) => {
                 let unanswered_count = usize::from(is_request_unanswered);
                 match channel.refuse_pipeline(&reason, unanswered_count).await {
                     Ok(()) | Err(CloseReason::Protocol(_)) => ERROR_LINGER_TIME,
@@ -172,9 +172,7 @@ impl Connection {
                 }
             }
             CloseReason::EndOfInput | CloseReason::CloseRequested => DRAIN_LINGER_TIME,
-            CloseReason::Protocol(_)
-            | CloseReason::HttpRequest
-            | CloseReason::ClientMemoryLimit(_) => {
+            CloseReason::Protocol(_) | CloseReason::HttpRequest => {
                 channel.replies.get_writer().write_error(&reason);
                 ERROR_LINGER_TIME
             }

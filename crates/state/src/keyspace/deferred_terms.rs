@@ -3,10 +3,11 @@
 use super::{Keyspace, SlotAddress};
 use crate::catalog::{Catalog, IndexId};
 use crate::document::Document;
+use hashbrown::HashMap;
 use vecgraft_filter::growth::has_terms;
 use vecgraft_model::{FieldKind, TableId};
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
 enum FilterId {
     Node(TableId),
     /// With the index of a stripe.
@@ -14,14 +15,14 @@ enum FilterId {
 }
 
 /// One field of one row in one filter index.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
 pub(crate) struct FieldAddress {
     filter_id: FilterId,
     row: u32,
     field_index: usize,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub(crate) struct IndexedValue<'a> {
     pub address: FieldAddress,
     pub kind: &'a FieldKind,
@@ -66,8 +67,13 @@ pub(crate) fn list_term_edits<'a>(
             }
             values
         });
-        let removals = old_values.iter().filter(|old| !new_values.contains(old));
-        let insertions = new_values.iter().filter(|new| !old_values.contains(new));
+        let [old_set, new_set] = [&old_values, &new_values].map(|values| {
+            HashMap::<_, _>::from_iter(values.iter().map(|own| (own.address, own.value)))
+        });
+        let removals =
+            (old_values.iter()).filter(|old| new_set.get(&old.address) != Some(&old.value));
+        let insertions =
+            (new_values.iter()).filter(|new| old_set.get(&new.address) != Some(&new.value));
         edits.extend(
             removals
                 .map(|&old| (old, false))
