@@ -44,3 +44,26 @@ The budgets alone do not protect a node whose resident memory is far above its d
 **Cost.** On a small node, each large buffer takes its page faults again. Concurrent reads of large values get `OOM` at half of their former size. A request that does not fit is refused after 2 s, not at once. Dozens of concurrent requests of tens of MiB in small arguments still mostly get `OOM`. `HLEN` and `HEXISTS` get it too if a hash has more fields than the budget has units of 128 bytes.
 
 **Tests.** `crates/memory/tests/releasing_allocator.rs`, and `charge_the_replies_of_a_transaction_that_writes` in `crates/store/src/tests/memory_limits.rs`. `refuse_to_decode_a_wide_hash_that_does_not_fit_the_process` beside it, and `test_charge_the_decoded_fields_of_a_wide_hash`. The charges for copies show only under concurrency, and have no test of their own. `tests/storage/test_client_peaks.py` mixes the kinds, and fails without either part of the last fix. `test_refuse_reply_that_repeats_large_field` expected a disconnection, and now expects `OOM` on an open connection.
+
+## Many arguments and small buffers
+
+A wider load had 24 kinds of request. None alone killed the node, but 48 clients still did with four of them: `HMGET` of a million fields, searches with 40 MB of hits, and transactions of 99,000 deletes or 500 reads.
+
+| Gap | Fix |
+|---|---|
+| Parsing takes 64 bytes for each argument, of which 16 were charged before it | The declared count of arguments is part of the reservation |
+| Buffers under 256 KiB were compared with the budget only | A connection that grows by 1 MiB is evicted if the process has under a quarter of its spare memory left |
+| Freed blocks under 2 MiB kept their pages for a second | The allocator's purge delay is 0 while the process is short of memory: from half of 1 GiB, or 7/8 of 4 GiB and more |
+
+| Load, one run each | Before | Peak after, MiB |
+|---|---|---|
+| The four kinds | killed | 909 |
+| All kinds | 975 | 959 |
+| The four kinds, with `--max-memory 750mb` | killed | 996 |
+| All kinds, with it | killed | 1,031, with the program's file pages |
+
+The three fixes were measured only together.
+
+**Cost.** A purge delay of 0 [slowed a load by 12%](resident-memory.md). Requests of a million arguments take turns on a small node.
+
+**Tests.** `test_charge_the_arguments_of_a_request_before_they_are_parsed` and `test_evict_a_transaction_that_fits_the_budget_but_not_the_process`. The purge delay has none.

@@ -121,6 +121,14 @@ def test_bound_partial_requests_of_all_clients_together(node: Node) -> None:
     wait_until(lambda: read_field("client_buffer_bytes") == initial_bytes, "freed buffers")
 
 
+def test_charge_the_arguments_of_a_request_before_they_are_parsed(node: Node) -> None:
+    with RawClient(node.port) as client:
+        client.send_bytes(b"*1000000\r\n")
+        wait_until(
+            lambda: int(node.get_info("clients")["client_buffer_bytes"]) > 40 * MIB, "the charge"
+        )
+
+
 def test_answer_pipelined_transactions_with_large_replies_within_the_budget(node: Node) -> None:
     value = bytes(2 * MIB)
     node.execute("HSET", "large", "f", value)

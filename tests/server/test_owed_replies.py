@@ -62,3 +62,25 @@ def test_free_the_replies_of_a_reader_that_a_large_request_evicts(node: Node) ->
         reader.send_bytes(READ)
         wait_for_read_reply(reader)
         assert writer.execute("HSET", "other", "f", bytes(30 * MIB)) == 1
+
+
+@pytest.mark.parametrize(
+    "requests",
+    [
+        READ + b"HSET order state old\n",
+        encode_request("HSET", "order", "state", "old", *["f", ""] * 5000),
+    ],
+    ids=["reply", "request"],
+)
+def test_start_no_write_of_a_client_that_closes_during_a_reservation(
+    node: Node, requests: bytes
+) -> None:
+    node.execute("HSET", "large", "f", bytes(58 * MIB))
+    with RawClient(node.port) as reader:
+        reader.send_bytes(INCREMENT + READ)
+        wait_for_read_reply(reader)
+        with RawClient(node.port) as client:
+            assert client.execute("CLIENT", "SETNAME", "closed") == b"OK"
+            client.send_bytes(requests)
+        wait_until(lambda: b"name=closed" not in node.execute("CLIENT", "LIST"), "the close")
+    assert node.execute("HGET", "order", "state") is None

@@ -11,7 +11,7 @@ import redis
 from memory_cgroups import create_cgroups, join_cgroup
 
 from harness import Cluster
-from harness.raw_client import RawClient, encode_request
+from harness.raw_client import ErrorReply, RawClient, encode_request
 
 MIB = 1 << 20
 CLIENT_COUNT = 24
@@ -52,3 +52,20 @@ def test_survive_large_requests_and_replies_together(
     is_running = node.is_running()
     node.kill()
     assert is_running
+
+
+def test_evict_a_transaction_that_fits_the_budget_but_not_the_process(
+    cgroup: Path, cluster: Cluster
+) -> None:
+    node = join_cgroup(cluster.create_node(max_client_memory="2gb"), cgroup).start()
+    requests = b"MULTI\n" + encode_request("EXISTS", bytes(100_000)) * 600
+    with contextlib.ExitStack() as stack:
+        stack.callback(node.kill)
+        errors = []
+        for _ in range(20):
+            client = stack.enter_context(RawClient(node.port))
+            client.send_bytes(requests)
+            replies = (client.read_reply() for _ in range(601))
+            errors.append(next((r for r in replies if isinstance(r, ErrorReply)), None))
+        assert errors[0] is None
+        assert any(reply and reply.message.startswith("OOM") for reply in errors)

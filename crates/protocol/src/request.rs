@@ -90,6 +90,10 @@ impl RequestParser {
         self.declared_bytes
     }
 
+    pub fn get_declared_argument_count(&self) -> usize {
+        self.argument_count.unwrap_or(0)
+    }
+
     fn parse_array(
         &mut self,
         input: &mut BytesMut,

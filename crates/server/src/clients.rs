@@ -11,9 +11,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
+use vecgraft_store::{get_spare_memory_bytes, measure_free_memory};
 
 /// A request or reply of this size is charged before it is allocated.
 pub const LARGE_BUFFER_BYTES: usize = 256 << 10;
+/// A growing charge is compared with the free memory of the process at each multiple of this size.
+const PROCESS_CHECK_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct ClientLabels {
@@ -261,6 +264,13 @@ impl Registration {
         let total_bytes = (registry.buffer_bytes.fetch_add(change, Relaxed)).wrapping_add(change);
         if new_bytes > old_bytes && total_bytes > registry.max_buffer_bytes {
             registry.evict_largest_clients();
+        }
+        // Small buffers have no reservation, and the budget can exceed what the process has left.
+        if new_bytes / PROCESS_CHECK_BYTES > old_bytes / PROCESS_CHECK_BYTES
+            && self.client.get_charge().1 >= PROCESS_CHECK_BYTES
+            && measure_free_memory() < get_spare_memory_bytes() / 4
+        {
+            self.client.evict();
         }
     }
 

@@ -6,9 +6,10 @@ mod import;
 mod status;
 
 use clap::Parser;
+use mimalloc::sys::mi_option_purge_delay;
 use std::process::ExitCode;
 use std::time::Duration;
-use vecgraft_memory::ReleasingAllocator;
+use vecgraft_memory::{ReleasingAllocator, get_spare_memory_bytes, measure_free_memory};
 
 #[global_allocator]
 static ALLOCATOR: ReleasingAllocator<mimalloc::MiMalloc> = ReleasingAllocator(mimalloc::MiMalloc);
@@ -40,12 +41,21 @@ fn allow_huge_pages() {
 }
 
 /// The allocator returns freed memory to the kernel only during later calls, so an idle node would
-/// keep the peak of its last load or restart.
+/// keep the peak of its last load or restart. It also keeps freed pages for seconds, in which clients
+/// can free several times their budget, so that delay ends while the process is short of memory.
 fn start_allocator_purges() {
     const PURGE_INTERVAL: Duration = Duration::from_secs(1);
+    /// Gives half of the memory up to 1 GiB, and an eighth from 4 GiB.
+    const SPARE_MEMORY_FACTOR: u64 = 4;
     let run_purges = || {
+        let default_delay_ms = mimalloc::option_get(mi_option_purge_delay);
         loop {
             std::thread::sleep(PURGE_INTERVAL);
+            let is_short = measure_free_memory() < SPARE_MEMORY_FACTOR * get_spare_memory_bytes();
+            mimalloc::option_set(
+                mi_option_purge_delay,
+                if is_short { 0 } else { default_delay_ms },
+            );
             mimalloc::collect(true);
         }
     };

@@ -60,8 +60,10 @@ pub(super) struct PipelineState {
     /// An error that makes the client resend its pipeline, and until when later writes get it too.
     refusal: Option<(CommandError, Instant)>,
     drain_deadline: Option<Instant>,
-    /// A request has waited for an index, a holder or a position.
+    /// A request has waited for an index, a holder, a position or a reservation.
     pub has_waited_for_data: bool,
+    /// The budget was low during a wait, so the read-ahead may not have reached the end of the input.
+    pub has_suspended_read_ahead: bool,
 }
 
 impl PipelineState {
@@ -117,7 +119,9 @@ impl Channel {
         if self.pipeline.has_waited_for_data {
             self.check_open()?;
         }
-        if self.read_ahead.has_ended() && !std::mem::replace(&mut self.has_probed_client, true) {
+        let has_input_ended = self.read_ahead.has_ended()
+            || (self.pipeline.has_suspended_read_ahead && self.is_input_closed()?);
+        if has_input_ended && !std::mem::replace(&mut self.has_probed_client, true) {
             self.wait_for(sleep(RESET_TIMEOUT)).await?;
             if let Some(error) = self.get_tcp_stream().take_error()? {
                 return Err(error.into());

@@ -34,6 +34,8 @@ const INPUT_BUFFER_BYTES: usize = 32 << 10;
 const MIN_READ_BYTES: usize = 16 << 10;
 /// A larger request gets the capacity for any request, because growth would copy it.
 const MAX_COPIED_INPUT_BYTES: usize = 4 << 20;
+/// A `Bytes` in the list of arguments and one in the command, less the parser's own scratch space.
+const PARSED_ARGUMENT_BYTES: usize = 48;
 /// Replies held for one client before its requests wait for it to read.
 const MAX_OUTPUT_BYTES: usize = 64 << 20;
 /// Pending writes, and also replies, that hold back a client's requests while the budget is low.
@@ -70,7 +72,7 @@ pub struct Channel {
     registration: Registration,
     /// Memory that the connection holds outside the channel's buffers.
     external_bytes: usize,
-    /// The declared size of a large request that has not arrived completely.
+    /// The reservation of a large request that has not arrived completely.
     reserved_input_bytes: usize,
     expected_input: ExpectedInput,
     reservation_wait: ReservationWait,
@@ -150,27 +152,37 @@ impl Channel {
         self.has_grown_input = rest.len() > INPUT_BUFFER_BYTES;
     }
 
-    /// Waits until the budget has room for a request of `declared_bytes` that starts `input`.
-    pub async fn reserve_request(&mut self, declared_bytes: usize) -> Result<(), CloseReason> {
-        if declared_bytes < LARGE_BUFFER_BYTES || declared_bytes <= self.reserved_input_bytes {
+    /// Waits until the budget has room for the request that starts `input`, and for parsing it.
+    pub async fn reserve_request(
+        &mut self,
+        declared_bytes: usize,
+        argument_count: usize,
+    ) -> Result<(), CloseReason> {
+        // Parsing is brief, so it makes a request wait for others, but never exceed the budget alone.
+        let total_bytes = (declared_bytes + argument_count * PARSED_ARGUMENT_BYTES)
+            .min(self.registration.get_budget_bytes() / 2)
+            .max(declared_bytes);
+        if total_bytes < LARGE_BUFFER_BYTES {
             return Ok(());
         }
-        let reservation = self.read_ahead_until(|channel, context| {
-            match declared_bytes.saturating_sub(channel.count_input_bytes()) {
-                0 => Poll::Ready(true),
-                missing_bytes => channel.poll_reservation(missing_bytes, context),
+        if total_bytes > self.reserved_input_bytes {
+            let reservation = self.read_ahead_until(|channel, context| {
+                match total_bytes.saturating_sub(channel.count_input_bytes()) {
+                    0 => Poll::Ready(true),
+                    missing_bytes => channel.poll_reservation(missing_bytes, context),
+                }
+            });
+            if !reservation.await? {
+                return Err(self.describe_eviction());
             }
-        });
-        if !reservation.await? {
-            return Err(self.describe_eviction());
+            self.reserved_input_bytes = total_bytes;
+            self.update_charge()?;
         }
-        self.reserved_input_bytes = declared_bytes;
-        self.update_charge()?;
         let max_bytes = match declared_bytes <= MAX_COPIED_INPUT_BYTES {
             true => declared_bytes,
             false => RequestLimits::AUTHENTICATED.max_request_bytes,
         };
-        (self.input).reserve(max_bytes - self.input.len() + 2 * INPUT_BUFFER_BYTES);
+        (self.input).reserve(max_bytes.saturating_sub(self.input.len()) + 2 * INPUT_BUFFER_BYTES);
         Ok(())
     }
 
@@ -198,7 +210,14 @@ impl Channel {
     fn poll_reservation(&mut self, byte_count: usize, context: &mut Context) -> Poll<bool> {
         let (registration, fits_process) =
             (&mut self.registration, has_process_capacity(byte_count));
-        (self.reservation_wait).poll_reservation(registration, byte_count, fits_process, context)
+        let result = (self.reservation_wait).poll_reservation(
+            registration,
+            byte_count,
+            fits_process,
+            context,
+        );
+        self.pipeline.has_waited_for_data |= result.is_pending();
+        result
     }
 
     /// Sends replies until `future` finishes.
@@ -279,15 +298,21 @@ impl Channel {
                 || !self.server.clients.is_budget_low())
     }
 
-    /// Fails if the client has disconnected or the connection was asked to close.
-    pub(super) fn check_open(&mut self) -> Result<(), CloseReason> {
+    /// Returns whether the client has closed at least its sending side, even if input is left.
+    pub(super) fn is_input_closed(&mut self) -> io::Result<bool> {
         let readiness = self
             .get_tcp_stream()
             .ready(Interest::READABLE)
             .now_or_never();
-        if (readiness.transpose()?).is_some_and(|readiness| readiness.is_read_closed())
-            || self.read_ahead.has_ended()
-        {
+        Ok(
+            (readiness.transpose()?).is_some_and(|readiness| readiness.is_read_closed())
+                || self.read_ahead.has_ended(),
+        )
+    }
+
+    /// Fails if the client has disconnected or the connection was asked to close.
+    pub(super) fn check_open(&mut self) -> Result<(), CloseReason> {
+        if self.is_input_closed()? {
             return Err(CloseReason::EndOfInput);
         }
         match self.must_close() {
@@ -357,6 +382,7 @@ impl Channel {
         let may_write = self.burst.is_some() || self.pipeline.has_waited_for_data;
         while self.is_authenticated() {
             let clients = &self.server.clients;
+            self.pipeline.has_suspended_read_ahead |= clients.is_budget_low();
             let is_due = (self.read_ahead.poll_minimum_rate(context) && !clients.is_budget_low())
                 || (may_write && clients.is_budget_ample());
             if !((is_due && !has_last_input) || is_output_stalled || self.is_draining)
@@ -407,7 +433,14 @@ impl Channel {
             |byte_count, context| {
                 // The planner has charged the encoded copy to the process.
                 let registration = &mut self.registration;
-                (self.reservation_wait).poll_reservation(registration, byte_count, true, context)
+                let result = (self.reservation_wait).poll_reservation(
+                    registration,
+                    byte_count,
+                    true,
+                    context,
+                );
+                self.pipeline.has_waited_for_data |= result.is_pending();
+                result
             },
         );
         let is_blocked = self.poll_send(context)?.is_pending();

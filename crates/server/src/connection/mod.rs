@@ -236,7 +236,10 @@ impl Connection {
         self.record_busy_time(slice_start);
         self.charge_session_state(0);
         let declared_bytes = self.request_parser.get_declared_bytes();
-        self.channel.reserve_request(declared_bytes).await
+        let argument_count = self.request_parser.get_declared_argument_count();
+        self.channel
+            .reserve_request(declared_bytes, argument_count)
+            .await
     }
 
     /// `request_bytes` is the memory of the request that is being executed.

@@ -12,8 +12,10 @@ use std::time::Duration;
 use tokio::time::{Instant, Sleep, sleep};
 use vecgraft_model::{CommandError, Reply, TransactionResult};
 
-/// Below the 5 s socket timeout of redis-py.
+/// With `EVICTION_TIMEOUT`, below the 5 s socket timeout of redis-py.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The further wait for evicted connections to free their buffers.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// A shortage has ended once the connection has not met it for this long.
 const SHORTAGE_END_TIME: Duration = Duration::from_secs(1);
@@ -26,6 +28,8 @@ pub struct ReservationWait(Option<Shortage>);
 
 struct Shortage {
     start_time: Instant,
+    /// When the current reservation first evicted a connection.
+    eviction_time: Option<Instant>,
     retry_timer: Pin<Box<Sleep>>,
 }
 
@@ -50,16 +54,22 @@ impl ReservationWait {
         (self.0).take_if(|shortage| now > shortage.retry_timer.deadline() + SHORTAGE_END_TIME);
         let shortage = self.0.get_or_insert_with(|| Shortage {
             start_time: now,
+            eviction_time: None,
             retry_timer: Box::pin(sleep(RETRY_INTERVAL)),
         });
         shortage.retry_timer.as_mut().reset(now + RETRY_INTERVAL);
         if now > shortage.start_time + RESERVATION_TIMEOUT {
+            let eviction_time = shortage.eviction_time.take().unwrap_or(now);
             if fits_process && registration.try_reserve(byte_count) {
                 return Poll::Ready(true);
             }
-            if !fits_process || !registration.evict_larger_clients(byte_count) {
+            if !fits_process
+                || now > eviction_time + EVICTION_TIMEOUT
+                || !registration.evict_larger_clients(byte_count)
+            {
                 return Poll::Ready(false);
             }
+            shortage.eviction_time = Some(eviction_time);
         }
         ready!(shortage.retry_timer.poll_unpin(context));
         context.waker().wake_by_ref();
