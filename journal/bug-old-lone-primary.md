@@ -30,3 +30,7 @@ The lineages decide, and not the logs as between voters: the primary may have pu
 Before, each such replica had to be emptied. A restore from a `BACKUP` is not affected.
 
 **Tests.** `tests/failover/test_old_lone_primary.py`. `tests/known_issues/test_ambiguous_directories.py` has an expected failure for each remaining case.
+
+**A replica without a store.** CI showed a gap in this fix: a replica with a damaged manifest that restarted after the fencing had an empty
+`detail`. It compared the primary's cluster id with that of its store, and had none. It now uses the history of its directory.
+`test_keep_the_files_from_a_primary_that_lacks_their_writes` waits for the fencing before the restart, and so fails every time without that.

@@ -43,3 +43,22 @@ The exact search grows with count × dimension: 680 CPU-seconds here, and by ext
 limit was probably just too short. We did not repeat it at 8M. A run at 6.7M with the default hold, on a slow host, had
 finished its audit and was in that search when we stopped it after 150 s. `--recall-queries 500` saves three quarters
 of the search.
+
+## Restarts and faults at 20M × 128
+
+All nodes shared one 32-core machine with other work. The documents had no filter fields.
+
+**Restarts** (3035d47), with three voters of 16, 4 and 48 shards, at a load average of about 180. No node synced again, and recall was 0.984 or more.
+
+| Event | Result |
+|---|---|
+| All restart after `SIGTERM` | A primary after 4.5 s; all vote 7.5 s later |
+| All restart after `SIGKILL` | A primary after 4.1 s; all vote 6.7 s later |
+| Rolling restart under 14,900 writes/s | Longest write gaps: 1.01 s and 1.12 s for a primary, 0.73 s for a follower, 0.14 s before the first |
+
+A separate client measured the gaps by writing one key. `bench record` counts all keys in its expiry probe, so it reported that key as a violation.
+
+**A checked history** (7bbf718): `bench faults --rows 20m --read-replicas 1 --diskless-read-replicas --no-disk-mode --recall-queries 500 --faults 10 --seed 31`,
+with `--only` for kills, pauses, partitions, a planned failover, an emptied primary and a replaced read replica. It found no violation in 1.6 million
+acknowledged writes at 14,700 per second, 144,000 searches and 85 million audited keys. Recall was 0.987 to 0.988, and the four timed failovers took 0.9 to 1.2 s.
+A rejoining follower delayed a write by 755 ms.

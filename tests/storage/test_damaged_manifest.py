@@ -51,6 +51,8 @@ def test_keep_the_files_from_a_primary_that_lacks_their_writes(
         path.unlink()
 
     wait_for_refusal(replica.start())
+    if primary_disk == "old":
+        wait_until(lambda: "old disk" in primary.get_info().get("detail", ""), "the fencing")
     wait_for_refusal(replica.restart())
 
     primary.kill()

@@ -42,12 +42,12 @@ fn copy_history(context: &Context) -> Option<(Lineage, Position)> {
     Some((lineage.clone(), position))
 }
 
-/// Returns `None` while this node has no store, or an empty one.
+/// Returns `None` while neither the store nor the data directory has a history.
 fn get_cluster_id(context: &Context) -> Option<u64> {
     context
         .local
         .get_lifecycle()
-        .get_history()?
+        .get_local_history()?
         .0
         .get_cluster_id()
 }
