@@ -38,6 +38,11 @@ assignment names the other children of the upstream node, the replica passes tha
 named. If all are named, the newcomer waits for up to 1 s, in which the primary moves one of them. A replica that cannot reach the primary thus keeps
 its stream only until its slot is needed.
 
+With that limit (19917aa), 30 and 100 replicas started together behind links of 50 Mbit/s, under a stream of 12 Mbit/s; 14 did so at 7bbf718. All served
+with all vectors after 16, 22 and 37 s for 14, 30 and 100, with no election and no failed write. After a burst of 6 MB, a paused relay and a killed follower,
+every lag was under 1 s within 6, 11 and 21 s. Polls of the replicas' `upstream` showed at most two streams for each node, except for one poll after the pause
+in the run of 30, which showed three. Two runs of 100 at 3035d47 showed three and four. Such a poll is not atomic, so it can count a replica that has just moved.
+
 **What remains.** If both followers of three voters send slower than one stream, the read replicas lag. The primary takes none of them, because
 its link may fit only the two streams that commits need, and a slow receiver looks like a slow sender. `tree_tests.rs` has an expected failure.
 
