@@ -166,6 +166,11 @@ impl CodeQuery {
         }
     }
 
+    /// Under an inner product, returns the distance from the query to the quantizer's center.
+    pub fn get_distance_to_center(&self) -> Option<f32> {
+        (self.measure == Measure::InnerProduct).then_some(self.offset)
+    }
+
     /// Returns the least distance that a vector with the norm of `code` can have.
     pub fn compute_least_distance(&self, code: &[CodeLine]) -> f32 {
         if self.measure != Measure::InnerProduct {

@@ -49,6 +49,8 @@ fn traverse_from_entry_points(
     traversal.traverse_links(probe, rows, limits, None);
     traversal.resume_from_entry_points(probe, rows, long_points, None);
     let mut lifted_radius = 0.0;
+    // `append_distant_candidates` handles a beam of several groups at a lower cost.
+    hub_search.hubs.requires_majority = true;
     hub_search.bypass_hubs(
         probe,
         traversal.beam.get_candidates(),

@@ -24,6 +24,10 @@ const SAMPLE_LENGTH: usize = 8;
 const GROUP_RADIUS_FRACTION: f32 = 1.0 / 3.0;
 /// or if the center of the data is within this fraction.
 const CENTER_RADIUS_FRACTION: f32 = 0.5;
+/// Several groups can fill a list without any being the majority. So in a list longer than
+/// `MAX_NARROW_LENGTH`, one other node of the sample within this fraction suffices.
+const TIGHT_RADIUS_FRACTION: f32 = 0.1;
+const MAX_NARROW_LENGTH: usize = 32;
 /// A node of the sample counts only if it is nearer to the query than the hub by less than this fraction.
 const MAX_DESCENT_FRACTION: f32 = 0.2;
 /// A node within this fraction of a hub's radius belongs to that hub's group.
@@ -153,13 +157,15 @@ pub struct Hubs {
     /// The last one is reserved for `add_wide_hub`.
     hubs: [Hub; MAX_HUB_COUNT + 1],
     count: usize,
+    /// Whether only a group that is the majority of a list makes a hub.
+    pub requires_majority: bool,
     nodes: Vec<u32>,
     distances: Vec<f32>,
 }
 
 impl Hubs {
     pub fn clear_hubs(&mut self) {
-        self.count = 0;
+        (self.count, self.requires_majority) = (0, false);
     }
 
     /// Adds a hub if one that is not known yet dominates the sorted `candidates`, or their nearest
@@ -204,14 +210,21 @@ impl Hubs {
         self.nodes
             .extend(sample.clone().map(|other| other.get_node()));
         probe.measure_from_hub(hub, &self.nodes, &mut self.distances);
-        let group_radius = GROUP_RADIUS_FRACTION * hub.radius;
         // On a slope towards the query, as at the edge of the data, the nodes do lead somewhere.
         let min_distance =
             candidate.get_distance() - MAX_DESCENT_FRACTION * hub.weight * hub.radius;
-        let members = (self.distances.iter().zip(sample)).filter(|&(&distance, other)| {
-            distance < group_radius && other.get_distance() > min_distance
-        });
-        self.nodes.len() > 1 && 2 * members.count() > self.nodes.len()
+        let count_members = |radius_fraction: f32| {
+            let members =
+                (self.distances.iter().zip(sample.clone())).filter(|&(&distance, other)| {
+                    distance < radius_fraction * hub.radius && other.get_distance() > min_distance
+                });
+            members.count()
+        };
+        let own_count = usize::from(self.nodes.contains(&candidate.get_node()));
+        self.nodes.len() > 1 && 2 * count_members(GROUP_RADIUS_FRACTION) > self.nodes.len()
+            || !self.requires_majority
+                && candidates.len() > MAX_NARROW_LENGTH
+                && count_members(TIGHT_RADIUS_FRACTION) > own_count
     }
 
     /// Adds a hub whose radius reaches the unrelated entry points of `sample`, if the sorted

@@ -2,10 +2,16 @@
 
 use crate::VectorSource;
 use crate::codes::CodeTable;
+use crate::graph::SAMPLED_POINT_COUNT;
 use crate::rows::FREE;
 use crate::search::RowReader;
 use vecgraft_distance::{CodeQuery, DistancePredictions, ExactQuery};
 use vecgraft_model::NodeId;
+
+/// An outer point is at least half as far from the center as the farthest sampled point but this many.
+const OUTLIER_POINT_COUNT: usize = 3;
+/// One outer point in this many is farther from the center than the typical one.
+const OUTER_RANK_DIVISOR: usize = 5;
 
 pub trait Probe {
     /// Returns the bound below which nodes can be measured. A torn row can hold any value.
@@ -65,14 +71,24 @@ impl CodeProbe<'_> {
         }
     }
 
-    /// Returns the origin from which a slack is measured: the least distance of a vector as long as
-    /// `seed` or as a typical one of `sample`. A seed at the center of the data would leave no slack.
+    /// Returns the origin from which a slack is measured: the least distance of a vector as far from
+    /// the center as `seed`, or as a typical outer one of `sample`. Placeholders near the center would
+    /// leave no slack, and they can be most of `sample`.
     pub fn find_least_distance(&self, seed: u32, sample: &[u32]) -> f32 {
-        let compute_distance = |node| self.compute_least_distance(node);
-        let mut distances: [f32; 8] =
-            std::array::from_fn(|index| compute_distance(*sample.get(index).unwrap_or(&seed)));
-        distances.sort_unstable_by(f32::total_cmp);
-        compute_distance(seed).min(distances[1])
+        let seed_distance = self.compute_least_distance(seed);
+        let Some(center_distance) = self.query.get_distance_to_center() else {
+            return seed_distance;
+        };
+        let mut distances = [f32::INFINITY; SAMPLED_POINT_COUNT];
+        for (distance, &node) in distances.iter_mut().zip(sample) {
+            *distance = self.compute_least_distance(node);
+        }
+        let (_, &mut outermost_distance, _) =
+            distances.select_nth_unstable_by(OUTLIER_POINT_COUNT, f32::total_cmp);
+        let outer_bound = outermost_distance.midpoint(center_distance);
+        let outer_distances = distances.iter().filter(|&&distance| distance < outer_bound);
+        let rank = outer_distances.count() / OUTER_RANK_DIVISOR;
+        seed_distance.min(*distances.select_nth_unstable_by(rank, f32::total_cmp).1)
     }
 }
 

@@ -85,3 +85,24 @@ fn keep_the_links_between_clusters_when_half_of_them_are_deleted() {
     let ratio = repaired_count as f64 / built_count as f64;
     assert!(ratio >= 0.7, "ratio is {ratio}");
 }
+
+#[test]
+fn find_an_isolated_vector_when_several_clusters_share_the_beam() {
+    let mut generator = Generator::new(DIMENSION as u32, 33);
+    let centers = generate_centers(&mut generator, 400);
+    let table = Table::new(create_options(DIMENSION as u32, Metric::L2));
+    let members = generate_members(&mut generator, &centers, 24_000, 0.1);
+    table.insert_vectors(&members, 1000);
+    let isolated_vectors = generate_centers(&mut generator, 400);
+    let isolated_nodes = table.insert_vectors(&isolated_vectors, 200);
+    table.finish_pending_work();
+    let is_missed = |&query_index: &usize| {
+        let (index, center_offset) = (query_index % 400, query_index / 400);
+        let pairs = (isolated_vectors[index].iter()).zip(&centers[(index + center_offset) % 400]);
+        let query = Vec::from_iter(pairs.map(|(isolated, center)| 0.55 * isolated + 0.45 * center));
+        let distance = table.rank_exactly(&query, &[isolated_nodes[index]])[0].distance;
+        distance < search_with_default_effort(&table, &query)[0].distance
+    };
+    let miss_count = (0..4000).filter(is_missed).count();
+    assert!(miss_count <= 2, "miss_count is {miss_count}");
+}

@@ -229,3 +229,52 @@ fn link_the_rows_again_that_an_earlier_release_emptied() {
     table.finish_pending_work();
     catalog.check_table("repaired", &table, is_placeholder);
 }
+
+#[test]
+fn keep_the_recall_of_inner_products_when_most_entry_points_are_placeholders() {
+    const PLACEHOLDER_COUNT: usize = 36_000;
+    let mut generator = Generator::new(64, 23);
+    let axis = normalize_vector(&generator.generate_noise(64, 1.0));
+    let mut generate_vector =
+        |noise_norm| normalize_vector(&add_noise(&mut generator, &axis, noise_norm));
+    let table = Table::new(create_options(64, Metric::InnerProduct));
+    for (count, noise_norm) in [(PLACEHOLDER_COUNT, 0.02), (4000, 5.0)] {
+        let vectors = Vec::from_iter((0..count).map(|_| generate_vector(noise_norm)));
+        table.insert_vectors(&vectors, 1000);
+    }
+    table.finish_pending_work();
+    let (nodes, scratch) = (table.list_live_nodes(), &mut SearchScratch::default());
+    let mut hit_count = 0;
+    for _ in 0..QUERY_COUNT {
+        let vector = generate_vector(5.0);
+        let query = SearchQuery {
+            slack: 0.26,
+            ..create_query(&vector, 10, 32)
+        };
+        let max_distance = table.rank_exactly(&vector, &nodes)[9].distance;
+        let hits = table.graph.search(query, &table.vectors, scratch).iter();
+        hit_count += hits.filter(|hit| hit.distance <= max_distance).count();
+    }
+    assert!(
+        hit_count >= QUERY_COUNT * 98 / 10,
+        "hit_count is {hit_count}"
+    );
+}
+
+#[test]
+#[should_panic = "vector_count is"]
+// Expected to fail: equal codes do not prove equal vectors, so no tied candidate is excluded.
+fn read_few_vectors_when_the_results_are_among_thousands_of_equal_ones() {
+    let mut catalog = Catalog::new(128, 0.0);
+    let table = catalog.create_table(Metric::L2, 0.0, |index| index % 3 == 0);
+    let vector = Vec::from_iter(catalog.generate_listing().iter().map(|value| 0.3 * value));
+    let query = SearchQuery {
+        slack: 0.26,
+        ..create_query(&vector, 10, 64)
+    };
+    let scratch = &mut SearchScratch::default();
+    let hits = table.graph.search(query, &table.vectors, scratch);
+    assert!(hits.len() == 10 && hits.iter().all(|hit| hit.node.0 % 3 == 0));
+    let vector_count = scratch.get_costs().vector_count;
+    assert!(vector_count <= 500, "vector_count is {vector_count}");
+}
