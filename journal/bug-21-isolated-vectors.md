@@ -9,6 +9,17 @@ Such a cluster is a [hub](bug-16-hubs-end-searches.md) for the query, so the sea
 clusters. The reported case finds 0.999 of the vectors. With 400 clusters whose norms vary, 191 of 200 are found, against
 138; the other nine hits of each query are right. More than four hubs per search were not tried.
 
+That count was misread as 5% of misses: for eight of the nine queries the isolated vector was not among the true ten nearest.
+Counting only queries whose nearest vector it is, 14 of 8,000 missed it. In 12 of them no hub was recognized, because several clusters
+shared the beam and none was its majority. A search now accepts a hub if one other sampled node of the beam is within a tenth of the
+hub's radius. That leaves 1 of 8,000; requiring two such nodes left 4. Inserts keep the majority rule, so the links are unchanged.
+
+| Missed hits and CPU µs, one run through the socket | Before | After | Filtered, before | After |
+|---|---|---|---|---|
+| 400 clusters and 400 isolated vectors, 3,200 queries | 7; 1,395 | 2; 1,855 | 7; 1,567 | 2; 1,882 |
+| 4,000 groups of 30, 1,000 unrelated queries | 2; 6,285 | 1; 6,912 | 2; 1,920 | 2; 3,345 |
+| MiniLM, 100,000 vectors, 1,000 text queries | 85; 194 | 72; 196 | 71; 397 | 58; 472 |
+
 The other part of the report, up to 0.5% of unstructured vectors that do not find themselves under writes that never
 pause, is unchanged: see [convergence](recall-convergence.md).
 
@@ -18,5 +29,14 @@ missed 383 straight after the load, against 320 without the change, and 64 again
 cause. The likely one is room: the long vectors need links from the few central rows, and each row has one pinned word.
 With the default effort, 2 of the 3,000 longest were missed after the load, and none once idle.
 
-Test: `find_an_isolated_vector_from_any_of_more_clusters_than_entry_points` in `crates/graph/tests/graph/clusters.rs`.
+Giving them that room failed too. An overfull row kept a link whose target had fewer than eight others, and dropped a nearer one.
+It removed at most a sixth of the misses of a fixed beam, lowered the recall of other queries, and made inserts 14% slower. It was discarded.
+
+| Gaussian vectors after the load, without and with it | Of 10,000 own vectors, missed by a beam of 64 | Of 5,000, by the default effort | Recall with a beam of 128 | µs per insert |
+|---|---|---|---|---|
+| 60,000 × 64 | 134, 123 | 1, 0 | 0.858, 0.851 | 238, 272 |
+| 400,000 × 48 | 575, 478 | 2, 0 | 0.741, 0.720 | 261, 296 |
+
+Tests: `find_an_isolated_vector_from_any_of_more_clusters_than_entry_points` and
+`find_an_isolated_vector_when_several_clusters_share_the_beam` in `crates/graph/tests/graph/clusters.rs`.
 The expected failures of both parts are in `tests/known_issues/test_missed_vectors.py`.

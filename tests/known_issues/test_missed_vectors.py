@@ -50,3 +50,22 @@ def test_find_every_unstructured_vector_right_after_a_load(primary: Node) -> Non
 
     pairs = zip(longest_keys, replies, strict=True)
     assert [key for key, reply in pairs if str(key) not in parse_answer(reply).keys] == []
+
+
+@pytest.mark.xfail(reason="only a scan proves that a range has no other match", strict=False)
+def test_find_every_match_of_a_range_on_a_graph(primary: Node) -> None:
+    random = np.random.default_rng(1)
+    vectors, queries = (random.standard_normal((n, DIMENSION), np.float32) for n in (200_000, 1000))
+    schema = f"SCHEMA v VECTOR HNSW 6 TYPE FLOAT32 DIM {DIMENSION} DISTANCE_METRIC L2"
+    primary.execute("FT.CREATE", "i", *schema.split())
+    execute_commands(primary, (("HSET", n, "v", encode_vector(v)) for n, v in enumerate(vectors)))
+    squared_norms = (vectors**2).sum(axis=1)
+
+    def build_range_command(query):
+        distances = squared_norms - 2 * np.einsum("ij,j", vectors, query) + (query**2).sum()
+        term = f"@v:[VECTOR_RANGE {np.partition(distances, 9)[9] + 1e-3} $q]"
+        return ("FT.SEARCH", "i", term, "LIMIT", 0, 0, "PARAMS", 2, "q", encode_vector(query))
+
+    totals = [primary.execute(*build_range_command(query))[0] for query in queries]
+
+    assert min(totals) >= 10
