@@ -248,6 +248,7 @@ commit after it restores 5ac28ac.
 - [Reads stalled a sliced record for minutes](bug-reads-stall-sliced-record.md)
 - [The eviction of a client that had not written hid its reason, or freed nothing](bug-eviction-without-writes.md)
 - [A closed connection wrote after it had waited for a reservation](bug-closed-connection-after-reservation.md)
+- [Three more ways in which the client budget made redis-py repeat writes](bug-client-budget-repeats-writes.md)
 - [One step of a backfill blocked all writes for seconds](bug-disk-mode-backfill-stalls-writes.md)
 - [A word that ends in 々 was not found before a digit or a letter](bug-iteration-mark.md)
 - [Two forced primaries stayed primaries on a healthy network](bug-two-forced-primaries.md)

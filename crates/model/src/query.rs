@@ -223,6 +223,26 @@ impl SearchResponse {
             + 2 * size_of::<usize>() * (self.string_ends.len() + self.hit_starts.len())
     }
 
+    /// Returns an upper bound of the reply's size in either version of RESP.
+    pub fn get_max_encoded_bytes(&self) -> usize {
+        const REPLY_FRAME_BYTES: usize = 192;
+        /// With the first digit of the length. Each further digit takes at least 10 bytes of content.
+        const STRING_FRAME_BYTES: usize = 6;
+        const MAX_FURTHER_DIGIT_COUNT: usize = 8;
+        const HIT_FRAME_BYTES: usize = 22;
+        /// The header of a hit's fields, and `__position` without its value.
+        const FIELDS_FRAME_BYTES: usize = 54;
+        let position_bytes = self.position.0.max(1).ilog10() as usize + 1;
+        let hit_bytes =
+            HIT_FRAME_BYTES + usize::from(self.has_fields) * (FIELDS_FRAME_BYTES + position_bytes);
+        let string_count = self.get_string_count();
+        REPLY_FRAME_BYTES
+            + self.buffer.len()
+            + string_count * STRING_FRAME_BYTES
+            + (self.buffer.len() / 10).min(string_count * MAX_FURTHER_DIGIT_COUNT)
+            + self.get_hit_count() * hit_bytes
+    }
+
     pub fn get_string_count(&self) -> usize {
         self.string_ends.len()
     }

@@ -29,7 +29,9 @@ impl Reply {
                 Self::Map(pairs) => (pairs.iter())
                     .map(|(key, value)| key.count_bytes() + value.count_bytes())
                     .sum(),
-                Self::Search(response) => response.get_memory_bytes(),
+                Self::Search(response) => response
+                    .get_memory_bytes()
+                    .max(response.get_max_encoded_bytes()),
                 Self::IndexInfo(info) => info.count_bytes(),
             }
     }

@@ -116,6 +116,8 @@ struct Members {
 pub struct ClientRegistry {
     members: Mutex<Members>,
     buffer_bytes: AtomicUsize,
+    /// The part of `buffer_bytes` that is input which was read ahead.
+    read_ahead_bytes: AtomicUsize,
     max_buffer_bytes: usize,
     pub rejected_count: AtomicU64,
 }
@@ -130,6 +132,7 @@ impl ClientRegistry {
                 is_closed: false,
             }),
             buffer_bytes: AtomicUsize::new(0),
+            read_ahead_bytes: AtomicUsize::new(0),
             max_buffer_bytes,
             rejected_count: AtomicU64::new(0),
         })
@@ -168,6 +171,7 @@ impl ClientRegistry {
         Some(Registration {
             client,
             registry: self.clone(),
+            read_ahead_bytes: 0,
         })
     }
 
@@ -213,9 +217,14 @@ impl ClientRegistry {
         self.get_buffer_bytes() >= self.max_buffer_bytes / 2
     }
 
-    /// Returns true while input may be read ahead without making the budget low.
+    /// Returns true while input may be read ahead at any rate. It may take 3/8 of what the other
+    /// buffers leave of the budget, and none of its last quarter.
     pub fn is_budget_ample(&self) -> bool {
-        self.get_buffer_bytes() < self.max_buffer_bytes / 8 * 3
+        let free_bytes = self
+            .max_buffer_bytes
+            .saturating_sub(self.get_buffer_bytes());
+        free_bytes > self.max_buffer_bytes / 4
+            && self.read_ahead_bytes.load(Relaxed) < free_bytes / 5 * 3
     }
 
     pub fn exceeds_budget(&self) -> bool {
@@ -250,6 +259,7 @@ impl ClientRegistry {
 pub struct Registration {
     pub client: Arc<Client>,
     registry: Arc<ClientRegistry>,
+    read_ahead_bytes: usize,
 }
 
 impl Registration {
@@ -274,6 +284,13 @@ impl Registration {
         }
     }
 
+    pub fn set_read_ahead_bytes(&mut self, new_bytes: usize) {
+        let old_bytes = std::mem::replace(&mut self.read_ahead_bytes, new_bytes);
+        if new_bytes != old_bytes {
+            (self.registry.read_ahead_bytes).fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
+        }
+    }
+
     pub fn set_owed_bytes(&self, owed_bytes: usize) {
         self.client.owed_bytes.store(owed_bytes, Relaxed);
     }
@@ -283,8 +300,9 @@ impl Registration {
     }
 
     /// Adds `byte_count` to the charge if that fits the budget, which evicted connections still use.
+    /// It leaves 1/32, so that the next small buffer does not evict a reply that is owed.
     pub fn try_reserve(&mut self, byte_count: usize) -> bool {
-        self.try_reserve_within(byte_count, self.get_budget_bytes())
+        self.try_reserve_within(byte_count, self.get_budget_bytes() / 32 * 31)
     }
 
     /// Like `try_reserve`, but leaves 1/8 of the budget for small buffers, whose growth would
@@ -345,6 +363,7 @@ impl Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
+        self.set_read_ahead_bytes(0);
         self.set_buffer_bytes(0);
         let mut members = self.registry.members.lock();
         members.clients.remove(&self.client.id);

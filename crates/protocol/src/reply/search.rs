@@ -3,20 +3,12 @@
 use super::{ReplyWriter, RespVersion};
 use vecgraft_model::SearchResponse;
 
-/// Upper bounds, so that a large reply is encoded without growing its buffer.
-const STRING_FRAME_BYTES: usize = 14;
-const HIT_FRAME_BYTES: usize = 96;
-
 impl ReplyWriter<'_> {
     pub fn write_search_response(&mut self, response: &SearchResponse) {
         let mut position_buffer = itoa::Buffer::new();
         let position = position_buffer.format(response.position.0).as_bytes();
         let hit_count = response.get_hit_count();
-        self.output.reserve(
-            response.get_byte_count()
-                + response.get_string_count() * STRING_FRAME_BYTES
-                + (hit_count + 2) * HIT_FRAME_BYTES,
-        );
+        self.output.reserve(response.get_max_encoded_bytes());
         if self.version == RespVersion::Resp2 {
             self.write_array_header(1 + hit_count * (1 + usize::from(response.has_fields)));
             self.write_number(b':', response.total_count);

@@ -211,7 +211,10 @@ impl Channel {
             if (self.pipeline.piece_timer.as_ref()).is_some_and(|timer| timer.deadline() > now) {
                 (quiet_time, max_time) = (MAX_PIECE_INTERVAL, MAX_LAST_PIECE_TIME);
             }
-            if now > start_time + max_time || self.server.clients.is_budget_low() {
+            let clients = &self.server.clients;
+            if now > start_time + max_time
+                || (clients.is_budget_low() && !clients.is_budget_ample())
+            {
                 break LastInput::Cut;
             }
             let chunk = poll_fn(|context| self.poll_read_ahead_chunk(context));

@@ -7,7 +7,7 @@
 
 use super::burst::{Burst, PipelineState};
 use super::read_ahead::ReadAhead;
-use super::reply_queue::ReplyQueue;
+use super::reply_queue::{MIN_WAITING_RESULT_BYTES, ReplyQueue};
 use super::reservation::ReservationWait;
 use super::socket::{self, Socket};
 use super::{AUTHENTICATION_TIMEOUT, CloseReason};
@@ -268,7 +268,9 @@ impl Channel {
 
     /// Waits until one more transaction with both reads and writes may be submitted.
     pub async fn wait_for_reply_window(&mut self) -> Result<(), CloseReason> {
-        self.wait_until(|channel| channel.replies.has_open_window())
+        // Unread replies take up to half of the budget.
+        let max_bytes = self.registration.get_budget_bytes() / 8 * 3;
+        self.wait_until(|channel| channel.replies.has_open_window(max_bytes))
             .await
     }
 
@@ -431,6 +433,9 @@ impl Channel {
             context,
             |latency| latencies.record_latency(latency),
             |byte_count, context| {
+                if byte_count < MIN_WAITING_RESULT_BYTES {
+                    return Poll::Ready(self.registration.try_reserve(byte_count));
+                }
                 // The planner has charged the encoded copy to the process.
                 let registration = &mut self.registration;
                 let result = (self.reservation_wait).poll_reservation(
@@ -536,6 +541,7 @@ impl Channel {
     fn update_charge(&mut self) -> Result<(), CloseReason> {
         let input_bytes = self.count_input_bytes();
         (self.expected_input).set_bytes(self.reserved_input_bytes.saturating_sub(self.input.len()));
+        (self.registration).set_read_ahead_bytes(self.read_ahead.get_memory_bytes());
         let reply_bytes = self.replies.get_reply_bytes();
         let queue_bytes = reply_bytes + self.replies.get_pending_write_bytes();
         (self.registration).set_owed_bytes(usize::from(self.replies.has_written()) * queue_bytes);

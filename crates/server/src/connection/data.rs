@@ -250,7 +250,11 @@ impl Connection {
             let large_response = (response.get_memory_bytes() > RETAINED_RESPONSE_BYTES)
                 .then(|| std::mem::take(response));
             let response = large_response.as_ref().unwrap_or(response);
-            if result.is_ok() && !self.channel.try_reserve_reply(response.get_memory_bytes()) {
+            if result.is_ok()
+                && !self
+                    .channel
+                    .try_reserve_reply(response.get_max_encoded_bytes())
+            {
                 return false;
             }
             let writer = &mut self.channel.replies.get_writer();

@@ -1,7 +1,7 @@
 //! A connection's replies, in request order, some of which wait for their writes to commit.
 
 use super::output_buffer::OutputBuffer;
-use super::reservation::{count_reply_bytes, discard_large_replies};
+use super::reservation::{MAX_WRITE_REPLY_BYTES, count_reply_bytes, discard_large_replies};
 use super::transaction::ReplyShape;
 use crate::clients::LARGE_BUFFER_BYTES;
 use futures_util::FutureExt;
@@ -19,7 +19,7 @@ const RETAINED_PENDING_COUNT: usize = 16;
 /// size is known only after the commit, when back-pressure would be too late.
 const REPLY_WINDOW_BYTES: usize = 4 << 20;
 /// A smaller result does not wait for room, because the budget of reads does not count it meanwhile.
-const MIN_WAITING_RESULT_BYTES: usize = 1 << 20;
+pub const MIN_WAITING_RESULT_BYTES: usize = 1 << 20;
 
 /// What a submitted transaction holds and produces.
 #[derive(Clone, Copy)]
@@ -129,7 +129,7 @@ impl ReplyQueue {
                     Poll::Pending => return,
                 },
             };
-            if oldest.size.has_reads && result_bytes >= MIN_WAITING_RESULT_BYTES {
+            if oldest.size.has_reads && result_bytes > MAX_WRITE_REPLY_BYTES {
                 match poll_reservation(result_bytes, context) {
                     Poll::Ready(true) => allocate_reply(self.output.get_last_chunk(), result_bytes),
                     Poll::Ready(false) => discard_large_replies(&mut result),
@@ -188,8 +188,10 @@ impl ReplyQueue {
     }
 
     /// Returns whether one more transaction with both reads and writes may be submitted.
-    pub fn has_open_window(&self) -> bool {
-        self.reading_write_count < self.reading_write_window.max(1)
+    /// Earlier replies do not bound later ones, so those that would not wait must fit `max_bytes`.
+    pub fn has_open_window(&self, max_bytes: usize) -> bool {
+        let max_count = max_bytes / MIN_WAITING_RESULT_BYTES;
+        self.reading_write_count < self.reading_write_window.min(max_count).max(1)
     }
 
     /// Returns the memory of all encoded replies.

@@ -20,7 +20,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// A shortage has ended once the connection has not met it for this long.
 const SHORTAGE_END_TIME: Duration = Duration::from_secs(1);
 /// Exceeds the reply to every write command.
-const MAX_WRITE_REPLY_BYTES: usize = 1024;
+pub const MAX_WRITE_REPLY_BYTES: usize = 1024;
 
 /// All reservations of a connection during one shortage share one timeout.
 #[derive(Default)]
