@@ -12,6 +12,10 @@ because a flag often names a voter that was removed long ago.
 the flag is newer than the disk, so a formation waits until that node answers. Its later commit then vetoes. A removed voter is
 among them, and delays nothing.
 
+An independent tester (a model), operator part, then upgraded a cluster whose flags named a voter that 0.2.0 had added and removed. It waited for that
+voter, because 0.2.0 recorded only the flags of its last start. A start now also searches the memberships in the log. If those were purged, `detail` names the flag to correct.
+`test_wait_for_no_voter_that_an_earlier_release_has_removed` shows it.
+
 **What remains.** Another independent tester added the new voters at the addresses of former ones. The old disk and its flag then equal
 those of a primary whose other voters were removed or lost, which must start alone.
 

@@ -2,10 +2,12 @@
 
 import shutil
 
+import pytest
 import redis
 from failover_load import force_failover, try_write, wait_for_voters
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness.released_state import write_released_state
 
 
 def change_voters(cluster: Cluster, voters: list[Node], action: str, node: Node) -> None:
@@ -104,3 +106,18 @@ def test_count_a_voter_whose_flags_keep_it_from_voting(cluster: Cluster) -> None
         return is_listed and (info["voter_count"], info["voting_voter_count"]) == ("3", "2")
 
     wait_until(has_expected_counts, "three voters, of which two vote")
+
+
+@pytest.mark.parametrize("evidence", ["state", "log"])
+def test_wait_for_no_voter_that_an_earlier_release_has_removed(
+    cluster: Cluster, primary: Node, evidence: str
+) -> None:
+    removed = cluster.create_node(replica_of=primary.address)
+    if evidence == "log":
+        change_voters(cluster, [primary], "ADD", removed.start())
+        change_voters(cluster, [primary], "REMOVE", removed)
+        removed.kill()
+    primary.kill()
+    write_released_state(primary, [primary, removed] if evidence == "state" else [primary])
+
+    cluster.wait_for_primary([primary.start(voters=f"{primary.address},{removed.address}")])

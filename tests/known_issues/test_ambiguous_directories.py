@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
-from harness.checksum import compute_crc32c
+from harness.released_state import write_released_state
 
 FORMATION_TIMEOUT_S = 10
 
@@ -46,14 +46,6 @@ def test_form_no_group_of_a_stale_voter_an_old_disk_and_a_removed_voter(
     new_primary = find_primary([node.start() for node in (primary, removed, stale)])
 
     assert new_primary is None or new_primary.execute("EXISTS", "acknowledged") == 1
-
-
-def write_released_state(node: Node, voters: Sequence[Node]) -> None:
-    """Writes the `consensus.state` of version 1 for a voter."""
-    own, *others = (bytes([len(n.address)]) + n.address.encode() for n in (node, *voters))
-    content = b"\x01" + own + bytes([len(others)]) + b"".join(others) + b"\x01" + bytes(6)
-    checksum = compute_crc32c(content).to_bytes(4, "little")
-    (node.data_directory / "consensus.state").write_bytes(content + checksum)
 
 
 @pytest.mark.xfail(reason="an earlier release has recorded nothing of its checkpoint", strict=False)

@@ -5,7 +5,7 @@ use crate::cached_log::CachedLog;
 use crate::context::{Command, Context, Environment};
 use crate::durable_state::DurableState;
 use crate::handler::send_repeated_command;
-use crate::identity::{check_cluster_id, resolve_start};
+use crate::identity::{add_logged_voters, check_cluster_id, resolve_start};
 use crate::leadership;
 use crate::main_loop::run_supervisor;
 use crate::monitor::monitor_commits;
@@ -80,6 +80,7 @@ impl Consensus {
         if let Some((stored, header)) = stored.as_ref().zip(commit_header) {
             check_cluster_id(stored, &config, &header)?;
         }
+        add_logged_voters(&mut state, &environment.log).await;
         // Otherwise a primary with an old disk could replace the last acknowledged writes.
         if state.is_log_committed {
             environment.log.set_commit_index(LogIndex::MAX);

@@ -3,11 +3,12 @@
 //! Invariant: flags only initialize a directory. What it has stored wins over them, except that a
 //! lone primary may become a read replica, and a read replica one of several voters.
 
+use crate::cached_log::CachedLog;
 use crate::durable_state::{DurableState, locate_entry};
 use crate::entry::Header;
 use crate::error::StartError;
 use crate::known_commit::KnownCommit;
-use crate::membership::Addresses;
+use crate::membership::{Addresses, list_addresses};
 use crate::status::ConsensusConfig;
 use crate::storage::{STATE_FILE_NAME, read_directory_id, read_state_file, write_state_file};
 use std::io;
@@ -192,6 +193,19 @@ fn resolve_move(
         directory_id: initial.directory_id,
         witnessed_cluster_id: None,
         ..state
+    }
+}
+
+/// Searches the memberships in `log` for those of `--voters` that `state` has never recorded. An
+/// earlier release recorded none, and a node that catches up records only the last.
+pub async fn add_logged_voters(state: &mut DurableState, log: &CachedLog) {
+    let mut index = log.get_bounds().last_index;
+    while !state.configured_voters.is_subset(&state.seen_voters)
+        && let Ok(Some(Header { membership, .. })) = log.find_header(index).await
+    {
+        (state.seen_voters).extend(list_addresses(membership.membership()));
+        let first_index = membership.log_id().map_or(0, |log_id| log_id.index);
+        index = first_index.min(index).saturating_sub(1);
     }
 }
 
