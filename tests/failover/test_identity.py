@@ -3,10 +3,11 @@
 import shutil
 
 import pytest
-from failover_load import copy_disk, replace_disk, try_write, wait_for_voters
+from failover_load import copy_disk, force_failover, replace_disk, try_write, wait_for_voters
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
 from harness.products import load_products
+from harness.released_state import write_released_state
 
 PRODUCT_COUNT = 20
 
@@ -82,6 +83,23 @@ def test_restore_a_backup_without_a_state_in_a_directory_of_its_cluster(
     assert replica.execute("DBSIZE") == 0
     if voter_count == 1:
         wait_until(lambda: "another cluster" in replica.get_info().get("detail", ""), "the refusal")
+
+
+def test_refuse_a_backup_without_a_state_in_a_released_directory_of_a_voter(
+    cluster: Cluster,
+) -> None:
+    restored = cluster.start_voters()[0]
+    restored.execute("BACKUP", "nightly")
+    restored.kill()
+    write_released_state(restored, cluster.nodes)
+    for name in ("log", "checkpoint"):
+        shutil.rmtree(restored.data_directory / name)
+    copy_backup(restored, restored, has_state=False)
+    voters = restored.flags["voters"]
+
+    assert restored.spawn(voters=None).wait_for_exit() != 0
+    assert "may hold a backup" in restored.read_log()
+    wait_for_voters([restored.start(voters=voters)])
 
 
 def test_refuse_a_backup_whose_log_another_has_replaced(cluster: Cluster, primary: Node) -> None:
@@ -182,6 +200,26 @@ def test_make_no_primary_of_a_copy_while_the_promoted_original_is_down(
         cluster.wait_for_primary([promoted.start()]).execute("HSET", "later", "field", "value")
         wait_for_convergence([promoted, copy])
         assert try_write(copy) == "READONLY"
+
+
+def test_stop_a_clone_once_the_promoted_original_returns(cluster: Cluster, primary: Node) -> None:
+    promoted = promote_replica(cluster, start_promotable_replica(cluster, primary))
+    promoted.kill()
+    clone = cluster.create_node(replica_of=primary.address)
+    # A block-level clone has the inode of its original.
+    promoted.data_directory.rename(clone.data_directory)
+    shutil.copytree(clone.data_directory, promoted.data_directory)
+    cluster.wait_for_primary([clone.start()]).execute("HSET", "cloned", "field", "value")
+
+    cluster.wait_for_primary([promoted.start()])
+
+    wait_until(lambda: "former address" in clone.get_info().get("detail", ""), "the fence")
+    assert (try_write(clone), try_write(promoted)) == ("READONLY", "OK")
+    promoted.kill()
+    force_failover(clone)
+    cluster.wait_for_primary([clone])
+    wait_for_convergence([clone, promoted.start()])
+    assert promoted.execute("EXISTS", "cloned") == 1
 
 
 @pytest.mark.parametrize("is_promoted_first", [False, True])

@@ -1,6 +1,7 @@
 """All voters start a new group: on backups, or on their own directories at new addresses."""
 
 import shutil
+import time
 
 import pytest
 from failover_load import replace_disk, try_write, wait_for_voters
@@ -29,6 +30,39 @@ def test_resume_after_each_voter_is_restored_from_its_own_backup(cluster: Cluste
     assert try_write(cluster.wait_for_primary()) == "OK"
     wait_for_convergence(voters)
     assert voters[0].execute("EXISTS", *range(len(voters))) == len(voters)
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_keep_a_restored_group_at_an_address_that_the_original_lists(
+    cluster: Cluster, has_backup: bool
+) -> None:
+    *originals, reused = cluster.start_voters()
+    wait_for_voters(cluster.nodes)
+    originals[0].execute("BACKUP", "nightly")
+    backup_directory = originals[0].data_directory / "backups" / "nightly"
+    replace_disk(reused, backup_directory if has_backup else None)
+    wait_until(lambda: try_write(cluster.wait_for_primary(originals), "later") == "OK", "a write")
+    restored = [cluster.create_node(), reused]
+    shutil.copytree(backup_directory, restored[0].data_directory)
+    # An empty node at a voter's address is that voter until it has joined another cluster.
+    paused = [] if has_backup else originals
+    for node in paused:
+        node.pause()
+    addresses = ",".join(node.address for node in restored)
+    reused.start(voters=addresses)
+    # The original's primary announces itself to a voter that has been silent for 1.2 s.
+    time.sleep(3)
+    wait_for_voters([restored[0].start(voters=addresses), reused])
+    for node in paused:
+        node.resume()
+    wait_until(lambda: try_write(cluster.wait_for_primary(originals)) == "OK", "a write")
+
+    # The announcements arrive again in the 3 s that two voters take to form a group.
+    for node in restored:
+        node.kill()
+    wait_for_voters(cluster.start_group(restored))
+
+    assert reused.execute("EXISTS", "later") == 0
 
 
 def test_form_no_group_on_the_backups_of_two_clusters(cluster: Cluster) -> None:

@@ -63,6 +63,20 @@ def test_stay_the_primary_with_flags_that_were_updated_before_the_force(cluster:
     assert cluster.wait_for_primary([removed]).execute("EXISTS", "forced") == 1
 
 
+def test_follow_at_a_new_address_with_a_first_replica_of_after_a_force(cluster: Cluster) -> None:
+    other, removed = cluster.start_voters([4, 3])
+    change_voters(cluster, cluster.nodes, "REMOVE", removed)
+    wait_until(lambda: removed.get_info()["voter_state"] == "none", "the demotion")
+    wait_for_convergence(cluster.nodes)
+    other.kill()
+    force_failover(removed)
+    cluster.wait_for_primary([removed]).kill()
+    moved = cluster.create_node(replica_of=other.address)
+    removed.data_directory.rename(moved.data_directory)
+
+    assert moved.start().wait_until_loaded().get_info()["voter_state"] == "none"
+
+
 def test_keep_a_voter_of_a_restored_cluster_at_an_address_that_the_original_lists(
     cluster: Cluster,
 ) -> None:

@@ -52,13 +52,17 @@ def test_form_no_group_of_a_stale_voter_an_old_disk_and_a_removed_voter(
 def test_restore_or_refuse_a_released_backup_in_a_released_directory_of_its_cluster(
     cluster: Cluster,
 ) -> None:
-    primary, restored, _ = cluster.start_voters()
+    """The first voter of a grown cluster already has the flags of a restore."""
+    restored = cluster.start_primary()
+    for _ in range(2):
+        restored.execute("VOTER", "ADD", "127.0.0.1", cluster.start_replica(restored).port)
+    primary = cluster.wait_for_primary()
     primary.execute("HSET", "key", "field", 1)
     primary.execute("BACKUP", "nightly")
     primary.execute("FLUSHALL")
     wait_for_convergence(cluster.nodes)
     restored.kill()
-    write_released_state(restored, cluster.nodes)
+    write_released_state(restored, [restored])
     for name in ("log", "checkpoint"):
         shutil.rmtree(restored.data_directory / name)
     shutil.copytree(
@@ -69,7 +73,7 @@ def test_restore_or_refuse_a_released_backup_in_a_released_directory_of_its_clus
         dirs_exist_ok=True,
     )
 
-    restored.spawn(voters=None)
+    restored.spawn()
 
     try:
         wait_until(
@@ -95,9 +99,7 @@ def test_make_no_second_primary_of_a_clone_while_the_promoted_original_is_down(
     promoted.data_directory.rename(clone.data_directory)
     shutil.copytree(clone.data_directory, promoted.data_directory)
 
-    primaries = [find_primary([node.start()]) for node in (clone, promoted)]
-
-    assert primaries != [clone, promoted] or not clone.is_primary()
+    assert not find_primary([clone.start()])
 
 
 @pytest.mark.xfail(reason="no reachable node knows of the later write", strict=False)

@@ -39,6 +39,8 @@ pub enum Command {
     },
     ContactLeader(Box<PeerState>),
     HandleClaim(Box<PeerState>),
+    /// With the state of the original.
+    FenceClone(Box<PeerState>),
     FenceLonePrimary {
         leadership_id: u64,
         replica: Box<PeerState>,

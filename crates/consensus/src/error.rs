@@ -40,6 +40,11 @@ pub enum StartError {
          to restore a backup, copy it into an empty directory"
     )]
     MixedBackup { directory: PathBuf },
+    #[error(
+        "{directory} belongs to one of several voters, but may hold a backup: to rejoin, start it \
+        with --voters; to restore a backup, copy it into an empty directory"
+    )]
+    PossibleBackup { directory: PathBuf },
     #[error("cannot load the consensus state")]
     Storage(#[from] std::io::Error),
 }

@@ -129,6 +129,16 @@ pub fn resolve_start(
                 voters,
             });
         }
+        // A state of version 1 cannot tell a backup from a recent sync, and these are the flags of a
+        // restore.
+        if adopted_id.is_none() && config.unmarked_checkpoint.is_some_and(|c| c.starts_log) {
+            return Err(StartError::PossibleBackup { directory });
+        }
+    }
+    // A promoted primary that keeps its role must yield if one of its new seeds was forced later.
+    if was_lone_primary && state.configured_voters.is_empty() {
+        let new_seeds = &initial.seed_addresses - &state.seed_addresses;
+        state.superseded_voters.extend(new_seeds);
     }
     if has_moved {
         return Ok(resolve_move(state, initial, last_header));
@@ -154,11 +164,13 @@ fn resolve_move(
     // The original of a copy may return, and other flags than before the promotion show that the
     // directory is meant to seed a replica.
     let is_copy = (state.directory_id).is_some_and(|id| Some(id) != initial.directory_id);
+    // A state of version 1 has recorded neither its directory nor its seeds.
+    let has_unknown_seeds = state.directory_id.is_none() && state.seed_addresses.is_empty();
     let is_promoted = was_lone_primary
         && !is_copy
         && !initial.is_voter
         && state.configured_voters.is_empty()
-        && (state.seed_addresses.is_empty() || state.seed_addresses == initial.seed_addresses)
+        && (has_unknown_seeds || state.seed_addresses == initial.seed_addresses)
         && !initial.seed_addresses.contains(&state.address);
     let is_lone_primary = is_promoted || (was_lone_primary && initial.configured_voters.len() == 1);
     if initial.is_voter || is_promoted {

@@ -175,8 +175,20 @@ impl Supervisor {
                 "the primary {address} belongs to another cluster"
             )));
         }
-        if context.get_durable_state().is_fenced && own.history == leader.history {
+        let durable = context.get_durable_state();
+        if durable.is_fenced && own.history == leader.history {
             return Ok(String::new());
+        }
+        // A backup that is to start a new cluster may be at an address that the original contacts.
+        let shared_voters = &durable.configured_voters & &leader.voters;
+        if durable.is_backup
+            && own.known_commit.is_none()
+            && durable.configured_voters.contains(&own.address)
+            && !(shared_voters.contains(&own.address) && shared_voters.len() > 1)
+        {
+            return Err(io::Error::other(format!(
+                "this node runs on a backup, and its --voters are not those of the primary {address}"
+            )));
         }
         if own.supersedes(leader.history) {
             return Err(io::Error::other(format!(

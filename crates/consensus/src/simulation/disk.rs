@@ -7,6 +7,7 @@ use super::checker::{Checker, decode_header};
 use super::scheduler::{draw_bool, draw_duration, draw_number};
 use super::store::Store;
 use super::world::{Defect, Settings};
+use crate::durable_state::DurableState;
 use crate::storage::{EntryLog, StateFile};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -68,6 +69,18 @@ impl DiskImage {
     pub fn get_damaged_index(&self) -> Option<LogIndex> {
         self.damaged_index
             .filter(|index| *index > self.purged_index)
+    }
+
+    pub fn update_state(&mut self, update: impl FnOnce(&mut DurableState)) {
+        let bytes = self.state_bytes.as_mut().expect("the disk has no state");
+        let mut state = DurableState::decode(bytes).unwrap().unwrap();
+        update(&mut state);
+        *bytes = state.encode();
+    }
+
+    /// The stored commit index is only a lower bound.
+    pub fn forget_commit_index(&mut self) {
+        (self.commit_index, self.synced_commit_index) = (self.purged_index, self.purged_index);
     }
 
     pub fn remove_state_file(&mut self) {

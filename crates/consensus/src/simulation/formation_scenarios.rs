@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
-const OBSERVATION_PERIOD: Duration = Duration::from_secs(10);
+pub const OBSERVATION_PERIOD: Duration = Duration::from_secs(10);
 
 pub async fn add_voter(world: &World, node: usize) {
     world.wait_for_writes(1).await;
@@ -21,15 +21,16 @@ pub async fn add_voter(world: &World, node: usize) {
     assert_eq!(result.await, Some(Ok(())));
 }
 
+pub async fn remove_voter(world: &World, node: usize) {
+    let (leader, address) = (world.list_leaders()[0].node, world.addresses[node].clone());
+    let result = world.call_node(leader, |consensus| consensus.remove_voter(address).boxed());
+    assert_eq!(result.await, Some(Ok(())));
+}
+
 /// Adds `added` as a voter, and gives the address of the voter `removed` to an empty read replica.
 async fn replace_voter(world: &Arc<World>, removed: usize, added: usize) {
     add_voter(world, added).await;
-    let (leader, address) = (
-        world.list_leaders()[0].node,
-        world.addresses[removed].clone(),
-    );
-    let result = world.call_node(leader, |consensus| consensus.remove_voter(address).boxed());
-    assert_eq!(result.await, Some(Ok(())));
+    remove_voter(world, removed).await;
     world.wait_for_writes(20).await;
     world.replace_with_replica(removed);
 }
@@ -322,12 +323,7 @@ fn commit_no_entry_of_a_removed_leader_when_it_restarts_as_a_read_replica() {
     run_scenario(create_settings(3, 0), |world, removed| async move {
         world.isolate_node(removed);
         sleep(OBSERVATION_PERIOD).await;
-        let (leader, address) = (
-            world.list_leaders()[0].node,
-            world.addresses[removed].clone(),
-        );
-        let result = world.call_node(leader, |consensus| consensus.remove_voter(address).boxed());
-        assert_eq!(result.await, Some(Ok(())));
+        remove_voter(&world, removed).await;
         world.heal_network();
         let context = world
             .get_process(removed)

@@ -86,6 +86,8 @@ pub struct Faults {
     pub stopped_nodes: BTreeSet<usize>,
     /// The `voters` flag of each node that no longer has its first one.
     pub changed_flags: BTreeMap<usize, Vec<usize>>,
+    /// Applied to the configuration of a node at each start.
+    pub config_changes: BTreeMap<usize, fn(&mut ConsensusConfig)>,
 }
 
 pub struct World {
@@ -180,7 +182,7 @@ impl World {
         };
         let voters = self.faults.lock().changed_flags.get(&node).cloned();
         let voters = voters.unwrap_or_else(|| (0..voter_count).collect());
-        let config = ConsensusConfig {
+        let mut config = ConsensusConfig {
             address: self.addresses[node].clone(),
             voters: (voters.iter().map(|voter| self.addresses[*voter].clone())).collect(),
             directory: Some("simulated".into()),
@@ -188,6 +190,9 @@ impl World {
             requires_durable: self.settings.requires_durable,
             unmarked_checkpoint: None,
         };
+        if let Some(change_config) = self.faults.lock().config_changes.get(&node) {
+            change_config(&mut config);
+        }
         let environment = Environment {
             log: Arc::new(CachedLog::new(disk.clone())),
             state_file: disk.clone(),

@@ -1,0 +1,182 @@
+//! Two primaries at once, and the claims that stop one of them.
+
+use super::disk::DiskImage;
+use super::formation_scenarios::{OBSERVATION_PERIOD, add_voter};
+use super::identity_scenarios::{
+    change_config, crash_nodes, force_node, resume_writes, set_voter_flags, stop_writes,
+};
+use super::scenarios::{create_settings, expect_no_writes, run_scenario};
+use super::scheduler::run_simulation;
+use super::world::World;
+use crate::Role;
+use crate::handler::handle_request;
+use crate::message::Request;
+use futures_util::FutureExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::time::sleep;
+
+fn list_leading_nodes(world: &World) -> Vec<usize> {
+    (world.list_leaders().iter().map(|leader| leader.node)).collect()
+}
+
+fn is_fenced(world: &World, node: usize) -> bool {
+    let process = world.get_process(node).unwrap();
+    process
+        .get_consensus()
+        .context
+        .get_durable_state()
+        .is_fenced
+}
+
+/// Forces node 1 and then node 2, each while all other nodes are down.
+async fn force_two_replicas(world: &Arc<World>) {
+    stop_writes(world).await;
+    crash_nodes(world);
+    for node in [1, 2] {
+        force_node(world, node).await;
+        world.crash_node(node);
+    }
+}
+
+#[test]
+fn end_the_earlier_of_two_forced_histories_that_know_nothing_of_each_other() {
+    async fn start_primaries<const HAS_SEED: bool>(world: Arc<World>, _: usize) {
+        if HAS_SEED {
+            change_config(&world, 1, |config| {
+                config.seed_addresses.push("node2".into())
+            });
+        }
+        force_two_replicas(&world).await;
+        for node in if HAS_SEED { &[1, 2][..] } else { &[1, 0, 2] } {
+            world.start_node(*node);
+            sleep(OBSERVATION_PERIOD).await;
+        }
+        assert_eq!(list_leading_nodes(&world), [2]);
+        resume_writes(&world).await;
+    }
+    run_scenario(create_settings(1, 2), start_primaries::<true>);
+    run_scenario(create_settings(1, 2), start_primaries::<false>);
+}
+
+#[test]
+fn yield_to_a_later_forced_history_at_a_new_seed() {
+    run_scenario(create_settings(1, 2), |world, _| async move {
+        force_two_replicas(&world).await;
+        change_config(&world, 1, |config| {
+            config.seed_addresses.push("node2".into())
+        });
+        world.start_node(1);
+        world.start_node(2);
+        sleep(OBSERVATION_PERIOD).await;
+        assert_eq!(list_leading_nodes(&world), [2]);
+        resume_writes(&world).await;
+    });
+}
+
+#[test]
+fn rank_a_forced_history_by_the_time_of_the_last_primary() {
+    const PRIMARY_UNIX_MS: u64 = 1_800_000_000_000;
+    run_scenario(create_settings(1, 1), |world, _| async move {
+        // A later `send_time` makes the round trip 0 however slowly the test runs.
+        let send_time = Instant::now() + Duration::from_secs(3600);
+        let recording = world.call_node(1, move |consensus| {
+            async move { consensus.record_primary_time(PRIMARY_UNIX_MS, send_time) }.boxed()
+        });
+        recording.await.unwrap();
+        stop_writes(&world).await;
+        crash_nodes(&world);
+        force_node(&world, 1).await;
+        assert!(world.checker.lock().get_latest_history() > PRIMARY_UNIX_MS);
+        resume_writes(&world).await;
+    });
+}
+
+#[test]
+fn stop_a_clone_once_the_promoted_original_returns() {
+    let scenario = async {
+        let world = World::start(create_settings(1, 2));
+        world.check_recovery(0).await;
+        stop_writes(&world).await;
+        crash_nodes(&world);
+        force_node(&world, 1).await;
+        world.crash_node(1);
+        world.replace_disk(2, world.copy_disk(1));
+        for node in [2, 2, 1] {
+            // The clone and the original commit different entries, which is a known violation.
+            *world.checker.lock() = Default::default();
+            world.crash_node(node);
+            world.start_node(node);
+            sleep(OBSERVATION_PERIOD).await;
+            assert_eq!(list_leading_nodes(&world), [node]);
+        }
+        assert!(is_fenced(&world, 2));
+    };
+    run_simulation(0, scenario).unwrap();
+}
+
+#[test]
+fn fence_a_lone_primary_only_for_writes_that_its_address_has_committed() {
+    run_scenario(create_settings(1, 0), |world, _| async move {
+        let Some(Role::Leader { leadership_id, .. }) = world.get_role(0) else {
+            panic!("expected a leader");
+        };
+        let send_claim = |voter: &str| {
+            let process = world.get_process(0).unwrap();
+            let consensus = process.get_consensus();
+            consensus.report_lost_writes(leadership_id, "replica".into(), vec![voter.into()]);
+        };
+        send_claim("copy");
+        world.wait_for_writes(100).await;
+        send_claim("node0");
+        expect_no_writes(&world, OBSERVATION_PERIOD).await;
+        force_node(&world, 0).await;
+    });
+}
+
+/// Claims `node` for another cluster, whose voters are the claimant and `voters`.
+async fn send_foreign_claim(world: &World, node: usize, voters: &[usize]) {
+    let addresses = voters.iter().map(|voter| world.addresses[*voter].clone());
+    let voters = addresses.chain(["claimant".to_owned()]).collect();
+    let claim = world.call_node(node, |consensus| {
+        Box::pin(async move {
+            let mut claimant = consensus.context.read_peer_state().await.unwrap();
+            (claimant.address, claimant.voters) = ("claimant".to_owned(), voters);
+            let commit = claimant.known_commit.as_mut().unwrap();
+            commit.history.cluster_id ^= 1;
+            commit.voters.clone_from(&claimant.voters);
+            claimant.history = Some(commit.history);
+            handle_request(&consensus.context, Request::Claim(claimant.into())).await;
+        })
+    });
+    claim.await.unwrap();
+    sleep(OBSERVATION_PERIOD).await;
+}
+
+#[test]
+fn ignore_another_cluster_on_a_voter_that_was_added_or_has_fetched_its_data() {
+    run_scenario(create_settings(2, 1), |world, _| async move {
+        add_voter(&world, 2).await;
+        set_voter_flags(&world, &[0, 1, 2]);
+        world.crash_node(2);
+        world.end_faults();
+        world.check_recovery(0).await;
+        send_foreign_claim(&world, 2, &[0, 1, 2]).await;
+        assert!(!is_fenced(&world, 2), "an added voter is fenced");
+
+        world.replace_disk(0, DiskImage::default());
+        world.end_faults();
+        world.check_recovery(0).await;
+        send_foreign_claim(&world, 0, &[0]).await;
+        assert!(
+            !is_fenced(&world, 0),
+            "a voter that has fetched its data is fenced"
+        );
+        send_foreign_claim(&world, 0, &[0, 1, 2]).await;
+        assert!(
+            is_fenced(&world, 0),
+            "a group of the claimant's voters goes on"
+        );
+        world.replace_disk(0, DiskImage::default());
+    });
+}
