@@ -25,9 +25,46 @@ The error is against the lower of the unfiltered recall and the mean of the two 
 | MiniLM | 184, 309 | 246, 403 |
 | MiniLM, 5% zero vectors | 2,806, 635 | 1,954, 1,201 |
 
+## Large cells
+
+These ran at 3035d47. The rebuilt replica is compared with the primary's first queries, and with its later ones. The error is the largest
+of the three measurements, and negative where `measured_recall` is too low. No node's effort was an exact search.
+
+| Data | Metric | Placeholders | Least recall | Primary against rebuilt | Error of `measured_recall` | CPU µs, unfiltered |
+|---|---|---|---|---|---|---|
+| MiniLM, 500,000 × 384 | `COSINE` | 50% exact, first | 0.996 | 0.001, 0.000 | +0.003 | 3,675 |
+| MiniLM, 500,000 × 384 | `IP` | 5% noisy, last | 0.994 | 0.000, 0.001 | -0.002 | 510 |
+| MiniLM, 500,000 × 384 | `L2` | 1% noisy, first | 0.990 | 0.003, 0.003 | -0.003 | 944 |
+| Topics, 2M × 64 | `COSINE` | 5% exact, throughout | 0.977 | 0.005, 0.001 | +0.005 | 86 |
+| Topics, 2M × 64 | `COSINE` | 50% noisy, first | 0.991 | 0.001, 0.001 | -0.019 | 134 |
+| Topics, 2M × 64 | `IP` | 1% exact, last | 0.989 | 0.008, 0.006 | +0.002 | 83 |
+| Topics, 2M × 64 | `IP` | 50% noisy, first | 0.993 | 0.002, 0.001 | +0.002 | 1,139 |
+| Topics, 2M × 64 | `L2` | 0.01% exact, first | 0.979 | 0.013, 0.005 | +0.007 | 169 |
+| Topics, 2M × 64 | `L2` | 50% noisy, last | 0.982 | 0.005, 0.001 | -0.004 | 158 |
+| mpnet, 100,000 × 768 | `COSINE` | 50% noisy, throughout | 0.999 | 0.001, 0.001 | -0.002 | 5,349 |
+| mpnet, 100,000 × 768 | `IP` | 50% noisy, first | 0.996 | 0.001, 0.001 | +0.002 | 2,152 |
+| mpnet, 100,000 × 768 | `L2` | 5% noisy, throughout | 0.996 | 0.002, 0.002 | +0.003 | 3,759 |
+
+Two cells are at or past a limit:
+
+- With 0.01% under `L2`, the filter for a tenth had 0.979 on the primary's first queries, at an effort of 160, and 0.991 on the rebuilt replica, at 288.
+  That is over 0.01 apart. The primary's effort was 288 too at its next measurement, and its recall 0.986.
+- With 50% under `COSINE`, `measured_recall` was 0.975 straight after the load, against 0.996 unfiltered and 0.995 filtered. It probably still rested on
+  stored vectors, half of which are placeholders. Later it was 0.995.
+
+| 200,000 vectors, `L2`, after 8 s of traffic: recall; CPU µs unfiltered, and filtered without the placeholders | 5ac28ac | 3035d47 |
+|---|---|---|
+| Topics | 0.999; 32, 151 | 0.999; 25, 67 |
+| Topics, 5% noisy throughout | 1.000; 41, 137 | 1.000; 78, 167 |
+| MiniLM | 0.995; 86, 258 | 0.995; 117, 317 |
+| MiniLM, 5% noisy throughout | 0.981; 3,232, 1,355 | 0.997; 4,076, 1,084 |
+
+After the changes to [hubs](bug-21-isolated-vectors.md) and to [the slack under `IP`](bug-placeholders-shorten-slack.md), 52 cells at 0.01% and 1% ran again with
+40,000 vectors and another seed. The least recall was 0.994, and both differences were at most 0.003. The other cells did not run again.
+
 ## Limits of these figures
 
-- Each is one run with one seed on an overloaded machine, where times vary by a factor of two. The builds were from just before and after [pinned searches](bug-25-answers-differ-under-writes.md).
+- Each is one run with one seed on an overloaded machine, where times vary by a factor of two. The builds of the first two tables were from just before and after [pinned searches](bug-25-answers-differ-under-writes.md).
 - The small cells are weak evidence: 5ac28ac also has a recall of 0.99 or more in the two 5% cells above. Narrow filters are scanned at that size.
-- Only two cells ran at 2M, none under `IP` or on real embeddings. The first took over 30 minutes of CPU.
+- Seven of the 72 synthetic cells ran at 2M. Real embeddings ran at up to 500,000, with held-out documents as queries.
 - Searches that take milliseconds remain. The likely cause is that placeholders are among their true results, so that their vectors are read.
