@@ -223,6 +223,8 @@ commit after it restores 5ac28ac.
 - [`voter_count` omitted a voter that ran as a read replica](bug-voter-count-omits-replica.md)
 - [Distant replicas kept changing their upstream nodes](bug-distant-replicas-keep-moving.md)
 - [A first voter with an old disk led alone despite the current `--voters`](bug-old-disk-ignores-voters-flag.md)
+- [An old disk leads alone if the later voters have the addresses of removed ones](bug-reused-voter-addresses.md)
+- [A former voter that was forced ignored a new `--replica-of`](bug-forced-voter-ignores-replica-of.md)
 - [A paused replica kept its upstream node from purging the log](bug-paused-replica-pins-log.md)
 - [A queued write could outlive its leadership](bug-queued-write-outlives-leadership.md)
 - [A rebuilt replica ignored later raises of the effort](bug-rebuilt-replica-ignores-raises.md)

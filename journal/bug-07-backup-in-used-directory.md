@@ -27,7 +27,9 @@ Rejected: storing a recent commit in the state, which a backup's log would lack.
 whose log alone is old.
 
 **What remains.** If an earlier release was the last to use the directory, its state says nothing of the checkpoint. The backup's files
-are then those of a node that has just synced, which must rejoin.
+are then those of a node that has just synced, which must rejoin. If the flags change to those of a lone primary at that start, as in a
+restore, the node now exits and names both remedies. With unchanged flags the two runs are equal;
+`tests/known_issues/test_ambiguous_directories.py` has the expected failure.
 
 **Cost.** The state and the manifest have version 2, which earlier releases refuse.
 

@@ -21,7 +21,11 @@ not, so its flags decide its role. The device number is left out, because it cha
 Rejected: letting the node at the new address supersede the old one, as a forced failover does. A week-old copy would then
 abandon the original's writes.
 
-**What remains.** A clone of the whole block device has the same inodes. It is a lone primary's old disk, which nothing detects.
+**What remains.** A clone of the whole block device has the same inodes. While the original is down, its disk, flags and messages
+equal those of a recreated container, which must lead. It used to stay a second primary for good. It now probes its former addresses once a second,
+and is fenced when a primary of its history answers there (`test_stop_a_clone_once_the_promoted_original_returns`). The clone yields because a staging
+copy must not stop the original. So a primary that has really moved stops if an old copy starts at its former address.
+`tests/known_issues/test_ambiguous_directories.py` has the expected failure for the time before.
 A state of an earlier release names no directory until this one has started on it.
 
 **Cost.** A promoted primary that is moved by copying its files must drop `--replica-of`, or be forced again.

@@ -31,4 +31,4 @@ Any other is now [corrected](bug-30-forced-positions.md#the-clusters-clock).
 **Cost.** The abandoned copy takes disk space until the operator deletes it. A node with an uncommitted
 record that the forced history lacks now syncs, where it used to resume.
 
-**Tests.** `tests/failover/test_forced_histories.py`, with one expected failure for the first argument.
+**Tests.** `tests/failover/test_forced_histories.py`, with expected failures for old voters and for two forced nodes.

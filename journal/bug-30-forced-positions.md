@@ -38,3 +38,4 @@ machine whose uptime stood still.
 **Cost.** A force takes 0.25 s longer, and 0.6 s if a known node is silent. Two forces within about 0.5 s have no order.
 
 **Tests.** `tests/failover/test_forced_order.py`; `crates/store/src/tests/forced_positions.rs`, with one expected failure.
+`ignore_a_step_during_a_reboot` in `cluster_clock.rs` is the expected failure for the step.

@@ -14,5 +14,7 @@ open, and that one alone can fail the verification.
 
 **Cost.** If such a command is then refused, the node may count an uncommitted entry as committed. Where
 the cluster has replaced that entry, the node reports a divergence, and its directory must be emptied.
+A second reading found no way for it to serve that entry. Avoiding the cost needs a store that applies uncommitted
+entries and is dropped at a refusal, which was not built.
 
 **Test.** `test_force_a_voter_whose_log_status_is_invalid` in `tests/storage/test_only_copy.py`.

@@ -17,7 +17,7 @@ voter, because 0.2.0 recorded only the flags of its last start. A start now also
 `test_wait_for_no_voter_that_an_earlier_release_has_removed` shows it.
 
 **What remains.** Another independent tester added the new voters at the addresses of former ones. The old disk and its flag then equal
-those of a primary whose other voters were removed or lost, which must start alone.
+those of a primary whose other voters were removed or lost, which must start alone: see [the proof](bug-reused-voter-addresses.md).
 
 **Cost.** A lone primary that is restarted with the addresses of future voters waits until those run. `detail` names them.
 
