@@ -103,3 +103,20 @@ In seeds 430 and 8799, one of two voters missed the first election, and the inje
 holder of the first entries. No write had been acknowledged, but the voters cannot tell this from a loss of data, so
 they stay down. The product is unchanged. The injector now spares that disk until the first acknowledgement, and the
 fault model in `docs/guarantees.md` is narrower by this case. Recovery by `FAILOVER FORCE` was not tested here.
+
+## Defects planted in the later rules
+
+Each of these rules was disabled in the source, one at a time, in a temporary build. Its scripted scenario caught 27 of the 28 defects.
+
+| Scenarios | Disabled rules |
+|---|---|
+| `identity_scenarios.rs` | The wait for unknown voters of the flag; former voters from the state, and from the log; committing a replica's log; exchanged disks; moved voters; forgetting `--voters` at a force; the directory's id; a backup's refusal of the original; a backup without a state; backups of two clusters |
+| `fencing_scenarios.rs` | Contacting another forced history's voters, the seeds, and new seeds; yielding on a reply; the primary's time; fencing a clone; a replica's claim, and its condition on the address; sparing an added voter, and one that has fetched its data |
+| `formation_scenarios.rs` | A removed voter's uncommitted entries; a claim on an earlier leadership |
+| `distance_scenarios.rs` | Scaling the clock; scaling by the majority; the least of three pings |
+| `scenarios.rs` | A voter's availability while it publishes a large record |
+
+It missed the defect in which `VOTER ADD` does not scale the clock before the next measurement.
+
+No defect was planted in these rules, which have only unit tests or tests with real processes: the count of moved witnesses, `restored_until` at a
+participant, a moved voter's first commit, the start on a full disk, a backup beside a state of version 1, a moved primary without stored seeds, and `other_copies.rs`.
