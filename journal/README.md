@@ -262,6 +262,9 @@ commit after it restores 5ac28ac.
 - [Read errors stopped all voters until a restart, or one node at every start](bug-read-errors-stop-several-nodes.md)
 - [`SAVE` confirmed a checkpoint with a damaged vector file](bug-save-keeps-damaged-vectors.md)
 - [Leads about full disks](bug-full-disk-leads.md)
+- [A `remote` replica cannot sync after `FT.DROPINDEX`](bug-remote-sync-after-dropped-index.md) (open)
+- [An absent replica lets a dropped index's vectors move into memory](bug-absent-replica-triggers-evacuation.md) (open)
+- [A `remote` replica stores the vectors that it redoes](bug-remote-redo-stores-vectors.md) (open)
 - [Two kinds of memory that no budget counts](bug-uncounted-memory.md)
 - [Voters that had moved waited for an unmoved one, which waited for their old addresses](bug-unmoved-voter-waits.md)
 - [A failover ends ioredis 5 with `failoverDetector`](bug-failover-detector-ends-client.md)
