@@ -104,7 +104,7 @@ def test_bound_partial_requests_of_all_clients_together(node: Node) -> None:
     partial_request = encode_request("ECHO", bytes(60 * MIB))[:-1]
 
     def read_field(name: str) -> int:
-        """Uses a new connection, whose own charge is the same each time."""
+        """Uses a new connection, whose own charge varies by a few bytes."""
         with node.connect() as client:
             return int(client.info("clients")[name])
 
@@ -118,7 +118,8 @@ def test_bound_partial_requests_of_all_clients_together(node: Node) -> None:
         closed_sockets = select.select([client.socket for client in clients], [], [], 0)[0]
         assert len(closed_sockets) == 18
         assert all(b"--max-client-memory" in closed.recv(1000) for closed in closed_sockets)
-    wait_until(lambda: read_field("client_buffer_bytes") == initial_bytes, "freed buffers")
+    wait_until(lambda: read_field("connected_clients") == 2, "20 disconnections")
+    wait_until(lambda: abs(read_field("client_buffer_bytes") - initial_bytes) < 64, "freed buffers")
 
 
 def test_charge_the_arguments_of_a_request_before_they_are_parsed(node: Node) -> None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -69,3 +70,16 @@ def test_evict_a_transaction_that_fits_the_budget_but_not_the_process(
             errors.append(next((r for r in replies if isinstance(r, ErrorReply)), None))
         assert errors[0] is None
         assert any(reply and reply.message.startswith("OOM") for reply in errors)
+
+
+@pytest.mark.xfail(reason="no limit counts the pages of a tmpfs", strict=False)
+def test_refuse_writes_before_files_on_a_tmpfs_fill_the_cgroup(
+    cgroup: Path, cluster: Cluster
+) -> None:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, contextlib.ExitStack() as stack:
+        node = join_cgroup(cluster.create_node(data_dir=directory), cgroup)
+        stack.callback(node.kill)
+        cluster.wait_for_primary([node.start()])
+        with pytest.raises(redis.OutOfMemoryError):
+            for number in range(1000):
+                node.execute("HSET", number, "f", bytes(4 * MIB))
