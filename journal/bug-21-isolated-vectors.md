@@ -20,6 +20,9 @@ hub's radius. That leaves 1 of 8,000; requiring two such nodes left 4. Inserts k
 | 4,000 groups of 30, 1,000 unrelated queries | 2; 6,285 | 1; 6,912 | 2; 1,920 | 2; 3,345 |
 | MiniLM, 100,000 vectors, 1,000 text queries | 85; 194 | 72; 196 | 71; 397 | 58; 472 |
 
+Between 1,000 groups of 100 near-duplicates in 128 dimensions, a query costs 0.5 ms at 5ac28ac, 7 ms before this change and 8 ms after it.
+Recall is 0.998, 1.000 and 1.000.
+
 The other part of the report, up to 0.5% of unstructured vectors that do not find themselves under writes that never
 pause, is unchanged: see [convergence](recall-convergence.md).
 

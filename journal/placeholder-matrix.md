@@ -49,6 +49,7 @@ Two cells are at or past a limit:
 
 - With 0.01% under `L2`, the filter for a tenth had 0.979 on the primary's first queries, at an effort of 160, and 0.991 on the rebuilt replica, at 288.
   That is over 0.01 apart. The primary's effort was 288 too at its next measurement, and its recall 0.986.
+  In a second run, after the changes below, the replica did not raise its effort, and the two had 0.978 and 0.976. No change was aimed at this.
 - With 50% under `COSINE`, `measured_recall` was 0.975 straight after the load, against 0.996 unfiltered and 0.995 filtered. It probably still rested on
   stored vectors, half of which are placeholders. Later it was 0.995.
 
@@ -60,7 +61,7 @@ Two cells are at or past a limit:
 | MiniLM, 5% noisy throughout | 0.981; 3,232, 1,355 | 0.997; 4,076, 1,084 |
 
 After the changes to [hubs](bug-21-isolated-vectors.md) and to [the slack under `IP`](bug-placeholders-shorten-slack.md), 52 cells at 0.01% and 1% ran again with
-40,000 vectors and another seed. The least recall was 0.994, and both differences were at most 0.003. The other cells did not run again.
+40,000 vectors and another seed. The least recall was 0.994, and both differences were at most 0.003. Only one large cell ran again.
 
 ## Limits of these figures
 
