@@ -225,6 +225,7 @@ commit after it restores 5ac28ac.
 - [A first voter with an old disk led alone despite the current `--voters`](bug-old-disk-ignores-voters-flag.md)
 - [An old disk leads alone if the later voters have the addresses of removed ones](bug-reused-voter-addresses.md)
 - [A former voter that was forced ignored a new `--replica-of`](bug-forced-voter-ignores-replica-of.md)
+- [A stalled leader never began a new term](bug-stalled-leader-keeps-term.md)
 - [A paused replica kept its upstream node from purging the log](bug-paused-replica-pins-log.md)
 - [A queued write could outlive its leadership](bug-queued-write-outlives-leadership.md)
 - [A rebuilt replica ignored later raises of the effort](bug-rebuilt-replica-ignores-raises.md)

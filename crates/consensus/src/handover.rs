@@ -119,14 +119,12 @@ pub async fn replace_stalled_leader(context: &Context, session: &Session) {
         Some((report.fitness.first_index, id))
     });
     let own_index = context.log.get_bounds().first_index;
-    let trigger = session.raft.trigger();
+    let successor = candidates.min().filter(|(index, _)| *index < own_index);
+    // openraft ignores `elect` on a leader. A leader campaigns only once a transfer has timed out,
+    // as one to itself does.
+    let successor_id = successor.map_or(session.id, |(_, id)| id);
     // An error means that Raft has stopped, which the supervisor handles.
-    drop(
-        match candidates.min().filter(|(index, _)| *index < own_index) {
-            Some((_, id)) => trigger.transfer_leader(id).await,
-            None => trigger.elect(false).await,
-        },
-    );
+    drop(session.raft.trigger().transfer_leader(successor_id).await);
 }
 
 /// Waits briefly while `target`, or every follower, is reachable but not caught up. A voter that
