@@ -7,7 +7,7 @@ until the replica had applied the alias change, its searches got `LOADING`. `FLU
 
 **Cause.** A holder kept [overwritten vectors](bug-68-holder-forgets-vectors.md) for a reader that is behind, but no dropped table.
 
-**Fix.** Each connection of a holder also keeps the tables, and releases a dropped one once its reader has passed the drop
+**Fix.** A holder also keeps the tables, and releases a dropped one once its readers have passed the drop
 (`holder/src/recent_versions.rs`). It releases it earlier if the store needs that memory within its limit.
 
 **Cost.** While a replica without all vectors is connected, the memory or file of a dropped index is freed up to 2 s after that replica has applied the

@@ -9,11 +9,14 @@ replica's connections were dropped once, or the primary's undo log had overflowe
 of its start, so a longer read ran once.
 
 **Fix.** A read runs at least four times, each at the position of that moment (`server/src/connection/data.rs`). A full node gives a read as
-many attempts when its own undo log overflows. Keeping the vectors across connections was not built, because it would not help at an overflow.
+many attempts when its own undo log overflows.
 
-**Cost.** A long read that cannot succeed, because no holder is left or its index is being built, gets its error up to four times as late.
+A replica that lags has no newer position, so the holder now also keeps the vectors across connections. It has one list of versions for all
+readers, from the oldest position that any connection has reported in the last 10 s (`holder/src/server.rs`).
 
-**What remains.** A replica that lags by more than those attempts has no newer position. After a reconnection its reads of overwritten vectors
-fail until it has caught up.
+**Cost.** A long read that cannot succeed, because no holder is left or its index is being built, gets its error up to four times as late. A holder keeps
+overwritten vectors and dropped tables for 10 s after a reader has gone.
 
-**Tests.** `tests/test_long_remote_reads.py`, and an expected failure in `crates/holder/tests/positions.rs`.
+**What remains.** If the holder's undo log overflows during every attempt, the read still fails.
+
+**Tests.** `tests/test_long_remote_reads.py` and `crates/holder/tests/positions.rs`. `tests/known_issues/test_holder_limits.py` has the expected failure.

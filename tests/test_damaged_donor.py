@@ -48,7 +48,7 @@ def list_vector_arrays(process_directory: Path) -> Iterator[int]:
                         yield address
 
 
-def flip_vector_bits(node: Node) -> None:
+def overwrite_vector_bits(node: Node) -> None:
     """Flips one bit in every hundredth slot of the vector table, and so in each of its chunks."""
     assert node.process is not None
     process_directory = Path(f"/proc/{node.process.pid}")
@@ -58,6 +58,10 @@ def flip_vector_bits(node: Node) -> None:
                 address = array_address + slot * len(VECTORS[0]) + 100
                 old_byte = os.pread(memory.fileno(), 1, address)[0]
                 os.pwrite(memory.fileno(), bytes([old_byte ^ 1]), address)
+
+
+def flip_vector_bits(node: Node) -> None:
+    overwrite_vector_bits(node)
     assert read_vectors(node) != VECTORS
 
 
@@ -110,3 +114,10 @@ def test_reload_the_only_copy_from_its_files(cluster: Cluster, has_checkpoint: b
     assert read_vectors(primary) == VECTORS
     cluster.wait_for_primary().execute("HSET", "key", "field", "value")
     assert primary.restart().wait_until_serving().execute("DBSIZE") == KEY_COUNT + 1
+
+
+@pytest.mark.xfail(reason="a read does not check the bytes in memory", strict=False)
+def test_serve_no_vector_with_a_flipped_bit(primary: Node) -> None:
+    write_documents(primary)
+    overwrite_vector_bits(primary)
+    assert wait_until(lambda: read_vectors(primary), "a read") == VECTORS

@@ -373,3 +373,13 @@ def test_keep_abandoned_writes_on_a_full_disk_until_space_returns(
     shutil.copytree(abandoned_directory, restored.data_directory)
     assert restored.start().wait_until_serving().get_position() >= saved_position
     assert restored.execute("DBSIZE") > 0
+
+
+@pytest.mark.xfail(reason="the last 32 MiB are kept for the entries of a restart", strict=False)
+def test_delete_after_another_program_has_taken_the_reserve(
+    small_disk: Path, cluster: Cluster
+) -> None:
+    primary = cluster.start_primary(data_dir=small_disk / "data")
+    primary.execute("HSET", "key", "field", "value")
+    fill_disk(small_disk, 16 << 20)
+    assert primary.execute("DEL", "key") == 1

@@ -1,5 +1,6 @@
 """Reads that the system fails on voters and replicas: for a while, or for good."""
 
+import shutil
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -7,6 +8,7 @@ from contextlib import suppress
 import pytest
 import redis
 from failing_read import preload_failing_reads
+from stored_directory import DIRECTORIES_PATH
 from stored_keys import StoredKeys, find_file, pad_log
 
 from harness import Cluster, Node, wait_until
@@ -156,3 +158,18 @@ def test_reload_a_replica_without_a_primary_and_fetch_an_unreadable_file(
     write_batch(cluster, [primary], keys)
     keys.check_node(replica)
     assert replica.get_info()["last_sync_mode"] == "graph"
+
+
+def test_upgrade_after_a_first_start_with_an_unreadable_manifest(cluster: Cluster) -> None:
+    primary = cluster.create_node()
+    shutil.unpack_archive(DIRECTORIES_PATH / "version-2.zip", cluster.directory)
+    (cluster.directory / "data").rename(primary.data_directory)
+    failure_path = preload_failing_reads(cluster, [primary])
+    failure_path.hardlink_to(find_file(primary, "checkpoint/manifest"))
+    wait_for_log_line(primary.start(), "cannot load the checkpoint")
+    primary.kill()
+    failure_path.unlink()
+    cluster.wait_for_primary([primary.start()])
+    # A node that took its files for a backup would begin a new cluster.
+    wait_for_log_line(primary, "new_cluster_id: None")
+    assert "new_cluster_id: Some" not in primary.read_log()

@@ -48,12 +48,17 @@ impl Node {
         let initial_bounds = log.get_bounds();
         let has_complete_log = initial_bounds.first_index == 1 && initial_bounds.last_index > 0;
         let checkpoint = checkpoints.as_ref().and_then(Checkpoints::get_latest);
+        let unmarked_id = checkpoint.and_then(|checkpoint| checkpoint.unmarked_id);
+        let is_unmarked = unmarked_id.is_some()
+            || checkpoints
+                .as_ref()
+                .is_some_and(Checkpoints::has_unknown_manifest);
         let consensus_config = ConsensusConfig {
-            unmarked_checkpoint: checkpoint.and_then(|checkpoint| {
-                Some(UnmarkedCheckpoint {
-                    id: checkpoint.unmarked_id?,
-                    starts_log: initial_bounds.first_index == checkpoint.cursor.log_index.max(1),
-                })
+            unmarked_checkpoint: is_unmarked.then(|| UnmarkedCheckpoint {
+                id: unmarked_id,
+                starts_log: checkpoint.is_some_and(|checkpoint| {
+                    initial_bounds.first_index == checkpoint.cursor.log_index.max(1)
+                }),
             }),
             ..get_consensus_config(&config)
         };

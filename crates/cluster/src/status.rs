@@ -84,6 +84,11 @@ impl Context {
         };
         let memory_excess =
             (self.local.memory_excess.lock().clone()).filter(|_| lifecycle.store.is_some());
+        // Without a primary, operators look for a node with all vectors to send `FAILOVER FORCE` to.
+        let awaits_first_checkpoint = self.config.data_directory.is_some()
+            && !lifecycle.is_recoverable
+            && diagnostics.checkpoint_problem.is_none()
+            && self.topology.get_primary().is_some();
         let problems = [
             self.log.get_failure().map(|failure| failure.to_string()),
             lifecycle.damage.clone(),
@@ -141,6 +146,7 @@ impl Context {
                 ServingState::Syncing => 0,
                 _ => lifecycle.progress.local_vector_percent,
             },
+            awaits_first_checkpoint,
             stores_vectors_on_disk: self.vector_storage.is_disk(),
             memory_limit_bytes: self.config.memory_limit_bytes,
             exceeds_memory_limit: memory_excess.is_some(),

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 use vecgraft_consensus::{KnownCluster, find_unreadable_state};
-use vecgraft_log::{Log, LogError};
+use vecgraft_disk::{list_file_names, sync_directory};
+use vecgraft_log::{Log, LogError, STATUS_FILE_NAME, is_segment_file_name};
 use vecgraft_persistence::{Checkpoints, LOG_DIRECTORY};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -87,5 +88,22 @@ pub(crate) fn move_aside(path: &Path, error: &dyn std::error::Error) -> io::Resu
     if damaged_path.is_dir() {
         fs_err::remove_dir_all(&damaged_path)?;
     }
-    fs_err::rename(path, &damaged_path)
+    match fs_err::rename(path, &damaged_path) {
+        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => empty_log_mount(path),
+        result => result,
+    }
+}
+
+/// Moves the log in the mount point `directory` to its subdirectory `damaged`. The order is that of
+/// the entries, with the status last, so that a crash leaves no shorter log that seems intact.
+fn empty_log_mount(directory: &Path) -> io::Result<()> {
+    let mut names = list_file_names(directory)?;
+    names.retain(|name| is_segment_file_name(name) || name == STATUS_FILE_NAME);
+    names.sort();
+    let damaged_directory = directory.join("damaged");
+    fs_err::create_dir_all(&damaged_directory)?;
+    names.iter().try_for_each(|name| {
+        fs_err::rename(directory.join(name), damaged_directory.join(name))?;
+        sync_directory(directory)
+    })
 }

@@ -62,7 +62,7 @@ pub struct DurableState {
     /// The first `--voters`, and all voters that the node has known of since.
     pub seen_voters: Addresses,
     /// The id of the latest `UnmarkedCheckpoint` on which a node has started here, or 0.
-    /// `None` in a state of version 1.
+    /// `None` in a state of version 1, and until a start could read the manifest.
     pub adopted_checkpoint_id: Option<u64>,
     pub clock: ClusterClock,
 }

@@ -64,9 +64,9 @@ pub fn resolve_start(
     last_header: Option<&Header>,
 ) -> Result<DurableState, StartError> {
     let configured_voters = validate_voters(config)?;
-    let checkpoint_id = config.unmarked_checkpoint.map(|checkpoint| checkpoint.id);
+    let checkpoint_id = (config.unmarked_checkpoint).map_or(Some(0), |checkpoint| checkpoint.id);
     let initial = DurableState {
-        adopted_checkpoint_id: Some(checkpoint_id.unwrap_or(0)),
+        adopted_checkpoint_id: checkpoint_id,
         address: config.address.clone(),
         is_voter: !configured_voters.is_empty(),
         seen_voters: configured_voters.clone(),
@@ -83,8 +83,11 @@ pub fn resolve_start(
     };
     // A backup without a state was copied over this directory.
     let adopted_id = state.adopted_checkpoint_id;
-    let imported_checkpoint = (config.unmarked_checkpoint)
-        .filter(|checkpoint| adopted_id.is_some_and(|id| id != checkpoint.id));
+    let imported_checkpoint = (config.unmarked_checkpoint).filter(|_| {
+        adopted_id
+            .zip(checkpoint_id)
+            .is_some_and(|(left, right)| left != right)
+    });
     match imported_checkpoint {
         Some(checkpoint) if checkpoint.starts_log => state = create_backup_state(last_header),
         Some(_) => return Err(StartError::MixedBackup { directory }),

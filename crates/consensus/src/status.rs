@@ -22,7 +22,8 @@ pub struct ConsensusConfig {
 /// A checkpoint that no node has marked as its own: that of a backup or of an earlier release.
 #[derive(Clone, Copy, Debug)]
 pub struct UnmarkedCheckpoint {
-    pub id: u64,
+    /// `None` if the manifest cannot be read, so that not even the lack of a mark is certain.
+    pub id: Option<u64>,
     /// The log begins at the checkpoint, as that of a backup does.
     pub starts_log: bool,
 }

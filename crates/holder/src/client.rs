@@ -7,6 +7,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use rand::seq::SliceRandom;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc::unbounded_channel;
 use tokio::task::unconstrained;
 use tokio::time::timeout;
+use vecgraft_model::LogIndex;
 use vecgraft_state::holders::{VectorHolders, VectorRequest};
 use vecgraft_transport::Transport;
 
@@ -95,6 +97,7 @@ pub struct HolderClient {
     /// The shared set, and then one for each event loop that has needed a holder. A loop thus sends
     /// the requests of one turn in one message, and wakes no other thread.
     link_sets: RwLock<Vec<LinkSet>>,
+    overwriting_index: AtomicU64,
 }
 
 impl HolderClient {
@@ -105,6 +108,7 @@ impl HolderClient {
             transport,
             reader_status: SharedStatus::default(),
             link_sets,
+            overwriting_index: AtomicU64::new(0),
         }
     }
 
@@ -191,7 +195,12 @@ impl HolderClient {
             tried_links.extend(next_link.clone());
             match timeout(hedge_delay, results.recv()).await.ok().flatten() {
                 Some(Ok(items)) => return Ok(items),
-                Some(Err(error)) => (reason, failure_count) = (error, failure_count + 1),
+                Some(Err(failure)) => {
+                    if let Some(log_index) = failure.overwriting_index {
+                        self.overwriting_index.store(log_index, Relaxed);
+                    }
+                    (reason, failure_count) = (failure.reason, failure_count + 1);
+                }
                 None => next_link
                     .iter()
                     .for_each(|link| link.status.record_failure()),
@@ -214,5 +223,9 @@ impl VectorHolders for HolderClient {
         let runtime = self.link_sets.read()[0].runtime.clone();
         let _guard = runtime.enter();
         futures_executor::block_on(unconstrained(self.ask_holders(None, request)))
+    }
+
+    fn get_overwriting_index(&self) -> LogIndex {
+        self.overwriting_index.load(Relaxed)
     }
 }

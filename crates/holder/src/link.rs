@@ -1,6 +1,6 @@
 //! One persistent connection to one holder. Requests that are queued together share a message.
 
-use crate::messages::{ReaderStatus, ReplyBatch, Request, RequestBatch, RequestId};
+use crate::messages::{ReaderStatus, Refusal, ReplyBatch, Request, RequestBatch, RequestId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -12,6 +12,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::AbortHandle;
 use tokio::time::{MissedTickBehavior, interval, sleep};
+use vecgraft_model::LogIndex;
 use vecgraft_state::holders::VectorRequest;
 use vecgraft_transport::{PeerConnection, Service, Transport, TransportError};
 
@@ -28,7 +29,13 @@ const MAX_BATCH_LENGTH: usize = 64;
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
 
 pub(crate) type SharedStatus = Arc<Mutex<ReaderStatus>>;
-pub(crate) type ResultSender = UnboundedSender<Result<Bytes, String>>;
+pub(crate) type ResultSender = UnboundedSender<Result<Bytes, CallFailure>>;
+
+pub(crate) struct CallFailure {
+    pub reason: String,
+    /// The holder's log index, if it has overwritten a requested vector.
+    pub overwriting_index: Option<LogIndex>,
+}
 
 pub(crate) struct LinkStatus {
     pub address: String,
@@ -53,17 +60,24 @@ impl LinkStatus {
 struct Call {
     request: Arc<VectorRequest>,
     start_time: Instant,
-    result: Option<Result<Bytes, String>>,
+    result: Option<Result<Bytes, Refusal>>,
     result_sender: ResultSender,
     status: Arc<LinkStatus>,
 }
 
 impl Drop for Call {
     fn drop(&mut self) {
-        let result = (self.result.take()).unwrap_or_else(|| Err("the connection failed".into()));
-        let result = result.map_err(|reason| {
+        let result = (self.result.take())
+            .unwrap_or_else(|| Err(Refusal::Failed("the connection failed".into())));
+        let result = result.map_err(|refusal| {
             self.status.record_failure();
-            format!("{} did not answer: {reason}", self.status.address)
+            CallFailure {
+                reason: format!("{} did not answer: {refusal}", self.status.address),
+                overwriting_index: match refusal {
+                    Refusal::Overwritten { log_index } => Some(log_index),
+                    _ => None,
+                },
+            }
         });
         self.status.unanswered_count.fetch_sub(1, Relaxed);
         let _ = self.result_sender.send(result);
@@ -179,7 +193,7 @@ async fn exchange_messages(
         loop {
             for (id, reply) in reader.receive::<ReplyBatch>().await? {
                 if let Some(mut call) = sent_calls.lock().remove(&id) {
-                    call.result = Some(reply.map_err(|refusal| refusal.to_string()));
+                    call.result = Some(reply);
                 }
             }
         }

@@ -99,6 +99,9 @@ impl RecentVersions {
     fn advance_tables(&mut self, store: Option<&Store>, oldest_index: LogIndex) {
         let old_tables = std::mem::take(&mut self.tables);
         let Some(store) = store else {
+            if !old_tables.is_empty() {
+                drop_in_background(old_tables);
+            }
             return;
         };
         let state = store.state.read();

@@ -6,11 +6,14 @@
 
 use crate::messages::{Refusal, Reply, ReplyBatch, Request, RequestBatch, get_cluster_id};
 use crate::{ReaderStatus, RecentVersions, answer_request};
+use hashbrown::HashMap;
+use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use vecgraft_model::LogIndex;
 use vecgraft_state::Store;
 use vecgraft_state::holders::VectorRequest;
@@ -31,9 +34,9 @@ const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(5);
 const VERSION_INTERVAL: Duration = Duration::from_secs(1);
 /// Sent while requests are unfinished. It is a quarter of the silence at which the other end fails them.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// A node that has sent no status for this long, a paused one, holds no old vectors.
+/// A node that has sent no status for this long, a paused or disconnected one, holds no old vectors.
 const STATUS_LIFETIME: Duration = Duration::from_secs(10);
-/// Ends a connection whose peer has stopped reading, and with it the hold on the undo log.
+/// Ends a connection whose peer has stopped reading.
 const SEND_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The node on which a [`HolderServer`] runs.
@@ -47,12 +50,38 @@ pub trait HolderHost: Send + Sync + 'static {
 pub struct HolderServer {
     /// A request that waits for the disk takes one, and one that computes takes a thread's share.
     permits: Semaphore,
+    readers: Mutex<Readers>,
+    connection_count: AtomicU64,
+}
+
+/// What the nodes without vectors may still ask for. It outlasts their connections, so that a node
+/// that lags finds its vectors again after a reconnection.
+#[derive(Default)]
+struct Readers {
+    /// The oldest log index of each connection's latest status, and when that arrived.
+    statuses: HashMap<u64, (LogIndex, Instant)>,
+    versions: RecentVersions,
+}
+
+impl Readers {
+    /// Returns false once no reader is left.
+    fn advance_versions(&mut self, host: &impl HolderHost) -> bool {
+        (self.statuses).retain(|_, (_, time)| time.elapsed() < STATUS_LIFETIME);
+        let oldest_index = self.statuses.values().map(|(index, _)| *index).min();
+        let store = oldest_index.and_then(|_| host.get_serving_store());
+        (self.versions).advance_positions(store.as_deref(), oldest_index);
+        oldest_index.is_some()
+    }
 }
 
 impl Default for HolderServer {
     fn default() -> Self {
         let permits = Semaphore::new(HOLDER.get_thread_count() * DISK_READS_PER_THREAD as usize);
-        Self { permits }
+        Self {
+            permits,
+            readers: Mutex::default(),
+            connection_count: AtomicU64::new(0),
+        }
     }
 }
 
@@ -63,29 +92,24 @@ impl HolderServer {
         host: Arc<impl HolderHost>,
         mut connection: PeerConnection,
     ) -> Result<(), TransportError> {
-        let (mut recent_versions, mut long_jobs) = (RecentVersions::default(), JoinSet::new());
-        let mut version_timer = interval(VERSION_INTERVAL);
-        version_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut status, mut status_time) = (ReaderStatus::default(), Instant::now());
+        let connection_id = self.connection_count.fetch_add(1, Relaxed);
+        let (mut status, mut long_jobs) = (ReaderStatus::default(), JoinSet::new());
         let mut heartbeat_timer = interval(HEARTBEAT_INTERVAL);
         heartbeat_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let (mut replies, mut is_heartbeat_due) = (ReplyBatch::new(), false);
             tokio::select! {
                 biased;
-                _ = version_timer.tick() => {
-                    let is_needed = status_time.elapsed() < STATUS_LIFETIME && is_same_cluster(&*host, status);
-                    let oldest_index = is_needed.then_some(status.oldest_index);
-                    recent_versions.advance_positions(host.get_serving_store().as_deref(), oldest_index);
-                }
                 Some(Ok(reply)) = long_jobs.join_next() => replies.push(reply),
                 _ = heartbeat_timer.tick(), if !long_jobs.is_empty() => is_heartbeat_due = true,
                 batch = connection.receive::<RequestBatch>() => {
+                    let recent_versions = self.readers.lock().versions.clone();
                     for (id, request) in batch? {
                         let request = match request {
                             Request::Vectors(request) => request,
                             Request::Status(new_status) => {
-                                (status, status_time) = (new_status, Instant::now());
+                                status = new_status;
+                                self.record_status(&host, connection_id, status);
                                 continue;
                             }
                         };
@@ -108,6 +132,30 @@ impl HolderServer {
             if is_heartbeat_due || !replies.is_empty() {
                 connection.send_unless_idle(&replies, SEND_TIMEOUT).await?;
             }
+        }
+    }
+
+    /// The first reader starts a task that keeps the versions current until the last one is gone.
+    fn record_status(
+        self: &Arc<Self>,
+        host: &Arc<impl HolderHost>,
+        connection_id: u64,
+        status: ReaderStatus,
+    ) {
+        if !is_same_cluster(&**host, status) {
+            return;
+        }
+        let mut readers = self.readers.lock();
+        let is_first = readers.statuses.is_empty();
+        (readers.statuses).insert(connection_id, (status.oldest_index, Instant::now()));
+        if is_first && readers.advance_versions(&**host) {
+            let (server, host) = (self.clone(), host.clone());
+            tokio::spawn(async move {
+                sleep(VERSION_INTERVAL).await;
+                while server.readers.lock().advance_versions(&*host) {
+                    sleep(VERSION_INTERVAL).await;
+                }
+            });
         }
     }
 

@@ -34,23 +34,38 @@ impl HolderHost for Host {
 
 /// Returns once the holder has replied to a first request, so it keeps the vectors of that time.
 fn connect_to_holder(holder: &Arc<Store>, reader: &Store) -> (HolderClient, Runtime) {
-    let (runtime, transport) = (
-        Runtime::new().unwrap(),
-        Arc::new(Transport::new(None, None)),
+    let runtime = Runtime::new().unwrap();
+    let address = start_holder(holder, &runtime);
+    (connect_client(holder, reader, address, &runtime), runtime)
+}
+
+/// Returns the holder's address.
+fn start_holder(holder: &Arc<Store>, runtime: &Runtime) -> String {
+    let (transport, server) = (
+        Transport::new(None, None),
+        Arc::new(HolderServer::default()),
     );
     let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let client = HolderClient::new(transport.clone(), runtime.handle().clone());
     let host = Arc::new(Host(holder.clone()));
     runtime.spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
             let peer = transport.read_preamble(socket.into_std().unwrap()).await;
             let connection = transport.accept(peer.unwrap()).await.unwrap();
-            tokio::spawn(
-                Arc::new(HolderServer::default()).serve_connection(host.clone(), connection),
-            );
+            tokio::spawn(server.clone().serve_connection(host.clone(), connection));
         }
     });
+    address
+}
+
+fn connect_client(
+    holder: &Store,
+    reader: &Store,
+    address: String,
+    runtime: &Runtime,
+) -> HolderClient {
+    let transport = Arc::new(Transport::new(None, None));
+    let client = HolderClient::new(transport, runtime.handle().clone());
     client.set_status(ReaderStatus::describe_store(
         reader,
         &mut ReadHorizon::default(),
@@ -60,7 +75,7 @@ fn connect_to_holder(holder: &Arc<Store>, reader: &Store) -> (HolderClient, Runt
     {
         sleep(Duration::from_millis(5));
     }
-    (client, runtime)
+    client
 }
 
 fn request_all_vectors(store: &Store) -> VectorRequest {
@@ -112,16 +127,29 @@ fn keep_overwritten_vectors_for_a_reader_that_stays_behind() {
 }
 
 #[test]
-#[should_panic = "no longer has a vector"]
-// Expected to fail: a holder keeps overwritten vectors for each connection.
 fn keep_overwritten_vectors_for_a_reader_that_stays_behind_and_reconnects() {
     let mut source = Source::new(1, 4, KEY_COUNT);
     let reader = copy_store(&source);
-    let first_connection = connect_to_holder(&source.store, &reader);
+    let runtime = Runtime::new().unwrap();
+    let address = start_holder(&source.store, &runtime);
+    let first_client = connect_client(&source.store, &reader, address.clone(), &runtime);
     replace_all_vectors(&mut source);
-    drop(first_connection);
-    let (client, _runtime) = connect_to_holder(&source.store, &reader);
+    drop(first_client);
+    let client = connect_client(&source.store, &reader, address, &runtime);
     client.send_request(request_all_vectors(&reader)).unwrap();
+}
+
+#[test]
+fn report_the_index_of_a_holder_that_has_overwritten_a_vector() {
+    let mut source = Source::new(1, 4, KEY_COUNT);
+    let reader = copy_store(&source);
+    replace_all_vectors(&mut source);
+    let (client, _runtime) = connect_to_holder(&source.store, &reader);
+    assert_eq!(client.get_overwriting_index(), 0);
+    client
+        .send_request(request_all_vectors(&reader))
+        .unwrap_err();
+    assert_eq!(client.get_overwriting_index(), source.get_last_index());
 }
 
 #[test]

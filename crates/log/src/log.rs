@@ -240,7 +240,7 @@ impl Log {
     }
 
     /// Makes the new `directory` a durable log with the entries from `first_index` on, by hard
-    /// links. Those entries must not be purged meanwhile, and this log must be reset afterwards.
+    /// links if possible. Those entries must not be purged meanwhile, and this log must be reset afterwards.
     pub fn link_entries(&self, first_index: LogIndex, directory: &Path) -> Result<(), LogError> {
         self.sync_commit_index()?;
         let shared = &self.shared;
@@ -252,10 +252,18 @@ impl Log {
         };
         fs_err::create_dir(directory)?;
         for segment in segments {
-            fs_err::hard_link(
+            let (path, new_path) = (
                 segment.id.get_path(&shared.directory),
                 segment.id.get_path(directory),
-            )?;
+            );
+            match fs_err::hard_link(&path, &new_path) {
+                // The log is on a mount of its own.
+                Err(error) if error.kind() == std::io::ErrorKind::CrossesDevices => {
+                    fs_err::copy(path, &new_path)?;
+                    fs_err::File::open(new_path)?.sync_all()?;
+                }
+                result => result?,
+            }
         }
         StatusFile::open(directory)?.sync_status(&shared.state)?;
         Ok(sync_directory(directory)?)

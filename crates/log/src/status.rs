@@ -20,6 +20,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use vecgraft_model::LogIndex;
 
+pub const STATUS_FILE_NAME: &str = "status";
 const MAGIC: &[u8; 8] = b"VGLOGSTA";
 const FORMAT_VERSION: u32 = 1;
 /// From the magic to the CRC-32C above.
@@ -65,7 +66,7 @@ pub(crate) struct StatusFile {
 impl StatusFile {
     /// An absent or invalid file gives the trivial bounds, which are 0.
     pub fn open(directory: &Path) -> Result<Self, LogError> {
-        let path = directory.join("status");
+        let path = directory.join(STATUS_FILE_NAME);
         let mut file = OpenOptions::new()
             .read(true)
             .write(true)

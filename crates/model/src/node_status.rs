@@ -105,6 +105,8 @@ pub struct NodeStatus {
     pub holds_shared_graph: bool,
     /// The share of the full-precision vectors that the node holds, rounded down. 0 while syncing.
     pub local_vector_percent: u8,
+    /// The node follows a primary, and has yet to write the checkpoint from which a restart resumes.
+    pub awaits_first_checkpoint: bool,
     pub stores_vectors_on_disk: bool,
     pub memory_limit_bytes: u64,
     /// The node keeps data beyond its memory limit. If it is a voter, the primary adds no more.
@@ -136,6 +138,11 @@ impl NodeStatus {
 
     pub fn has_all_vectors(&self) -> bool {
         self.local_vector_percent == 100
+    }
+
+    /// Returns `local_vector_percent` for operators, to whom 100 also says that a restart resumes.
+    pub fn get_reported_vector_percent(&self) -> u8 {
+        (self.local_vector_percent).min(100 - u8::from(self.awaits_first_checkpoint))
     }
 
     /// True for a voter that runs and has recovered.

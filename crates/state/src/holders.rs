@@ -45,6 +45,11 @@ pub trait VectorHolders: Send + Sync {
     /// Blocks until a holder returns one item for each of `request.versions`, concatenated: a
     /// little-endian `f32` distance, or a vector. An error says why none did.
     fn send_request(&self, request: VectorRequest) -> Result<Bytes, String>;
+
+    /// Returns the log index of the latest holder that no longer had a requested vector, or 0.
+    fn get_overwriting_index(&self) -> LogIndex {
+        0
+    }
 }
 
 /// The vectors of a batch that a read must get from a holder.
@@ -154,6 +159,12 @@ impl Store {
     /// Returns whether a read may have to wait for a holder.
     pub fn has_absent_vectors(&self) -> bool {
         self.options.vector_storage.is_remote() || !self.state.read().has_all_vectors()
+    }
+
+    /// Returns whether a read that began at `log_index` may have failed because a holder is ahead, so
+    /// that it succeeds once this store has caught up.
+    pub fn was_overtaken_by_holder(&self, log_index: LogIndex) -> bool {
+        (self.holders.get()).is_some_and(|holders| log_index < holders.get_overwriting_index())
     }
 
     /// Returns whether reading a vector may wait for the disk or for a holder.

@@ -126,8 +126,9 @@ fn format_row(node: &NodeStatus, depth: usize) -> Row {
             progress.elapsed_ms as f64 / 1e3
         )
     });
-    let vector_text = match node.state == ServingState::Serving && !node.has_all_vectors() {
-        true => format!("{}% of the vectors ", node.local_vector_percent),
+    let vector_percent = node.get_reported_vector_percent();
+    let vector_text = match node.state == ServingState::Serving && vector_percent < 100 {
+        true => format!("{vector_percent}% of the vectors "),
         false => String::new(),
     };
     let indent = depth

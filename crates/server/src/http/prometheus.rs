@@ -100,7 +100,7 @@ fn write_replication_metrics(text: &mut MetricsText, server: &Server) {
         (
             "local_vector_percent",
             "Share of the full-precision vectors that this node holds.",
-            status.local_vector_percent.into(),
+            status.get_reported_vector_percent().into(),
         ),
         (
             "sync_received_bytes",

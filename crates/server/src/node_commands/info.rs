@@ -157,7 +157,7 @@ fn write_replication_section(text: &mut InfoText, server: &Server, status: &Node
     text.write_field("voting_voter_count", count_nodes(NodeStatus::is_voting));
     text.write_field("rebuild_count", status.rebuild_count);
     text.write_field("holds_shared_graph", u8::from(status.holds_shared_graph));
-    text.write_field("local_vector_percent", status.local_vector_percent);
+    text.write_field("local_vector_percent", status.get_reported_vector_percent());
     if let Ok(store) = server.node.get_serving_store() {
         text.write_field(
             "leadership_count",
