@@ -263,6 +263,8 @@ commit after it restores 5ac28ac.
 - [A transient read error stopped the only voter until a restart](bug-read-error-stops-only-voter.md)
 - [Read errors stopped all voters until a restart, or one node at every start](bug-read-errors-stop-several-nodes.md)
 - [`SAVE` confirmed a checkpoint with a damaged vector file](bug-save-keeps-damaged-vectors.md)
+- [A read error at the first start after an upgrade blocked every later start](bug-unreadable-manifest-at-upgrade.md)
+- [A node with `log/` on a mount of its own could not replace its log](bug-log-on-own-mount.md)
 - [Leads about full disks](bug-full-disk-leads.md)
 - [A `remote` replica cannot sync after `FT.DROPINDEX`](bug-remote-sync-after-dropped-index.md) (open)
 - [An absent replica lets a dropped index's vectors move into memory](bug-absent-replica-triggers-evacuation.md) (open)

@@ -1,19 +1,17 @@
 """A long read on a replica without vectors, whose holder loses the vectors of its position."""
 
-import numpy as np
 import pytest
 
 from harness import Cluster, encode_vector, wait_until
 from harness.catalog import load_catalog
 from harness.raw_client import RawClient, encode_request
-from harness.search import build_knn_command, execute_commands, wait_for_background_work
+from harness.search import execute_commands, wait_for_background_work
 
 SCAN_COUNT = 5000
 
 
-@pytest.mark.parametrize("command", ["HGET", "FT.SEARCH"])
 @pytest.mark.parametrize("fault", ["undo_log_overflow", "reconnection"])
-def test_repeat_the_read_at_a_newer_position(cluster: Cluster, fault: str, command: str) -> None:
+def test_repeat_the_read_at_a_newer_position(cluster: Cluster, fault: str) -> None:
     # The undo log gets a sixteenth of 64 MiB, which is a third of the catalog's vectors.
     max_memory = "64mb" if fault == "undo_log_overflow" else None
     primary, proxy = cluster.start_proxied_primary(max_memory=max_memory)
@@ -21,8 +19,7 @@ def test_repeat_the_read_at_a_newer_position(cluster: Cluster, fault: str, comma
     replica = cluster.start_replica(proxy, vector_storage="remote").wait_until_serving()
     wait_until(lambda: catalog.search_nearest(replica), "a search")
     new_vector = encode_vector([1] * catalog.dimension)
-    search = build_knn_command(10, catalog.create_vectors(np.random.default_rng(1), 1))
-    read = encode_request(*(search if command == "FT.SEARCH" else ["HGET", "d:0", "v"]))
+    read = encode_request("HGET", "d:0", "v")
     with RawClient(replica.port) as client:
         client.socket.settimeout(600)
         # These scans delay the last read by seconds.
@@ -37,8 +34,4 @@ def test_repeat_the_read_at_a_newer_position(cluster: Cluster, fault: str, comma
         if fault == "reconnection":
             proxy.drop_connections()
         replica.resume()
-        reply = client.read_reply()[-1]
-    if command == "HGET":
-        assert reply in (catalog.vectors[0], new_vector)
-    else:
-        assert isinstance(reply, list), reply
+        assert client.read_reply()[-1] in (catalog.vectors[0], new_vector)

@@ -102,6 +102,10 @@ impl Node {
         self.context.log.get_usage()
     }
 
+    pub fn get_applied_index(&self) -> vecgraft_model::LogIndex {
+        self.context.local.get_cursor().log_index
+    }
+
     pub fn get_status(&self) -> NodeStatus {
         self.context.get_status()
     }

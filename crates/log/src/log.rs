@@ -240,7 +240,8 @@ impl Log {
     }
 
     /// Makes the new `directory` a durable log with the entries from `first_index` on, by hard
-    /// links if possible. Those entries must not be purged meanwhile, and this log must be reset afterwards.
+    /// links if possible. Those entries must not be purged meanwhile, and this log must be reset
+    /// afterwards.
     pub fn link_entries(&self, first_index: LogIndex, directory: &Path) -> Result<(), LogError> {
         self.sync_commit_index()?;
         let shared = &self.shared;

@@ -165,6 +165,7 @@ impl Store {
     /// that it succeeds once this store has caught up.
     pub fn was_overtaken_by_holder(&self, log_index: LogIndex) -> bool {
         (self.holders.get()).is_some_and(|holders| log_index < holders.get_overwriting_index())
+            && self.has_absent_vectors()
     }
 
     /// Returns whether reading a vector may wait for the disk or for a holder.

@@ -27,6 +27,9 @@ use vecgraft_store::{CancellationGuard, ExecuteReads, ReplyCharge, SearchContext
 const POSITION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Longest wait for an index that is being built, or for a holder, before the reply is an error.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longest wait for this node to catch up with a holder that has overwritten the vectors of a read.
+/// It is twice the default lag at which the node stops being ready.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A read that outlasts `LOADING_TIMEOUT` still runs this often, each time at a newer position. Its
 /// holder may have dropped the vectors of the former one.
 const MIN_READ_ATTEMPT_COUNT: u32 = 4;
@@ -179,13 +182,19 @@ impl Connection {
             let permits = self.server.acquire_pool_permits();
             // Reads that their clients have abandoned must not keep the pool from the others.
             let permits = self.channel.wait_while_open(permits).await?;
+            let log_index = self.server.node.get_applied_index();
             let (cancellation, reads) = (CancellationGuard::default(), reads.clone());
             let read = cancellation
                 .wrap_read(move |store: &Store| charge_result(read_with_scratch(store, &reads)));
             let output = self.wait_for_pool_read(permits, read).await?.flatten();
             attempt_count += 1;
-            let has_timed_out =
-                attempt_count >= MIN_READ_ATTEMPT_COUNT && start_time.elapsed() > LOADING_TIMEOUT;
+            let is_overtaken = || {
+                (self.server.node.get_serving_store())
+                    .is_ok_and(|store| store.was_overtaken_by_holder(log_index))
+            };
+            let has_timed_out = attempt_count >= MIN_READ_ATTEMPT_COUNT
+                && start_time.elapsed() > LOADING_TIMEOUT
+                && (start_time.elapsed() > CATCH_UP_TIMEOUT || !is_overtaken());
             if !output.as_ref().is_ok_and(|(result, _)| is_loading(result)) || has_timed_out {
                 return Ok(output);
             }
