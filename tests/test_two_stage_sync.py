@@ -1,11 +1,13 @@
 """A replica that serves before it has the vectors, and faults in both stages of its sync."""
 
 import contextlib
+import json
+from urllib.request import urlopen
 
 import pytest
 import redis
 
-from harness import Cluster, Node, Proxy, wait_for_convergence, wait_until
+from harness import Cluster, Node, Proxy, allocate_port, wait_for_convergence, wait_until
 from harness.catalog import assert_equal_answers, count_syncs, load_catalog
 
 MIB = 1 << 20
@@ -141,14 +143,20 @@ def test_sync_again_after_a_restart(cluster: Cluster, stage: int, storage: str) 
 def test_rebuild_only_from_all_vectors(cluster: Cluster, primary: Node) -> None:
     catalog = load_catalog(primary)
     with catalog.write_in_background(500):
-        replica = cluster.start_replica(primary, shards=6, failpoints=f"renumber,{DELAYED}")
+        replica = cluster.start_replica(
+            primary, shards=6, failpoints=f"renumber,{DELAYED}", http_port=allocate_port()
+        )
         wait_until(lambda: replica.get_info()["state"] == "rebuilding", "the graph's rejection")
         position = primary.get_position()
         wait_until(lambda: replica.get_position() > position + 100, "further applied writes")
         with pytest.raises(redis.BusyLoadingError):
             catalog.search_nearest(replica)
         release_second_stage(replica)
-        assert replica.wait_until_serving().get_local_vector_percent() == 100
+        replica.wait_until_serving()
+        # Unlike INFO, this figure does not wait for the first checkpoint.
+        statuses = json.load(urlopen(f"http://127.0.0.1:{replica.flags['http_port']}/nodes"))
+        [status] = [status for status in statuses if status["address"] == replica.address]
+        assert status["local_vector_percent"] == 100
     replica.wait_until_serving(primary.get_position())
     assert replica.get_info()["last_sync_mode"] == "rebuild"
     assert len(set(catalog.search_nearest(replica)) & set(catalog.search_nearest(primary))) >= 9
