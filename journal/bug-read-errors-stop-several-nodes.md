@@ -10,15 +10,11 @@
 **Cause.** Both treated a read error as certain. The first took it for damage and waited for a donor, of which none was left. The second
 took it for transient and left the retry to the operator. A node cannot tell which it is.
 
-**Fix.** One rule: repeat the read, and give up the files only when it keeps failing while other nodes have the data.
+**Fix of the first.** Repeat the read, and give up the files only when it keeps failing while other nodes have the data.
 
 - A running node drops its store and reloads its files every 2 s. It stays in its Raft group meanwhile, as during a start. It asks for a
   snapshot only if a reload fails 2 s or more after the first failure, while a confirmed primary is reachable. The last primary never sees
   another one, so at least one node keeps its files.
-- A starting node repeats the read every second. After 3 s it probes the nodes that its flags and its readable files name. If one leads, or
-  all other voters answer with logs of its history, it reads once more, and then renames the log or the state to `*.damaged`. The second
-  condition is for two voters, which have no primary without this node: every majority includes one of the other voters.
-- An unreadable entry before the commit index counts as purged, like a damaged one. Otherwise a voter could never load its headers.
 
 A reload differs from a start in three ways, each of which needed a change. The commit index that a primary confirmed "after the start" can
 be older than the vector files, so the redo now runs at least through the commit index at the drop. A snapshot can be promised while the
@@ -27,10 +23,11 @@ reload runs, and then cancels it. The follower used to take every dropped store 
 **Rejected.** Treating the error as damage at once: after a short outage of shared storage, all voters would set their intact logs aside.
 Returning from the wait for a snapshot to a reload: the node would have to withdraw its request to follow, in the middle of formations.
 
-**Cost.** A node with a permanent read error begins its sync 2 to 4 s later. A transient error on an old log segment shortens the log's
-retention once. A node that waits at its start answers no request, and says why only in its log.
+**The second is open.** Its fix [lost acknowledged writes](bug-read-error-at-start-loses-log.md), and was undone.
 
-**What remains.** A lone primary exits if it cannot read its log or state. Nodes that already wait for a snapshot need a restart to use their
-own files again, if the last primary's disk fails for good just then.
+**Cost.** A node with a permanent read error begins its sync 2 to 4 s later.
 
-**Tests.** `tests/storage/test_unreadable_files.py`, `crates/consensus/src/other_copies.rs`, and two in `crates/lifecycle/src/tests.rs`.
+**What remains besides.** Nodes that already wait for a snapshot need a restart to use their own files again, if the last primary's disk
+fails for good just then.
+
+**Tests.** `tests/storage/test_unreadable_files.py`, with expected failures for the second bug, and two in `crates/lifecycle/src/tests.rs`.

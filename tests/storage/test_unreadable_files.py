@@ -1,7 +1,6 @@
 """Reads that the system fails on voters and replicas: for a while, or for good."""
 
 import shutil
-import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -9,11 +8,15 @@ import pytest
 import redis
 from failing_read import preload_failing_reads
 from stored_directory import DIRECTORIES_PATH
-from stored_keys import StoredKeys, find_file, pad_log
+from stored_keys import StoredKeys, find_file
 
 from harness import Cluster, Node, wait_until
 
+MANIFEST_PATTERN = "checkpoint/manifest"
 START_PATTERNS = ["log/*.segment", "log/status", "consensus.state"]
+START_FAILS = pytest.mark.xfail(
+    reason="a node exits if it cannot read its log or state", strict=True
+)
 
 
 def wait_for_log_line(node: Node, text: str, previous_count: int = 0) -> None:
@@ -50,7 +53,10 @@ def fail_stores(nodes: list[Node], start_failure: Callable[[], None]) -> None:
         wait_for_log_line(node, text, previous_count)
 
 
-@pytest.mark.parametrize("pattern", ["checkpoint/manifest", *START_PATTERNS])
+@pytest.mark.parametrize(
+    "pattern",
+    [MANIFEST_PATTERN, *(pytest.param(pattern, marks=START_FAILS) for pattern in START_PATTERNS)],
+)
 def test_start_a_replica_with_an_unreadable_file(
     cluster: Cluster, primary: Node, pattern: str
 ) -> None:
@@ -64,9 +70,8 @@ def test_start_a_replica_with_an_unreadable_file(
 
 
 @pytest.mark.parametrize("shard_counts", [(4, 2), (4, 2, 7)])
-@pytest.mark.parametrize("pattern", ["checkpoint/manifest", *START_PATTERNS])
-def test_start_all_voters_while_one_has_an_unreadable_file(
-    cluster: Cluster, shard_counts: tuple[int, ...], pattern: str
+def test_start_all_voters_while_one_has_an_unreadable_manifest(
+    cluster: Cluster, shard_counts: tuple[int, ...]
 ) -> None:
     voters = cluster.start_voters(shard_counts)
     keys = StoredKeys(voters[0], key_count=200)
@@ -74,7 +79,7 @@ def test_start_all_voters_while_one_has_an_unreadable_file(
     write_batch(cluster, voters, keys)
     for voter in voters:
         voter.kill()
-    preload_failing_reads(cluster, voters[:1]).hardlink_to(find_file(voters[0], pattern))
+    preload_failing_reads(cluster, voters[:1]).hardlink_to(find_file(voters[0], MANIFEST_PATTERN))
     for voter in voters:
         voter.spawn()
     write_batch(cluster, voters, keys)
@@ -83,37 +88,23 @@ def test_start_all_voters_while_one_has_an_unreadable_file(
         wait_until_voting(voter)
 
 
-def test_rejoin_with_an_unreadable_segment_before_the_checkpoint(cluster: Cluster) -> None:
-    voters = cluster.start_voters(log_retention="8mb")
-    keys = StoredKeys(voters[0], key_count=200)
-    pad_log(voters[0], 2 << 20)
-    write_batch(cluster, voters, keys)
-    save_checkpoints(voters, keys)
-    voter = voters[-1]
-    assert voter.terminate() == 0
-    first_segment_path, *later_paths = sorted(voter.data_directory.glob("log/*.segment"))
-    assert later_paths
-    preload_failing_reads(cluster, [voter]).hardlink_to(first_segment_path)
-    wait_until_voting(voter.start())
-    keys.check_node(voter)
-
-
-def test_keep_the_logs_while_reads_fail_on_all_voters_at_their_start(cluster: Cluster) -> None:
+@pytest.mark.parametrize("pattern", START_PATTERNS)
+def test_keep_the_files_of_a_voter_whose_reads_fail_at_its_start(
+    cluster: Cluster, pattern: str
+) -> None:
     voters = cluster.start_voters()
     keys = StoredKeys(voters[0], key_count=200)
-    for voter in voters:
-        voter.kill()
-    failure_path = preload_failing_reads(cluster, voters)
-    failure_path.touch()
-    for voter in voters:
-        wait_for_log_line(voter.spawn(), "is unreadable")
-    assert voters[0].terminate() == 0
-    voters[0].spawn()
-    time.sleep(5)  # Exceeds the time after which a node looks for another copy.
+    save_checkpoints(voters, keys)
+    voter = voters[-1]
+    voter.kill()
+    failure_path = preload_failing_reads(cluster, [voter])
+    failure_path.hardlink_to(find_file(voter, pattern))
+    assert voter.spawn().wait_for_exit() != 0
+    assert not list(voter.data_directory.glob("*.damaged*"))
     failure_path.unlink()
-    for voter in voters:
-        keys.check_node(voter)
-        assert not (voter.data_directory / "log.damaged").exists()
+    wait_until_voting(voter.start())
+    keys.check_node(voter)
+    assert voter.get_info()["last_sync_mode"] == "resume"
 
 
 @pytest.mark.parametrize("voter_count", [2, 3])

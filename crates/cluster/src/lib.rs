@@ -14,6 +14,7 @@ mod calibration;
 mod checkpointer;
 mod config;
 mod context;
+mod damaged_log;
 mod error;
 mod graph_adoption;
 mod holders;
@@ -29,7 +30,6 @@ mod stored_history;
 mod stream;
 mod temporary_directory;
 mod topology;
-mod unreadable_files;
 mod write;
 
 pub use config::{NodeConfig, VectorStorage};

@@ -2,11 +2,11 @@
 
 use crate::applier::run_applier;
 use crate::context::Context;
+use crate::damaged_log::move_aside;
 use crate::host::NodeHost;
 use crate::local_state::{Event, Lifecycle, LocalState};
 use crate::temporary_directory::create_node_directory;
 use crate::topology::{self, Topology};
-use crate::unreadable_files::{move_aside, open_files};
 use crate::{
     Node, NodeConfig, NodeError, VectorStorage, calibration, checkpointer, graph_adoption, holders,
     second_stage, write,
@@ -43,8 +43,10 @@ impl Node {
         if is_unmarked_backup(&directory)? {
             mark_backup(&directory, None)?;
         }
-        let consensus_runtime = roles::CONSENSUS.start_runtime()?;
-        let (checkpoints, log) = open_files(&directory, &config, &consensus_runtime)?;
+        // This takes the directory lock, so it comes before any other change.
+        let checkpoints = config.data_directory.as_deref().map(Checkpoints::open);
+        let checkpoints = checkpoints.transpose()?;
+        let log = open_log(&directory.join(LOG_DIRECTORY), &config)?;
         let initial_bounds = log.get_bounds();
         let has_complete_log = initial_bounds.first_index == 1 && initial_bounds.last_index > 0;
         let checkpoint = checkpoints.as_ref().and_then(Checkpoints::get_latest);
@@ -111,7 +113,7 @@ impl Node {
         );
         context.transfer.get_or_init(|| transfer);
         let consensus = Consensus::start(consensus_config, log.clone(), transport.clone(), host);
-        let consensus = consensus_runtime.block_on(consensus)?;
+        let consensus = roles::CONSENSUS.start_runtime()?.block_on(consensus)?;
         context.consensus.get_or_init(|| consensus);
 
         let applier_context = context.clone();
@@ -145,7 +147,7 @@ fn is_unmarked_backup(directory: &Path) -> io::Result<bool> {
 }
 
 /// Opens the log. A damaged log is set aside on a node that can fetch its data from others.
-pub(crate) fn open_log(directory: &Path, config: &NodeConfig) -> Result<Arc<Log>, NodeError> {
+fn open_log(directory: &Path, config: &NodeConfig) -> Result<Arc<Log>, NodeError> {
     let mut options = LogOptions::default();
     if let Some(retention_bytes) = config.log_retention_bytes {
         options.min_retained_bytes = retention_bytes;
@@ -184,7 +186,7 @@ async fn watch_role(context: Arc<Context>) {
     }
 }
 
-pub(crate) fn get_consensus_config(config: &NodeConfig) -> ConsensusConfig {
+fn get_consensus_config(config: &NodeConfig) -> ConsensusConfig {
     ConsensusConfig {
         address: config.address.clone(),
         voters: match config.is_lone_primary() {

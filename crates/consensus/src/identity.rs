@@ -46,7 +46,7 @@ pub fn is_lone_primary(config: &ConsensusConfig, log: Option<&Log>) -> Result<bo
     Ok(state.is_lone_primary(last_header.as_ref()))
 }
 
-pub fn read_last_header(log: &Log) -> io::Result<Option<Header>> {
+fn read_last_header(log: &Log) -> io::Result<Option<Header>> {
     let bounds = log.get_bounds();
     let entries = log.read(
         bounds.last_index.max(bounds.first_index),

@@ -96,12 +96,6 @@ impl EntryLog for DiskLog {
                 Err(error @ LogError::Damaged { .. }) => {
                     Err(io::Error::new(io::ErrorKind::InvalidData, error))
                 }
-                // Doing without such an entry loses no vote, even if the failure is transient.
-                Err(error @ LogError::Unreadable { .. })
-                    if first_index < self.get_bounds().commit_index =>
-                {
-                    Err(io::Error::new(io::ErrorKind::InvalidData, error))
-                }
                 Ok(entries) if entries.is_empty() => Err(io::Error::other(format!(
                     "the log has no entry {first_index}"
                 ))),

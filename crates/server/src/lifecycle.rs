@@ -13,7 +13,6 @@ use crate::{ServerOptions, balancer, http, sentinel};
 use anyhow::Context;
 use std::io::IsTerminal;
 use std::net::SocketAddr;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
@@ -26,8 +25,6 @@ use vecgraft_threads::roles::READ_POOL;
 
 /// Several elections long. It bounds the handover, and separately leaving the cluster.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a stop signal waits for the start, which can be waiting for unreadable files.
-const START_TIMEOUT: Duration = Duration::from_secs(3);
 /// For requests in flight. A client that reads no replies cannot delay a shutdown for longer.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most that polling adds to a shutdown.
@@ -71,25 +68,12 @@ fn install_log_subscriber(options: &ServerOptions) -> anyhow::Result<()> {
 async fn serve_until_shutdown(options: &ServerOptions, settings: Settings) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let stop_signal = async {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    };
-    let (mut stop_signal, mut start) = (pin!(stop_signal), pin!(start_server(options, settings)));
-    let server = tokio::select! {
-        server = &mut start => {
-            let server = server?;
-            server.shutdown.run_until_cancelled(stop_signal).await;
-            server
-        }
-        () = &mut stop_signal => match timeout(START_TIMEOUT, start).await {
-            Ok(server) => server?,
-            Err(_) => return Ok(()),
-        }
-    };
-    server.shutdown.cancel();
+    let server = start_server(options, settings).await?;
+    tokio::select! {
+        _ = terminate.recv() => server.shutdown.cancel(),
+        _ = interrupt.recv() => server.shutdown.cancel(),
+        () = server.shutdown.cancelled() => {}
+    }
     stop_server(&server).await;
     Ok(())
 }
