@@ -263,6 +263,7 @@ commit after it restores 5ac28ac.
 - [A transient read error stopped the only voter until a restart](bug-read-error-stops-only-voter.md)
 - [Read errors stopped all voters until a restart, or one node at every start](bug-read-errors-stop-several-nodes.md)
 - [Transient read errors at a start lost acknowledged writes](bug-read-error-at-start-loses-log.md)
+- [`WAIT` counts nodes of a forced history](bug-wait-counts-forced-history.md)
 - [`SAVE` confirmed a checkpoint with a damaged vector file](bug-save-keeps-damaged-vectors.md)
 - [A read error at the first start after an upgrade blocked every later start](bug-unreadable-manifest-at-upgrade.md)
 - [A node with `log/` on a mount of its own could not replace its log](bug-log-on-own-mount.md)

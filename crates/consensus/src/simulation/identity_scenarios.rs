@@ -198,7 +198,10 @@ fn keep_a_backup_out_of_the_original_cluster_that_lists_its_address() {
         } else {
             change_config(&world, node, |config| {
                 let (id, starts_log) = (7, true);
-                config.unmarked_checkpoint = Some(UnmarkedCheckpoint { id, starts_log });
+                config.unmarked_checkpoint = Some(UnmarkedCheckpoint {
+                    id: Some(id),
+                    starts_log,
+                });
             });
         }
         world
