@@ -80,6 +80,10 @@ def test_refuse_writes_before_files_on_a_tmpfs_fill_the_cgroup(
         node = join_cgroup(cluster.create_node(data_dir=directory), cgroup)
         stack.callback(node.kill)
         cluster.wait_for_primary([node.start()])
-        with pytest.raises(redis.OutOfMemoryError):
+
+        def write_documents() -> None:
             for number in range(1000):
                 node.execute("HSET", number, "f", bytes(4 * MIB))
+
+        with pytest.raises(redis.OutOfMemoryError):
+            write_documents()
