@@ -61,6 +61,21 @@ def test_end_a_parameter_name_at_a_non_ascii_space(node, space):
     assert search_keys(node, f"$色・名{space}$p{space}-foo", *parameters) == ["typographic"]
 
 
+@pytest.mark.parametrize("space", ["\u3000", "\u00a0", "\ufeff", "\u200b", "\u200e"])
+def test_ignore_non_ascii_space_around_tags_and_before_a_negation(node, space):
+    node.execute("HSET", "first", "tags", "東京", "text", "hotel")
+    node.execute(
+        "HSET", "second", "tags", f"{space}大阪{space},山田{space}太郎", "text", "hotel inn"
+    )
+    parameters = ["PARAMS", 4, "a", "東京", "b", "大阪"]
+    for tags in ["東京 | 大阪", " $a | $b ", ' "東京" | "大阪" ', "東京|山田 太郎"]:
+        query = "@tags:{" + tags.replace(" ", space) + "}"
+        assert search_keys(node, query, *parameters) == ["first", "second"]
+    assert search_keys(node, "@tags:{大阪}") == ["second"]
+    assert search_keys(node, f"{space}-inn {space}hotel") == ["first"]
+    assert search_keys(node, f"hotel {space}-inn") == ["first"]
+
+
 def test_read_escapes_and_punctuation_in_text_terms(node):
     assert search_keys(node, r"@text:(a\!b)") == ["escaped"]
     assert search_keys(node, r"\-5") == ["escaped"]

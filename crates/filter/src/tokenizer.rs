@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 use unicode_segmentation::UnicodeSegmentation;
-use vecgraft_model::{is_escapable, is_unicode_separator, remove_escapes};
+use vecgraft_model::{is_escapable, is_space_character, is_unicode_separator, remove_escapes};
 
 /// The classes of a TEXT value's bytes, as bits that a run of bytes accumulates.
 const SEPARATOR: u8 = 0;
@@ -47,7 +47,12 @@ pub(crate) fn split_tags(
 }
 
 pub(crate) fn normalize_tag(tag: &[u8], is_case_sensitive: bool) -> Cow<'_, [u8]> {
-    let tag = tag.trim_ascii();
+    let mut tag = tag.trim_ascii();
+    if !tag.is_ascii()
+        && let Ok(text) = str::from_utf8(tag)
+    {
+        tag = text.trim_matches(is_space_character).as_bytes();
+    }
     if is_case_sensitive {
         Cow::Borrowed(tag)
     } else {

@@ -27,6 +27,17 @@ pub fn is_unicode_separator(character: char) -> bool {
             || character.general_category_group() == GeneralCategoryGroup::Punctuation)
 }
 
+/// Returns whether `character` counts as space between a query's tokens and around a tag: Unicode's
+/// white space, and the zero-width spaces, byte order marks and direction marks of pasted text.
+pub fn is_space_character(character: char) -> bool {
+    match character {
+        '\0'..='\x7f' => character.is_ascii_whitespace(),
+        '\u{61c}' | '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{2060}' | '\u{feff}' => true,
+        '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => true,
+        _ => character.is_whitespace(),
+    }
+}
+
 /// Removes the backslash of each escape, and keeps every other backslash.
 pub fn remove_escapes(escaped: &[u8]) -> Vec<u8> {
     let mut bytes = escaped.iter().copied().peekable();

@@ -6,7 +6,9 @@ use crate::RequestLimits;
 use bytes::Bytes;
 use std::borrow::Cow;
 use std::str::FromStr;
-use vecgraft_model::{is_escapable, is_unicode_separator, quote_bytes, remove_escapes};
+use vecgraft_model::{
+    is_escapable, is_space_character, is_unicode_separator, quote_bytes, remove_escapes,
+};
 use winnow::Parser;
 use winnow::ascii::Caseless;
 use winnow::combinator::{alt, not, opt, preceded, repeat, terminated};
@@ -131,12 +133,22 @@ pub(super) fn is_word_byte(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii()
 }
 
-/// Returns the non-ASCII space or punctuation at the start of `text`.
-pub(super) fn peek_unicode_separator(text: &[u8]) -> Option<char> {
+/// Returns the character at the start of `text`, if that is valid UTF-8 and not ASCII.
+fn peek_non_ascii_character(text: &[u8]) -> Option<char> {
+    text.first().filter(|byte| !byte.is_ascii())?;
     let chunk = text[..text.len().min(char::MAX_LEN_UTF8)]
         .utf8_chunks()
         .next()?;
-    (chunk.valid().chars().next()).filter(|&character| is_unicode_separator(character))
+    chunk.valid().chars().next()
+}
+
+/// Returns the non-ASCII space or punctuation at the start of `text`.
+pub(super) fn peek_unicode_separator(text: &[u8]) -> Option<char> {
+    peek_non_ascii_character(text).filter(|&character| is_unicode_separator(character))
+}
+
+fn peek_unicode_space(text: &[u8]) -> Option<char> {
+    peek_non_ascii_character(text).filter(|&character| is_space_character(character))
 }
 
 /// Returns the length of the escape or the word byte at the start of `text`.
@@ -159,6 +171,9 @@ pub(super) fn take_word<'a>(input: &mut Input<'a>) -> &'a [u8] {
 
 pub(super) fn skip_space(input: &mut Input) {
     input.input = input.input.trim_ascii_start();
+    while let Some(space) = peek_unicode_space(input) {
+        input.input = input.input[space.len_utf8()..].trim_ascii_start();
+    }
 }
 
 /// Skips space, and the punctuation that separates words as space does: a comma, a period that
@@ -254,8 +269,7 @@ pub(super) fn parse_parameter<'a>(input: &mut Input<'a>) -> ParseResult<&'a Byte
     }
     // A name may contain non-ASCII punctuation, but no space.
     let is_name_end = |index: &usize| {
-        !is_word_byte(input[*index])
-            || peek_unicode_separator(&input[*index..]).is_some_and(char::is_whitespace)
+        !is_word_byte(input[*index]) || peek_unicode_space(&input[*index..]).is_some()
     };
     let name_length = (0..input.len()).find(is_name_end).unwrap_or(input.len());
     let name = input.next_slice(name_length);

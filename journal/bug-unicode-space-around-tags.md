@@ -1,0 +1,15 @@
+# A non-ASCII space hid a tag, and a byte order mark cancelled a negation
+
+Found as leads by an independent tester (a model), whose part was commands and clients.
+
+**How it showed.** With ideographic spaces, `@tags:{東京　|　大阪}` and `@tags:{$a　|　$b}` matched nothing. A query that was read from a file with a
+byte order mark, and began with `-inn`, returned exactly the documents that it excludes.
+
+**Cause.** The lexer skipped only ASCII space between tokens, and tags were trimmed only of ASCII space. The mark counted as a word, which made the `-` a hyphen.
+
+**Fix.** One function defines space for both: Unicode's white space, zero-width spaces, the byte order mark and direction marks. Stored tags are trimmed in
+the same way, so that a value with a trailing no-break space is found with or without it. Other invisible characters stay, because they tell emoji apart.
+
+**Cost.** Two tags that differ only in such space at their ends are now one. No format changes, because a node builds its filter indexes when it loads.
+
+**Test.** `test_ignore_non_ascii_space_around_tags_and_before_a_negation` in `tests/server/test_query_semantics.py`.
