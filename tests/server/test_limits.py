@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, Node, encode_vector, wait_until
+from harness import Cluster, Node, allocate_port, encode_vector, wait_until
+from harness.http_client import fetch_path
 from harness.products import load_products
 from harness.raw_client import ErrorReply, RawClient, encode_request
 
@@ -18,7 +19,9 @@ MEMORY_CAP_BYTES = 768 * MIB
 @pytest.fixture
 def node(cluster: Cluster) -> Iterator[Node]:
     """A primary that must still serve after the test, and never have exceeded the cap."""
-    node = cluster.start_primary(max_client_memory="128mb", client_output_timeout_ms=1000)
+    node = cluster.start_primary(
+        max_client_memory="128mb", client_output_timeout_ms=1000, http_port=allocate_port()
+    )
     load_products(node)
     yield node
     assert node.execute("EXISTS", "p:1") == 1
@@ -104,22 +107,22 @@ def test_bound_partial_requests_of_all_clients_together(node: Node) -> None:
     partial_request = encode_request("ECHO", bytes(60 * MIB))[:-1]
 
     def read_field(name: str) -> int:
-        """Uses a new connection, whose own charge varies by a few bytes."""
-        with node.connect() as client:
-            return int(client.info("clients")[name])
+        """Uses HTTP, so that the measurement has no client connection and no charge."""
+        metrics = fetch_path(node, "/metrics")[1]
+        return int(metrics.partition(f"\nvecgraft_{name} ")[2].split()[0])
 
     initial_bytes = read_field("client_buffer_bytes")
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(RawClient(node.port)) for _ in range(20)]
         for client in clients:
             client.send_bytes(partial_request)
-        # Two such requests fit the budget. The harness and `read_field` have one connection each.
-        wait_until(lambda: read_field("connected_clients") == 4, "18 disconnections")
+        # Two such requests fit the budget. The harness has one connection.
+        wait_until(lambda: read_field("clients") == 3, "18 disconnections")
         closed_sockets = select.select([client.socket for client in clients], [], [], 0)[0]
         assert len(closed_sockets) == 18
         assert all(b"--max-client-memory" in closed.recv(1000) for closed in closed_sockets)
-    wait_until(lambda: read_field("connected_clients") == 2, "20 disconnections")
-    wait_until(lambda: abs(read_field("client_buffer_bytes") - initial_bytes) < 64, "freed buffers")
+    wait_until(lambda: read_field("clients") == 1, "20 disconnections")
+    wait_until(lambda: read_field("client_buffer_bytes") == initial_bytes, "freed buffers")
 
 
 def test_charge_the_arguments_of_a_request_before_they_are_parsed(node: Node) -> None:

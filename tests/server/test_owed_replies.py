@@ -41,6 +41,20 @@ def test_acknowledge_a_write_behind_replies_that_are_the_largest_charge(node: No
         assert [client.read_reply() for _ in range(31)] == [bytes(MIB)] * 30 + [1]
 
 
+def test_acknowledge_a_write_behind_replies_while_partial_requests_fill_the_budget(
+    cluster: Cluster,
+) -> None:
+    primary = cluster.start_primary(max_client_memory="64mb")
+    primary.execute("HSET", "large", "f", bytes(MIB))
+    with RawClient(primary.port) as client, contextlib.ExitStack() as stack:
+        client.send_bytes(READ * 30 + INCREMENT)
+        wait_until(lambda: primary.execute("HGET", "counter", "n"), "the write")
+        for _ in range(6):
+            other_client = stack.enter_context(RawClient(primary.port))
+            other_client.send_bytes(encode_request("EXISTS", bytes(12 * MIB))[:-1])
+        assert [client.read_reply() for _ in range(31)][-1] == 1
+
+
 @pytest.mark.parametrize("is_transaction", [False, True])
 def test_answer_pipelines_whose_unread_replies_together_exceed_the_budget(
     node: Node, is_transaction: bool

@@ -245,10 +245,14 @@ def test_resume_after_a_kill_as_soon_as_all_vectors_have_arrived(
     cluster: Cluster, primary: Node
 ) -> None:
     StoredKeys(primary)
-    replica = cluster.start_replica(primary).wait_for_all_vectors()
-    replica.kill()
-    if "lost the primary" in replica.read_log():
-        pytest.skip("without a primary, a node reports all vectors before its checkpoint")
+
+    def kill_new_replica() -> Node | None:
+        replica = cluster.start_replica(primary).wait_for_all_vectors()
+        replica.kill()
+        # Without a primary, a node reports all vectors before its checkpoint.
+        return None if "lost the primary" in replica.read_log() else replica
+
+    replica = wait_until(kill_new_replica, "a sync without a loss of the primary")
     assert replica.start().wait_until_serving().get_info()["last_sync_mode"] == "resume"
 
 

@@ -120,6 +120,7 @@ def test_serve_again_after_reads_failed_on_all_voters(cluster: Cluster, voter_co
         order = sorted(voters, key=lambda voter: (voter is primary) != is_primary_first)
         fail_stores(order, failure_path.touch)
         failure_path.unlink()
+        cluster.wait_for_primary(voters, timeout_s=10)
         write_batch(cluster, voters, keys)
         for voter in voters:
             keys.check_node(voter)

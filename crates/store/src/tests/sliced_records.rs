@@ -180,7 +180,7 @@ fn answer_at_the_earlier_position_until_the_last_slice_of_a_record() {
         .for_each(|follower| primary.feed_follower(follower));
     followers[1].rebuild_graphs();
     let (mut pause_count, mut hiding_record_count) = (0, 0);
-    for _ in 0..110 {
+    for record_count in 1..=110 {
         primary.now_unix_ms += 1;
         let old_times = primary.store.state.read().catalog.expired_times.clone();
         let (expected, old_length) = (primary.store.read(commands), primary.log.len());
@@ -213,8 +213,8 @@ fn answer_at_the_earlier_position_until_the_last_slice_of_a_record() {
             );
             check_derived_state(follower);
         }
+        assert!(record_count < 60 || pause_count > 1000, "{pause_count}");
     }
-    assert!(pause_count > 1000, "{pause_count}");
     assert!(hiding_record_count > 0);
 }
 
