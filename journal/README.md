@@ -256,7 +256,8 @@ commit after it restores 5ac28ac.
 - [One step of a backfill blocked all writes for seconds](bug-disk-mode-backfill-stalls-writes.md)
 - [A word that ends in 々 was not found before a digit or a letter](bug-iteration-mark.md)
 - [Two forced primaries stayed primaries on a healthy network](bug-two-forced-primaries.md)
-- [Two pauses of writes without a known cause](bug-unexplained-write-pauses.md)
+- [The repair of many graphs blocked all writes for minutes](bug-graph-repair-stalls-writes.md)
+- [A pause of writes without a known cause](bug-unexplained-write-pauses.md)
 - [`SAVE` on a new replica confirmed a checkpoint that a restart could not load](bug-save-before-first-entry.md)
 - [A non-ASCII space turned AND into a phrase](bug-unicode-space-in-query.md)
 - [A non-ASCII space hid a tag, and a byte order mark cancelled a negation](bug-unicode-space-around-tags.md)

@@ -31,8 +31,8 @@ pub use graph::Graph;
 pub use header::SlotCounts;
 pub use history::{GraphVersion, HistoryBytes, PinnedGraph};
 pub use plan::{
-    BUILD_BATCH_SIZE, NeighborHint, PlanRequest, PlannedDelta, PreparedRepairs, RepairStep,
-    Training,
+    BUILD_BATCH_SIZE, Deadline, NeighborHint, PlanRequest, PlannedDelta, PreparedRepairs,
+    RepairStep, Training,
 };
 pub use rows::SlotState;
 pub use search::filtered::NodeFilter;

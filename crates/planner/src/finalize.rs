@@ -6,12 +6,14 @@
 use crate::clearing::SlotClearer;
 use crate::lookahead::RecentNodes;
 use crate::record_size::MAX_BATCH_BYTES;
+use crate::repairs::TableStep;
 use crate::training::Trainer;
 use crate::{BatchPlan, NeighborHints, RepairSteps, TableRepairs};
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
-use vecgraft_graph::{Graph, GraphError, PlanRequest, RepairStep, Training};
+use std::time::Duration;
+use vecgraft_graph::{Deadline, Graph, GraphError, PlanRequest, Training};
 use vecgraft_model::{Digests, NodeId, TableId};
 use vecgraft_state::catalog::{Catalog, TableEntry};
 use vecgraft_state::decoded_document::DecodedDocument;
@@ -28,20 +30,22 @@ pub(crate) struct GraphInputs<'a> {
     pub trainer: &'a Trainer,
     pub clearer: &'a mut SlotClearer,
     pub recent_nodes: &'a mut RecentNodes,
+    /// The table whose graph's background work comes first.
+    pub next_table_index: &'a mut usize,
 }
 
 /// The changes of one table.
 struct TablePlan<'a> {
-    table: &'a Table,
+    table: &'a Arc<Table>,
     /// `None` if the table has no graph after this record.
-    graph: Option<&'a Graph>,
+    graph: Option<&'a Arc<Graph>>,
     /// Created on first use.
     free_slots: Option<Box<dyn Iterator<Item = NodeId> + 'a>>,
     inserts: Vec<(NodeId, &'a [u8])>,
     releases: Vec<NodeId>,
     cleared_slots: Vec<Range<u32>>,
     graph_delta: Vec<u8>,
-    next_repair_step: Option<RepairStep>,
+    next_repair_step: Option<TableStep>,
 }
 
 impl BatchPlan<'_> {
@@ -59,7 +63,7 @@ impl BatchPlan<'_> {
         };
         let graphs: Vec<_> = tables.iter().zip(&catalog.tables).map(load_graph).collect();
         let mut plans: Vec<_> = (tables.iter().zip(&graphs))
-            .map(|(table, graph)| TablePlan::new(table, graph.as_deref()))
+            .map(|(table, graph)| TablePlan::new(table, graph.as_ref()))
             .collect();
 
         let mut digests = Digests {
@@ -83,23 +87,16 @@ impl BatchPlan<'_> {
             &mut document_bytes,
             &mut digests.documents,
         );
-        let mut delta_bytes = 0;
         for plan in &mut plans {
             if self.may_change_graphs() {
                 plan.cleared_slots = inputs.clearer.plan_step(state, plan.table, &plan.inserts);
             }
             digests.vectors = digests.vectors.wrapping_add(plan.compute_vector_digest());
-            if self.may_change_graphs() {
-                let link_digest = plan.plan_graph(inputs, delta_bytes < MAX_BATCH_BYTES)?;
-                digests.links = digests.links.wrapping_add(link_digest);
-                delta_bytes += plan.graph_delta.len();
-            }
         }
         let mut repair_steps = RepairSteps::default();
-        for ((plan, table), graph) in plans.iter_mut().zip(&tables).zip(&graphs) {
-            if let (Some(step), Some(graph)) = (plan.next_repair_step.take(), graph) {
-                repair_steps.0.push((table.clone(), graph.clone(), step));
-            }
+        if self.may_change_graphs() {
+            let timeout = self.limits.graph_timeout;
+            (digests.links, repair_steps) = plan_graphs(&mut plans, inputs, timeout)?;
         }
         let mut record = Record {
             parent_hash: state.cursor.record_hash,
@@ -129,6 +126,40 @@ impl BatchPlan<'_> {
         }
         Ok((Some(record.encode_record()), repair_steps))
     }
+}
+
+/// Returns the link digest after the planned deltas, and the repairs that follow them.
+///
+/// The background work of all graphs shares `timeout` and the space of one record, and the graphs
+/// without writes take turns at it. So thousands of graphs neither delay nor overfill a record.
+fn plan_graphs(
+    plans: &mut [TablePlan],
+    inputs: &mut GraphInputs<'_>,
+    timeout: Option<Duration>,
+) -> Result<(u64, RepairSteps), GraphError> {
+    let mut table_indexes = Vec::from_iter(0..plans.len());
+    table_indexes.rotate_left((*inputs.next_table_index).min(plans.len()));
+    // Inserts come last, where their time does not count against other graphs.
+    table_indexes.sort_by_key(|&index| plans[index].has_writes());
+    let (deadline, mut steps) = (Deadline::from_timeout(timeout), Vec::new());
+    let (mut digest, mut delta_bytes, mut first_skipped_index) = (0u64, 0, None);
+    for (turn, table_index) in table_indexes.into_iter().enumerate() {
+        let plan = &mut plans[table_index];
+        let has_space = delta_bytes < MAX_BATCH_BYTES;
+        let has_time =
+            turn == 0 || inputs.repairs.0.contains_key(&plan.table.id) || !deadline.is_expired();
+        let link_digest = if plan.has_writes() || has_space && has_time {
+            plan.plan_graph(inputs, has_space, deadline)?
+        } else {
+            first_skipped_index.get_or_insert(table_index);
+            plan.graph.map_or(0, |graph| graph.get_digest())
+        };
+        digest = digest.wrapping_add(link_digest);
+        delta_bytes += plan.graph_delta.len();
+        steps.extend(plan.next_repair_step.take());
+    }
+    *inputs.next_table_index = first_skipped_index.unwrap_or(*inputs.next_table_index);
+    Ok((digest, RepairSteps { steps, timeout }))
 }
 
 /// Encodes the written documents into `output`, and adds their vector changes to `plans`.
@@ -225,7 +256,7 @@ fn find_plan<'p, 'a>(plans: &'p mut [TablePlan<'a>], table_id: TableId) -> &'p m
 }
 
 impl<'a> TablePlan<'a> {
-    fn new(table: &'a Table, graph: Option<&'a Graph>) -> Self {
+    fn new(table: &'a Arc<Table>, graph: Option<&'a Arc<Graph>>) -> Self {
         Self {
             table,
             graph,
@@ -263,16 +294,22 @@ impl<'a> TablePlan<'a> {
         })
     }
 
-    /// Returns the link digest after the planned delta. Without `has_space`, the graph's background
-    /// work waits for a later record, so that thousands of graphs cannot overfill this one.
-    fn plan_graph(&mut self, inputs: &GraphInputs<'_>, has_space: bool) -> Result<u64, GraphError> {
+    fn has_writes(&self) -> bool {
+        !self.inserts.is_empty() || !self.releases.is_empty()
+    }
+
+    /// Returns the link digest after the planned delta. Without `has_space`, a new quantizer waits
+    /// for a later record.
+    fn plan_graph(
+        &mut self,
+        inputs: &GraphInputs<'_>,
+        has_space: bool,
+        deadline: Deadline,
+    ) -> Result<u64, GraphError> {
         self.free_slots = None;
         let Some(graph) = self.graph else {
             return Ok(0);
         };
-        if !has_space && self.inserts.is_empty() && self.releases.is_empty() {
-            return Ok(graph.get_digest());
-        }
         let hints = inputs.hints.find_hints(self.table.id, &self.inserts);
         let request = PlanRequest {
             inserts: &self.inserts,
@@ -284,11 +321,18 @@ impl<'a> TablePlan<'a> {
             recent_nodes: &inputs.recent_nodes.list_nodes(self.table.id),
             repairs: inputs.repairs.0.get(&self.table.id),
             deletes: &self.releases,
+            deadline,
         };
-        let Some(delta) = graph.plan(request, self.table)? else {
+        let Some(delta) = graph.plan(request, &**self.table)? else {
             return Ok(graph.get_digest());
         };
-        (self.graph_delta, self.next_repair_step) = (delta.bytes, delta.next_repair_step);
+        self.next_repair_step = delta.next_repair_step.map(|step| TableStep {
+            table: self.table.clone(),
+            graph: graph.clone(),
+            step,
+            insert_duration: delta.insert_duration,
+        });
+        self.graph_delta = delta.bytes;
         Ok(delta.digest)
     }
 

@@ -55,6 +55,9 @@ const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
 /// While nothing is applied, the tables are examined for work only this often.
 const IDLE_SCAN_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A write waits for the graphs' background work twice: in a plan, and while repairs are prepared.
+const GRAPH_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// A change that the node itself requests.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Maintenance {
@@ -100,6 +103,7 @@ pub struct Planner {
     pub hints: NeighborHints,
     /// Used and cleared by the next plan.
     pub repairs: TableRepairs,
+    next_table_index: usize,
     trainer: training::Trainer,
     clearer: clearing::SlotClearer,
     memory: MemoryEstimator,
@@ -119,6 +123,8 @@ pub struct StepLimits {
     pub swept_document_count: usize,
     pub inserts_per_thread: usize,
     pub rewritten_bytes: usize,
+    /// For the repairs and audits of all graphs together. `None` if records must not depend on time.
+    pub graph_timeout: Option<Duration>,
 }
 
 impl Default for StepLimits {
@@ -129,6 +135,7 @@ impl Default for StepLimits {
             swept_document_count: 8192,
             inserts_per_thread: 96,
             rewritten_bytes: 8 << 20,
+            graph_timeout: None,
         }
     }
 }
@@ -173,11 +180,12 @@ impl Planner {
     }
 
     /// Returns a planner whose batches do not wait for the training of a quantizer. While one runs,
-    /// it does not count as pending work. It also shortens the steps of a slow backfill.
+    /// it does not count as pending work. It also shortens the steps of a slow backfill or repair.
     pub fn with_background_training() -> Self {
         let mut planner = Self::new();
         planner.trainer.is_enabled = true;
         planner.backfill_pace = Some(BackfillPace::default());
+        planner.limits.graph_timeout = Some(GRAPH_TIMEOUT);
         planner
     }
 
@@ -296,6 +304,7 @@ impl Planner {
             trainer: &self.trainer,
             clearer: &mut self.clearer,
             recent_nodes: &mut self.recent_nodes,
+            next_table_index: &mut self.next_table_index,
         };
         let record = batch.build_record(&store.options.vector_storage, sweep_percent, &mut inputs);
         // A failed disk read yields zeros, which must reach neither a record nor a reply.

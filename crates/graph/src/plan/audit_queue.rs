@@ -6,6 +6,7 @@
 //! The queue is not replicated, so an audit that finds nothing causes no delta. A node that begins
 //! to plan does not know what its predecessor left undone, and starts with a backlog.
 
+use super::Deadline;
 use super::audit::Finding;
 use super::batch::Batch;
 use crate::header::{Header, Sweep};
@@ -97,18 +98,29 @@ impl Graph {
         }
     }
 
-    /// Runs the audits that the writes have paid for, and keeps the findings for the next plan.
-    pub(super) fn run_due_audits(&self, vectors: &dyn VectorSource) {
+    /// Runs the audits that the writes have paid for, and keeps the findings for the next plan. At
+    /// `deadline`, the rest of the pass's share stays in its backlog.
+    pub(super) fn run_due_audits(&self, vectors: &dyn VectorSource, deadline: Deadline) {
         let mut queue = self.lock_audit_queue();
-        if queue.due_count >= MIN_BUSY_NODE_COUNT {
-            let due_count = std::mem::take(&mut queue.due_count);
-            drop(queue);
-            self.run_audits(due_count, vectors);
+        if queue.due_count < MIN_BUSY_NODE_COUNT {
+            return;
+        }
+        let mut due_count = std::mem::take(&mut queue.due_count);
+        let mut min_count = match deadline.is_set() {
+            true => queue.priority_nodes.len(),
+            false => due_count,
+        };
+        drop(queue);
+        while due_count > 0 && (min_count > 0 || !deadline.is_expired()) {
+            let step_count = IDLE_NODES_PER_THREAD * rayon::current_num_threads();
+            let node_count = due_count.min(step_count.max(std::mem::take(&mut min_count)));
+            self.run_audits(node_count, vectors);
+            due_count -= node_count;
         }
     }
 
     /// Returns the findings for a plan, after the audits that were not run ahead of it.
-    pub(super) fn collect_findings(&self, batch: &Batch<'_>) -> Vec<Finding> {
+    pub(super) fn collect_findings(&self, batch: &Batch<'_>, deadline: Deadline) -> Vec<Finding> {
         let header = &batch.view.header;
         let mut queue = self.lock_audit_queue();
         if queue.state == AuditState::Following || !self.is_audited(header) {
@@ -129,7 +141,7 @@ impl Graph {
             let node_count = IDLE_NODES_PER_THREAD * rayon::current_num_threads();
             self.run_audits(node_count, batch.vectors);
         } else {
-            self.run_due_audits(batch.vectors);
+            self.run_due_audits(batch.vectors, deadline);
         }
         std::mem::take(&mut self.lock_audit_queue().findings)
     }

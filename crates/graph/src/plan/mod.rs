@@ -4,6 +4,7 @@ mod audit;
 mod audit_queue;
 mod batch;
 mod candidates;
+mod deadline;
 mod entry_points;
 mod hint;
 mod links;
@@ -20,6 +21,7 @@ mod sweep;
 mod ties;
 
 pub(crate) use audit_queue::AuditQueue;
+pub use deadline::Deadline;
 pub use hint::NeighborHint;
 pub use repair::{PreparedRepairs, RepairStep};
 pub use retraining::Training;
@@ -34,6 +36,7 @@ use audit_queue::AuditState;
 use batch::Batch;
 use rayon::prelude::*;
 use row_updates::RowChanges;
+use std::time::{Duration, Instant};
 use vecgraft_model::{NodeId, VectorOptions};
 
 /// Enough inserts to keep all cores busy. Each is compared with the earlier ones of its batch.
@@ -57,6 +60,8 @@ pub struct PlanRequest<'a> {
     /// Used only if the delta that returned their step was the last one applied.
     pub repairs: Option<&'a PreparedRepairs>,
     pub training: Training<'a>,
+    /// Shortens the repairs and audits that were not prepared.
+    pub deadline: Deadline,
 }
 
 pub struct PlannedDelta {
@@ -66,6 +71,8 @@ pub struct PlannedDelta {
     pub digest: u64,
     /// Optional input of `Graph::prepare_repairs`.
     pub next_repair_step: Option<RepairStep>,
+    /// The time that choosing the links of the inserts took. Zero without inserts.
+    pub insert_duration: Duration,
 }
 
 impl Graph {
@@ -154,7 +161,7 @@ impl Graph {
     ) -> Result<Option<PlannedDelta>, GraphError> {
         let view = self.view.load_full();
         let batch = Batch::new(self, &view, request, vectors)?;
-        let findings = self.collect_findings(&batch);
+        let findings = self.collect_findings(&batch, request.deadline);
         if batch.is_idle()
             && findings.is_empty()
             && !self.has_pending_delta(&view, request.training)
@@ -164,17 +171,25 @@ impl Graph {
         }
         let mut header = view.header;
         let (mut changes, mut entry_points) = (RowChanges::default(), None);
-        let mut next_swept_slots = None;
+        let (mut next_swept_slots, mut insert_duration) = (None, Duration::ZERO);
         let released_nodes = if self.config.is_flat() {
             request.deletes.iter().map(|node| node.0).collect()
         } else {
             let repairs = (request.repairs)
                 .filter(|repairs| repairs.step.digest == self.get_digest() && !batch.is_reset)
                 .filter(|repairs| !repairs.step.slots.is_empty());
+            let is_repairing = matches!(view.header.sweep, Sweep::Repairing { .. });
+            let timed_repairs = (is_repairing && repairs.is_none() && request.deadline.is_set())
+                .then(|| repair::prepare_current_step(&batch, request.deadline));
+            let repairs = repairs.or(timed_repairs.as_ref());
             let step =
                 sweep::plan_sweep_step(&batch, repairs.map(|repairs| repairs.step.slots.end));
-            let link_inserts = || {
+            let mut link_inserts = || {
+                let start_time = Instant::now();
                 let choices = links::choose_insert_links(&batch);
+                if !request.inserts.is_empty() {
+                    insert_duration = start_time.elapsed();
+                }
                 let edits = ring::plan_ring_edits(&batch, &choices, step.swept_slots.clone());
                 (choices, edits)
             };
@@ -233,6 +248,7 @@ impl Graph {
             bytes: encode_delta(&preamble, &code_change, digest, &rows),
             digest,
             next_repair_step: next_swept_slots.map(|slots| RepairStep { digest, slots }),
+            insert_duration,
         }))
     }
 

@@ -8,11 +8,12 @@
 //! The next step's repairs can be prepared while a delta is applied. That misses no link to an
 //! expiring node, because during a sweep such a link is neither created nor moved to another word.
 
-use super::PlanRequest;
 use super::audit::Finding;
 use super::batch::{Batch, Endpoint};
 use super::links::{LinkChoice, WORKSPACE, Workspace};
 use super::row_draft::RowCopy;
+use super::sweep::plan_sweep_step;
+use super::{Deadline, PlanRequest};
 use crate::graph::View;
 use crate::header::LinkCheck;
 use crate::rows::{DEAD_STATES, FREE};
@@ -21,12 +22,15 @@ use crate::{Graph, VectorSource};
 use rayon::iter::Either;
 use rayon::prelude::*;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use vecgraft_distance::CodeQuery;
 use vecgraft_model::NodeId;
 
 /// Fewer rows take less time than waking another thread for them.
 const MIN_TASK_ROW_COUNT: usize = 128;
 const MIN_PREPARED_TASK_ROW_COUNT: usize = 2048;
+/// A task checks the deadline after this many slots.
+const BLOCK_SLOT_COUNT: usize = 8;
 /// A row with more empty words than this is sparse.
 const MAX_GAP_COUNT: usize = 4;
 /// The nodes beyond dead links that a sparse row is offered. With this many, a graph that has lost
@@ -63,29 +67,71 @@ pub struct PreparedRepairs {
 
 impl Graph {
     /// Does the work of `step`, which a plan of this graph returned, and the audits that are due. It
-    /// may run while that plan's delta is applied, but not later ones.
-    pub fn prepare_repairs(&self, step: RepairStep, vectors: &dyn VectorSource) -> PreparedRepairs {
-        self.run_due_audits(vectors);
-        let view = self.view.load_full();
-        let batch = Batch::new(self, &view, PlanRequest::default(), vectors)
-            .expect("an empty request must be valid");
-        let prepare_repair = |node| {
-            let row = RowCopy::load_row(&self.rows, node);
-            let mut repair = repair_row(&batch, node, &row)?;
-            if let Either::Right(choice) = &mut repair {
-                choice.shrunk_rows = WORKSPACE.with_borrow_mut(|workspace| {
-                    Some(workspace.shrink_target_rows(&batch, choice.node, &choice.neighbors))
-                });
-            }
-            Some((node, row.compute_hash(), repair))
-        };
-        let nodes = step.slots.clone().into_par_iter();
-        let repairs = (nodes.with_min_len(MIN_TASK_ROW_COUNT)).filter_map(prepare_repair);
-        PreparedRepairs {
-            step,
-            repairs: repairs.collect(),
-        }
+    /// may run while that plan's delta is applied, but not later ones. At `deadline` the step ends
+    /// early, after at least one block.
+    pub fn prepare_repairs(
+        &self,
+        step: RepairStep,
+        vectors: &dyn VectorSource,
+        deadline: Deadline,
+    ) -> PreparedRepairs {
+        self.run_due_audits(vectors, deadline);
+        prepare_rows(self, step, vectors, deadline)
     }
+}
+
+/// Prepares the step of `batch` itself, as far as `deadline` allows.
+pub fn prepare_current_step(batch: &Batch<'_>, deadline: Deadline) -> PreparedRepairs {
+    let mut slots = plan_sweep_step(batch, None).swept_slots;
+    if !batch.is_idle() && deadline.is_expired() {
+        slots.end = slots.start;
+    }
+    let digest = batch.graph.get_digest();
+    prepare_rows(
+        batch.graph,
+        RepairStep { digest, slots },
+        batch.vectors,
+        deadline,
+    )
+}
+
+/// The tasks take blocks in ascending order, so those that are done at `deadline` are a prefix.
+fn prepare_rows(
+    graph: &Graph,
+    mut step: RepairStep,
+    vectors: &dyn VectorSource,
+    deadline: Deadline,
+) -> PreparedRepairs {
+    let view = graph.view.load_full();
+    let batch = Batch::new(graph, &view, PlanRequest::default(), vectors)
+        .expect("an empty request must be valid");
+    let prepare_repair = |node| {
+        let row = RowCopy::load_row(&graph.rows, node);
+        let mut repair = repair_row(&batch, node, &row)?;
+        if let Either::Right(choice) = &mut repair {
+            choice.shrunk_rows = WORKSPACE.with_borrow_mut(|workspace| {
+                Some(workspace.shrink_target_rows(&batch, choice.node, &choice.neighbors))
+            });
+        }
+        Some((node, row.compute_hash(), repair))
+    };
+    let (slot_count, next_offset) = (step.slots.len(), AtomicUsize::new(0));
+    let take_block = || {
+        let advance_offset = |offset| {
+            (offset < slot_count && (offset == 0 || !deadline.is_expired()))
+                .then(|| slot_count.min(offset + BLOCK_SLOT_COUNT))
+        };
+        let offset = next_offset.fetch_update(Ordering::Relaxed, Ordering::Relaxed, advance_offset);
+        Some(step.slots.clone().skip(offset.ok()?).take(BLOCK_SLOT_COUNT))
+    };
+    let task_count = (slot_count / MIN_TASK_ROW_COUNT).clamp(1, rayon::current_num_threads());
+    let mut repairs: Vec<_> = (0..task_count)
+        .into_par_iter()
+        .flat_map_iter(|_| (std::iter::from_fn(take_block).flatten()).filter_map(prepare_repair))
+        .collect();
+    repairs.sort_unstable_by_key(|(node, ..)| *node);
+    step.slots.end = step.slots.start + next_offset.into_inner() as u32;
+    PreparedRepairs { step, repairs }
 }
 
 /// Returns a removal or a choice for each row of `swept_slots` that must change.

@@ -128,7 +128,11 @@ fn keep_the_invariants_and_recall_with_repairs_prepared_before_or_after_the_last
             let delta = table.graph.plan(request, &table.vectors).unwrap().unwrap();
             let prepare_repairs = || {
                 let step = delta.next_repair_step.clone()?;
-                Some(table.graph.prepare_repairs(step, &table.vectors))
+                Some(
+                    table
+                        .graph
+                        .prepare_repairs(step, &table.vectors, Default::default()),
+                )
             };
             let early_repairs = (round % 2 == 0).then(prepare_repairs);
             table.write_vectors(&record);

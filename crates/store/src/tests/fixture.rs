@@ -15,6 +15,7 @@ pub const SMALL_LIMITS: StepLimits = StepLimits {
     swept_document_count: 5,
     inserts_per_thread: 1,
     rewritten_bytes: 1 << 20,
+    graph_timeout: None,
 };
 
 pub struct Primary {

@@ -4,6 +4,7 @@ mod commands;
 mod expiry;
 pub(crate) mod fixture;
 mod forced_positions;
+mod graph_timeout;
 mod index_lifecycle;
 mod limits;
 mod lookahead;
