@@ -76,6 +76,21 @@ def test_ignore_non_ascii_space_around_tags_and_before_a_negation(node, space):
     assert search_keys(node, f"hotel {space}-inn") == ["first"]
 
 
+@pytest.mark.parametrize("space", ["\u3000", "\u00a0", "\ufeff"])
+def test_end_numbers_names_and_keywords_at_a_non_ascii_space(primary, space):
+    vector = ["v", "VECTOR", "FLAT", 6, "TYPE", "FLOAT32", "DIM", 1, "DISTANCE_METRIC", "L2"]
+    primary.execute("FT.CREATE", "i", "SCHEMA", "t", "TEXT", "g", "TAG", "n", "NUMERIC", *vector)
+    binary_tag = space.encode() + b"a\xff"
+    primary.execute("HSET", "k", "t", "U.S.-made", "g", b"red," + binary_tag, "n", 2, "v", bytes(4))
+    parameters = ["PARAMS", 2, "q", bytes(4)]
+    for query in ["@n:[1 3]", "@n>=1 made", "@t :made", "* ", "@g:{red| }", "*=>[KNN 1 @v $q]"]:
+        assert search_keys(primary, query.replace(" ", space), *parameters) == ["k"], query
+    assert search_keys(primary, b"@g:{" + binary_tag + b"}") == ["k"]
+    assert search_keys(primary, "U.S.\u200e-made") == ["k"]
+    query = f"*=>[KNN 1 @v $q AS d{space}]"
+    assert primary.execute("FT.SEARCH", "i", query, "RETURN", 1, "d", *parameters)[2][0] == b"d"
+
+
 def test_read_escapes_and_punctuation_in_text_terms(node):
     assert search_keys(node, r"@text:(a\!b)") == ["escaped"]
     assert search_keys(node, r"\-5") == ["escaped"]

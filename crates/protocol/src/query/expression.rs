@@ -107,7 +107,10 @@ fn check_number_term(input: &Input) -> ParseResult<()> {
 
 fn parse_atom(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter> {
     match peek_byte(input) {
-        Some(b'*') if peek_word_part(&input[1..]).is_some() => {
+        Some(b'*')
+            if peek_word_part(&input[1..]).is_some()
+                && peek_unicode_space(&input[1..]).is_none() =>
+        {
             fail_unsupported(input, "suffix and infix matching")
         }
         Some(b'*') if !text_fields.is_empty() => Err(create_error(

@@ -28,10 +28,15 @@ pub(super) fn parse_tag_list(input: &mut Input, attribute: &Bytes) -> ParseResul
 }
 
 fn parse_tag(input: &mut Input) -> ParseResult<Bytes> {
+    let start = input.input.trim_ascii_start();
     let tag = match accept_quoted(input)? {
         Some(tag) => unescape_bytes(tag),
         None if input.starts_with(b"w'") => return fail_unsupported(input, "wildcard matching"),
         None => {
+            // The index trims a literal tag of non-ASCII space, in the same way as a stored one.
+            if !input.starts_with(b"$") {
+                input.input = start;
+            }
             let mut pieces = vec![parse_tag_word(input)?];
             while let word_end = input.input
                 && peek_byte(input).is_some_and(|byte| !b"|{}*".contains(&byte))

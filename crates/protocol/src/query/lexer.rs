@@ -10,8 +10,7 @@ use vecgraft_model::{
     is_escapable, is_space_character, is_unicode_separator, quote_bytes, remove_escapes,
 };
 use winnow::Parser;
-use winnow::ascii::Caseless;
-use winnow::combinator::{alt, not, opt, preceded, repeat, terminated};
+use winnow::combinator::{alt, opt, preceded, repeat};
 use winnow::error::ParserError;
 use winnow::stream::{Stateful, Stream};
 use winnow::token::{literal, one_of, take_while};
@@ -147,8 +146,25 @@ pub(super) fn peek_unicode_separator(text: &[u8]) -> Option<char> {
     peek_non_ascii_character(text).filter(|&character| is_unicode_separator(character))
 }
 
-fn peek_unicode_space(text: &[u8]) -> Option<char> {
+pub(super) fn peek_unicode_space(text: &[u8]) -> Option<char> {
     peek_non_ascii_character(text).filter(|&character| is_space_character(character))
+}
+
+/// Returns the length of the word bytes and `symbols` at the start of `text`, up to any space.
+fn measure_token(text: &[u8], symbols: &[u8]) -> usize {
+    let is_token_end = |&index: &usize| {
+        !(is_word_byte(text[index]) || symbols.contains(&text[index]))
+            || peek_unicode_space(&text[index..]).is_some()
+    };
+    (0..text.len()).find(is_token_end).unwrap_or(text.len())
+}
+
+/// Returns the word after a hyphen that visibly starts `text`, and all that follows it.
+fn strip_hyphen(mut text: &[u8]) -> Option<&[u8]> {
+    while let Some(mark) = peek_unicode_space(text).filter(|space| !space.is_whitespace()) {
+        text = &text[mark.len_utf8()..];
+    }
+    (text.strip_prefix(b"-")).filter(|rest| peek_word_part(rest).is_some())
 }
 
 /// Returns the length of the escape or the word byte at the start of `text`.
@@ -185,7 +201,7 @@ pub(super) fn skip_separators(input: &mut Input) -> Option<u8> {
         input.input = match input.input {
             [b',', rest @ ..] => rest,
             // The hyphen of `U.S.-made` is no negation.
-            [b'.', b'-', rest @ ..] if peek_word_part(rest).is_some() => rest,
+            [b'.', rest @ ..] if let Some(word) = strip_hyphen(rest) => word,
             [b'.', rest @ ..] if !rest.first().is_some_and(u8::is_ascii_digit) => rest,
             [b'\'', rest @ ..] if !rest.contains(&b'\'') => rest,
             rest => match peek_unicode_separator(rest) {
@@ -217,11 +233,16 @@ pub(super) fn expect_symbol(input: &mut Input, symbol: &str) -> ParseResult<()> 
 /// Accepts a whole word in any case.
 pub(super) fn accept_keyword(input: &mut Input, keyword: &str) -> bool {
     skip_space(input);
-    try_parse(
-        input,
-        terminated(literal(Caseless(keyword)), not(one_of(is_word_byte))),
-    )
-    .is_some()
+    let Some((word, rest)) = input.input.split_at_checked(keyword.len()) else {
+        return false;
+    };
+    // One character decides whether the word goes on.
+    let is_match = word.eq_ignore_ascii_case(keyword.as_bytes())
+        && measure_token(&rest[..rest.len().min(char::MAX_LEN_UTF8)], b"") == 0;
+    if is_match {
+        input.input = rest;
+    }
+    is_match
 }
 
 /// Consumes bytes that satisfy `is_plain` and backslash escapes. Returns them still escaped.
@@ -250,6 +271,14 @@ pub(super) fn parse_name(input: &mut Input, description: &str) -> ParseResult<By
     let name = take_escaped(input, |byte| {
         is_word_byte(byte) || byte == b'.' || byte == b'-'
     });
+    // A name may contain non-ASCII space, but not end in it.
+    let name = match str::from_utf8(name) {
+        Ok(text) => {
+            let is_space = |character: char| !character.is_ascii() && is_space_character(character);
+            text.trim_end_matches(is_space).as_bytes()
+        }
+        Err(_) => name,
+    };
     if name.is_empty() {
         return fail_expecting(input, description);
     }
@@ -268,11 +297,7 @@ pub(super) fn parse_parameter<'a>(input: &mut Input<'a>) -> ParseResult<&'a Byte
         return fail_expecting(input, "a parameter such as $name");
     }
     // A name may contain non-ASCII punctuation, but no space.
-    let is_name_end = |index: &usize| {
-        !is_word_byte(input[*index]) || peek_unicode_space(&input[*index..]).is_some()
-    };
-    let name_length = (0..input.len()).find(is_name_end).unwrap_or(input.len());
-    let name = input.next_slice(name_length);
+    let name = input.next_slice(measure_token(input, b""));
     let parameter = input.state.parameters.iter().find(|(key, _)| key == name);
     let Some((_, value)) = parameter else {
         let message = format!("No such parameter {}", quote_bytes(name));
@@ -315,7 +340,7 @@ pub(super) fn parse_literal_value<'a>(input: &mut Input<'a>) -> ParseResult<&'a 
     if peek_byte(input) == Some(b'$') {
         return parse_parameter(input).map(|value| &value[..]);
     }
-    take_while(0.., |byte| is_word_byte(byte) || b"+-.".contains(&byte)).parse_next(input)
+    Ok(input.next_slice(measure_token(input, b"+-.")))
 }
 
 /// Converts a value that starts at `start`. `description` names the expected value in the error.
