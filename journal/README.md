@@ -261,6 +261,8 @@ commit after it restores 5ac28ac.
 - [`SAVE` on a new replica confirmed a checkpoint that a restart could not load](bug-save-before-first-entry.md)
 - [A non-ASCII space turned AND into a phrase](bug-unicode-space-in-query.md)
 - [A non-ASCII space hid a tag, and a byte order mark cancelled a negation](bug-unicode-space-around-tags.md)
+- [A write that had timed out overwrote its client's later write](bug-timed-out-write-overwrites.md)
+- [A request above the limits, or a slow commit, made redis-py repeat writes](bug-oversized-request-repeats-writes.md)
 - [A power loss after a restore lost acknowledged writes](bug-copied-files-not-durable.md)
 - [A transient read error stopped the only voter until a restart](bug-read-error-stops-only-voter.md)
 - [Read errors stopped all voters until a restart, or one node at every start](bug-read-errors-stop-several-nodes.md)

@@ -1,8 +1,11 @@
 """Pipelines that a stock client resends after some of their writes were applied."""
 
+import socket
 import time
+from threading import Timer
 
 import pytest
+import redis
 
 from harness import Cluster
 from harness.raw_client import ErrorReply, RawClient, encode_request
@@ -46,3 +49,32 @@ def test_read_a_pipeline_within_the_budget_before_the_timeout_of_its_client(
     with RawClient(primary.port) as client:
         client.socket.settimeout(5)
         client.send_bytes(INCREMENT + b"WAIT 1 0\n" + encode_request("EXISTS", bytes(MIB)) * 56)
+
+
+@pytest.mark.xfail(reason="a resent request looks like a new one", strict=False)
+def test_apply_a_write_once_whose_commit_outlasts_the_timeout_of_its_client(
+    cluster: Cluster,
+) -> None:
+    primary, follower = cluster.start_voters((4, 2))
+    follower.pause()
+    timer = Timer(0.4, follower.resume)
+    timer.start()
+    try:
+        with redis.Redis(host="127.0.0.1", port=primary.port, socket_timeout=0.1) as client:
+            assert client.hincrby("counter", "n", 1) == 1
+    finally:
+        timer.join()
+
+
+@pytest.mark.xfail(reason="a delayed request and its close look like a half-close", strict=False)
+def test_keep_a_write_that_overtook_a_delayed_one_of_its_client(cluster: Cluster) -> None:
+    primary = cluster.start_primary()
+    request = encode_request("HSET", "order", "state", "reserved")
+    with RawClient(primary.port) as client:
+        client.send_bytes(request[:-1])
+        primary.execute("HSET", "order", "state", "sold")
+        # The network delivers the rest after the client's timeout.
+        client.send_bytes(request[-1:])
+        client.socket.shutdown(socket.SHUT_WR)
+        client.read_until_closed()
+    assert primary.execute("HGET", "order", "state") == b"sold"

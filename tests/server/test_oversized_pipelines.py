@@ -1,4 +1,4 @@
-"""A pipeline that exceeds --max-client-memory gets all its replies."""
+"""A pipeline that exceeds --max-client-memory or a limit on requests gets all its replies."""
 
 import socket
 import time
@@ -41,6 +41,19 @@ def test_name_the_limit_to_a_stock_client_whose_transaction_exceeds_it(
         with pytest.raises(redis.OutOfMemoryError, match="--max-client-memory"):
             pipeline.execute()
     assert node.execute("DBSIZE") == 0
+
+
+@pytest.mark.parametrize("key_count", [1, 1_100_000], ids=["bytes", "arguments"])
+def test_apply_the_writes_before_a_request_above_its_limits_once(
+    primary: Node, key_count: int
+) -> None:
+    keys = [bytes(65 * MIB)] if key_count == 1 else [b"k"] * key_count
+    with redis.Redis(host="127.0.0.1", port=primary.port, socket_timeout=60) as client:
+        pipeline = client.pipeline(transaction=False).hincrby("counter", "n", 1)
+        pipeline.delete(*keys).hincrby("counter", "n", 10)
+        with pytest.raises(redis.ResponseError, match="exceeds the limit"):
+            pipeline.execute()
+    assert primary.execute("HGET", "counter", "n") == b"1"
 
 
 def test_acknowledge_exactly_the_applied_writes(node: Node) -> None:

@@ -2,15 +2,26 @@
 #![allow(unsafe_code)]
 
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::time::Duration;
+
+/// The value of `tcpi_state` while neither side has closed or reset the connection.
+const TCP_ESTABLISHED: u8 = 1;
 
 /// The start of the kernel's `struct tcp_info`, which only ever grows at its end. The `libc`
 /// crate's definition for glibc stops before these fields.
 #[derive(Default)]
 #[repr(C)]
 struct TcpInfo {
-    _before_rtt: [u32; 17],
+    state: u8,
+    _before_unacked: [u8; 23],
+    unacked: u32,
+    _before_last_data_sent: [u32; 4],
+    last_data_sent_ms: u32,
+    _last_ack_sent_ms: u32,
+    last_data_recv_ms: u32,
+    last_ack_recv_ms: u32,
+    _before_rtt: [u32; 2],
     rtt_us: u32,
     _before_bytes_acked: [u32; 12],
     bytes_acked: u64,
@@ -25,32 +36,48 @@ pub struct TcpStatistics {
     pub acknowledged_bytes: u64,
     /// Written to the socket and not yet sent.
     pub unsent_bytes: u32,
+    /// False once the peer has closed at least its sending side, or has reset the connection.
+    pub is_established: bool,
+    pub has_unacknowledged_data: bool,
+    /// For how long no data had moved in either direction when the peer's last segment arrived.
+    pub silence_before_last_segment: Duration,
 }
 
-/// A second descriptor of a connection, for use on any thread. It keeps the connection open.
-pub struct SocketControl(pub(crate) OwnedFd);
-
-impl SocketControl {
+impl TcpStatistics {
     /// Fields that the kernel lacks are zero.
-    pub fn read_statistics(&self) -> io::Result<TcpStatistics> {
+    pub fn read_from_socket(socket: &impl AsFd) -> io::Result<Self> {
         let mut info = TcpInfo::default();
         let mut byte_count = size_of::<TcpInfo>() as libc::socklen_t;
         // SAFETY: The descriptor is open. The kernel writes at most `byte_count` bytes to `info`,
         // which has that size and consists of integers only.
         check_status(unsafe {
             libc::getsockopt(
-                self.0.as_raw_fd(),
+                socket.as_fd().as_raw_fd(),
                 libc::IPPROTO_TCP,
                 libc::TCP_INFO,
                 (&raw mut info).cast(),
                 &raw mut byte_count,
             )
         })?;
-        Ok(TcpStatistics {
+        let silence_ms = (info.last_data_recv_ms.min(info.last_data_sent_ms))
+            .saturating_sub(info.last_ack_recv_ms);
+        Ok(Self {
             round_trip_time: Duration::from_micros(info.rtt_us.into()),
             unsent_bytes: info.notsent_bytes,
             acknowledged_bytes: info.bytes_acked,
+            is_established: info.state == TCP_ESTABLISHED,
+            has_unacknowledged_data: info.unacked > 0,
+            silence_before_last_segment: Duration::from_millis(silence_ms.into()),
         })
+    }
+}
+
+/// A second descriptor of a connection, for use on any thread. It keeps the connection open.
+pub struct SocketControl(pub(crate) OwnedFd);
+
+impl SocketControl {
+    pub fn read_statistics(&self) -> io::Result<TcpStatistics> {
+        TcpStatistics::read_from_socket(&self.0)
     }
 
     /// Makes the kernel space out the connection's packets. `u64::MAX` removes the limit.

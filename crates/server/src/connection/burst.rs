@@ -14,6 +14,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 use vecgraft_model::CommandError;
+use vecgraft_transport::TcpStatistics;
 
 /// Several requests that arrive together are a piece of a pipeline if the last is incomplete, or if
 /// they have this size. redis-py sends the smallest pieces.
@@ -32,6 +33,9 @@ pub(super) const MAX_DRAIN_TIME: Duration = Duration::from_secs(3);
 const MAX_REFUSAL_TIME: Duration = Duration::from_secs(1);
 /// Time for the reset with which a closed socket, unlike a half-closed one, answers a reply.
 const RESET_TIMEOUT: Duration = Duration::from_millis(100);
+/// The shortest timeout of a client that is told from a half-close. It exceeds Linux's delay of an
+/// acknowledgement, 40 ms.
+const MIN_CLIENT_TIMEOUT: Duration = Duration::from_millis(80);
 
 pub(super) struct Burst {
     _permit: WritePermit,
@@ -119,15 +123,41 @@ impl Channel {
         if self.pipeline.has_waited_for_data {
             self.check_open()?;
         }
-        let has_input_ended = self.read_ahead.has_ended()
-            || (self.pipeline.has_suspended_read_ahead && self.is_input_closed()?);
-        if has_input_ended && !std::mem::replace(&mut self.has_probed_client, true) {
-            self.wait_for(sleep(RESET_TIMEOUT)).await?;
-            if let Some(error) = self.get_tcp_stream().take_error()? {
-                return Err(error.into());
-            }
+        match self.has_probed_client {
+            true => Ok(()),
+            false => self.check_for_closed_client().await,
+        }
+    }
+
+    /// Fails if the client has closed its socket, and not only its sending side. Only a reply tells
+    /// them apart, because a closed socket answers it with a reset. Without a reply to send, the time
+    /// decides: a client closes its sending side right after its last request, and times out later.
+    async fn check_for_closed_client(&mut self) -> Result<(), CloseReason> {
+        // The kernel's times also hold if this process was paused.
+        let statistics = TcpStatistics::read_from_socket(self.get_tcp_stream())?;
+        if statistics.is_established {
+            return Ok(());
+        }
+        self.check_for_reset()?;
+        let has_timed_out = statistics.silence_before_last_segment
+            >= MIN_CLIENT_TIMEOUT + statistics.round_trip_time;
+        let has_waited = self.read_ahead.has_ended() || self.pipeline.has_suspended_read_ahead;
+        let has_probe = !self.replies.is_empty() || statistics.has_unacknowledged_data;
+        if has_probe && (has_timed_out || has_waited) {
+            self.finish_writes().await?;
+            self.wait_for(sleep(RESET_TIMEOUT + statistics.round_trip_time))
+                .await?;
+            self.check_for_reset()?;
+            self.has_probed_client = true;
+        } else if has_timed_out {
+            return Err(CloseReason::EndOfInput);
         }
         Ok(())
+    }
+
+    fn check_for_reset(&mut self) -> Result<(), CloseReason> {
+        let error = self.get_tcp_stream().take_error()?;
+        error.map_or(Ok(()), |error| Err(error.into()))
     }
 
     /// The connection must have no pending writes.

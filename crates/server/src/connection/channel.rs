@@ -301,7 +301,7 @@ impl Channel {
     }
 
     /// Returns whether the client has closed at least its sending side, even if input is left.
-    pub(super) fn is_input_closed(&mut self) -> io::Result<bool> {
+    fn is_input_closed(&mut self) -> io::Result<bool> {
         let readiness = self
             .get_tcp_stream()
             .ready(Interest::READABLE)

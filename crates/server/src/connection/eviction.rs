@@ -1,4 +1,4 @@
-//! Answers the rest of a pipeline or transaction that does not fit the client budget.
+//! Answers the rest of a pipeline or transaction that exceeds the client budget or a request limit.
 //!
 //! Stock clients resend a whole pipeline whose connection is lost, which would repeat its writes and
 //! hide the reason. So every remaining request gets an error before the connection closes. Only their

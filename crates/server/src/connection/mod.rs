@@ -162,17 +162,26 @@ impl Connection {
             _ => tracing::debug!(%address, %reason, "closing a client connection"),
         }
         let linger_time = match reason {
-            CloseReason::ClientMemoryLimit(_) => {
+            CloseReason::ClientMemoryLimit(_)
+            | CloseReason::Protocol(
+                ProtocolError::RequestTooLarge { .. } | ProtocolError::TooManyArguments { .. },
+            ) if channel.is_authenticated() => {
                 let unanswered_count = usize::from(is_request_unanswered);
                 match channel.refuse_pipeline(&reason, unanswered_count).await {
-                    Ok(()) | Err(CloseReason::Protocol(_)) => ERROR_LINGER_TIME,
+                    Ok(()) => ERROR_LINGER_TIME,
+                    Err(error @ CloseReason::Protocol(_)) => {
+                        channel.replies.get_writer().write_error(&error);
+                        ERROR_LINGER_TIME
+                    }
                     Err(error) => {
                         return tracing::debug!(%address, %error, "cannot refuse a pipeline");
                     }
                 }
             }
             CloseReason::EndOfInput | CloseReason::CloseRequested => DRAIN_LINGER_TIME,
-            CloseReason::Protocol(_) | CloseReason::HttpRequest => {
+            CloseReason::ClientMemoryLimit(_)
+            | CloseReason::Protocol(_)
+            | CloseReason::HttpRequest => {
                 channel.replies.get_writer().write_error(&reason);
                 ERROR_LINGER_TIME
             }

@@ -1,0 +1,19 @@
+# A request above the limits, or a slow commit, made redis-py repeat writes
+
+Found by an independent tester (a model), whose part was clients and connectors.
+
+**How it showed.** A pipeline had an `HINCRBY`, a request of over 64 MiB or 1,048,576 arguments, and any further command. The counter rose by 11, and the caller got a `ConnectionError`.
+
+**Cause.** The node sent one error and closed, so the last command had no reply, and the client resent them all.
+
+**Fix.** Such a stream is still well-formed. The node now answers its rest with the error, by the code that does so for [the client budget](bug-client-budget-repeats-writes.md).
+
+**Cost.** A client that sends only the header of such a request gets its error at once, but its close only after 5 s.
+
+**Test.** `test_apply_the_writes_before_a_request_above_its_limits_once` in `tests/server/test_oversized_pipelines.py`.
+
+## A commit that outlasts the client's timeout (open)
+
+The same tester sent an `HINCRBY` in a `MULTI` of 90,000 vectors, on three cores. It took over 5 s, and applied 3 to 7 times. Copies that have not started
+[are now dropped](bug-timed-out-write-overwrites.md), but one that has started cannot be withdrawn, and RESP gives a request no identity by which the node could tell the next copy
+from a new request. `test_apply_a_write_once_whose_commit_outlasts_the_timeout_of_its_client` in `tests/known_issues/test_resent_pipelines.py` is expected to fail.
