@@ -272,9 +272,9 @@ commit after it restores 5ac28ac.
 - [A read error at the first start after an upgrade blocked every later start](bug-unreadable-manifest-at-upgrade.md)
 - [A node with `log/` on a mount of its own could not replace its log](bug-log-on-own-mount.md)
 - [Leads about full disks](bug-full-disk-leads.md)
-- [A `remote` replica cannot sync after `FT.DROPINDEX`](bug-remote-sync-after-dropped-index.md) (open)
-- [An absent replica lets a dropped index's vectors move into memory](bug-absent-replica-triggers-evacuation.md) (open)
-- [A `remote` replica stores the vectors that it redoes](bug-remote-redo-stores-vectors.md) (open)
+- [A `remote` replica cannot sync after `FT.DROPINDEX`](bug-remote-sync-after-dropped-index.md)
+- [An absent replica lets a dropped index's vectors move into memory](bug-absent-replica-triggers-evacuation.md)
+- [A `remote` replica stores the vectors that it redoes](bug-remote-redo-stores-vectors.md)
 - [Two kinds of memory that no budget counts](bug-uncounted-memory.md)
 - [Voters that had moved waited for an unmoved one, which waited for their old addresses](bug-unmoved-voter-waits.md)
 - [A failover ends ioredis 5 with `failoverDetector`](bug-failover-detector-ends-client.md)

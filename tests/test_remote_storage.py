@@ -1,7 +1,9 @@
 """Read replicas with `--vector-storage remote`, which leave the vectors on other nodes."""
 
+import random
 import re
 
+import numpy as np
 import pytest
 import redis
 
@@ -47,6 +49,57 @@ def test_follow_bulk_deletes_and_drops(cluster: Cluster, primary: Node) -> None:
     primary.execute("FT.DROPINDEX", "i")
     wait_for_convergence([primary, replica])
     catalog.assert_equal_vectors(replica)
+
+
+def test_sync_without_the_vectors_of_a_dropped_index(cluster: Cluster, primary: Node) -> None:
+    catalog = load_catalog(primary)
+    primary.execute("FT.DROPINDEX", "i")
+    replica = cluster.start_replica(primary, vector_storage="remote").wait_until_serving()
+    catalog.assert_equal_vectors(replica)
+    assert get_used_bytes(replica) < catalog.get_vector_bytes() / 2
+
+
+def test_redo_without_storing_vectors_that_have_codes(cluster: Cluster) -> None:
+    primary, proxy = cluster.start_proxied_primary()
+    for index in range(64):
+        primary.execute("HSET", f"other:{index}", "field", random.Random(index).randbytes(1 << 16))
+    proxy.bytes_per_second = 1 << 18
+    replica = cluster.start_replica(proxy, vector_storage="remote")
+    wait_until(lambda: "fetching a snapshot" in replica.read_log(), "the first stage")
+    replica.pause()
+    catalog = load_catalog(primary)
+    # These slots are written after the index has codes.
+    pipeline = catalog.client.pipeline(transaction=False)
+    vectors = catalog.create_vectors(np.random.default_rng(2), catalog.key_count)
+    for key, vector in enumerate(vectors, catalog.key_count):
+        catalog.vectors[key] = vector.astype("<f4").tobytes()
+        pipeline.hset(f"d:{key}", mapping={"v": catalog.vectors[key]})
+    pipeline.execute()
+    primary.execute("DEL", *(f"other:{index}" for index in range(64)))
+    proxy.bytes_per_second = None
+    replica.resume()
+    wait_for_convergence([primary, replica.wait_until_serving()])
+    catalog.assert_equal_vectors(replica)
+    assert replica.get_local_vector_percent() <= 50
+
+
+@pytest.mark.parametrize("vector_storage", ["disk", "remote"])
+def test_keep_evacuated_vectors_out_of_the_memory_of_an_absent_replica(
+    cluster: Cluster, primary: Node, vector_storage: str
+) -> None:
+    catalog = load_catalog(primary)
+    replica = cluster.start_replica(primary, vector_storage=vector_storage, max_memory="48mb")
+    replica.wait_until_serving().pause()
+    primary.execute("FT.DROPINDEX", "i")
+    primary.execute("DEL", *(f"d:{key}" for key in catalog.vectors if key % 20 < 11))
+    catalog.vectors = {key: vector for key, vector in catalog.vectors.items() if key % 20 >= 11}
+    wait_until(lambda: get_used_bytes(primary) < 0.6 * catalog.get_vector_bytes(), "the evacuation")
+    replica.resume()
+    new_replica = cluster.start_replica(primary, vector_storage=vector_storage)
+    for node in (replica, new_replica):
+        wait_for_convergence([primary, node.wait_until_serving()])
+        catalog.assert_equal_vectors(node)
+        assert get_used_bytes(node) < catalog.get_vector_bytes() / 4
 
 
 def test_use_another_holder_and_refuse_reads_without_one(cluster: Cluster) -> None:

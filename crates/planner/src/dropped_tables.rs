@@ -1,8 +1,11 @@
 //! Empties the tables of dropped indexes, and removes those that are empty.
 //!
 //! A vector that another table has too loses its reference. The vectors of a table that is mostly
-//! unused are *evacuated*: they move back into their documents. Both go in the order of the slots, so
-//! that `clearing` frees the memory as they proceed. Neither adds a document to an index.
+//! unused are *evacuated*: they move to a new, dense table without an index. Both go in the order of
+//! the slots, so that `clearing` frees the memory as they proceed. Neither adds a document to an index.
+//!
+//! Every node keeps documents in memory, whatever its vector storage. So vectors move into their
+//! documents only if they are smaller than an empty table.
 
 use crate::charge::Charge;
 use crate::sweep::Step;
@@ -13,11 +16,21 @@ use vecgraft_state::catalog::TableEntry;
 use vecgraft_state::decoded_document::estimate_decoded_bytes;
 use vecgraft_state::document::{Document, FieldValue};
 use vecgraft_state::store::State;
-use vecgraft_state::table::Table;
+use vecgraft_state::table::{MIN_TABLE_BYTES, Table};
 
-/// The next slot of each pass, by table and by whether the pass evacuates.
+/// The table that receives an evacuated vector, by the indexes of its overlay entry and its field.
+pub(crate) type MovedVectors = BTreeMap<(usize, usize), TableId>;
+
+#[derive(Clone, Copy, Default)]
+struct TableCursor {
+    next_slot: u32,
+    /// The table that has received the evacuated vectors so far.
+    target_id: Option<TableId>,
+}
+
+/// The cursor of each pass, by table and by whether the pass evacuates.
 #[derive(Clone, Default)]
-pub(crate) struct TableCursors(BTreeMap<(TableId, bool), u32>);
+pub(crate) struct TableCursors(BTreeMap<(TableId, bool), TableCursor>);
 
 impl TableCursors {
     pub fn has_pending_work(&self, state: &State, measure_memory: impl Fn() -> MemoryUse) -> bool {
@@ -28,8 +41,8 @@ impl TableCursors {
             is_unused(state, entry)
                 || (!entry.is_indexed
                     && (self.find_pass(state, table, &mut get_memory)).is_some_and(
-                        |(evacuates, slot)| {
-                            find_rewritten_document(state, table, slot, evacuates).is_none_or(
+                        |(evacuates, TableCursor { next_slot, .. })| {
+                            find_rewritten_document(state, table, next_slot, evacuates).is_none_or(
                                 |document| {
                                     get_memory().has_record_capacity(estimate_rewrite(document))
                                 },
@@ -39,20 +52,21 @@ impl TableCursors {
         })
     }
 
-    /// Returns whether the table's current pass evacuates, and its next slot.
+    /// Returns whether the table's current pass evacuates, and its cursor.
     fn find_pass(
         &self,
         state: &State,
         table: &Table,
         get_memory: impl FnOnce() -> MemoryUse,
-    ) -> Option<(bool, u32)> {
+    ) -> Option<(bool, TableCursor)> {
         // The data limit does not stop it, because it frees more than it adds.
-        let evacuates = count_evacuated_bytes(state, table).is_some_and(|byte_count| {
-            let memory = get_memory();
-            !memory.is_growth_paused() && byte_count <= memory.max_evacuated_bytes
-        });
-        let slot = self.0.get(&(table.id, evacuates)).copied().unwrap_or(0);
-        (slot < table.get_slot_count()).then_some((evacuates, slot))
+        let evacuates = should_evacuate(state, table) && !get_memory().is_growth_paused();
+        let cursor = self
+            .0
+            .get(&(table.id, evacuates))
+            .copied()
+            .unwrap_or_default();
+        (cursor.next_slot < table.get_slot_count()).then_some((evacuates, cursor))
     }
 }
 
@@ -60,13 +74,15 @@ fn is_unused(state: &State, table: &TableEntry) -> bool {
     !table.is_indexed && state.keyspace.count_references(table.id) == 0
 }
 
-/// Returns the size of the vectors if they would take less memory in their documents. If they are on
-/// disk, that holds only for the last few.
-fn count_evacuated_bytes(state: &State, table: &Table) -> Option<u64> {
-    let reference_count = state.keyspace.count_references(table.id);
-    let inline_bytes = u64::from(reference_count) * table.vectors.get_vector_bytes() as u64;
-    let is_sparse = (1..table.get_slot_count() / 2).contains(&reference_count);
-    (is_sparse && inline_bytes <= table.get_memory_bytes()).then_some(inline_bytes)
+fn count_referenced_bytes(state: &State, table: &Table) -> u64 {
+    u64::from(state.keyspace.count_references(table.id)) * table.vectors.get_vector_bytes() as u64
+}
+
+/// Returns whether the table is sparse, and takes more memory than the bytes to move. If its vectors
+/// are on disk, that holds only for the last few.
+fn should_evacuate(state: &State, table: &Table) -> bool {
+    (1..table.get_slot_count() / 2).contains(&state.keyspace.count_references(table.id))
+        && count_referenced_bytes(state, table) <= table.get_memory_bytes()
 }
 
 fn find_rewritten_document<'a>(
@@ -107,9 +123,9 @@ impl<'a> BatchPlan<'a> {
         let dropped_entries = catalog.tables.iter().filter(|entry| !entry.is_indexed);
         for table in Vec::from_iter(dropped_entries.filter_map(|entry| state.find_table(entry.id)))
         {
-            if let Some((evacuates, slot)) = cursors.find_pass(state, table, || self.memory) {
-                let next_slot = self.empty_slots(table, slot, evacuates, step);
-                cursors.0.insert((table.id, evacuates), next_slot);
+            if let Some((evacuates, mut cursor)) = cursors.find_pass(state, table, || self.memory) {
+                cursor.next_slot = self.empty_slots(table, &mut cursor, evacuates, step);
+                cursors.0.insert((table.id, evacuates), cursor);
             }
         }
     }
@@ -118,12 +134,12 @@ impl<'a> BatchPlan<'a> {
     fn empty_slots(
         &mut self,
         table: &Table,
-        first_slot: u32,
+        cursor: &mut TableCursor,
         evacuates: bool,
         step: &mut Step,
     ) -> u32 {
         let state = self.overlay.state;
-        for slot in first_slot..table.get_slot_count() {
+        for slot in cursor.next_slot..table.get_slot_count() {
             if !self.has_step_capacity(step) {
                 return slot;
             }
@@ -137,19 +153,48 @@ impl<'a> BatchPlan<'a> {
                 return slot;
             }
             let entry_index = self.overlay.load_entry(stored.get_key());
+            let mut moved_field_index = None;
             if let Some(document) = &mut self.overlay.entries[entry_index].current {
-                for field in document.fields.iter_mut().filter(|_| evacuates) {
+                for (index, field) in document.fields.iter_mut().enumerate().filter(|_| evacuates) {
                     if (field.references.iter()).any(|other| other.table_id == table.id) {
                         field.load_value(&state.tables);
                         field.references.retain(|other| other.table_id != table.id);
+                        moved_field_index = field.references.is_empty().then_some(index);
                     }
                 }
                 document.recount_sizes();
+            }
+            if let Some(field_index) = moved_field_index
+                && let Some(target_id) = self.open_target_table(table, cursor)
+            {
+                (self.moved_vectors).insert((entry_index, field_index), target_id);
             }
             // Encoding keeps a reference to a dropped table only if the field has no other.
             self.charge_entry(entry_index);
             step.count_changed_document();
         }
         table.get_slot_count()
+    }
+
+    /// Returns the table for the vectors of `source`, which it creates if necessary, or `None` if they
+    /// move into their documents.
+    fn open_target_table(&mut self, source: &Table, cursor: &mut TableCursor) -> Option<TableId> {
+        let catalog = &self.overlay.catalog;
+        cursor.target_id = (cursor.target_id).filter(|id| catalog.find_table(*id).is_some());
+        if cursor.target_id.is_none()
+            && count_referenced_bytes(self.overlay.state, source) > MIN_TABLE_BYTES
+        {
+            let catalog = self.edit_catalog();
+            let id = TableId(catalog.next_table_id);
+            catalog.next_table_id += 1;
+            catalog.tables.push(TableEntry {
+                id,
+                options: source.options.clone(),
+                is_indexed: false,
+                calibration: None,
+            });
+            cursor.target_id = Some(id);
+        }
+        cursor.target_id
     }
 }

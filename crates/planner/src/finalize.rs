@@ -4,6 +4,7 @@
 //! Only the last version of each key is recorded, so rewriting a hot key costs one graph insert.
 
 use crate::clearing::SlotClearer;
+use crate::dropped_tables::MovedVectors;
 use crate::lookahead::RecentNodes;
 use crate::record_size::MAX_BATCH_BYTES;
 use crate::repairs::TableStep;
@@ -83,6 +84,7 @@ impl BatchPlan<'_> {
         let mut document_bytes = Vec::with_capacity(self.charge.record_bytes);
         let changes = encode_entries(
             &self.overlay,
+            &self.moved_vectors,
             &mut plans,
             &mut document_bytes,
             &mut digests.documents,
@@ -165,15 +167,18 @@ fn plan_graphs(
 /// Encodes the written documents into `output`, and adds their vector changes to `plans`.
 fn encode_entries<'a: 'o, 'o>(
     overlay: &'a Overlay,
+    moved_vectors: &MovedVectors,
     plans: &mut [TablePlan<'a>],
     output: &'o mut Vec<u8>,
     digest: &mut u64,
 ) -> Vec<DocumentChange<'o>> {
     let mut changes: Vec<(&[u8], Range<usize>)> = Vec::with_capacity(overlay.entries.len());
-    for entry in overlay.entries.iter().filter(|entry| entry.is_written) {
+    let entries = overlay.entries.iter().enumerate();
+    for (entry_index, entry) in entries.filter(|(_, entry)| entry.is_written) {
+        let find_target = |field_index| moved_vectors.get(&(entry_index, field_index)).copied();
         let start = output.len();
         let document = entry.current.as_ref().map(|document| {
-            encode_document(document, &overlay.catalog, plans, output);
+            encode_document(document, &overlay.catalog, find_target, plans, output);
             Document::from_valid_bytes(&output[start..])
         });
         if document == entry.stored {
@@ -201,19 +206,23 @@ fn encode_entries<'a: 'o, 'o>(
 }
 
 /// A field refers to the table of every index that contains the document and has it as a vector.
-/// If there is none, it stays where it is: inline, or in the table of a dropped index.
+/// If there is none, it stays where it is: inline, or in the table of a dropped index. `find_target`
+/// returns the new table of an evacuated field, by the field's index.
 fn encode_document<'a>(
     document: &'a DecodedDocument,
     catalog: &Catalog,
+    find_target: impl Fn(usize) -> Option<TableId>,
     plans: &mut [TablePlan<'a>],
     output: &mut Vec<u8>,
 ) {
-    let vector_fields: smallvec::SmallVec<[(&[u8], TableId); 2]> = (catalog
-        .list_matching_indexes(document.key))
-    .filter(|index| document.is_member(index.id))
-    .flat_map(|index| index.definition.fields.iter().zip(&index.table_ids))
-    .filter_map(|(definition, table_id)| Some((&definition.identifier[..], (*table_id)?)))
-    .collect();
+    let list_indexed_fields = || {
+        (catalog.list_matching_indexes(document.key))
+            .filter(|index| document.is_member(index.id))
+            .flat_map(|index| index.definition.fields.iter().zip(&index.table_ids))
+    };
+    let vector_fields: smallvec::SmallVec<[(&[u8], TableId); 2]> = list_indexed_fields()
+        .filter_map(|(definition, table_id)| Some((&definition.identifier[..], (*table_id)?)))
+        .collect();
     let mut builder = DocumentBuilder::begin_document(
         output,
         document.key,
@@ -221,7 +230,7 @@ fn encode_document<'a>(
         document.expiry_unix_ms,
         &document.exclusions,
     );
-    for field in &document.fields {
+    for (field_index, field) in document.fields.iter().enumerate() {
         let get_value = || {
             field
                 .value
@@ -242,6 +251,12 @@ fn encode_document<'a>(
         }
         if references.is_empty() {
             references.extend(field.references.first().copied());
+        }
+        // A backfill of this batch may have indexed the field, which a TAG or TEXT index reads inline.
+        if let Some(table_id) = find_target(field_index)
+            && list_indexed_fields().all(|(definition, _)| definition.identifier != field.name)
+        {
+            references.push(find_plan(plans, table_id).insert_vector(get_value()));
         }
         match references.is_empty() {
             true => builder.push_inline_field(field.name, get_value()),
@@ -270,10 +285,10 @@ impl<'a> TablePlan<'a> {
     }
 
     fn insert_vector(&mut self, vector: &'a [u8]) -> VectorReference {
-        let graph = self.graph.expect("the table of an index must have a graph");
-        let free_slots = self
-            .free_slots
-            .get_or_insert_with(|| Box::new(graph.list_free_slots()));
+        let free_slots = self.free_slots.get_or_insert_with(|| match self.graph {
+            Some(graph) => Box::new(graph.list_free_slots()),
+            None => Box::new((self.table.get_slot_count()..u32::MAX).map(NodeId)),
+        });
         let node_id = free_slots
             .next()
             .expect("a table must have fewer than 2^32 slots");

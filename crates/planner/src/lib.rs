@@ -166,6 +166,7 @@ struct BatchPlan<'a> {
     /// One for each of the overlay's first entries, and their sum.
     entry_charges: Vec<Charge>,
     charge: Charge,
+    moved_vectors: dropped_tables::MovedVectors,
     /// The replies of the transactions so far.
     reply_bytes: usize,
     reply_charge: Option<ReplyCharge>,
@@ -259,6 +260,7 @@ impl Planner {
             begins_graph_epoch: false,
             entry_charges: Vec::new(),
             charge: Charge::default(),
+            moved_vectors: Default::default(),
             reply_bytes: 0,
             reply_charge: None,
             memory: self.memory.estimate_memory(store, state),

@@ -50,8 +50,6 @@ pub struct NodeLimits {
     pub free_memory_bytes: u64,
     /// What the disks of this node and of a quorum can spare.
     pub spare_disk_bytes: u64,
-    /// The vectors of a dropped table that nodes which do not keep vectors in memory can take there.
-    pub max_evacuated_bytes: u64,
 }
 
 impl Default for NodeLimits {
@@ -59,7 +57,6 @@ impl Default for NodeLimits {
         Self {
             free_memory_bytes: u64::MAX,
             spare_disk_bytes: u64::MAX,
-            max_evacuated_bytes: u64::MAX,
         }
     }
 }
@@ -72,7 +69,6 @@ pub(crate) struct MemoryUse {
     /// What the process may still take.
     pub free_bytes: u64,
     pub disk_bytes: u64,
-    pub max_evacuated_bytes: u64,
 }
 
 impl Planner {
@@ -280,7 +276,6 @@ impl MemoryEstimator {
                 .saturating_sub(reserve_bytes),
             disk_bytes: (DISK_ALLOWANCE_BYTES.saturating_sub(self.used_allowance_bytes))
                 .max(limits.spare_disk_bytes),
-            max_evacuated_bytes: limits.max_evacuated_bytes,
         }
     }
 

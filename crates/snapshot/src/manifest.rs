@@ -22,6 +22,12 @@ use vecgraft_state::keyspace::ShardLayout;
 const FORMAT_VERSION: u8 = 3;
 /// 32 TiB in chunks of the largest size.
 const MAX_CHUNK_COUNT: u64 = 1 << 24;
+/// Has no chunks. It defers the vectors of a table that no search reads.
+const EMPTY_CODE_SECTION: CodeSection = CodeSection {
+    quantizer_hash: 0,
+    code_bytes: 0,
+    slot_count: 0,
+};
 
 /// The part of a manifest that depends on its origin's shards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -168,9 +174,16 @@ impl Manifest {
     }
 
     /// Returns a manifest that lists codes and checksums instead of the vectors of each table that
-    /// has codes. The other tables keep their vectors, because every search reads many of them.
+    /// has codes or belongs to no index. The other tables keep their vectors, because every search
+    /// reads many of them.
     pub fn into_first_stage(mut self) -> Self {
-        Arc::make_mut(&mut self.0).scope = Scope::FirstStage;
+        let data = Arc::make_mut(&mut self.0);
+        data.scope = Scope::FirstStage;
+        for (entry, sections) in data.catalog.tables.iter().zip(&mut data.code_sections) {
+            if !entry.is_indexed {
+                sections[0] = Some(EMPTY_CODE_SECTION);
+            }
+        }
         self
     }
 

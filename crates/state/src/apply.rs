@@ -175,8 +175,10 @@ impl Store {
             let change_count = record.changes.len();
             // Reads go on at the earlier position, with its catalog, and need every old document.
             let sliced_ids = (policy.is_large_record(change_count, replaced_bytes + bytes.len())
-                && (record.catalog.as_ref())
-                    .is_none_or(|new| new.version == state.catalog.version)
+                && (record.catalog.as_ref()).is_none_or(|new| {
+                    new.version == state.catalog.version
+                        && new.next_table_id == state.catalog.next_table_id
+                })
                 && !record.clears_keyspace
                 && state.undo_log.has_capacity(change_count, replaced_bytes))
             .then(|| write_in_slices(self, &mut state, (record, &locations), policy));

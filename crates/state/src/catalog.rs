@@ -53,8 +53,8 @@ pub struct IndexEntry {
 pub struct TableEntry {
     pub id: TableId,
     pub options: VectorOptions,
-    /// False once the index is dropped. The table then has no graph, takes no new vectors, and is
-    /// removed when no document refers to it.
+    /// False once the index is dropped. The table then has no graph, takes only the vectors of a
+    /// sparse table without an index, and is removed when no document refers to it.
     pub is_indexed: bool,
     pub calibration: Option<Calibration>,
 }

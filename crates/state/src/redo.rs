@@ -10,7 +10,7 @@ use crate::apply::ApplyError;
 use crate::keyspace::{KeyLocation, PREFETCH_GROUP_SIZE, SlotAddress, Stripe, StripeChanges};
 use crate::local_graph::GraphMode;
 use crate::local_graph::PendingLinks;
-use crate::record::DocumentChange;
+use crate::record::{DocumentChange, TableChange};
 use crate::record_check::{check_effects, check_header, check_slot_counts};
 use crate::replay::*;
 use crate::slices::TimedSlices;
@@ -41,7 +41,7 @@ impl Store {
             check_header(record, &state.cursor, &state.catalog).map_err(malformed)?;
             if record.catalog.is_some()
                 || record.clears_keyspace
-                || (record.table_changes.iter()).any(|change| !change.cleared_slots.is_empty())
+                || (record.table_changes.iter()).any(|change| state.must_begin_run(change))
                 || record.epoch_links_digest.is_some()
             {
                 state.redo_run(&std::mem::take(&mut run))?;
@@ -86,6 +86,14 @@ impl Store {
 }
 
 impl State {
+    /// Returns whether `prepare_slots` needs the effects of all earlier records for `change`.
+    fn must_begin_run(&self, change: &TableChange) -> bool {
+        !change.cleared_slots.is_empty()
+            || (!change.inserts.is_empty()
+                && (self.find_table(change.table_id))
+                    .is_some_and(|table| table.is_awaiting_codes()))
+    }
+
     fn redo_run(&mut self, run: &[Entry]) -> Result<(), ApplyError> {
         if run.is_empty() {
             return Ok(());

@@ -102,6 +102,9 @@ pub fn edit_graph(run: &[Entry], table: &Table, graph: &Graph) -> Result<(), Gra
 pub(crate) fn prepare_slots(record: &Record, tables: &[Arc<Table>]) -> Result<(), VectorError> {
     record.table_changes.iter().try_for_each(|change| {
         let table = get_checked_table(tables, change);
+        if !change.inserts.is_empty() {
+            table.update_storage_policy();
+        }
         table.reserve_slots(change.slot_count);
         table.clear_slots(&change.cleared_slots)
     })

@@ -142,7 +142,7 @@ impl State {
     }
 }
 
-/// Writes all documents of `record`, which must create and drop no index, and returns the ids that the
+/// Writes all documents of `record`, which must create no table and create or drop no index, and returns the ids that the
 /// graphs lack afterwards. The caller publishes the record, with its catalog, before it releases `state`.
 pub(crate) fn write_in_slices(
     store: &Store,

@@ -14,8 +14,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use vecgraft_distance::ExactQuery;
 use vecgraft_graph::{Graph, VectorSource};
 use vecgraft_memory::AtomicTable;
-use vecgraft_model::{NodeId, TableId, VectorOptions};
-use vecgraft_vectors::{AlignedBuffer, StorageConfig, VectorError, VectorTable};
+use vecgraft_model::{NodeId, TableId, VectorAlgorithm, VectorOptions};
+use vecgraft_vectors::{
+    AlignedBuffer, MIN_DISK_VECTOR_BYTES, StorageConfig, VectorError, VectorTable,
+};
 
 /// The last page of each of a table's mappings, and its fixed parts.
 pub const MIN_TABLE_BYTES: u64 = 32 << 10;
@@ -104,16 +106,30 @@ impl Table {
             .store(label, Ordering::Relaxed);
     }
 
+    /// Makes a remote table drop the vectors that it receives from now on, unless its index has no
+    /// codes. A search then reads too many vectors to ask a holder for them.
+    pub(crate) fn update_storage_policy(&self) {
+        if self.vectors.is_remote()
+            && (self.graph.load().as_ref()).is_none_or(|graph| graph.get_code_bytes() > 0)
+        {
+            self.vectors.stop_storing();
+        }
+    }
+
+    /// Returns whether this is a remote table that stores vectors until its graph gets codes.
+    pub(crate) fn is_awaiting_codes(&self) -> bool {
+        self.vectors.is_remote()
+            && self.vectors.is_storing()
+            && self.options.algorithm == VectorAlgorithm::Graph
+            && self.vectors.get_vector_bytes() >= MIN_DISK_VECTOR_BYTES
+    }
+
     /// Overwrites vectors and, if `graph` is given, their codes.
     pub fn write_vectors(
         &self,
         graph: Option<&Graph>,
         inserts: &[(NodeId, &[u8])],
     ) -> Result<(), VectorError> {
-        // Without codes, a search reads too many vectors to ask a holder for them.
-        if self.vectors.is_remote() && graph.is_some_and(|graph| graph.get_code_bytes() > 0) {
-            self.vectors.stop_storing();
-        }
         for &(node_id, vector) in inserts {
             self.vectors.write_vector(node_id, vector)?;
             if let Some(graph) = graph {

@@ -29,8 +29,9 @@ impl VectorTable {
         }
     }
 
+    /// Returns false after [`Self::stop_storing`].
     #[inline]
-    pub(crate) fn is_storing(&self) -> bool {
+    pub fn is_storing(&self) -> bool {
         self.stored_slot_limit.load(Acquire) == NO_SLOT_LIMIT
     }
 

@@ -27,8 +27,6 @@ const MIN_MARGIN_BYTES: u64 = 32 << 20;
 /// size, so the next one is made when the records since then could have reached the limit.
 const MAX_GROWTH_FACTOR: u64 = 64;
 const MIN_UNMEASURED_BYTES: u64 = 1 << 20;
-/// A dropped table's vectors may take the limit of a node that holds none in memory, divided by this.
-const EVACUATION_DIVISOR: u64 = 16;
 /// How often the primary reads its followers' reports, and a node over its limit measures again.
 const EXCESS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// With the polls' interval, it bounds how much of a follower's reserve writes can use up.
@@ -92,10 +90,6 @@ fn compute_peer_limits(nodes: &[NodeStatus], voters: &[NodeAddress]) -> NodeLimi
         _ => node.spare_disk_bytes,
     }));
     disk_sizes.sort_unstable_by_key(|&bytes| std::cmp::Reverse(bytes));
-    let lacks_resident_vectors = |node: &&NodeStatus| {
-        node.state == ServingState::Serving
-            && (node.stores_vectors_on_disk || !node.has_all_vectors())
-    };
     NodeLimits {
         free_memory_bytes: (list_bounding_followers(nodes, voters)
             .map(|node| node.free_memory_bytes))
@@ -104,9 +98,6 @@ fn compute_peer_limits(nodes: &[NodeStatus], voters: &[NodeAddress]) -> NodeLimi
             .get(voters.len() / 2)
             .copied()
             .unwrap_or(u64::MAX),
-        max_evacuated_bytes: (nodes.iter().filter(lacks_resident_vectors))
-            .map(|node| node.memory_limit_bytes / EVACUATION_DIVISOR)
-            .fold(u64::MAX, u64::min),
     }
 }
 

@@ -153,21 +153,10 @@ fn free_a_sparse_dropped_table_at_the_limit() {
     let numbers = (0..VECTOR_COUNT).filter(|number| number % 5 < 3);
     primary.write_all(numbers.map(|number| delete_key(&format!("w:{number}"))));
     primary.finish_background_work();
-    assert_eq!(primary.store.state.read().tables.len(), 1);
+    let tables = primary.store.state.read().tables.clone();
+    let slot_counts = Vec::from_iter(tables.iter().map(|table| table.get_slot_count() as usize));
+    assert_eq!(slot_counts, [1, VECTOR_COUNT * 2 / 5]);
     assert_eq!(primary.write_one(set_point(2)), Reply::Integer(1));
-}
-
-#[test]
-fn keep_a_sparse_dropped_table_while_another_node_could_not_hold_its_vectors() {
-    let mut primary = create_primary_with_vectors();
-    primary.planner.set_node_limits(NodeLimits {
-        max_evacuated_bytes: MIB as u64,
-        ..NodeLimits::default()
-    });
-    primary.write_one(drop_index("first", false));
-    primary.write_all((1000..VECTOR_COUNT).map(|number| delete_key(&format!("w:{number}"))));
-    primary.finish_background_work();
-    assert_eq!(primary.store.state.read().tables.len(), 2);
 }
 
 #[test]

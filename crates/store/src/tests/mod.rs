@@ -1,6 +1,7 @@
 //! Tests of planning, applying and redoing, through the public API where it suffices.
 
 mod commands;
+mod evacuation;
 mod expiry;
 pub(crate) mod fixture;
 mod forced_positions;
