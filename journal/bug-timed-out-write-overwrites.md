@@ -3,7 +3,7 @@
 Found by an independent tester (a model), whose part was clients and connectors.
 
 **How it showed.** redis-py at its defaults set a field to `reserved`, then to `sold`. Both calls succeeded, and a second later the field was `reserved` for good.
-It took a write queue that was full for over 5 s, or a primary that was paused for 6.5 s during a bulk load. Then up to 14 of 40 clients lost their last acknowledged value.
+It took a write queue that was full for over 5 s, or a primary that was paused for 6.5 s. During a bulk load up to 14 of 40 clients then lost their last acknowledged value, and a single client with a 300 KB document did every time.
 
 **Cause.** The client timed out, closed its connection and sent the write again on another. The first copy was still waiting for the queue. The fix of
 [bug 29](bug-29-closed-connection-writes.md) gave a closed socket 100 ms to answer with a reset, but a socket resets only if it gets data, and this one was owed no other reply.
