@@ -24,9 +24,9 @@ The server's CPU time for each document was equal within the noise. Hashes lose 
 | Memory | 2 | About 1,200 | 895 |
 | Disk | 3 | 122 | 770 |
 
-Disk mode was ten times slower. With four cores for all nodes and other work, single batches there took up to 33 s even with the shorter backfill steps, and the last run had an election. The cause was not found.
+Disk mode was ten times slower. With four cores for all nodes and other work, single batches there took up to 33 s even with the shorter backfill steps, and the last run had an election. The cause was [found later](bug-graph-repair-stalls-writes.md).
 
-At 2b01b3e, with seed 31, memory mode passed 30 minutes: 1,021 actions, and a peak of 772 MiB. **Disk mode failed** after 24 minutes and 179 actions, because [a write had no reply for 120 s](bug-unexplained-write-pauses.md). No process died, and the peak was 701 MiB.
+At 2b01b3e, with seed 31, memory mode passed 30 minutes: 1,021 actions, and a peak of 772 MiB. **Disk mode failed** after 24 minutes and 179 actions, because [a write had no reply for 120 s](bug-graph-repair-stalls-writes.md). No process died, and the peak was 701 MiB.
 
 The short form runs in CI without cgroups, at an eighth of the sizes. It bounds resident memory by the documented shares, 448 MiB in all; its peak was 207 MiB in the one run of each mode that was read.
 

@@ -125,6 +125,34 @@ def test_bound_partial_requests_of_all_clients_together(node: Node) -> None:
     wait_until(lambda: read_field("client_buffer_bytes") == initial_bytes, "freed buffers")
 
 
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_evict_stalled_uploads_for_a_larger_request(node: Node, is_transaction: bool) -> None:
+    request = encode_request("HSET", "stalled", "f", bytes(28 * MIB))
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(RawClient(node.port)) for _ in range(4)]
+        for client in clients:
+            client.send_bytes(b"MULTI\n" + request if is_transaction else request[:MIB])
+            if is_transaction:
+                assert [client.read_reply(), client.read_reply()] == [b"OK", b"QUEUED"]
+        wait_until(
+            lambda: int(node.get_info("clients")["client_buffer_bytes"]) > 112 * MIB, "the charges"
+        )
+
+        def write_large_value() -> bool:
+            with RawClient(node.port) as writer:
+                return bool(writer.execute("HSET", "large", "f", bytes(30 * MIB)) == 1)
+
+        wait_until(write_large_value, "an accepted write")
+        rest = b"EXEC\n" if is_transaction else request[MIB:]
+        replies = []
+        for client in clients:
+            with contextlib.suppress(OSError, EOFError):
+                client.send_bytes(rest)
+                replies.append(client.read_reply())
+    # Only as many are evicted as the write needs.
+    assert 2 <= sum(not isinstance(reply, ErrorReply) for reply in replies) <= 3
+
+
 def test_charge_the_arguments_of_a_request_before_they_are_parsed(node: Node) -> None:
     with RawClient(node.port) as client:
         client.send_bytes(b"*1000000\r\n")

@@ -11,7 +11,7 @@ import pytest
 import redis
 from memory_cgroups import create_cgroups, join_cgroup
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from harness.raw_client import ErrorReply, RawClient, encode_request
 
 MIB = 1 << 20
@@ -72,7 +72,6 @@ def test_evict_a_transaction_that_fits_the_budget_but_not_the_process(
         assert any(reply and reply.message.startswith("OOM") for reply in errors)
 
 
-@pytest.mark.xfail(reason="no limit counts the pages of a tmpfs", strict=False)
 def test_refuse_writes_before_files_on_a_tmpfs_fill_the_cgroup(
     cgroup: Path, cluster: Cluster
 ) -> None:
@@ -87,3 +86,14 @@ def test_refuse_writes_before_files_on_a_tmpfs_fill_the_cgroup(
 
         with pytest.raises(redis.OutOfMemoryError):
             write_documents()
+        key_count = node.execute("DBSIZE")
+        assert key_count >= 20
+        assert node.restart().wait_until_serving().execute("DBSIZE") == key_count
+        cluster.wait_for_primary().execute("FLUSHALL")
+
+        def is_write_accepted() -> bool:
+            with contextlib.suppress(redis.OutOfMemoryError):
+                return bool(node.execute("HSET", "key", "f", bytes(4 * MIB)))
+            return False
+
+        wait_until(is_write_accepted, "an accepted write")

@@ -1,15 +1,20 @@
 //! Listings of directories, and durable and gradual changes to them.
 
 use fs_err::{File, OpenOptions};
-use rustix::fs::Mode;
+use rustix::fs::{FsWord, Mode};
 use std::io::ErrorKind::{NotADirectory, NotFound, UnexpectedEof};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::time::Instant;
 use std::{io, thread};
 
 /// Freed by one truncation, so that a log fsync waits for at most this much.
 const REMOVAL_STEP_BYTES: u64 = 16 << 20;
+/// The `f_type` of a tmpfs.
+const TMPFS_MAGIC: FsWord = 0x0102_1994;
+
+static TMPFS_LIMIT: OnceLock<fn() -> u64> = OnceLock::new();
 
 /// Makes the creation, renaming and removal of files in `directory` durable.
 pub fn sync_directory(directory: &Path) -> io::Result<()> {
@@ -42,11 +47,20 @@ pub fn is_id_name(name: &str, suffix: &str) -> bool {
         .is_some_and(|id| id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit()))
 }
 
+/// Files on a tmpfs take memory, so `measure_free_bytes` bounds its free space from now on.
+pub fn set_tmpfs_limit(measure_free_bytes: fn() -> u64) {
+    TMPFS_LIMIT.get_or_init(|| measure_free_bytes);
+}
+
 /// Returns the bytes that are available in the file system of `directory`.
 pub fn get_free_bytes(directory: &Path) -> u64 {
     // A file system that gives no figures is taken to have space; a write will tell.
-    rustix::fs::statvfs(directory).map_or(u64::MAX, |usage| {
-        usage.f_bavail.saturating_mul(usage.f_frsize)
+    rustix::fs::statfs(directory).map_or(u64::MAX, |usage| {
+        let free_bytes = usage.f_bavail.saturating_mul(usage.f_frsize as u64);
+        match TMPFS_LIMIT.get().filter(|_| usage.f_type == TMPFS_MAGIC) {
+            Some(measure_free_bytes) => free_bytes.min(measure_free_bytes()),
+            None => free_bytes,
+        }
     })
 }
 

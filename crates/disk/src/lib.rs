@@ -13,7 +13,7 @@ pub use block_file::{BLOCK_BYTES, BlockFile};
 pub use descriptor_budget::BudgetedFile;
 pub use directory::{
     get_free_bytes, is_id_name, is_read_failure, list_file_names, remove_file_gradually,
-    restrict_new_files_to_owner, sync_directory,
+    restrict_new_files_to_owner, set_tmpfs_limit, sync_directory,
 };
 pub use page_cache::CachedPages;
 pub use step_hook::StepHook;

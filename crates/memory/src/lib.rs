@@ -14,7 +14,8 @@ pub use allocator::ReleasingAllocator;
 pub use atomic_table::{AtomicCell, AtomicTable};
 pub use huge_pages::{HUGE_PAGE_BYTES, HugePagePolicy, set_huge_page_budget};
 pub use process::{
-    get_process_memory_limit, get_spare_memory_bytes, measure_free_memory, set_process_memory_limit,
+    get_process_memory_limit, get_spare_memory_bytes, get_tmpfs_bytes, measure_free_memory,
+    set_process_memory_limit, set_tmpfs_bytes,
 };
 pub use row_table::{CONTIGUOUS_ROW_COUNT, RowTable, prefetch_bytes, prefetch_cache_line};
 pub use shared_copy::{append_shared_bytes, copy_shared_bytes, load_shared_bytes};

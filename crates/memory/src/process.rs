@@ -3,9 +3,11 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The limit, and `/proc/self/statm`. It stays open, so that a measurement needs no descriptor.
 static PROCESS: OnceLock<(u64, File)> = OnceLock::new();
+static TMPFS_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// Declares the memory of the machine or cgroup. Until the first call it counts as unlimited.
 pub fn set_process_memory_limit(limit_bytes: u64) -> std::io::Result<()> {
@@ -27,10 +29,19 @@ pub fn get_spare_memory_bytes() -> u64 {
         .max((limit_bytes / 4).min(64 << 20))
 }
 
-/// Returns the limit minus the resident bytes.
+/// Declares the files on a tmpfs that count toward the limit, and are not resident in the process.
+pub fn set_tmpfs_bytes(byte_count: u64) {
+    TMPFS_BYTES.store(byte_count, Relaxed);
+}
+
+pub fn get_tmpfs_bytes() -> u64 {
+    TMPFS_BYTES.load(Relaxed)
+}
+
+/// Returns the limit minus the resident bytes and the files on a tmpfs.
 pub fn measure_free_memory() -> u64 {
     PROCESS.get().map_or(u64::MAX, |(limit_bytes, file)| {
-        limit_bytes.saturating_sub(read_resident_bytes(file).unwrap_or(0))
+        limit_bytes.saturating_sub(read_resident_bytes(file).unwrap_or(0) + get_tmpfs_bytes())
     })
 }
 

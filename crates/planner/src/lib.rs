@@ -27,7 +27,8 @@ pub use lookahead::{NeighborFinder, NeighborHints};
 pub use memory::NodeLimits;
 pub use repairs::{RepairSteps, TableRepairs};
 pub use vecgraft_memory::{
-    get_spare_memory_bytes, measure_free_memory, set_huge_page_budget, set_process_memory_limit,
+    get_spare_memory_bytes, get_tmpfs_bytes, measure_free_memory, set_huge_page_budget,
+    set_process_memory_limit, set_tmpfs_bytes,
 };
 
 use backfill_pace::BackfillPace;
@@ -469,6 +470,8 @@ impl BatchPlan<'_> {
     fn execute_maintenance(&mut self, request: &Maintenance) {
         match request {
             &Maintenance::BeginLeadership { nonce, is_forced } => {
+                // No write is accepted until this record is applied.
+                self.limits.graph_timeout = self.limits.graph_timeout.and(Some(Duration::ZERO));
                 let parent_position = self.position;
                 self.edit_catalog().lineage.push_leadership(Leadership {
                     nonce,

@@ -10,13 +10,15 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use vecgraft_store::{get_spare_memory_bytes, measure_free_memory};
 
 /// A request or reply of this size is charged before it is allocated.
 pub const LARGE_BUFFER_BYTES: usize = 256 << 10;
 /// A growing charge is compared with the free memory of the process at each multiple of this size.
 const PROCESS_CHECK_BYTES: usize = 1 << 20;
+/// A client that leaves a large request or transaction unfinished for this long yields its room.
+const INPUT_STALL_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct ClientLabels {
@@ -45,6 +47,8 @@ pub struct Client {
     buffer_bytes: AtomicUsize,
     /// The part of `buffer_bytes` that cannot be freed without the loss of an acknowledgement.
     owed_bytes: AtomicUsize,
+    /// Set while the connection waits for the rest of a large request or transaction.
+    input_wait_time: Mutex<Option<Instant>>,
 }
 
 impl Client {
@@ -88,6 +92,12 @@ impl Client {
         let buffer_bytes = self.buffer_bytes.load(Relaxed);
         let owed_bytes = self.owed_bytes.load(Relaxed);
         (buffer_bytes, buffer_bytes.saturating_sub(owed_bytes))
+    }
+
+    /// Returns how long the client has stalled inside a large request or transaction, if it has.
+    fn get_stall_duration(&self) -> Option<Duration> {
+        let duration = self.input_wait_time.lock().as_ref()?.elapsed();
+        (duration >= INPUT_STALL_TIME).then_some(duration)
     }
 
     /// Formats a line of `CLIENT LIST`.
@@ -166,12 +176,14 @@ impl ClientRegistry {
             is_evicted: AtomicBool::new(false),
             buffer_bytes: AtomicUsize::new(0),
             owed_bytes: AtomicUsize::new(0),
+            input_wait_time: Mutex::default(),
         });
         members.clients.insert(client.id, client.clone());
         Some(Registration {
             client,
             registry: self.clone(),
             read_ahead_bytes: 0,
+            is_waiting_for_input: false,
         })
     }
 
@@ -260,6 +272,7 @@ pub struct Registration {
     pub client: Arc<Client>,
     registry: Arc<ClientRegistry>,
     read_ahead_bytes: usize,
+    is_waiting_for_input: bool,
 }
 
 impl Registration {
@@ -295,6 +308,13 @@ impl Registration {
         self.client.owed_bytes.store(owed_bytes, Relaxed);
     }
 
+    /// Records whether the connection waits for the rest of a large request or transaction.
+    pub fn set_waiting_for_input(&mut self, is_waiting: bool) {
+        if std::mem::replace(&mut self.is_waiting_for_input, is_waiting) != is_waiting {
+            *self.client.input_wait_time.lock() = is_waiting.then(Instant::now);
+        }
+    }
+
     pub fn get_budget_bytes(&self) -> usize {
         self.registry.max_buffer_bytes
     }
@@ -326,25 +346,27 @@ impl Registration {
         result.is_ok()
     }
 
-    /// Makes room for `byte_count` more by evicting connections that can free more than this one
-    /// would then have. Returns false, and evicts none, if they are not enough.
+    /// Makes room for `byte_count` more by evicting stalled connections, and then those that can free
+    /// more than this one would have. Returns false, and evicts none, if they are not enough.
     pub fn evict_larger_clients(&self, byte_count: usize) -> bool {
         let members = self.registry.members.lock();
         let min_bytes = self.client.get_charge().1 + byte_count + LARGE_BUFFER_BYTES;
         let (mut total_bytes, mut candidates) = (byte_count, Vec::new());
         for client in members.clients.values() {
             let (buffer_bytes, freeable_bytes) = client.get_charge();
+            let stall_duration =
+                (client.get_stall_duration()).filter(|_| client.id != self.client.id);
             total_bytes += buffer_bytes;
             if client.is_evicted() {
                 total_bytes -= freeable_bytes;
-            } else if freeable_bytes >= min_bytes {
-                candidates.push((freeable_bytes, client));
+            } else if stall_duration.is_some() || freeable_bytes >= min_bytes {
+                candidates.push(((stall_duration, freeable_bytes), client));
             }
         }
-        candidates.sort_by_key(|(freeable_bytes, _)| *freeable_bytes);
+        candidates.sort_by_key(|(priority, _)| *priority);
         let mut victims = Vec::new();
         while total_bytes > self.get_budget_bytes() {
-            let Some((freeable_bytes, client)) = candidates.pop() else {
+            let Some(((_, freeable_bytes), client)) = candidates.pop() else {
                 return false;
             };
             total_bytes -= freeable_bytes;
@@ -352,6 +374,15 @@ impl Registration {
         }
         victims.into_iter().for_each(|client| client.evict());
         true
+    }
+
+    /// Makes room in the process. Returns false if no other connection has stalled.
+    pub fn evict_stalled_clients(&self) -> bool {
+        let mut clients = self.registry.list_clients();
+        clients
+            .retain(|client| client.id != self.client.id && client.get_stall_duration().is_some());
+        clients.iter().for_each(|client| client.evict());
+        !clients.is_empty()
     }
 
     /// Lets an evicted connection compete again, with its current charge.

@@ -1,16 +1,33 @@
 //! Reads the resources of the machine, the cgroup and this process.
 
 use rustix::process::{Resource, getrlimit, setrlimit};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 /// Returns the smallest of the machine's memory and the limits of this process's cgroups.
 pub fn read_memory_limit_bytes() -> Option<u64> {
-    let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let cgroup_limit = find_cgroup_memory_limit(Path::new("/sys/fs/cgroup"), &cgroups);
-    read_kibibyte_field("/proc/meminfo", "MemTotal:")
-        .into_iter()
-        .chain(cgroup_limit)
-        .min()
+    let cgroup_limit = find_limiting_cgroup().map(|(limit_bytes, _)| limit_bytes);
+    cgroup_limit.or_else(|| read_kibibyte_field("/proc/meminfo", "MemTotal:"))
+}
+
+/// Returns the bytes of all files on a tmpfs that count toward that limit.
+pub fn read_tmpfs_bytes() -> Option<u64> {
+    static STATISTICS_PATH: LazyLock<Option<PathBuf>> =
+        LazyLock::new(|| Some(find_limiting_cgroup()?.1.join("memory.stat")));
+    let Some(path) = &*STATISTICS_PATH else {
+        return read_kibibyte_field("/proc/meminfo", "Shmem:");
+    };
+    let text = std::fs::read_to_string(path).ok()?;
+    // In version 1, only the first name includes the descendants.
+    (["total_shmem ", "shmem "].iter()).find_map(|name| parse_field(&text, name))
+}
+
+/// Returns the limit and the directory of the cgroup that allows less than the machine has.
+fn find_limiting_cgroup() -> Option<(u64, PathBuf)> {
+    let cgroups = std::fs::read_to_string("/proc/self/cgroup").ok()?;
+    let machine_bytes = read_kibibyte_field("/proc/meminfo", "MemTotal:");
+    find_cgroup_memory_limit(Path::new("/sys/fs/cgroup"), &cgroups)
+        .filter(|(limit_bytes, _)| machine_bytes.is_none_or(|bytes| *limit_bytes < bytes))
 }
 
 pub fn read_resident_bytes() -> u64 {
@@ -28,13 +45,16 @@ pub fn raise_open_file_limit() -> u64 {
 }
 
 fn read_kibibyte_field(path: &str, name: &str) -> Option<u64> {
-    let text = std::fs::read_to_string(path).ok()?;
+    Some(parse_field(&std::fs::read_to_string(path).ok()?, name)? << 10)
+}
+
+fn parse_field(text: &str, name: &str) -> Option<u64> {
     let value = text.lines().find_map(|line| line.strip_prefix(name))?;
-    Some(value.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+    value.split_whitespace().next()?.parse().ok()
 }
 
 /// `cgroups` is the content of `/proc/self/cgroup`. A limit on any ancestor applies too.
-fn find_cgroup_memory_limit(mount_directory: &Path, cgroups: &str) -> Option<u64> {
+fn find_cgroup_memory_limit(mount_directory: &Path, cgroups: &str) -> Option<(u64, PathBuf)> {
     let find_limit = |line: &str| {
         let (controllers, path) = line.split_once(':')?.1.split_once(':')?;
         let (directory, file_name) = match controllers {
@@ -44,8 +64,11 @@ fn find_cgroup_memory_limit(mount_directory: &Path, cgroups: &str) -> Option<u64
         };
         Path::new(path.trim_start_matches('/'))
             .ancestors()
-            .filter_map(|group| std::fs::read_to_string(directory.join(group).join(file_name)).ok())
-            .filter_map(|text| text.trim().parse::<u64>().ok())
+            .filter_map(|group| {
+                let group_directory = directory.join(group);
+                let text = std::fs::read_to_string(group_directory.join(file_name)).ok()?;
+                Some((text.trim().parse::<u64>().ok()?, group_directory))
+            })
             .min()
     };
     cgroups.lines().filter_map(find_limit).min()
@@ -68,8 +91,14 @@ mod tests {
             std::fs::write(path, content).unwrap();
         }
         let find_limit = |cgroups| find_cgroup_memory_limit(mount.path(), cgroups);
-        assert_eq!(find_limit("0::/pod/container\n"), Some(4096));
-        assert_eq!(find_limit("4:memory:/not/mounted\n0::/\n"), Some(1024));
+        assert_eq!(
+            find_limit("0::/pod/container\n"),
+            Some((4096, mount.path().join("pod")))
+        );
+        assert_eq!(
+            find_limit("4:memory:/not/mounted\n0::/\n"),
+            Some((1024, mount.path().join("memory")))
+        );
         assert_eq!(find_limit("0::/\n"), None);
     }
 }

@@ -41,6 +41,7 @@ impl MemoryLimits {
             .context("cannot read the machine's memory size: give --max-memory")?;
         vecgraft_store::set_process_memory_limit(total_bytes)
             .context("cannot open /proc/self/statm")?;
+        vecgraft_disk::set_tmpfs_limit(measure_tmpfs_space);
         let limits = Self::divide_memory(
             total_bytes,
             options.max_memory,
@@ -80,6 +81,20 @@ impl MemoryLimits {
     }
 }
 
+fn update_tmpfs_bytes() {
+    // Without a free descriptor, the last measurement stays.
+    if let Some(byte_count) = machine::read_tmpfs_bytes() {
+        vecgraft_store::set_tmpfs_bytes(byte_count);
+    }
+}
+
+/// Returns the memory that files may still take. Only a node with files on a tmpfs calls it.
+fn measure_tmpfs_space() -> u64 {
+    update_tmpfs_bytes();
+    vecgraft_store::measure_free_memory()
+        .saturating_sub(vecgraft_store::get_spare_memory_bytes() / 2)
+}
+
 /// Makes the node refuse new data while the process is close to being killed. That covers memory
 /// that no limit counts, and a `--max-memory` that the machine cannot honor.
 pub async fn watch_resident_memory(server: Arc<Server>) {
@@ -88,7 +103,10 @@ pub async fn watch_resident_memory(server: Arc<Server>) {
     };
     let spare_bytes = vecgraft_store::get_spare_memory_bytes();
     loop {
-        let resident_bytes = machine::read_resident_bytes();
+        if vecgraft_store::get_tmpfs_bytes() > 0 {
+            update_tmpfs_bytes();
+        }
+        let resident_bytes = machine::read_resident_bytes() + vecgraft_store::get_tmpfs_bytes();
         let is_short = resident_bytes > total_bytes - spare_bytes;
         server.node.set_memory_shortage(is_short.then(|| {
             format!(

@@ -507,6 +507,8 @@ impl Channel {
                 result
             }
         };
+        let is_unfinished = self.reserved_input_bytes + self.external_bytes >= LARGE_BUFFER_BYTES;
+        (self.registration).set_waiting_for_input(is_unfinished && result.is_pending());
         if result.is_pending() && self.server.clients.is_budget_low() {
             self.replies.output.release_spare_capacity();
             // Reclaiming fails while a queued command refers to the buffer, and so keeps it alive.

@@ -2,7 +2,7 @@
 //!
 //! A connection waits for room, but at most `RESERVATION_TIMEOUT`: the connections that hold the budget
 //! may wait for each other, and a client resends its pipeline after a timeout of its own. It then evicts
-//! larger connections, or fails.
+//! stalled or larger connections, or fails.
 
 use crate::clients::Registration;
 use futures_util::FutureExt;
@@ -35,7 +35,7 @@ struct Shortage {
 
 impl ReservationWait {
     /// Adds `byte_count` to the charge until its next update, and returns whether it did.
-    /// Without `fits_process` it only waits.
+    /// Without `fits_process` it evicts only stalled connections.
     pub fn poll_reservation(
         &mut self,
         registration: &mut Registration,
@@ -63,10 +63,12 @@ impl ReservationWait {
             if fits_process && registration.try_reserve(byte_count) {
                 return Poll::Ready(true);
             }
-            if !fits_process
-                || now > eviction_time + EVICTION_TIMEOUT
-                || !registration.evict_larger_clients(byte_count)
-            {
+            let evict_clients = || match fits_process {
+                true => registration.evict_larger_clients(byte_count),
+                // The memory of a client that was evicted by an earlier poll may not be free yet.
+                false => registration.evict_stalled_clients() || eviction_time < now,
+            };
+            if now > eviction_time + EVICTION_TIMEOUT || !evict_clients() {
                 return Poll::Ready(false);
             }
             shortage.eviction_time = Some(eviction_time);

@@ -1,0 +1,14 @@
+# A node with its files on a tmpfs was killed while it was filled
+
+Noted during the fixes of [bug 43](bug-43-text-kills-voters.md) and the other memory bugs.
+
+**How it showed.** In a cgroup of 1 GiB with `--data-dir` in `/dev/shm`, a load ended with the kernel killing the node, before any `OOM` reply.
+
+**Cause.** The files' pages count toward the cgroup, but are not resident in the process. And the file system reported its own size as free.
+
+**Fix.** The free space of a tmpfs is at most the memory that is left, so the reserve for the next checkpoint holds in memory. The free memory
+leaves out the `shmem` of the limiting cgroup, or of the machine. Other users of the same tmpfs count only if they share that limit.
+
+**Cost.** Such a node reads `memory.stat` or `/proc/meminfo` for each measurement of its free space. Other nodes do not.
+
+**Test.** `test_refuse_writes_before_files_on_a_tmpfs_fill_the_cgroup` in `tests/storage/test_client_peaks.py`.
