@@ -6,11 +6,14 @@ Found by an independent tester (a model), whose part was clients and connectors.
 
 **Cause.** The node sent one error and closed, so the last command had no reply, and the client resent them all.
 
-**Fix.** Such a stream is still well-formed. The node now answers its rest with the error, by the code that does so for [the client budget](bug-client-budget-repeats-writes.md).
+**Fix.** Such a stream is still well-formed. The node answers that request with an error, discards its bytes and goes on. Inside `MULTI` it aborts the transaction.
+
+The first fix refused the rest of the pipeline, as for [the client budget](bug-client-budget-repeats-writes.md). An independent tester (a model) showed that a client that never pauses then got that error
+for every later command. It also showed that the budget's own refusal never reached its limit of 60 s, because that was checked only after a pause.
 
 **Cost.** A client that sends only the header of such a request gets its error at once, but its close only after 5 s.
 
-**Test.** `test_apply_the_writes_before_a_request_above_its_limits_once` in `tests/server/test_oversized_pipelines.py`.
+**Test.** `test_refuse_only_the_request_that_is_above_its_limits` and `test_close_an_evicted_connection_whose_client_never_pauses` in `tests/server/test_oversized_pipelines.py`.
 
 ## A commit that outlasts the client's timeout (open)
 

@@ -44,16 +44,30 @@ def test_name_the_limit_to_a_stock_client_whose_transaction_exceeds_it(
 
 
 @pytest.mark.parametrize("key_count", [1, 1_100_000], ids=["bytes", "arguments"])
-def test_apply_the_writes_before_a_request_above_its_limits_once(
-    primary: Node, key_count: int
-) -> None:
+def test_refuse_only_the_request_that_is_above_its_limits(primary: Node, key_count: int) -> None:
     keys = [bytes(65 * MIB)] if key_count == 1 else [b"k"] * key_count
     with redis.Redis(host="127.0.0.1", port=primary.port, socket_timeout=60) as client:
         pipeline = client.pipeline(transaction=False).hincrby("counter", "n", 1)
         pipeline.delete(*keys).hincrby("counter", "n", 10)
         with pytest.raises(redis.ResponseError, match="exceeds the limit"):
             pipeline.execute()
-    assert primary.execute("HGET", "counter", "n") == b"1"
+        assert client.hincrby("counter", "n", 100) == 111
+        transaction = client.pipeline().hincrby("counter", "n", 1).delete(*keys)
+        with pytest.raises(redis.ResponseError, match="exceeds the limit"):
+            transaction.execute()
+    assert primary.execute("HGET", "counter", "n") == b"111"
+
+
+def test_close_an_evicted_connection_whose_client_never_pauses(cluster: Cluster) -> None:
+    node = cluster.start_primary(max_client_memory="16mb")
+    with RawClient(node.port) as client:
+        assert "--max-client-memory" in client.execute("ECHO", bytes(20 * MIB)).message
+        deadline = time.monotonic() + 90
+        while time.monotonic() < deadline:
+            client.send_bytes(b"PING\n")
+            if not client.socket.recv(1000):
+                break
+        assert time.monotonic() < deadline
 
 
 def test_acknowledge_exactly_the_applied_writes(node: Node) -> None:

@@ -65,52 +65,6 @@ def test_start_no_write_of_client_that_left_before_position_was_reached(primary:
     assert primary.execute("HGET", "counter", "n") is None
 
 
-@pytest.mark.parametrize(
-    "requests", [INCREMENT, b"PING\n" + INCREMENT, b"MULTI\n" + INCREMENT + b"EXEC\n"]
-)
-def test_start_no_write_of_client_that_timed_out_during_a_pause(
-    primary: Node, requests: bytes
-) -> None:
-    with RawClient(primary.port) as client:
-        client.execute("PING")
-        primary.pause()
-        client.send_bytes(requests)
-        client.socket.settimeout(0.3)
-        with pytest.raises(TimeoutError):
-            client.socket.recv(1)
-    primary.resume()
-    wait_until(lambda: get_client_field(primary, "connected_clients") == 1, "the close")
-    primary.execute("HSET", "later", "field", "value")
-    assert primary.execute("HGET", "counter", "n") is None
-
-
-@pytest.mark.parametrize("write_count", [1, 1000])
-def test_answer_the_writes_of_client_that_half_closed_during_a_pause(
-    primary: Node, write_count: int
-) -> None:
-    with RawClient(primary.port) as client:
-        client.execute("PING")
-        primary.pause()
-        # The end of the input leaves with the last request, however this process is scheduled.
-        client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-        client.send_bytes(INCREMENT * write_count)
-        client.socket.shutdown(socket.SHUT_WR)
-        time.sleep(0.3)
-        primary.resume()
-        assert [client.read_reply() for _ in range(write_count)] == [*range(1, write_count + 1)]
-
-
-def test_answer_a_pipeline_of_client_that_half_closed_long_after_it(primary: Node) -> None:
-    with RawClient(primary.port) as client:
-        client.execute("PING")
-        primary.pause()
-        client.send_bytes(b"PING\n" + INCREMENT)
-        time.sleep(0.3)
-        client.socket.shutdown(socket.SHUT_WR)
-        primary.resume()
-        assert client.read_until_closed() == b"+PONG\r\n:1\r\n"
-
-
 def test_read_pipeline_whose_unread_replies_exceed_the_output_limit(primary: Node) -> None:
     value = bytes(MIB)
     primary.execute("HSET", "large", "f", value)

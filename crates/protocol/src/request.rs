@@ -30,7 +30,7 @@ impl RequestLimits {
     };
 }
 
-/// The stream cannot be parsed further, so the connection must be closed.
+/// The parser cannot go on. Only an array request above the limits can still be skipped.
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum ProtocolError {
     #[error("request of at least {byte_count} bytes exceeds the limit of {limit} bytes")]
@@ -180,8 +180,13 @@ pub struct RequestCounter {
 }
 
 impl RequestCounter {
-    /// Consumes `input`, except for an incomplete line. Returns how many requests begin in that part.
-    pub fn skip_requests(&mut self, input: &mut BytesMut) -> Result<usize, ProtocolError> {
+    /// Consumes `input`, except for an incomplete line and for the requests that begin after
+    /// `max_count` others. Returns how many requests begin in the consumed part.
+    pub fn skip_requests(
+        &mut self,
+        input: &mut BytesMut,
+        max_count: usize,
+    ) -> Result<usize, ProtocolError> {
         let mut request_count = 0;
         loop {
             let byte_count = self.missing_bytes.min(input.len() as u64);
@@ -189,6 +194,7 @@ impl RequestCounter {
             self.missing_bytes -= byte_count;
             match (input.first(), self.missing_argument_count) {
                 (None, _) => break,
+                (_, 0) if request_count == max_count => break,
                 (Some(b'$'), 1..) | (Some(b'*'), 0) => {
                     let Some((length, header_bytes)) = parse_length(input)? else {
                         break;

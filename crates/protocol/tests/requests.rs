@@ -49,7 +49,7 @@ proptest! {
         let mut request_count = 0;
         for fragment in stream.chunks(fragment_bytes) {
             input.extend_from_slice(fragment);
-            request_count += counter.skip_requests(&mut input).unwrap();
+            request_count += counter.skip_requests(&mut input, usize::MAX).unwrap();
             prop_assert!(input.len() < 16);
         }
         prop_assert_eq!(request_count, requests.len() + 1);

@@ -16,9 +16,7 @@ struct TcpInfo {
     state: u8,
     _before_unacked: [u8; 23],
     unacked: u32,
-    _before_last_data_sent: [u32; 4],
-    last_data_sent_ms: u32,
-    _last_ack_sent_ms: u32,
+    _before_last_data_recv: [u32; 6],
     last_data_recv_ms: u32,
     last_ack_recv_ms: u32,
     _before_rtt: [u32; 2],
@@ -39,8 +37,10 @@ pub struct TcpStatistics {
     /// False once the peer has closed at least its sending side, or has reset the connection.
     pub is_established: bool,
     pub has_unacknowledged_data: bool,
-    /// For how long no data had moved in either direction when the peer's last segment arrived.
-    pub silence_before_last_segment: Duration,
+    /// Time since data last arrived.
+    pub last_data_age: Duration,
+    /// Time since any segment last arrived: data, an acknowledgement or the end of the input.
+    pub last_segment_age: Duration,
 }
 
 impl TcpStatistics {
@@ -59,15 +59,14 @@ impl TcpStatistics {
                 &raw mut byte_count,
             )
         })?;
-        let silence_ms = (info.last_data_recv_ms.min(info.last_data_sent_ms))
-            .saturating_sub(info.last_ack_recv_ms);
         Ok(Self {
             round_trip_time: Duration::from_micros(info.rtt_us.into()),
             unsent_bytes: info.notsent_bytes,
             acknowledged_bytes: info.bytes_acked,
             is_established: info.state == TCP_ESTABLISHED,
             has_unacknowledged_data: info.unacked > 0,
-            silence_before_last_segment: Duration::from_millis(silence_ms.into()),
+            last_data_age: Duration::from_millis(info.last_data_recv_ms.into()),
+            last_segment_age: Duration::from_millis(info.last_ack_recv_ms.into()),
         })
     }
 }

@@ -1,4 +1,4 @@
-//! Finds where a client's pipeline with writes begins and ends, and whether its client is still there.
+//! Finds where a client's pipeline with writes begins and ends.
 //!
 //! RESP does not mark pipelines. A small one arrives at once, and a large one in pieces with pauses.
 //! So a burst lasts from a write until the connection has neither input nor pending writes, and no
@@ -12,9 +12,8 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
-use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
+use tokio::time::{Instant, Sleep, sleep_until, timeout};
 use vecgraft_model::CommandError;
-use vecgraft_transport::TcpStatistics;
 
 /// Several requests that arrive together are a piece of a pipeline if the last is incomplete, or if
 /// they have this size. redis-py sends the smallest pieces.
@@ -24,18 +23,13 @@ pub(super) const MAX_PIECE_INTERVAL: Duration = Duration::from_millis(300);
 /// Any other client that gets no replies and sends nothing for this long has sent all.
 pub(super) const QUIET_TIME: Duration = Duration::from_millis(20);
 /// Cuts the input of a client that sends without a pause, whatever replies it gets.
-const MAX_LAST_INPUT_TIME: Duration = Duration::from_millis(100);
+pub(super) const MAX_LAST_INPUT_TIME: Duration = Duration::from_millis(100);
 /// The same if it sends pieces. It leaves time to execute them before a handover stops waiting.
 const MAX_LAST_PIECE_TIME: Duration = Duration::from_millis(1500);
 /// A connection that must close answers further pieces for this long.
 pub(super) const MAX_DRAIN_TIME: Duration = Duration::from_secs(3);
 /// A node that accepts writes refuses the rest of a refused pipeline for this long, and then closes.
 const MAX_REFUSAL_TIME: Duration = Duration::from_secs(1);
-/// Time for the reset with which a closed socket, unlike a half-closed one, answers a reply.
-const RESET_TIMEOUT: Duration = Duration::from_millis(100);
-/// The shortest timeout of a client that is told from a half-close. It exceeds Linux's delay of an
-/// acknowledgement, 40 ms.
-const MIN_CLIENT_TIMEOUT: Duration = Duration::from_millis(80);
 
 pub(super) struct Burst {
     _permit: WritePermit,
@@ -68,6 +62,8 @@ pub(super) struct PipelineState {
     pub has_waited_for_data: bool,
     /// The budget was low during a wait, so the read-ahead may not have reached the end of the input.
     pub has_suspended_read_ahead: bool,
+    /// The first input was read so late that its client may have timed out, behind unsent requests.
+    pub has_late_start: bool,
 }
 
 impl PipelineState {
@@ -114,6 +110,9 @@ impl Channel {
     /// may have sent a later write on another connection, which this one would overwrite.
     pub async fn admit_write(&mut self) -> Result<(), CloseReason> {
         if self.burst.is_none() {
+            if self.pipeline.has_late_start {
+                self.read_ahead_to_end().await?;
+            }
             let permit = self.server.write_gate.clone().acquire_permit();
             self.burst = Some(Burst {
                 _permit: self.wait_for(permit).await?,
@@ -123,41 +122,7 @@ impl Channel {
         if self.pipeline.has_waited_for_data {
             self.check_open()?;
         }
-        match self.has_probed_client {
-            true => Ok(()),
-            false => self.check_for_closed_client().await,
-        }
-    }
-
-    /// Fails if the client has closed its socket, and not only its sending side. Only a reply tells
-    /// them apart, because a closed socket answers it with a reset. Without a reply to send, the time
-    /// decides: a client closes its sending side right after its last request, and times out later.
-    async fn check_for_closed_client(&mut self) -> Result<(), CloseReason> {
-        // The kernel's times also hold if this process was paused.
-        let statistics = TcpStatistics::read_from_socket(self.get_tcp_stream())?;
-        if statistics.is_established {
-            return Ok(());
-        }
-        self.check_for_reset()?;
-        let has_timed_out = statistics.silence_before_last_segment
-            >= MIN_CLIENT_TIMEOUT + statistics.round_trip_time;
-        let has_waited = self.read_ahead.has_ended() || self.pipeline.has_suspended_read_ahead;
-        let has_probe = !self.replies.is_empty() || statistics.has_unacknowledged_data;
-        if has_probe && (has_timed_out || has_waited) {
-            self.finish_writes().await?;
-            self.wait_for(sleep(RESET_TIMEOUT + statistics.round_trip_time))
-                .await?;
-            self.check_for_reset()?;
-            self.has_probed_client = true;
-        } else if has_timed_out {
-            return Err(CloseReason::EndOfInput);
-        }
-        Ok(())
-    }
-
-    fn check_for_reset(&mut self) -> Result<(), CloseReason> {
-        let error = self.get_tcp_stream().take_error()?;
-        error.map_or(Ok(()), |error| Err(error.into()))
+        self.check_for_closed_client().await
     }
 
     /// The connection must have no pending writes.

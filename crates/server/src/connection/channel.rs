@@ -6,6 +6,7 @@
 //! after each request and before each wait.
 
 use super::burst::{Burst, PipelineState};
+use super::input_end::InputEnd;
 use super::read_ahead::ReadAhead;
 use super::reply_queue::{MIN_WAITING_RESULT_BYTES, ReplyQueue};
 use super::reservation::ReservationWait;
@@ -66,9 +67,8 @@ pub struct Channel {
     pub(super) read_ahead: ReadAhead,
     pub(super) burst: Option<Burst>,
     pub(super) pipeline: PipelineState,
-    /// The client's input has ended, and it has had the time to reset the connection.
-    pub(super) has_probed_client: bool,
-    socket: Socket,
+    pub(super) input_end: InputEnd,
+    pub(super) socket: Socket,
     registration: Registration,
     /// Memory that the connection holds outside the channel's buffers.
     external_bytes: usize,
@@ -98,7 +98,7 @@ impl Channel {
             read_ahead: ReadAhead::default(),
             burst: None,
             pipeline: PipelineState::default(),
-            has_probed_client: false,
+            input_end: InputEnd::Open(std::time::Instant::now()),
             external_bytes: 0,
             reserved_input_bytes: 0,
             expected_input: ExpectedInput::default(),
@@ -301,7 +301,7 @@ impl Channel {
     }
 
     /// Returns whether the client has closed at least its sending side, even if input is left.
-    fn is_input_closed(&mut self) -> io::Result<bool> {
+    pub(super) fn is_input_closed(&mut self) -> io::Result<bool> {
         let readiness = self
             .get_tcp_stream()
             .ready(Interest::READABLE)
@@ -402,6 +402,12 @@ impl Channel {
         context: &mut Context,
     ) -> Poll<Result<usize, CloseReason>> {
         let byte_count = ready!(self.read_ahead.poll_chunk(&mut self.socket, context))?;
+        match &mut self.input_end {
+            InputEnd::Open(arrival_time) if byte_count > 0 => {
+                *arrival_time = std::time::Instant::now()
+            }
+            _ => self.record_input_end()?,
+        }
         if self.is_draining {
             self.read_ahead.discard_chunks();
         }
@@ -448,6 +454,9 @@ impl Channel {
                 result
             },
         );
+        if !self.replies.output.get_unsent_bytes().is_empty() {
+            self.record_input_end()?;
+        }
         let is_blocked = self.poll_send(context)?.is_pending();
         self.update_charge()?;
         if !is_blocked {
@@ -499,6 +508,11 @@ impl Channel {
         let result = match self.read_ahead.move_chunk(&mut self.input) {
             Some(byte_count) => Poll::Ready(byte_count),
             None => {
+                if self.server.node.is_accepting_writes()
+                    && self.get_tcp_stream().poll_read_ready(context)?.is_ready()
+                {
+                    self.record_input_age()?;
+                }
                 let socket = Pin::new(&mut self.socket);
                 let result = tokio_util::io::poll_read_buf(socket, context, &mut self.input)?;
                 if let Poll::Ready(byte_count) = result {

@@ -1,4 +1,4 @@
-//! Answers the rest of a pipeline or transaction that exceeds the client budget or a request limit.
+//! Answers the rest of a pipeline or transaction that does not fit the client budget.
 //!
 //! Stock clients resend a whole pipeline whose connection is lost, which would repeat its writes and
 //! hide the reason. So every remaining request gets an error before the connection closes. Only their
@@ -21,6 +21,21 @@ const MAX_REFUSAL_TIME: Duration = Duration::from_secs(60);
 const PARTIAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Channel {
+    /// Discards the array request that starts `input`, however large it is.
+    pub async fn discard_request(&mut self) -> Result<(), CloseReason> {
+        let mut counter = RequestCounter::default();
+        counter.skip_requests(&mut self.input, 1)?;
+        self.release_request_buffer();
+        while counter.is_inside_request() {
+            // The pauses of this request do not end its pipeline.
+            self.pipeline.record_piece();
+            let input = timeout(PARTIAL_REQUEST_TIMEOUT, self.read_input()).await;
+            input.unwrap_or(Err(CloseReason::CloseRequested))?;
+            counter.skip_requests(&mut self.input, 0)?;
+        }
+        Ok(())
+    }
+
     /// Replies with `reason` to `unanswered_count` requests that were parsed, and to all that follow
     /// until the client pauses. Fails if the replies that the connection holds get it evicted again.
     pub async fn refuse_pipeline(
@@ -29,9 +44,9 @@ impl Channel {
         mut unanswered_count: usize,
     ) -> Result<(), CloseReason> {
         let mut counter = RequestCounter::default();
-        unanswered_count += counter.skip_requests(&mut self.input)?;
+        unanswered_count += counter.skip_requests(&mut self.input, usize::MAX)?;
         while self.read_ahead.move_chunk(&mut self.input).is_some() {
-            unanswered_count += counter.skip_requests(&mut self.input)?;
+            unanswered_count += counter.skip_requests(&mut self.input, usize::MAX)?;
         }
         self.input = BytesMut::from(&self.input[..]);
         self.set_external_bytes(0);
@@ -57,14 +72,15 @@ impl Channel {
                     (unanswered_count, needs_reason) = (unanswered_count - error_count, false);
                     return Poll::Ready(Ok(()));
                 }
-                if has_input_ended {
+                let has_timed_out = start_time.elapsed() > MAX_REFUSAL_TIME;
+                if has_input_ended || (has_timed_out && !counter.is_inside_request()) {
                     return Poll::Pending;
                 }
                 (channel.poll_receive(context))
                     .map_ok(|byte_count| has_input_ended = byte_count == 0)
             });
             let result = timeout(pause_time, step).await.ok().transpose()?;
-            unanswered_count += counter.skip_requests(&mut self.input)?;
+            unanswered_count += counter.skip_requests(&mut self.input, usize::MAX)?;
             if result.is_some() {
                 progress_time = Instant::now();
             }

@@ -7,6 +7,7 @@ mod burst;
 mod channel;
 mod data;
 mod eviction;
+mod input_end;
 mod output_buffer;
 mod read_ahead;
 mod reply_queue;
@@ -162,26 +163,17 @@ impl Connection {
             _ => tracing::debug!(%address, %reason, "closing a client connection"),
         }
         let linger_time = match reason {
-            CloseReason::ClientMemoryLimit(_)
-            | CloseReason::Protocol(
-                ProtocolError::RequestTooLarge { .. } | ProtocolError::TooManyArguments { .. },
-            ) if channel.is_authenticated() => {
+            CloseReason::ClientMemoryLimit(_) => {
                 let unanswered_count = usize::from(is_request_unanswered);
                 match channel.refuse_pipeline(&reason, unanswered_count).await {
-                    Ok(()) => ERROR_LINGER_TIME,
-                    Err(error @ CloseReason::Protocol(_)) => {
-                        channel.replies.get_writer().write_error(&error);
-                        ERROR_LINGER_TIME
-                    }
+                    Ok(()) | Err(CloseReason::Protocol(_)) => ERROR_LINGER_TIME,
                     Err(error) => {
                         return tracing::debug!(%address, %error, "cannot refuse a pipeline");
                     }
                 }
             }
             CloseReason::EndOfInput | CloseReason::CloseRequested => DRAIN_LINGER_TIME,
-            CloseReason::ClientMemoryLimit(_)
-            | CloseReason::Protocol(_)
-            | CloseReason::HttpRequest => {
+            CloseReason::Protocol(_) | CloseReason::HttpRequest => {
                 channel.replies.get_writer().write_error(&reason);
                 ERROR_LINGER_TIME
             }
@@ -198,7 +190,9 @@ impl Connection {
     async fn serve_requests(&mut self) -> Result<usize, CloseReason> {
         loop {
             self.wait_for_input().await?;
-            self.execute_buffered_requests().await?;
+            while let Err(reason) = self.execute_buffered_requests().await {
+                Box::pin(self.refuse_oversized_request(reason)).await?;
+            }
             let loop_index = self.channel.get_client().get_loop_index();
             if loop_index != self.channel.loop_index {
                 return Ok(loop_index);
@@ -249,6 +243,26 @@ impl Connection {
         self.channel
             .reserve_request(declared_bytes, argument_count)
             .await
+    }
+
+    /// Answers and discards an array request above the limits, or returns any other `reason`. A close
+    /// would make a stock client resend the earlier writes of its pipeline.
+    async fn refuse_oversized_request(&mut self, reason: CloseReason) -> Result<(), CloseReason> {
+        use ProtocolError::{RequestTooLarge, TooManyArguments};
+        let is_skippable = self.channel.is_authenticated() && self.channel.input.starts_with(b"*");
+        let error =
+            match reason {
+                CloseReason::Protocol(
+                    error @ (RequestTooLarge { .. } | TooManyArguments { .. }),
+                ) if is_skippable => CommandError::Invalid(error.to_string()),
+                _ => return Err(reason),
+            };
+        self.request_parser = RequestParser::default();
+        match self.transaction {
+            Some(_) => self.execute_in_transaction(Err(error)).await?,
+            None => self.write_reply(&Reply::Error(error)),
+        }
+        self.channel.discard_request().await
     }
 
     /// `request_bytes` is the memory of the request that is being executed.

@@ -24,6 +24,14 @@ pub(super) fn get_tcp_stream(socket: &mut Socket) -> &mut TcpStream {
     }
 }
 
+/// Returns whether the alert that ends a TLS stream has been read, even if requests precede it.
+pub(super) fn has_tls_ended(socket: &mut Socket) -> bool {
+    let Either::Right(tls_stream) = socket else {
+        return false;
+    };
+    (tls_stream.get_mut().1.process_new_packets()).is_ok_and(|state| state.peer_has_closed())
+}
+
 /// Moves the socket from its previous event loop's epoll instance to the current one's.
 pub(super) fn register_with_current_loop(socket: &mut Socket) -> io::Result<()> {
     let stream = get_tcp_stream(socket);
