@@ -268,6 +268,8 @@ commit after it restores 5ac28ac.
 - [Read errors stopped all voters until a restart, or one node at every start](bug-read-errors-stop-several-nodes.md)
 - [Transient read errors at a start lost acknowledged writes](bug-read-error-at-start-loses-log.md)
 - [`WAIT` counts nodes of a forced history](bug-wait-counts-forced-history.md)
+- [Superseded voters formed a group although their seed had been forced](bug-voters-ignore-forced-seed.md)
+- [An empty node of a restored cluster joined the original](bug-empty-node-joins-original.md)
 - [`SAVE` confirmed a checkpoint with a damaged vector file](bug-save-keeps-damaged-vectors.md)
 - [A read error at the first start after an upgrade blocked every later start](bug-unreadable-manifest-at-upgrade.md)
 - [A node with `log/` on a mount of its own could not replace its log](bug-log-on-own-mount.md)

@@ -12,4 +12,4 @@ openraft ignores that on a leader too.
 
 **Cost.** A leader that stays stalled causes an election every few seconds. It can commit nothing meanwhile anyway.
 
-**Test.** Seed 106 of `keep_safety_and_recover_after_random_faults`. There is no scripted scenario.
+**Test.** `resume_when_the_leader_has_purged_entries_whose_acknowledgement_was_lost` in the simulation's `log_scenarios.rs`.

@@ -10,6 +10,6 @@ resumed. `WAIT` replied 1, although no other node ever had the write.
 **Fix.** A node records the positions that it has lost before it accepts a forced primary, and `WAIT` replies 0 for them at once. It also counts nobody
 while the node has no primary, because the positions of the others can then be those of a history that it has not seen yet.
 
-**Cost.** Without a primary, `WAIT` waits or replies 0 even if other nodes have the write.
+**Cost.** Without a primary, `WAIT` waits or replies 0 even if other nodes have the write. [A later fix](bug-wait-counts-forced-history.md) replaced that rule.
 
 **Test.** `test_count_no_replica_for_a_write_that_a_force_has_abandoned` in `tests/failover/test_forced_histories.py`.

@@ -7,6 +7,7 @@ import struct
 
 import pytest
 import redis
+from failover_load import wait_for_voters
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
 from harness.checksum import compute_crc32c
@@ -134,3 +135,67 @@ def test_count_no_replica_for_a_write_that_a_force_has_abandoned(
         # The demotion closes the connection if WAIT has not begun.
         with contextlib.suppress(ConnectionResetError):
             assert replies.readline() in (b":0\r\n", b"")
+
+
+def replace_primary_with_voters(
+    cluster: Cluster, primary: Node, seed_address: str
+) -> tuple[Node, Node]:
+    """Replaces `primary` with two voters, and kills all three. The first coordinates a restart."""
+    seed_addresses = f"{primary.address},{seed_address}"
+    voters = [cluster.create_node(replica_of=seed_addresses).start() for _ in range(2)]
+    first, second = sorted(voters, key=lambda voter: voter.address)
+    primary.execute("VOTER", "ADD", "127.0.0.1", first.wait_until_serving().port)
+    wait_for_voters([primary, first])
+    primary.execute("VOTER", "REMOVE", "127.0.0.1", primary.port)
+    cluster.wait_for_primary([first]).execute(
+        "VOTER", "ADD", "127.0.0.1", second.wait_until_serving().port
+    )
+    wait_for_voters(voters)
+    for node in (primary, second, first):
+        node.kill()
+    return first, second
+
+
+def test_count_no_node_of_a_forced_history_on_a_restarted_primary(
+    cluster: Cluster, primary: Node
+) -> None:
+    forced = stop_replica_with_checkpoint(cluster, primary)
+    proxy = cluster.create_proxy(forced)
+    first, second = replace_primary_with_voters(cluster, primary, proxy.address)
+    forced.flags["advertise"] = proxy.address
+    force_failover(cluster, forced)
+    cluster.start_replica(proxy).wait_until_serving(forced.get_position())
+    # Polls outlast this round trip, and the probes of consensus do not.
+    proxy.round_trip_s = 0.7
+    first.start()
+    wait_until(
+        lambda: first.get_info().get("master_port") == str(proxy.port), "a reply of the forced node"
+    )
+    second.start()
+
+    restarted = cluster.wait_for_primary([first, second])
+    restarted.execute("HSET", "key", "field", "value")
+
+    assert restarted.execute("WAIT", 1, 0) == 1
+    assert restarted.execute("WAIT", 2, 500) == 1
+
+
+@pytest.mark.parametrize("is_seed_forced", [True, False])
+def test_form_no_group_while_a_seed_knows_of_a_force(
+    cluster: Cluster, primary: Node, is_seed_forced: bool
+) -> None:
+    forced = stop_replica_with_checkpoint(cluster, primary)
+    seed = forced if is_seed_forced else cluster.create_node(replica_of=forced.address)
+    voters = replace_primary_with_voters(cluster, primary, seed.address)
+    # The forced node has never heard of these voters, so it does not contact them.
+    force_failover(cluster, forced)
+    forced.execute("HSET", "key", "field", "value")
+    if not is_seed_forced:
+        seed.start().wait_until_serving()
+
+    for voter in voters:
+        voter.start()
+
+    for voter in voters:
+        assert voter.wait_until_serving().execute("HGET", "key", "field") == b"value"
+        assert "accepting writes" not in voter.read_log().rpartition("listening")[2]

@@ -6,10 +6,11 @@ import time
 import pytest
 from failover_load import replace_disk, try_write, wait_for_voters
 
-from harness import Cluster, wait_for_convergence, wait_until
+from harness import Cluster, Node, wait_for_convergence, wait_until
 
 LARGE_WRITE_COUNT = 60
 VALUE_BYTES = 1_000_000
+AMBIGUITY_REASON = "alone, the empty node equals an emptied voter with outdated flags"
 
 
 def test_resume_after_each_voter_is_restored_from_its_own_backup(cluster: Cluster) -> None:
@@ -63,6 +64,49 @@ def test_keep_a_restored_group_at_an_address_that_the_original_lists(
     wait_for_voters(cluster.start_group(restored))
 
     assert reused.execute("EXISTS", "later") == 0
+
+
+@pytest.mark.parametrize(
+    "is_backup_first", [True, pytest.param(False, marks=pytest.mark.xfail(reason=AMBIGUITY_REASON))]
+)
+def test_keep_an_empty_voter_of_a_backup_out_of_the_original_cluster(
+    cluster: Cluster, is_backup_first: bool
+) -> None:
+    *originals, reused = cluster.start_voters()
+    wait_for_voters(cluster.nodes)
+    originals[0].execute("BACKUP", "nightly")
+    replace_disk(reused, None)
+    wait_until(lambda: try_write(cluster.wait_for_primary(originals), "later") == "OK", "a write")
+    backup, empty = cluster.create_node(), cluster.create_node()
+    first, last = (backup, empty) if is_backup_first else (empty, backup)
+    shutil.copytree(originals[0].data_directory / "backups" / "nightly", backup.data_directory)
+    addresses = ",".join(node.address for node in (first, reused, last))
+    first.start(voters=addresses)
+    reused.start(voters=addresses)
+    # The original's primary announces itself to a voter that has been silent for 1.2 s.
+    time.sleep(3)
+
+    last.start(voters=addresses)
+
+    assert reused.wait_until_serving().execute("EXISTS", "later") == 0
+
+
+def test_keep_an_empty_replica_out_of_another_cluster_that_lists_its_address(
+    cluster: Cluster, primary: Node
+) -> None:
+    primary.execute("HSET", "key", "field", "value")
+    seed = cluster.start_replica(primary).wait_for_all_vectors()
+    *_, reused = voters = cluster.start_voters()
+    wait_for_voters(voters)
+    primary.kill()
+    replace_disk(reused, None)
+    reused.start(voters=None, replica_of=seed.address)
+    # The primary of the voters announces itself to one that has been silent for 1.2 s.
+    time.sleep(3)
+
+    primary.start()
+
+    assert reused.wait_until_serving().execute("EXISTS", "key") == 1
 
 
 def test_form_no_group_on_the_backups_of_two_clusters(cluster: Cluster) -> None:

@@ -68,8 +68,8 @@ impl Node {
         })
     }
 
-    /// Waits until `replica_count` other nodes have applied `position`, or for `max_wait`, and
-    /// returns how many have. Returns 0 at once if `FAILOVER FORCE` has abandoned that write.
+    /// Waits until `replica_count` other nodes have applied this node's write at `position`, or for
+    /// `max_wait`, and returns how many have. Returns 0 at once if `FAILOVER FORCE` has abandoned it.
     pub async fn wait_for_replicas(
         &self,
         position: Position,
@@ -78,15 +78,18 @@ impl Node {
     ) -> usize {
         let (context, topology) = (&self.context, &self.context.topology);
         let count_replicas = || {
-            let nodes = self.list_nodes().into_iter();
-            // Without a primary, the positions of the other nodes may be those of a forced history.
-            let has_primary = context.is_leader() || topology.get_primary().is_some();
-            if !has_primary || topology.is_abandoned(position) {
+            // In this order, the lineage is that of the write: a node records the abandoned positions
+            // before it replaces its store.
+            let lineage = context.local.get_lifecycle().progress.lineage;
+            if topology.is_abandoned(position) {
                 return 0;
             }
+            let nodes = self.list_nodes().into_iter();
             let others = nodes.filter(|node| node.address != context.config.address);
             let serving = others.filter(|node| node.state == ServingState::Serving);
-            serving.filter(|node| node.position >= position).count()
+            (serving.filter_map(|node| node.history_point))
+                .filter(|point| lineage.is_applied_at(position, *point))
+                .count()
         };
         let has_ended = || count_replicas() >= replica_count || topology.is_abandoned(position);
         self.poll_until(max_wait, has_ended).await;

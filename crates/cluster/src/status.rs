@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use vecgraft_consensus::{ProposeError, Role};
 use vecgraft_lifecycle::State;
-use vecgraft_model::{CommandError, NodeAddress, NodeRole, NodeStatus, ServingState};
+use vecgraft_model::{CommandError, HistoryPoint, NodeAddress, NodeRole, NodeStatus, ServingState};
 
 impl Context {
     pub fn get_primary_address(&self) -> Option<NodeAddress> {
@@ -135,6 +135,10 @@ impl Context {
                 .collect::<Vec<_>>()
                 .join("; "),
             position: cursor.position,
+            history_point: lifecycle.get_history().and_then(|(lineage, position)| {
+                let nonce = lineage.get_latest_nonce()?;
+                Some(HistoryPoint { nonce, position })
+            }),
             applied_index: cursor.log_index,
             shard_count: self.config.shard_count,
             key_count: store.map_or(0, |store| store.get_key_count()),

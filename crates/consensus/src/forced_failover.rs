@@ -108,6 +108,14 @@ impl Supervisor {
         if !has_complete_copy(&context) || own.commit_log_id.is_none() {
             return Err(describe_incomplete_copy());
         }
+        // The new history commits the entries after the commit index, so they must be readable. The
+        // preparation can raise that index, and so comes after this check.
+        let bounds = context.log.get_bounds();
+        let mut next_index = bounds.commit_index + 1;
+        while next_index <= bounds.last_index {
+            let entries = (context.log).read_entries(next_index, bounds.last_index, READ_BYTES);
+            next_index += entries.await?.len() as u64;
+        }
         context.host.prepare_promotion()?;
         if !is_prepared(&context) {
             return Err(OperatorError::Unprepared);
@@ -115,13 +123,6 @@ impl Supervisor {
         // The new history would be another cluster to the old nodes, which would never follow it.
         if !context.host.get_state().has_lineage {
             return Err(describe_incomplete_copy());
-        }
-        // The new history commits the entries after the commit index, so they must be readable.
-        let bounds = context.log.get_bounds();
-        let mut next_index = bounds.commit_index + 1;
-        while next_index <= bounds.last_index {
-            let entries = (context.log).read_entries(next_index, bounds.last_index, READ_BYTES);
-            next_index += entries.await?.len() as u64;
         }
         self.release_log().await;
         if !context.host.get_state().may_vote {

@@ -132,6 +132,13 @@ impl PeerState {
         own_unix_ms.max(self.min_forced_at_unix_ms) > forced_at_unix_ms
     }
 
+    /// True if this node knows of a commit in a forced history that has abandoned that of `peer`.
+    pub fn knows_force_after(&self, peer: &PeerState) -> bool {
+        (peer.known_commit.as_ref())
+            .and_then(|commit| self.find_commit(commit.history.cluster_id))
+            .is_some_and(|commit| commit.history.forced_at_unix_ms > peer.get_forced_at_unix_ms())
+    }
+
     /// True if the session of `peer` is a voter according to this node's log.
     pub fn counts_as_voter(&self, peer: &PeerState) -> bool {
         let contains =

@@ -10,6 +10,7 @@ use crate::raft_clock::scale_timeout;
 use crate::runtime::generate_id;
 use crate::supervisor::Supervisor;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use std::io;
 use std::time::Duration;
@@ -39,6 +40,9 @@ impl Supervisor {
                 .flat_map(|commit| commit.voters),
         );
         addresses.extend(context.volatile.lock().discovered_voters.iter().cloned());
+        // A seed may have been forced without knowing of this node, so it would never announce that.
+        let seed_addresses = &durable.seed_addresses - &addresses;
+        addresses.extend(seed_addresses.iter().cloned());
         addresses.remove(&own.address);
         let probe_peer = async |address: String| {
             let request = Request::Probe(own.knows_voter(&address).then(|| own.address.clone()));
@@ -56,6 +60,7 @@ impl Supervisor {
         while let Some((address, result)) = probes.next().await {
             let is_required = own.voters.contains(&address);
             match result {
+                Ok(peer) if seed_addresses.contains(&address) && !peer.knows_force_after(&own) => {}
                 Ok(peer) if peer.is_leading() => match self.contact_leader(&peer).await {
                     Ok(detail) => return Ok(detail),
                     Err(error) => {
@@ -190,6 +195,11 @@ impl Supervisor {
                 "this node runs on a backup, and its --voters are not those of the primary {address}"
             )));
         }
+        if let Some(other_address) = self.find_configured_cluster(&own, leader).await {
+            return Err(io::Error::other(format!(
+                "the flags of this empty node name {other_address}, which belongs to another cluster than the primary {address}"
+            )));
+        }
         if own.supersedes(leader.history) {
             return Err(io::Error::other(format!(
                 "FAILOVER FORCE abandoned the history of the primary {address}"
@@ -258,6 +268,26 @@ impl Supervisor {
             Verdict::Follow => format!("catching up with the primary {address} before voting"),
             _ => String::new(),
         })
+    }
+
+    /// An empty node may be meant for another cluster than that of `leader`, which lists its address.
+    /// Returns a node of that cluster, if the flags name one and none of the voters of `leader`.
+    async fn find_configured_cluster(&self, own: &PeerState, leader: &PeerState) -> Option<String> {
+        let durable = self.context.get_durable_state();
+        let mut addresses = &durable.configured_voters | &durable.seed_addresses;
+        addresses.remove(&own.address);
+        if own.known_commit.is_some() || !addresses.is_disjoint(&leader.voters) {
+            return None;
+        }
+        let probes = addresses.iter().map(|address| {
+            (self.context).fetch_peer_state(address, Request::Probe(None), PROBE_TIMEOUT)
+        });
+        let mut peers = join_all(probes).await.into_iter().flatten();
+        let peer = peers.find(|peer| {
+            (durable.seed_addresses.contains(&peer.address) || peer.voters.contains(&own.address))
+                && (peer.conflicts_with(leader.history) || (peer.is_voter && peer.is_backup))
+        });
+        peer.map(|peer| peer.address)
     }
 
     async fn request_verdict(&self, leader: &PeerState) -> io::Result<Verdict> {

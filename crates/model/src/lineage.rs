@@ -23,6 +23,14 @@ pub struct Lineage {
     leaderships: Vec<Leadership>,
 }
 
+/// Identifies a state among all histories, which a position alone does not.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct HistoryPoint {
+    /// The nonce of the latest leadership that the state has applied.
+    pub nonce: u64,
+    pub position: Position,
+}
+
 /// How a node's state relates to the history of another node.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum HistoryRelation {
@@ -70,6 +78,17 @@ impl Lineage {
             self.leaderships.remove(1);
         }
         self.leaderships.push(leadership);
+    }
+
+    /// Returns true if the state at `point` has applied the record of this history at `position`.
+    /// Returns false if this lineage lacks the leadership of `point`, and so cannot prove that.
+    pub fn is_applied_at(&self, position: Position, point: HistoryPoint) -> bool {
+        let index = (self.leaderships.iter()).rposition(|entry| entry.nonce == point.nonce);
+        index.is_some_and(|index| {
+            let successor = self.leaderships.get(index + 1);
+            position <= point.position
+                && successor.is_none_or(|successor| position <= successor.parent_position)
+        })
     }
 
     /// Relates the state with this lineage at `position` to the history of `primary`.
@@ -175,6 +194,27 @@ mod tests {
         assert!(matches!(relation, HistoryRelation::Superseded { .. }));
         let relation = replica.compare_history(Position(4000), &primary);
         assert!(matches!(relation, HistoryRelation::Diverged { .. }));
+    }
+
+    #[test]
+    fn find_a_record_only_in_states_of_its_history() {
+        let lineage = create_lineage(&[(1, 0, false), (2, 40, false), (3, 60, true)]);
+        for (position, nonce, state_position, expected) in [
+            (50, 2, 50, true),
+            (50, 2, 49, false),
+            (50, 3, 1000, true),
+            // The state continues leadership 1 beyond its end in this history.
+            (40, 1, 70, true),
+            (41, 1, 70, false),
+            (50, 9, 1000, false),
+        ] {
+            let point = HistoryPoint {
+                nonce,
+                position: Position(state_position),
+            };
+            let is_applied = lineage.is_applied_at(Position(position), point);
+            assert_eq!(is_applied, expected, "position {position} at {point:?}");
+        }
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! What a node reports about itself, to operators and to other nodes.
 
-use crate::{LogIndex, Position};
+use crate::{HistoryPoint, LogIndex, Position};
 use serde::{Deserialize, Serialize};
 
 /// `host:port` at which a node accepts clients and other nodes.
@@ -95,6 +95,8 @@ pub struct NodeStatus {
     /// Why the node is not ready, not following or refusing writes, for operators. Empty otherwise.
     pub detail: String,
     pub position: Position,
+    /// `None` without a store. Its position can trail `position` by the batch that is being applied.
+    pub history_point: Option<HistoryPoint>,
     pub applied_index: LogIndex,
     pub shard_count: u32,
     pub key_count: u64,

@@ -3,6 +3,9 @@
 use super::formation_scenarios::add_voter;
 use super::scenarios::{create_settings, run_scenario};
 use super::world::World;
+use crate::session::get_contact_timeout;
+use futures_util::FutureExt;
+use futures_util::future::join;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -90,5 +93,22 @@ fn keep_writing_when_two_of_five_voters_are_cut_off_after_a_long_round_trip() {
             world.wait_for_writes(1).await;
             assert!(start_time.elapsed() < Duration::from_secs(1));
         }
+    });
+}
+
+#[test]
+fn scale_the_timeouts_as_soon_as_a_distant_voter_is_invited() {
+    run_scenario(create_settings(1, 1), |world, _| async move {
+        world.faults.lock().round_trip = Duration::from_millis(600);
+        let get_timeout = || world.call_node(0, |_| async { get_contact_timeout() }.boxed());
+        let session = (world.get_process(0).unwrap().get_consensus().context).get_session();
+        let session = session.unwrap();
+        let check_timeout = async {
+            let unscaled_timeout = get_timeout().await;
+            let is_invited = || !session.invited_addresses.lock().is_empty();
+            world.wait_until("node 1 is invited", is_invited).await;
+            assert!(get_timeout().await > unscaled_timeout);
+        };
+        join(check_timeout, add_voter(&world, 1)).await;
     });
 }

@@ -1,7 +1,7 @@
 //! Two primaries at once, and the claims that stop one of them.
 
 use super::disk::DiskImage;
-use super::formation_scenarios::{OBSERVATION_PERIOD, add_voter};
+use super::formation_scenarios::{OBSERVATION_PERIOD, add_voter, remove_voter};
 use super::identity_scenarios::{
     change_config, crash_nodes, force_node, resume_writes, set_voter_flags, stop_writes,
 };
@@ -178,5 +178,25 @@ fn ignore_another_cluster_on_a_voter_that_was_added_or_has_fetched_its_data() {
             "a group of the claimant's voters goes on"
         );
         world.replace_disk(0, DiskImage::default());
+    });
+}
+
+#[test]
+fn follow_a_forced_seed_that_has_never_heard_of_this_voter() {
+    run_scenario(create_settings(1, 2), |world, _| async move {
+        stop_writes(&world).await;
+        world.crash_node(1);
+        let result = world.call_node(0, |consensus| consensus.add_voter("node2".into()).boxed());
+        result.await.unwrap().unwrap();
+        remove_voter(&world, 0).await;
+        crash_nodes(&world);
+        force_node(&world, 1).await;
+        change_config(&world, 2, |config| {
+            config.seed_addresses.push("node1".into())
+        });
+        world.start_node(2);
+        sleep(OBSERVATION_PERIOD).await;
+        assert_eq!(list_leading_nodes(&world), [1]);
+        resume_writes(&world).await;
     });
 }

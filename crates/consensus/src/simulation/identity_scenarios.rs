@@ -234,3 +234,20 @@ fn form_no_group_on_the_backups_of_two_clusters() {
         }
     });
 }
+
+#[test]
+fn keep_an_empty_voter_of_a_backup_out_of_the_original_cluster() {
+    run_scenario(create_settings(3, 2), |world, leader| async move {
+        let (node, image) = ((leader + 1) % 3, world.copy_disk(3));
+        world.crash_node(4);
+        world.replace_disk(node, DiskImage::default());
+        world.replace_disk(3, take_backup(&world, leader));
+        set_voter_flags(&world, &[node, 3, 4]);
+        world.start_node(3);
+        sleep(SETTLING_PERIOD).await;
+        expect_unchanged_logs(&world, &[node]).await;
+        world.crash_node(node);
+        world.replace_disk(3, image);
+        world.faults.lock().changed_flags.clear();
+    });
+}

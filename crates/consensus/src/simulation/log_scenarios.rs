@@ -1,8 +1,11 @@
 //! Scripted restarts of all voters on logs that are damaged, or slow to read.
 
+use super::identity_scenarios::stop_writes;
 use super::scenarios::{create_settings, run_scenario};
 use super::world::{Settings, World};
+use crate::storage::EntryLog;
 use futures_util::FutureExt;
+use futures_util::future::join;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -60,5 +63,32 @@ fn restart_all_voters_when_each_read_outlasts_a_probe() {
             let mut image = world.disks[node].image.lock();
             image.uncached = (image.get_last_index(), Duration::from_millis(700));
         }
+    });
+}
+
+#[test]
+fn resume_when_the_leader_has_purged_entries_whose_acknowledgement_was_lost() {
+    let settings = Settings {
+        retained_entry_count: 0,
+        ..Settings::default()
+    };
+    run_scenario(settings, |world, leader| async move {
+        let (follower, other) = ((leader + 1) % 3, (leader + 2) % 3);
+        stop_writes(&world).await;
+        world.faults.lock().cut_links.insert((follower, leader));
+        let session = (world.get_process(leader).unwrap().get_consensus().context).get_session();
+        let session = session.unwrap();
+        let commits = world.call_node(leader, move |_| {
+            async move { join(session.commit_barrier(), session.commit_barrier()).await }.boxed()
+        });
+        let last_index = commits.await.unwrap().1.unwrap().1;
+        let is_purged = || world.disks[leader].get_bounds().first_index >= last_index;
+        world.wait_until("the leader has purged", is_purged).await;
+        // Raft decides meanwhile that the follower needs a snapshot.
+        sleep(Duration::from_secs(3)).await;
+        world.crash_node(other);
+        world.heal_network();
+        world.faults.lock().is_writing = true;
+        world.wait_for_writes(3).await;
     });
 }

@@ -1,0 +1,20 @@
+# Superseded voters formed a group although their seed had been forced
+
+**Found by** a developer, while reproducing [a wrong reply of `WAIT`](bug-wait-counts-forced-history.md).
+
+**How it showed.** A replica was down while the voters were replaced, and was then forced. The new voters restarted, with that replica in their
+`--replica-of`. They polled it, formed a group all the same, and acknowledged writes on a healthy network. Neither primary ever yielded.
+A follower that polled the forced primary never verified its store, so a group of two could also refuse all writes.
+
+**Cause.** Only the forced node made contact, and only with the voters that it knew. A voter without a leader probed other voters, and never its seeds.
+
+**Fix.** It probes its seeds too, and ignores each that knows of no later forced history of its own cluster. One that does counts like any other node:
+a primary is obeyed, and a replica's commit prevents the formation and names the forced primary. Counting every seed was rejected, because
+a removed node that leads on an old disk [must not be asked](bug-identity-follow-ups.md).
+
+**What remains.** Voters that have a leader probe nobody, and [a forced node that nobody reaches](bug-14-abandoned-writes.md) stays unknown.
+
+**Cost.** A seed that neither answers nor refuses adds 0.6 s to a restart of all voters.
+
+**Tests.** `test_form_no_group_while_a_seed_knows_of_a_force` in `tests/failover/test_forced_histories.py`, and
+`follow_a_forced_seed_that_has_never_heard_of_this_voter` in the simulation.
