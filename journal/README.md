@@ -269,7 +269,11 @@ commit after it restores 5ac28ac.
 - [Transient read errors at a start lost acknowledged writes](bug-read-error-at-start-loses-log.md)
 - [`WAIT` counts nodes of a forced history](bug-wait-counts-forced-history.md)
 - [Superseded voters formed a group although their seed had been forced](bug-voters-ignore-forced-seed.md)
-- [An empty node of a restored cluster joined the original](bug-empty-node-joins-original.md)
+- [An empty node joined another cluster than its flags named](bug-empty-node-joins-original.md)
+- [A removed voter never served once the voters that it knew were gone](bug-removed-voter-ignores-seeds.md)
+- [`FAILOVER FORCE` claimed every write after the other voter had been forced](bug-second-force-reports-no-loss.md)
+- [An elected voter rebuilt a graph that the other voters could supply](bug-elected-voter-rebuilds-graph.md)
+- [Nothing named a voter's rejected certificate](bug-rejected-voter-certificate.md)
 - [`SAVE` confirmed a checkpoint with a damaged vector file](bug-save-keeps-damaged-vectors.md)
 - [A read error at the first start after an upgrade blocked every later start](bug-unreadable-manifest-at-upgrade.md)
 - [A node with `log/` on a mount of its own could not replace its log](bug-log-on-own-mount.md)

@@ -81,3 +81,28 @@ def test_add_voters_and_elect_over_slow_links_with_tls(cluster: Cluster, tmp_pat
     assert try_write(successor, "durable") == "OK"
     successor.kill()
     assert cluster.wait_for_primary(timeout_s=30).execute("EXISTS", "durable") == 1
+
+
+def test_name_a_voter_whose_certificate_the_primary_rejects(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    tls_flags, other_flags = (create_certificate(tmp_path / name) for name in ("valid", "other"))
+    voters = [
+        cluster.create_node(tls_ca_file=tls_flags["tls_cert_file"], **tls_flags) for _ in range(3)
+    ]
+    for voter in voters:
+        voter.client_options = {"ssl": True, "ssl_cert_reqs": "none", "ssl_check_hostname": False}
+    _, follower, _ = cluster.start_group(voters)
+
+    follower.restart(**other_flags)
+
+    def is_reported() -> bool:
+        primary = cluster.wait_for_primary()
+        detail = primary.get_info().get("detail", "")
+        is_logged = "certificate" in primary.read_log()
+        return follower.address in detail and "certificate" in detail and is_logged
+
+    wait_until(is_reported, "the certificate error in the primary's detail and log")
+    follower.restart(**tls_flags)
+    wait_for_voters(voters)
+    wait_until(lambda: not cluster.wait_for_primary().get_info().get("detail"), "an empty detail")

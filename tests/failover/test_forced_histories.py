@@ -4,10 +4,11 @@ import contextlib
 import shutil
 import socket
 import struct
+import time
 
 import pytest
 import redis
-from failover_load import wait_for_voters
+from failover_load import replace_disk, wait_for_voters
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
 from harness.checksum import compute_crc32c
@@ -199,3 +200,43 @@ def test_form_no_group_while_a_seed_knows_of_a_force(
     for voter in voters:
         assert voter.wait_until_serving().execute("HGET", "key", "field") == b"value"
         assert "accepting writes" not in voter.read_log().rpartition("listening")[2]
+
+
+@pytest.mark.parametrize("is_voter", [True, False])
+def test_keep_an_empty_node_at_a_superseded_address_out_of_the_forced_cluster(
+    cluster: Cluster, primary: Node, is_voter: bool
+) -> None:
+    primary.execute("HSET", "key", "field", "value")
+    forced = stop_replica_with_checkpoint(cluster, primary)
+    replace_disk(primary, None)
+    force_failover(cluster, forced)
+    reused, other = primary, cluster.create_node()
+    voters = f"{reused.address},{other.address}" if is_voter else None
+    reused.start(voters=voters, replica_of=None if is_voter else other.address)
+    # The forced node announces itself to the lost primary four times a second.
+    time.sleep(1)
+
+    other.start(voters=voters)
+
+    for node in (reused, other):
+        assert node.wait_until_serving().execute("EXISTS", "key") == 0
+
+
+def test_find_the_voters_through_a_seed_after_all_known_ones_were_replaced(
+    cluster: Cluster,
+) -> None:
+    primary, second, removed = voters = cluster.start_voters()
+    wait_for_voters(voters)
+    removed.kill()
+    primary.execute("VOTER", "REMOVE", "127.0.0.1", removed.port)
+    primary.execute("VOTER", "REMOVE", "127.0.0.1", second.port)
+    second.kill()
+    successor = cluster.start_replica(primary).wait_until_serving()
+    primary.execute("VOTER", "ADD", "127.0.0.1", successor.port)
+    wait_for_voters([primary, successor])
+    primary.execute("VOTER", "REMOVE", "127.0.0.1", primary.port)
+    primary.kill()
+
+    removed.start(voters=None, replica_of=successor.address).wait_until_serving()
+
+    assert removed.get_info()["is_voter"] == "0"

@@ -57,7 +57,10 @@ def test_force_the_survivor_of_two_voters_without_loss(cluster: Cluster) -> None
     with FailoverLoad(primary, cluster.nodes) as load:
         load.wait_for_writes()
         primary.kill()
-        assert force_failover(survivor) == "OK every acknowledged write is present"
+        assert (
+            force_failover(survivor)
+            == "OK every acknowledged write is present, unless the other voter was forced too"
+        )
         assert survivor.get_info()["durability"] == "local"
         load.wait_for_writes()
         primary.start()

@@ -51,6 +51,32 @@ def test_rebuild_a_lone_primary_with_a_damaged_graph(
     keys.check_node(cluster.start_replica(primary, shards=6))
 
 
+@pytest.mark.parametrize("shard_counts", [(4, 2), (4, 2, 7)])
+def test_fetch_the_links_on_an_elected_voter_with_a_damaged_graph(
+    cluster: Cluster, shard_counts: tuple[int, ...]
+) -> None:
+    voters = cluster.start_voters(shard_counts)
+    keys = StoredKeys(voters[0])
+    primary = cluster.wait_for_primary()
+    followers = [voter for voter in voters if voter is not primary]
+    for voter in voters:
+        voter.wait_until_serving(keys.get_position()).execute("SAVE")
+    for follower in followers:
+        follower.pause()
+    # The entry of this write makes the primary's log the latest, so it wins the next election.
+    with pytest.raises(redis.ResponseError):
+        primary.execute("HSET", "unacknowledged", "field", "value")
+    for voter in voters:
+        voter.kill()
+    overwrite_bytes(find_file(primary, "checkpoint/*.links"), 1000)
+
+    for voter in voters:
+        voter.start()
+
+    keys.check_node(primary)
+    assert primary.get_info()["rebuild_count"] == "0"
+
+
 @pytest.mark.parametrize("vector_storage", ["memory", "disk"])
 @pytest.mark.parametrize("kind", DATA_FILES)
 def test_fetch_again_on_a_replica_with_damaged_data(

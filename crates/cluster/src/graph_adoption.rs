@@ -17,7 +17,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 /// `DONOR_TIMEOUT`. The caller keeps applying entries meanwhile.
 pub(crate) async fn fetch_shared_graph(context: Arc<Context>, store: Arc<Store>) {
     let start_time = Instant::now();
-    while !context.is_leader() && !context.config.fails_renumbering {
+    // A leader of several voters hands over to one that has the graph, so it keeps trying too.
+    while !context.is_only_voter() && !context.config.fails_renumbering {
         match context
             .get_transfer()
             .adopt_shared_graph(store.clone())

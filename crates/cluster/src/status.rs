@@ -103,6 +103,7 @@ impl Context {
             self.topology.get_problem(),
             Some(consensus.detail).filter(|detail| !detail.is_empty()),
             self.describe_refused_writes(),
+            self.describe_unreachable_voter(),
             diagnostics
                 .write_limit
                 .filter(|_| role == NodeRole::Primary),
@@ -176,6 +177,14 @@ impl Context {
             status.detail = self.describe_wait(&lifecycle, &status).unwrap_or(reason);
         }
         status
+    }
+
+    /// Names a voter that reports to this primary, but that this primary cannot connect to.
+    fn describe_unreachable_voter(&self) -> Option<String> {
+        let consensus = self.consensus.get().filter(|_| self.is_leader())?;
+        let mut errors = consensus.list_unreachable_nodes().into_iter();
+        let (address, error) = errors.find(|(address, _)| self.topology.is_registered(address))?;
+        Some(format!("cannot reach the running voter {address}: {error}"))
     }
 
     fn describe_refused_writes(&self) -> Option<String> {

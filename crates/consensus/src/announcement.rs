@@ -6,12 +6,14 @@ use crate::message::Request;
 use crate::peer_state::PeerState;
 use crate::session::Session;
 use futures_util::future::join_all;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
 const INHERIT_INTERVAL: Duration = Duration::from_secs(5);
 
 pub async fn announce_leader(context: &Context, address: &str) -> Result<PeerState, String> {
@@ -60,6 +62,7 @@ pub async fn inherit_superseded_voters(context: Arc<Context>) {
 /// While this node leads, asks silent, invited and superseded voters to contact it. They may not
 /// know its address, or may not know that they are, or no longer are, voters.
 pub async fn run_announcements(context: Arc<Context>, session: Arc<Session>) {
+    let (mut logged_errors, mut next_log_time) = (BTreeMap::new(), Instant::now());
     loop {
         sleep(ANNOUNCE_INTERVAL).await;
         if !session.is_leading() {
@@ -82,6 +85,16 @@ pub async fn run_announcements(context: Arc<Context>, session: Arc<Session>) {
                 .map(|address| announce_leader(&context, address)),
         )
         .await;
+        let errors: BTreeMap<_, _> = (addresses.into_iter().zip(&peers))
+            .filter_map(|(address, result)| Some((address, result.as_ref().err()?.clone())))
+            .collect();
+        if errors != logged_errors && Instant::now() >= next_log_time {
+            for (address, error) in &errors {
+                tracing::warn!(address, error, "cannot reach a current or superseded voter");
+            }
+            (logged_errors, next_log_time) = (errors.clone(), Instant::now() + LOG_INTERVAL);
+        }
+        *session.announcement_errors.lock() = errors;
         for peer in peers.into_iter().flatten() {
             // If this fails, the peer only gets another announcement.
             drop(record_reply(&context, peer).await);

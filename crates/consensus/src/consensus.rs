@@ -20,6 +20,7 @@ use crate::{
     handover, voter_commands,
 };
 use bytes::Bytes;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -159,6 +160,12 @@ impl Consensus {
     pub fn get_restored_cluster_id(&self) -> Option<u64> {
         let durable = self.context.get_durable_state();
         durable.pending_cluster_id.filter(|_| durable.is_backup)
+    }
+
+    /// Returns the nodes that this leader contacts in vain, each with the latest error.
+    pub fn list_unreachable_nodes(&self) -> BTreeMap<NodeAddress, String> {
+        let session = self.context.get_session();
+        session.map_or_else(BTreeMap::new, |s| s.announcement_errors.lock().clone())
     }
 
     /// Returns the time on the clock that orders forced histories.

@@ -25,6 +25,7 @@ mod context;
 mod control_channels;
 mod disk_health;
 mod durable_state;
+mod empty_node;
 mod entry;
 mod error;
 mod fencing;

@@ -1,6 +1,7 @@
 //! A voter without a leader: it finds one and obeys its verdict, or else starts a formation.
 
 use crate::context::PROBE_TIMEOUT;
+use crate::empty_node::check_empty_node;
 use crate::fencing::{is_claimed, send_claims};
 use crate::formation_rules::{check_formation, check_other_voters, find_moved_voters};
 use crate::message::{Request, Response, Verdict};
@@ -10,7 +11,6 @@ use crate::raft_clock::scale_timeout;
 use crate::runtime::generate_id;
 use crate::supervisor::Supervisor;
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use std::io;
 use std::time::Duration;
@@ -55,12 +55,21 @@ impl Supervisor {
         let (mut peers, mut failures, mut refusal) = (Vec::new(), Vec::new(), None);
         let (mut other_nodes, mut refusing_leaders) = (Vec::new(), Vec::new());
         let unseen_voters = &durable.configured_voters - &durable.seen_voters;
-        let mut silent_unseen_voters = Vec::new();
+        let (mut silent_unseen_voters, mut seeds) = (Vec::new(), Vec::new());
+        let discover_later_voters = |peer: &PeerState| {
+            let commit = (peer.known_commit.as_ref()).filter(|commit| {
+                !own.conflicts_with(Some(commit.history)) && commit.get_rank() > own.get_log_rank()
+            });
+            (context.volatile.lock().discovered_voters)
+                .extend(commit.iter().flat_map(|c| c.voters.clone()));
+        };
         let previous_probe_time = std::mem::replace(&mut self.probed_at, Instant::now());
         while let Some((address, result)) = probes.next().await {
             let is_required = own.voters.contains(&address);
             match result {
-                Ok(peer) if seed_addresses.contains(&address) && !peer.knows_force_after(&own) => {}
+                Ok(peer) if seed_addresses.contains(&address) && !peer.knows_force_after(&own) => {
+                    seeds.push(peer);
+                }
                 Ok(peer) if peer.is_leading() => match self.contact_leader(&peer).await {
                     Ok(detail) => return Ok(detail),
                     Err(error) => {
@@ -80,12 +89,7 @@ impl Supervisor {
                             .discovered_voters
                             .extend(peer.voters.iter().cloned());
                     }
-                    let commit = (peer.known_commit.as_ref()).filter(|commit| {
-                        !own.conflicts_with(Some(commit.history))
-                            && commit.get_rank() > own.get_log_rank()
-                    });
-                    (context.volatile.lock().discovered_voters)
-                        .extend(commit.iter().flat_map(|c| c.voters.clone()));
+                    discover_later_voters(&peer);
                     match is_required {
                         true => peers.push(peer),
                         false => other_nodes.push(peer),
@@ -95,6 +99,10 @@ impl Supervisor {
                 Err(_) if unseen_voters.contains(&address) => silent_unseen_voters.push(address),
                 Err(_) => {}
             }
+        }
+        // All voters that this node knows may have been replaced.
+        if peers.is_empty() && !failures.is_empty() {
+            seeds.iter().for_each(discover_later_voters);
         }
         context.volatile.lock().leader_address = None;
         let silent_voters = failures.iter().map(|(address, _)| address);
@@ -195,10 +203,8 @@ impl Supervisor {
                 "this node runs on a backup, and its --voters are not those of the primary {address}"
             )));
         }
-        if let Some(other_address) = self.find_configured_cluster(&own, leader).await {
-            return Err(io::Error::other(format!(
-                "the flags of this empty node name {other_address}, which belongs to another cluster than the primary {address}"
-            )));
+        if own.known_commit.is_none() && own.history.is_none() {
+            check_empty_node(&context, leader).await?;
         }
         if own.supersedes(leader.history) {
             return Err(io::Error::other(format!(
@@ -268,26 +274,6 @@ impl Supervisor {
             Verdict::Follow => format!("catching up with the primary {address} before voting"),
             _ => String::new(),
         })
-    }
-
-    /// An empty node may be meant for another cluster than that of `leader`, which lists its address.
-    /// Returns a node of that cluster, if the flags name one and none of the voters of `leader`.
-    async fn find_configured_cluster(&self, own: &PeerState, leader: &PeerState) -> Option<String> {
-        let durable = self.context.get_durable_state();
-        let mut addresses = &durable.configured_voters | &durable.seed_addresses;
-        addresses.remove(&own.address);
-        if own.known_commit.is_some() || !addresses.is_disjoint(&leader.voters) {
-            return None;
-        }
-        let probes = addresses.iter().map(|address| {
-            (self.context).fetch_peer_state(address, Request::Probe(None), PROBE_TIMEOUT)
-        });
-        let mut peers = join_all(probes).await.into_iter().flatten();
-        let peer = peers.find(|peer| {
-            (durable.seed_addresses.contains(&peer.address) || peer.voters.contains(&own.address))
-                && (peer.conflicts_with(leader.history) || (peer.is_voter && peer.is_backup))
-        });
-        peer.map(|peer| peer.address)
     }
 
     async fn request_verdict(&self, leader: &PeerState) -> io::Result<Verdict> {

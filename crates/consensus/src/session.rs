@@ -18,7 +18,7 @@ use crate::status::Role;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Config, Instant as _, ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -59,6 +59,8 @@ pub struct Session {
     pub membership_lock: tokio::sync::Mutex<()>,
     /// Nodes that `VOTER ADD` has asked to join, since this node became the leader.
     pub invited_addresses: Mutex<Addresses>,
+    /// Why each node did not answer this leader's latest announcement.
+    pub announcement_errors: Mutex<BTreeMap<NodeAddress, String>>,
     /// When this node last began to change the voters.
     pub membership_changed_at: Mutex<Option<Instant>>,
     pub control_channels: Arc<ControlChannels>,
@@ -124,6 +126,7 @@ impl Session {
             proposal_lock: RwLock::default(),
             membership_lock: tokio::sync::Mutex::default(),
             invited_addresses: Mutex::default(),
+            announcement_errors: Mutex::default(),
             control_channels,
             resync_index: Mutex::default(),
             state_machine,

@@ -134,6 +134,11 @@ impl Topology {
         (positions.range(..position)).any(|(_, last_position)| position <= *last_position)
     }
 
+    /// Returns true if the node at `address` has recently reported to this one as its primary.
+    pub fn is_registered(&self, address: &str) -> bool {
+        self.registry.lock().has_member(address, Instant::now())
+    }
+
     pub fn get_problem(&self) -> Option<String> {
         self.problem.lock().clone()
     }

@@ -50,6 +50,10 @@ impl Registry {
         })
     }
 
+    pub fn has_member(&self, address: &str, now: Instant) -> bool {
+        (self.members.get(address)).is_some_and(|member| now < member.expiry_time)
+    }
+
     pub fn remove_node(&mut self, address: &str) {
         self.members.remove(address);
         if let Some(tree) = &mut self.tree {

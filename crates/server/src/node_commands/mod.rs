@@ -99,7 +99,9 @@ pub async fn execute_node_command(
         NodeCommand::ForceFailover => Reply::Status(
             match node.force_failover().await?.may_miss_acknowledged_writes {
                 true => "OK acknowledged writes may be missing",
-                false => "OK every acknowledged write is present",
+                false => {
+                    "OK every acknowledged write is present, unless the other voter was forced too"
+                }
             },
         ),
         NodeCommand::AddVoter(address) => node.add_voter(address).await.map(|()| Reply::OK)?,

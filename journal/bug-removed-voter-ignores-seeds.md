@@ -1,0 +1,13 @@
+# A removed voter never served once the voters that it knew were gone
+
+**Found by** an independent tester (a model) of recovery and the operator's tools.
+
+**How it showed.** A voter was stopped and removed, and all others were replaced. With the current voters in `--replica-of`, it still waited for the old ones.
+
+**Cause.** Its directory said that it is a voter, and a voter looked for a primary only among voters.
+
+**Fix.** When no other known voter answers, it takes the voters from any seed that knows of a later commit in its cluster. Their primary makes it a read replica.
+
+**Cost.** None beyond [the probes of the seeds](bug-voters-ignore-forced-seed.md).
+
+**Test.** `test_find_the_voters_through_a_seed_after_all_known_ones_were_replaced` in `tests/failover/test_forced_histories.py`.
