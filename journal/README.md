@@ -198,6 +198,7 @@ commit after it restores 5ac28ac.
 - [`FAILOVER FORCE` before the cluster's first record started another cluster](bug-forced-before-first-record.md)
 - [A lagging replica without vectors refused searches of an index that its holder had dropped](bug-holder-forgets-dropped-index.md)
 - [Distant relays kept a replica from serving](bug-distant-relays-block-replicas.md)
+- [Replicas that reached no follower streamed from one another](bug-unreachable-followers.md)
 - [A distant replica refused its first searches](bug-first-holder-connection.md)
 - [Node lists filled the link of a primary that did not accept writes](bug-node-lists-fill-link.md)
 - [A long read fails after a reconnection to its holder](bug-holder-reconnection.md)

@@ -42,6 +42,8 @@ With that limit (19917aa), 30 and 100 replicas started together behind links of 
 with all vectors after 16, 22 and 37 s for 14, 30 and 100, with no election and no failed write. After a burst of 6 MB, a paused relay and a killed follower,
 every lag was under 1 s within 6, 11 and 21 s. Polls of the replicas' `upstream` showed at most two streams for each node, except for one poll after the pause
 in the run of 30, which showed three. Two runs of 100 at 3035d47 showed three and four. Such a poll is not atomic, so it can count a replica that has just moved.
+Proxies that timed the bytes of each stream at its sender confirmed that: through a start, three pauses of relays and a killed follower, on uncapped links, no
+relay among 14, 30 or 100 replicas sent to more than two at any time.
 
 **What remains.** If both followers of three voters send slower than one stream, the read replicas lag. The primary takes none of them, because
 its link may fit only the two streams that commits need, and a slow receiver looks like a slow sender. `tree_tests.rs` has an expected failure.

@@ -4,6 +4,8 @@
 //! * A read replica holds one slot of its upstream node, however far it lags. A node has more
 //!   children than slots only while one of them can stream from no node with a free slot.
 //! * A new upstream node has a path to the primary that avoids its child, so there is no cycle.
+//! * A node that gives up a stream, or has failed at a voter, gets an upstream node whose whole path
+//!   streams. An assigned path can end at a voter that none of its nodes reaches.
 
 use super::messages::{LogReport, Report, TreeSlot};
 use std::collections::{BTreeMap, HashMap};
@@ -19,6 +21,9 @@ const MAX_RELAY_LAG: Duration = Duration::from_secs(1);
 /// ended the node's lag, because the node's own link may be the cause.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REVIEW_INTERVAL: Duration = Duration::from_secs(64);
+/// For a node without a stream. It exceeds the timeout of a handshake, because a move cancels the dial
+/// before the node can report a failure.
+const DIAL_REVIEW_INTERVAL: Duration = Duration::from_millis(3500);
 /// Longer than a review interval, so that a lagging relay tries another upstream node before it
 /// loses its children.
 const RELAY_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -72,6 +77,7 @@ struct Candidate {
     child_count: usize,
     address: NodeAddress,
     slot_count: usize,
+    has_streaming_path: bool,
 }
 
 impl Candidate {
@@ -192,11 +198,16 @@ impl StreamTree {
     /// Returns the most by which the relays above `address` lengthen the path of its stream: each by its
     /// round trip to the primary.
     pub fn sum_relay_delays(&self, address: &str) -> Duration {
+        let relays = self.iterate_path(address).skip(1);
+        relays.map(|relay| relay.round_trip).sum()
+    }
+
+    /// Yields the node at `address` and its assigned ancestors, up to the first voter.
+    fn iterate_path(&self, address: &str) -> impl Iterator<Item = &TreeNode> {
         let path = std::iter::successors(self.nodes.get(address), |node| {
             self.nodes.get(node.upstream.as_ref()?)
         });
-        let relays = path.take(self.nodes.len()).skip(1);
-        relays.map(|relay| relay.round_trip).sum()
+        path.take(self.nodes.len())
     }
 
     fn get_node(&mut self, address: &str) -> &mut TreeNode {
@@ -243,7 +254,11 @@ impl StreamTree {
     fn choose_upstream(&self, address: &str, now: Instant) -> NodeAddress {
         let node = &self.nodes[address];
         let is_isolated = node.failed_upstreams.len() >= MAX_FAILED_UPSTREAM_COUNT;
-        let candidates = self.list_candidates(address, now).into_iter();
+        // Few nodes dial voters. If all nodes waited for a streaming path, they would overload those.
+        let has_failed_at_voter = (node.failed_upstreams.iter())
+            .any(|(upstream, _)| self.nodes.get(upstream).is_some_and(|node| node.is_voter));
+        let candidates = (self.list_candidates(address, now).into_iter())
+            .filter(|candidate| candidate.has_streaming_path || !has_failed_at_voter);
         let best_candidate = candidates.min_by_key(|candidate| {
             let is_primary = candidate.address == self.primary;
             (
@@ -281,8 +296,9 @@ impl StreamTree {
     ) -> Option<NodeAddress> {
         let node = self.get_node(address);
         let (is_lagging, has_own_lag) = (node.is_lagging(), node.own_lag_start.is_some());
+        let min_interval = DIAL_REVIEW_INTERVAL * u32::from(node.reported_upstream.is_none());
         let review = &mut node.review;
-        if now - review.time < review.interval {
+        if now - review.time < review.interval.max(min_interval) {
             return None;
         }
         let is_stalled = review.lag > MAX_RELAY_LAG && node.log.lag >= review.lag;
@@ -331,7 +347,11 @@ impl StreamTree {
 
     fn find_free_slot(&self, address: &str, upstream: &str, now: Instant) -> Option<Candidate> {
         let mut candidates = self.list_candidates(address, now).into_iter();
-        candidates.find(|candidate| candidate.has_free_slot() && candidate.address != upstream)
+        candidates.find(|candidate| {
+            candidate.has_free_slot()
+                && candidate.has_streaming_path
+                && candidate.address != upstream
+        })
     }
 
     /// Lists the nodes that can feed `child`, with or without a free slot, the best first.
@@ -356,6 +376,8 @@ impl StreamTree {
                 child_count: child_counts.get(address.as_str()).copied().unwrap_or(0),
                 address: address.clone(),
                 slot_count: self.count_slots(address, now),
+                has_streaming_path: (self.iterate_path(address))
+                    .all(|node| node.reported_upstream == node.upstream),
             })
         }));
         candidates.sort();

@@ -9,6 +9,7 @@ use vecgraft_model::{LogIndex, NodeRole, NodeStatus, ServingState};
 
 const PRIMARY: &str = "primary";
 const FIRST_INDEX: LogIndex = 100;
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 struct Cluster {
     tree: StreamTree,
@@ -77,6 +78,55 @@ impl Cluster {
                 report.status.upstream_address = self.tree.assign_upstream(report, self.now);
             }
         }
+    }
+
+    /// Like a real node, each one keeps a working stream while it dials its assigned node, and reports
+    /// a failure after `DIAL_TIMEOUT`. Returns the highest lag during each second.
+    fn run_partition(&mut self, seconds: u32, is_blocked: impl Fn(&str) -> bool) -> Vec<Duration> {
+        let mut dials = BTreeMap::<usize, (String, Instant)>::new();
+        let mut max_lags = vec![Duration::ZERO; seconds as usize];
+        for poll_index in 0..seconds as usize * 20 {
+            self.now += POLL_INTERVAL;
+            for index in 0..self.reports.len() {
+                if self.reports[index].status.is_voter() {
+                    continue;
+                }
+                let address = &self.reports[index].status.address;
+                let find_upstream = |address: &&String| {
+                    let report = self
+                        .reports
+                        .iter()
+                        .find(|r| r.status.address == **address)?;
+                    report
+                        .status
+                        .upstream_address
+                        .as_ref()
+                        .filter(|u| !is_blocked(u))
+                };
+                let path = std::iter::successors(Some(address), find_upstream);
+                let is_fed = (path.take(self.reports.len() + 1))
+                    .any(|node| node == PRIMARY || node.starts_with("voter"));
+                let lag = (self.get_lag(address) + POLL_INTERVAL) * u32::from(!is_fed);
+                max_lags[poll_index / 20] = lag.max(max_lags[poll_index / 20]);
+                let report = &mut self.reports[index];
+                report.log.as_mut().unwrap().lag = lag;
+                report.status.upstream_address.take_if(|u| is_blocked(u));
+                let assigned = self.tree.assign_upstream(report, self.now).unwrap();
+                let dial = dials
+                    .remove(&index)
+                    .filter(|(target, _)| *target == assigned);
+                let start_time = dial.map_or(self.now, |(_, time)| time);
+                report.failed_upstream = None;
+                if !is_blocked(&assigned) {
+                    report.status.upstream_address = Some(assigned);
+                } else if self.now - start_time >= DIAL_TIMEOUT {
+                    report.failed_upstream = Some(assigned);
+                } else {
+                    dials.insert(index, (assigned, start_time));
+                }
+            }
+        }
+        max_lags
     }
 
     fn get_lag(&self, address: &str) -> Duration {
@@ -206,6 +256,48 @@ fn assign_the_primary_to_a_replica_that_reaches_no_other_node() {
         upstream = cluster.tree.assign_upstream(&report, cluster.now);
     }
     assert_eq!(upstream.as_deref(), Some(PRIMARY));
+}
+
+#[test]
+fn keep_replicas_current_that_reach_no_follower() {
+    for replica_count in [1, 2, 3, 6, 14] {
+        for reaches_replicas in [true, false] {
+            let mut cluster = Cluster::start(2, replica_count);
+            let max_lags = cluster.run_partition(150, |upstream| match reaches_replicas {
+                true => upstream.starts_with("voter"),
+                false => upstream != PRIMARY,
+            });
+            let last_second = max_lags.iter().rposition(|lag| !lag.is_zero());
+            assert!(
+                last_second <= Some(10),
+                "{replica_count} replicas, reaches_replicas {reaches_replicas}: {max_lags:?}"
+            );
+            if reaches_replicas {
+                assert_eq!(list_children(&cluster.check_tree(), PRIMARY).len(), 1);
+            }
+            cluster.run_partition(40, |_| false);
+            assert_eq!(list_children(&cluster.check_tree(), PRIMARY), [""; 0]);
+        }
+    }
+}
+
+#[test]
+fn keep_the_fan_out_if_all_streams_fail_at_once() {
+    let mut cluster = Cluster::start(2, 30);
+    let replicas = &mut cluster.reports[2..];
+    for report in replicas.iter_mut() {
+        report.failed_upstream = report.status.upstream_address.take();
+    }
+    let upstreams = Upstreams::from_iter(replicas.iter().map(|report| {
+        let upstream = cluster.tree.assign_upstream(report, cluster.now);
+        (report.status.address.clone(), upstream.unwrap())
+    }));
+    for upstream in upstreams.values() {
+        assert!(
+            list_children(&upstreams, upstream).len() <= 2,
+            "{upstreams:?}"
+        );
+    }
 }
 
 #[test]
