@@ -30,4 +30,7 @@ Returning from the wait for a snapshot to a reload: the node would have to withd
 **What remains besides.** Nodes that already wait for a snapshot need a restart to use their own files again, if the last primary's disk
 fails for good just then.
 
+Two later checks on real processes lost no write, and all voters returned: 12 seeds of shared read errors with a restart of the primary before, during or after
+their end, and 6 seeds of 60 s in which each voter's errors came and went between kills.
+
 **Tests.** `tests/storage/test_unreadable_files.py`, with expected failures for the second bug, and two in `crates/lifecycle/src/tests.rs`.

@@ -116,7 +116,18 @@ Each of these rules was disabled in the source, one at a time, in a temporary bu
 | `distance_scenarios.rs` | Scaling the clock; scaling by the majority; the least of three pings |
 | `scenarios.rs` | A voter's availability while it publishes a large record |
 
-It missed the defect in which `VOTER ADD` does not scale the clock before the next measurement.
+It missed the defect in which `VOTER ADD` does not scale the clock before the next measurement, because that measurement usually ends first.
+`scale_the_timeouts_as_soon_as_a_distant_voter_is_invited` now catches it.
 
-No defect was planted in these rules, which have only unit tests or tests with real processes: the count of moved witnesses, `restored_until` at a
-participant, a moved voter's first commit, the start on a full disk, a backup beside a state of version 1, a moved primary without stored seeds, and `other_copies.rs`.
+A second series planted 17 more defects, in the rules that had none and in the newest ones. The tests catch all of them.
+
+| Caught by | Disabled rules |
+|---|---|
+| The simulation | A stalled leader's new term; obeying a forced seed; the check of an empty node's flags |
+| Unit tests | The count of moved witnesses (three defects); a moved voter's first commit; the start on a full disk (two); a moved primary without stored seeds; an empty node's unrelated leader, and a peer without a commit |
+| Real processes | `restored_until` at a participant; a backup beside a state of version 1; ignoring other seeds; finding voters through a seed; reading the log's tail before a force |
+
+Two were missed at first. The moved primary without stored seeds had no test. The first scenario of the forced seed added that seed at a restart, which another rule covers.
+The rules of `other_copies.rs` were [removed](bug-read-error-at-start-loses-log.md) with that file.
+
+The seeds 0 to 9,999 pass at 1e05431, and again at 104adf2. The random faults give no node a seed address, so only scripted scenarios cover the rules for seeds.

@@ -172,7 +172,7 @@ def test_count_no_node_of_a_forced_history_on_a_restarted_primary(
     wait_until(
         lambda: first.get_info().get("master_port") == str(proxy.port), "a reply of the forced node"
     )
-    second.start()
+    wait_for_voters([first, second.start()])
 
     restarted = cluster.wait_for_primary([first, second])
     restarted.execute("HSET", "key", "field", "value")

@@ -278,6 +278,57 @@ def test_force_a_voter_whose_log_status_is_invalid(cluster: Cluster) -> None:
     keys.check_node(follower)
 
 
+def is_serving_or_diverged(node: Node) -> bool:
+    info = node.get_info()
+    return info["state"] == "serving" or "lacks entries" in info.get("detail", "")
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        "log/*.segment",
+        pytest.param(
+            "checkpoint/*.vectors",
+            marks=pytest.mark.xfail(reason="only the verification of the committed tail finds it"),
+        ),
+    ],
+)
+def test_commit_no_entry_in_a_force_that_damage_prevents(cluster: Cluster, pattern: str) -> None:
+    damaged, *others = voters = cluster.start_voters(log_retention="64kb", vector_storage="disk")
+    keys = StoredKeys(damaged, key_count=200)
+    for voter in voters:
+        voter.wait_until_serving(keys.get_position()).execute("SAVE")
+    for number in range(3):
+        damaged.execute("HSET", number, "field", bytes(40_000))
+    for voter in others:
+        voter.pause()
+    with pytest.raises(redis.ResponseError):
+        damaged.execute("HSET", "uncommitted", "field", "value")
+    for voter in voters:
+        voter.kill()
+    # An empty voter lets the others resume without the uncommitted entry.
+    image = damaged.data_directory.rename(cluster.directory / "image")
+    cluster.start_group(voters)
+    wait_until(lambda: damaged.get_info()["voter_state"] == "voting", "a third voter")
+    damaged.kill()
+    for voter in others:
+        voter.pause()
+    shutil.rmtree(damaged.data_directory)
+    image.rename(damaged.data_directory)
+    overwrite_bytes(damaged.data_directory / "log" / "status", 20, 4)
+    paths = sorted(damaged.data_directory.glob(pattern))
+    # In the last segment, damage would pass for a torn write.
+    overwrite_bytes(paths[-2] if len(paths) > 1 else paths[0], 30_000)
+    with pytest.raises(redis.ResponseError):
+        damaged.start().wait_until_loaded().execute("FAILOVER", "FORCE")
+
+    for voter in others:
+        voter.resume()
+
+    wait_until(lambda: is_serving_or_diverged(damaged), "a decision of the damaged voter")
+    assert damaged.execute("EXISTS", 0, 1, 2, "uncommitted") == 3
+
+
 def test_report_no_damage_after_an_interrupted_sync(cluster: Cluster, primary: Node) -> None:
     keys = StoredKeys(primary, key_count=200)
     replica, obstacle = start_replica_without_checkpoint(cluster, primary)

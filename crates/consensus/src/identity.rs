@@ -295,6 +295,38 @@ mod tests {
     use crate::membership::create_membership;
 
     #[test]
+    fn keep_a_moved_promoted_primary_whose_state_has_recorded_no_seeds() {
+        let config = ConsensusConfig {
+            address: "new".into(),
+            voters: Vec::new(),
+            seed_addresses: vec!["seed".into()],
+            directory: Some("absent".into()),
+            requires_durable: false,
+            unmarked_checkpoint: None,
+        };
+        let log_id = create_log_id(1, 1, 1);
+        let membership = create_membership([(1, "old".to_owned())].into(), [1].into());
+        let header = Header {
+            log_id,
+            history: History {
+                cluster_id: 7,
+                forced_at_unix_ms: 1,
+            },
+            membership: StoredMembership::new(Some(log_id), membership),
+        };
+        for (stored_seed, is_voter_expected) in [(None, true), (Some("other"), false)] {
+            let stored = DurableState {
+                address: "old".into(),
+                is_voter: true,
+                seed_addresses: stored_seed.into_iter().map(String::from).collect(),
+                ..DurableState::default()
+            };
+            let state = resolve_start(Some(&stored.encode()), &config, Some(&header)).unwrap();
+            assert_eq!(state.is_voter, is_voter_expected, "seed {stored_seed:?}");
+        }
+    }
+
+    #[test]
     fn accept_a_commit_that_names_only_the_former_address_of_a_moved_voter() {
         let config = ConsensusConfig {
             address: "new".into(),

@@ -184,6 +184,11 @@ fn ignore_another_cluster_on_a_voter_that_was_added_or_has_fetched_its_data() {
 #[test]
 fn follow_a_forced_seed_that_has_never_heard_of_this_voter() {
     run_scenario(create_settings(1, 2), |world, _| async move {
+        change_config(&world, 2, |config| {
+            config.seed_addresses.push("node1".into())
+        });
+        world.crash_node(2);
+        world.start_node(2);
         stop_writes(&world).await;
         world.crash_node(1);
         let result = world.call_node(0, |consensus| consensus.add_voter("node2".into()).boxed());
@@ -191,9 +196,6 @@ fn follow_a_forced_seed_that_has_never_heard_of_this_voter() {
         remove_voter(&world, 0).await;
         crash_nodes(&world);
         force_node(&world, 1).await;
-        change_config(&world, 2, |config| {
-            config.seed_addresses.push("node1".into())
-        });
         world.start_node(2);
         sleep(OBSERVATION_PERIOD).await;
         assert_eq!(list_leading_nodes(&world), [1]);
