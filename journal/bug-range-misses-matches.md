@@ -1,6 +1,6 @@
 # `VECTOR_RANGE` on a graph misses a few matches
 
-Known since [ranges use the graph](filtered-search.md). Open. The promised 99% of the matches holds here, but not for [unevenly scaled vectors](bug-unevenly-scaled-vectors.md).
+Known since [ranges use the graph](filtered-search.md). Open. The promised 99% of the matches holds.
 
 **Cause.** A traversal cannot prove that no unvisited vector is within the radius.
 

@@ -1,19 +1,51 @@
-# Queries that ignore the dominant elements have a low recall
+# Queries that ignore the dominant elements had a low recall
 
-Found by an independent tester (a model), whose part was search. Open: no fix has been tried.
+Found by an independent tester (a model), whose part was search.
 
-**How it shows.** On the first queries of 30,000 MiniLM embeddings under `IP`, while `measured_recall` was 0.999 or more:
+**How it showed.** The stored vectors had an appended price, or a part with 10 to 25 times the weight, and the queries were zero there. Filtered `KNN` had a
+recall of 0.30 to 0.47, the first unfiltered queries 0.36 and ranges 0.86, while `measured_recall` was 0.999 or more.
 
-| Stored vectors | Queries | Recall |
-|---|---|---|
-| A price of about 30 is appended | `KNN`, with 0 for the price | 0.671 |
-| The last 256 elements come from other documents, with ten times the weight | `VECTOR_RANGE`, with 0 for those | 0.894 |
+## Causes
 
-A filtered `KNN` on a similar concatenation under `COSINE` had 0.954. With weights of 12 to 25 the tester measured 0.30 to 0.47, which did not recover:
-the calibration's ground truth is a scan of the same codes. With other prices and seeds it measured 0.36 and 0.86 for the two rows above.
+They were separated in-process, on MiniLM embeddings with a price, a category or a heavier part, under three metrics and with six methods.
 
-**Likely cause, not confirmed.** The links and the quantizer follow the distances between stored vectors, which the dominant elements decide.
-The first effort is measured with stored vectors as queries. None of the three fits queries that ignore those elements.
-A range's scan of codes also trusts their bounds, which `KNN` checks against exact distances. Its recall stayed at 0.894 through 40 s of such traffic.
+1. A code counts a squared residual below 0.5% of its squared norm as 0. From a weight of 14 on, that is the whole light part, so an estimate was no lower bound. Ranges relied on it.
+2. A scan accepted its list if the last estimates were one deviation beyond the results. Pure noise passes that test in a list of 4,736. The ground truth was such a scan.
+3. A traversal on such estimates converges as usual, on arbitrary nodes. Candidates with large errors also made the bound of the last result far too low.
+4. With a price the training chooses no codes. The slack under `IP` was then measured from a score of 0, as for unit vectors. It was too small for long vectors, and void for products over 1.
+5. If only some vectors have a price, they link to each other by price, and the traversal stays among the others.
 
-**Test.** `tests/known_issues/test_unevenly_scaled_vectors.py` is expected to fail. On its synthetic data the range falls just short of 0.99, in most runs.
+## Fix
+
+- Each prediction has a lower bound that includes the undetected residual.
+- A scan keeps the nodes with the lowest estimates less their noise. Unless the last of those is beyond the exact distance of the last result, a second pass measures every node whose lower bound is not. This replaces the widening.
+- The ground truth reads more than 65,536 vectors only if the codes are blind to the query.
+- A traversal is checked against the 256 sampled entry points (`crates/graph/src/search/control.rs`), and ends in a scan if it fails. The checks depend on replicated state alone.
+- Without codes, the slack's origin comes from the norms of the nearest seed and 16 entry points.
+
+Recall before and after, at the least effort of the default target, on 30,000 vectors and 100 queries. The range is a scan for 20 matches.
+
+| Stored vectors | `KNN` | Half match a filter | Scan | Range |
+|---|---|---|---|---|
+| Price of about 30, `IP` | 0.638, 1 | 0.613, 1 | 1, 1 | 1, 1 |
+| A tenth has that price, `IP` | 0.889, 1 | 0.948, 1 | 0.958, 1 | 1, 1 |
+| 16 elements, and 368 with weight 10, `IP` | 0.344, 1 | 0.602, 1 | 0.366, 1 | 1, 1 |
+| 128 elements, and 256 with weight 20, `COSINE` | 1, 1 | 1, 1 | 1, 1 | 0.493, 1 |
+| 384 elements, and 384 with weight 15, `COSINE` | 0.623, 1 | 0.327, 1 | 0.623, 1 | 1, 1 |
+
+The variance of the errors is 0.06 to 0.16 of that of the sampled distances for random queries on MiniLM, and mostly over 0.3 for the 16 elements. Hence the limit of 0.25.
+
+## What failed
+
+- Comparing the errors only with the spread of the control nodes themselves: that spread is narrow by selection, so the limit had to be 0.6, and 16 elements kept 0.81 to 0.95.
+- The test of coverage without the slack's origin: a beam of 100 is too narrow for 256 points to judge, and the price kept 0.66.
+- Taking the largest error in a scan's list for that of the dropped nodes: vectors with a price of 300 round to one direction and all err alike. For half of the queries none was in the list, and recall was 0.979.
+
+## Cost
+
+Such a query reads up to all full vectors: 15 to 40 ms for 30,000 of 384 dimensions, and 110 to 140 ms for 200,000. Neither the codes nor the links hold what it depends on.
+Random queries on MiniLM keep their traversal, but a scan for one reads 14,000 of 30,000 vectors instead of 2,500.
+
+## Tests
+
+`crates/graph/tests/graph/uneven_scales.rs` and `tests/test_unevenly_scaled_vectors.py`.

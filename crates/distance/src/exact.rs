@@ -158,7 +158,8 @@ impl ExactQuery {
         }
         let dot = vector.sum_terms(&self.values, |value, bytes| value * decode(bytes));
         if self.measure == Measure::InnerProduct {
-            return 1.0 - dot;
+            // Unlike a negation, this gives no negative zero.
+            return 0.0 - dot;
         }
         let squared_norm = vector.sum_terms(&self.values, square_element);
         if !is_safe_squared_norm(squared_norm) || !is_safe_squared_norm(self.squared_norm) {
@@ -189,7 +190,7 @@ impl ExactQuery {
             .map(|(&left, &right)| f64::from(left) * f64::from(right))
             .sum();
         match self.measure {
-            Measure::InnerProduct if !dot.is_nan() => (1.0 - dot) as f32,
+            Measure::InnerProduct if !dot.is_nan() => (0.0 - dot) as f32,
             Measure::Cosine if 1.0 - dot < MIN_DOT_COSINE_DISTANCE.into() => {
                 let differences =
                     (query_values.iter().zip(&values)).map(|(left, right)| left - right);

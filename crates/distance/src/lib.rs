@@ -22,7 +22,7 @@ pub use code::{CodeBlocks, CodeLine, CodeQuery, DistancePredictions, is_outside_
 pub use element::{decode_vector, is_finite_vector};
 pub use exact::ExactQuery;
 pub use kernels::{BLOCK_CODE_COUNT, run_vectorized};
-pub use measure::Measure;
+pub use measure::{Measure, compute_max_distance, convert_to_score};
 pub use quantizer::{EncodeScratch, Quantizer};
 pub use selection::{MAX_SELECTION_LENGTH, find_values_below};
 pub use sorted_keys::SortedKeys;

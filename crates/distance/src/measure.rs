@@ -6,6 +6,7 @@ use vecgraft_model::Metric;
 pub enum Measure {
     #[default]
     L2,
+    /// The negated dot product. Clients see 1 more, a sum that loses the digits of a small product.
     InnerProduct,
     Cosine,
     /// The squared Euclidean distance after the inversion `x / |x|²`, which is `|x − y|² / (|x|² |y|²)`.
@@ -21,6 +22,22 @@ impl From<Metric> for Measure {
             Metric::InnerProduct => Self::InnerProduct,
             Metric::Cosine => Self::Cosine,
         }
+    }
+}
+
+/// Returns what clients see of `distance`.
+pub fn convert_to_score(metric: Metric, distance: f32) -> f32 {
+    match metric {
+        Metric::InnerProduct => 1.0 + distance,
+        Metric::L2 | Metric::Cosine => distance,
+    }
+}
+
+/// Returns an upper bound for the distances whose scores are at most `score`.
+pub fn compute_max_distance(metric: Metric, score: f32) -> f32 {
+    match metric {
+        Metric::InnerProduct => (score.next_up() - 1.0).next_up(),
+        Metric::L2 | Metric::Cosine => score,
     }
 }
 

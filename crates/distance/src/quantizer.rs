@@ -352,7 +352,7 @@ impl KernelTask for EncodeTask<'_> {
         match output {
             EncodeOutput::Codes(codes) => write_codes(batch, codes),
             EncodeOutput::Query(query, Measure::InnerProduct) => {
-                let offset = 1.0 - compute_dot(&batch[0].values, &quantizer.center);
+                let offset = -compute_dot(&batch[0].values, &quantizer.center);
                 query.set_dot_product(&batch[0].projection, offset);
             }
             EncodeOutput::Query(query, measure) => {

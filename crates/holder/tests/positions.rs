@@ -264,5 +264,5 @@ fn measure_with_the_metric_of_the_request() {
         answer_request(&source.store, &RecentVersions::default(), &request).unwrap()
     });
     assert_ne!(first, second);
-    assert_eq!(second, 1_f32.to_le_bytes().repeat(KEY_COUNT as usize));
+    assert_eq!(second, 0_f32.to_le_bytes().repeat(KEY_COUNT as usize));
 }

@@ -5,6 +5,7 @@ use crate::order::{SortColumn, SortPlan};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::sync::Arc;
+use vecgraft_distance::convert_to_score;
 use vecgraft_filter::{CompiledFilter, find_field_index};
 use vecgraft_model::*;
 use vecgraft_state::catalog::{Catalog, IndexEntry, IndexId};
@@ -26,6 +27,13 @@ pub(crate) struct VectorClause {
     /// The `AS` name of the distance.
     pub score_alias: Option<Bytes>,
     pub effort_model: EffortModel,
+}
+
+impl VectorClause {
+    /// Returns the value that a reply holds for `distance`, and that a radius limits.
+    pub fn compute_score(&self, distance: f32) -> f32 {
+        convert_to_score(self.table.options.metric, distance)
+    }
 }
 
 pub(crate) struct SearchPlan {

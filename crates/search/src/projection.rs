@@ -72,11 +72,18 @@ impl Search<'_> {
             writer.response.push_hit(document.get_key());
             for Column { name, source } in &columns {
                 match *source {
-                    ColumnSource::Score { clause_index } => match self.ranges.get(clause_index) {
-                        Some(range) => (range.distances.get(&hit.document_id).into_iter())
-                            .for_each(|&distance| writer.write_score(name, distance)),
-                        None => writer.write_score(name, hit.distance),
-                    },
+                    ColumnSource::Score { clause_index } => {
+                        let distance = match self.ranges.get(clause_index) {
+                            Some(range) => range.distances.get(&hit.document_id).copied(),
+                            None => Some(hit.distance),
+                        };
+                        if let Some(distance) = distance {
+                            writer.write_score(
+                                name,
+                                plan.clauses[clause_index].compute_score(distance),
+                            );
+                        }
+                    }
                     ColumnSource::HashField { identifier } => {
                         if let Some(value) = document.find_field(identifier) {
                             writer.write_field(state, name, value)?;
@@ -180,10 +187,10 @@ fn list_score_columns<'a>(
 }
 
 impl HitWriter<'_> {
-    /// Writes the shortest decimal that identifies `distance`.
-    fn write_score(&mut self, name: &[u8], distance: f32) {
+    /// Writes the shortest decimal that identifies `score`.
+    fn write_score(&mut self, name: &[u8], score: f32) {
         let mut buffer = zmij::Buffer::new();
-        let text = buffer.format(distance + 0.0);
+        let text = buffer.format(score + 0.0);
         self.response
             .push_field(name, text.strip_suffix(".0").unwrap_or(text).as_bytes());
     }

@@ -6,6 +6,7 @@ use crate::view::{NODE_PARTITION_INDEX, RowLayout, RowSets};
 use crate::{Interruption, Search};
 use hashbrown::HashMap;
 use roaring::RoaringBitmap;
+use vecgraft_distance::compute_max_distance;
 use vecgraft_filter::RangeClause;
 use vecgraft_graph::{Neighbor, SearchQuery};
 use vecgraft_model::{CommandError, Filter, TableId};
@@ -44,7 +45,9 @@ impl Search<'_> {
             };
             let mut match_count = 0;
             let mut add_neighbor = |neighbor: Neighbor| {
-                if neighbor.distance <= range.radius && match_count <= MAX_RANGE_MATCH_COUNT {
+                if clause.compute_score(neighbor.distance) <= range.radius
+                    && match_count <= MAX_RANGE_MATCH_COUNT
+                {
                     match_count += 1;
                     matches.nodes.insert(neighbor.node.0);
                     if let Some(document_id) = clause.table.get_label(neighbor.node) {
@@ -114,9 +117,10 @@ impl Search<'_> {
                 None,
             )
         };
+        let max_distance = compute_max_distance(table.options.metric, range.radius);
         // The last quarter of the results must lie outside the radius.
         let is_complete = |found: &[Neighbor], result_count: usize| {
-            found.len() == result_count && found[result_count * 3 / 4].distance > range.radius
+            found.len() == result_count && found[result_count * 3 / 4].distance > max_distance
         };
         for query in GRAPH_RESULT_COUNTS.into_iter().map_while(plan_query) {
             let query = SearchQuery {
@@ -145,7 +149,7 @@ impl Search<'_> {
             if uses_codes {
                 graph.retain_range_candidates(
                     &clause.vector,
-                    range.radius,
+                    max_distance,
                     node_ids,
                     pinned,
                     scratch,

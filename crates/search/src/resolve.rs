@@ -167,7 +167,9 @@ impl Search<'_> {
             };
             for (range_index, range) in self.ranges.iter_mut().enumerate() {
                 let radius = range_clauses[range_index].radius;
-                let distance = get_distance(range_index).filter(|&distance| distance <= radius);
+                let distance = get_distance(range_index).filter(|&distance| {
+                    plan.clauses[range_index].compute_score(distance) <= radius
+                });
                 match distance {
                     Some(distance) => range.distances.insert(document_id, distance),
                     None => range.distances.remove(&document_id),

@@ -7,6 +7,7 @@
 use super::factors::Factors;
 use super::query::get_distance_scale;
 use super::{CodeLine, CodeQuery, RESIDUAL_TOLERANCE, count_components};
+use crate::lanes::divide_or_zero;
 use crate::{Measure, run_vectorized};
 
 /// The mean squared error of the 16 levels of a component, in squared steps.
@@ -32,6 +33,8 @@ const TYPICAL_RESIDUAL_SHARE: f32 = 0.2;
 const OUTSIDE_RESIDUAL_SHARE: f32 = 0.35;
 /// The mean and the deviation of a cosine that can have any value from 0 to 1.
 const UNKNOWN_COSINE: f32 = 0.5;
+/// Noise deviations between an estimate and its lower bound.
+const LOWER_BOUND_MARGIN: f32 = 4.0;
 
 /// Returns whether the quantizer's basis misses much of the vector of `code`.
 pub fn is_outside_basis(code: &[CodeLine]) -> bool {
@@ -52,6 +55,8 @@ pub struct DistancePredictions {
     pub deviations: Vec<f32>,
     /// The parts of `deviations` that quantization and rounding cause.
     pub noise_deviations: Vec<f32>,
+    /// These hold for any angle between the residuals, which `means` and `deviations` do not.
+    pub lower_bounds: Vec<f32>,
     factor_bits: Vec<u32>,
 }
 
@@ -76,6 +81,7 @@ impl CodeQuery {
             means,
             deviations,
             noise_deviations,
+            lower_bounds,
             factor_bits,
         } = predictions;
         means.clear();
@@ -86,23 +92,38 @@ impl CodeQuery {
         }
         deviations.resize(means.len(), 0.0);
         noise_deviations.resize(means.len(), 0.0);
+        lower_bounds.resize(means.len(), 0.0);
         run_vectorized(
             #[inline(always)]
             || {
                 let line_count = self.weights.len();
-                let outputs = means.iter_mut().zip(deviations).zip(noise_deviations);
-                for (((mean, deviation), noise_deviation), &bits) in outputs.zip(&*factor_bits) {
-                    (*mean, *deviation, *noise_deviation) =
+                let outputs = (means.iter_mut().zip(deviations))
+                    .zip(noise_deviations.iter_mut().zip(lower_bounds));
+                for (((mean, deviation), (noise_deviation, lower_bound)), &bits) in
+                    outputs.zip(&*factor_bits)
+                {
+                    [*mean, *deviation, *noise_deviation, *lower_bound] =
                         self.predict_distance(Factors::from_bits(bits, line_count), *mean);
                 }
             },
         );
     }
 
-    /// Returns the mean, the deviation and the noise deviation of the distance whose estimate is
-    /// `estimate`.
+    /// Calls `visit` with a query whose estimates are lower by the quantization noise that a lower
+    /// bound allows for. That noise is proportional to a code's step, so they cost no more.
+    pub fn visit_lowered_query(&mut self, visit: impl FnOnce(&Self)) {
+        let query_norm = self.dot_scale * self.factors.squared_norm.sqrt();
+        let margin_per_step = LOWER_BOUND_MARGIN * query_norm * ERROR_PER_COMPONENT.sqrt();
+        let dot_origin = self.dot_origin;
+        self.dot_origin -= divide_or_zero(margin_per_step, -self.dot_weight);
+        visit(self);
+        self.dot_origin = dot_origin;
+    }
+
+    /// Returns the mean, the deviation, the noise deviation and the lower bound of the distance whose
+    /// estimate is `estimate`.
     #[inline(always)]
-    fn predict_distance(&self, factors: Factors, estimate: f32) -> (f32, f32, f32) {
+    fn predict_distance(&self, factors: Factors, estimate: f32) -> [f32; 4] {
         // The query's terms are in units of the distance for each unit of the vector's norm.
         let query_norm = self.dot_scale * self.factors.squared_norm.sqrt();
         let projection_range = query_norm * factors.squared_norm.sqrt();
@@ -120,10 +141,9 @@ impl CodeQuery {
         // The quantization error is orthogonal to the vector.
         let quantization_deviation =
             query_norm * factors.step * (ERROR_PER_COMPONENT * (1.0 - cosine * cosine)).sqrt();
-        let residual_deviation = blend(RESIDUAL_COSINE_DEVIATION)
-            * self.dot_scale
-            * compute_max_residual(self.factors)
-            * compute_max_residual(factors);
+        let max_residual_range =
+            self.dot_scale * compute_max_residual(self.factors) * compute_max_residual(factors);
+        let residual_deviation = blend(RESIDUAL_COSINE_DEVIATION) * max_residual_range;
         let residual_slope =
             2.0 * self.norm_weight * factors.residual - self.dot_scale * self.factors.residual;
         let rounding_deviation = STEP_ROUNDING_DEVIATION * projection_range
@@ -140,7 +160,16 @@ impl CodeQuery {
             + square(rounding_deviation)
             + square(projection_deviation);
         let variance = noise_variance + square(residual_deviation);
-        (mean, variance.sqrt() as f32, noise_variance.sqrt() as f32)
+        let noise_deviation = noise_variance.sqrt() as f32;
+        // The estimate takes the residuals to be parallel, but omits their undetected parts.
+        let max_error =
+            LOWER_BOUND_MARGIN * noise_deviation + (max_residual_range - residual_range);
+        [
+            mean,
+            variance.sqrt() as f32,
+            noise_deviation,
+            estimate - max_error,
+        ]
     }
 
     /// Returns the estimated distance from the vector of `code` below which estimates are mostly

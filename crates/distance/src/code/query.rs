@@ -26,8 +26,8 @@ pub struct CodeQuery {
     offset: f32,
     pub(super) norm_weight: f32,
     residual_weight: f32,
-    dot_weight: f32,
-    dot_origin: f32,
+    pub(super) dot_weight: f32,
+    pub(super) dot_origin: f32,
     /// The decrease of a distance for each unit of the dot product of the centered vectors.
     pub(super) dot_scale: f32,
     /// The norms of the query.

@@ -71,7 +71,7 @@ fn compute_reference_distance(
     );
     match metric {
         Metric::L2 => left_square + right_square - 2.0 * dot,
-        Metric::InnerProduct => 1.0 - dot,
+        Metric::InnerProduct => -dot,
         Metric::Cosine => 1.0 - dot / (left_square * right_square).sqrt(),
     }
 }
@@ -125,7 +125,7 @@ fn return_no_nan_for_zero_huge_or_tiny_vectors() {
     assert_eq!(measure(Metric::Cosine, [1e38, 0.0], [1e-40, 0.0]), 0.0);
     assert_eq!(
         measure(Metric::InnerProduct, [1e38, 1e38], [1e38, -1e38]),
-        1.0
+        0.0
     );
     assert_eq!(
         measure(Metric::L2, [1e38, 0.0], [-1e38, 0.0]),

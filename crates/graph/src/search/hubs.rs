@@ -71,13 +71,13 @@ impl Hub {
         if measure == Measure::InnerProduct {
             let [query_norm, hub_norm] = get_norms();
             self.weight = query_norm / (2.0 * hub_norm);
-            self.radius = (query_norm * hub_norm - (1.0 - distance)) / self.weight;
+            self.radius = (query_norm * hub_norm + distance) / self.weight;
         }
     }
 }
 
 /// Returns NaN if there are no `values`.
-fn find_median(values: &mut [f32]) -> f32 {
+pub(super) fn find_median(values: &mut [f32]) -> f32 {
     values.sort_unstable_by(f32::total_cmp);
     values.get(values.len() / 2).copied().unwrap_or(f32::NAN)
 }

@@ -2,10 +2,11 @@
 //!
 //! A search collects candidates by code, selects those whose error bounds reach the results, and
 //! measures them exactly in one round. Only if the bounds leave too many, or the exact distances
-//! refute them, does it collect candidates again by exact distance. So a coarse or outdated quantizer
-//! costs time and not recall.
+//! refute them, does it collect candidates again by exact distance. If the sampled entry points show
+//! that neither codes nor links fit the query, it scans. So both cost time and not recall.
 
 pub(crate) mod beam;
+mod control;
 mod dead_frontier;
 pub(crate) mod filtered;
 pub(crate) mod hubs;
@@ -46,12 +47,10 @@ const MARGIN_PER_SLACK: f32 = 2.0;
 const MARGIN_PER_LOG_WIDTH: f32 = 0.4;
 /// A scan uses this margin, at which re-ranking loses fewer than 1 in 10,000 results.
 const MAX_MARGIN: f32 = 4.0;
-/// The candidates that a scan keeps, and the factors by which it raises that count if their errors
-/// require it.
+/// The candidates that the first pass of a scan keeps.
 const SCAN_WIDTH_PER_RESULT: usize = 4;
 const MIN_SCAN_WIDTH: usize = 256;
-const SCAN_WIDENINGS: [usize; 2] = [1, 16];
-/// The candidates that `scan_all_nodes` measures exactly if the codes cannot select among them.
+/// The most candidates that `scan_all_nodes` measures exactly among equal or nearly equal vectors.
 const MAX_MEASURED_COUNT: usize = 1 << 16;
 /// Slots that it scans between two calls of `pause`: about 0.3 ms.
 const SLOTS_PER_PAUSE: u32 = 1 << 16;
@@ -119,6 +118,7 @@ pub struct SearchScratch {
     long_vectors: LongVectorSearch,
     scan: Scan,
     ranking: Ranking,
+    sample_distances: Vec<f32>,
     is_exact: bool,
 }
 
@@ -135,8 +135,8 @@ impl SearchScratch {
 }
 
 impl Graph {
-    /// Returns the nearest live nodes among the distinct `nodes`, with exact distances. It ranks
-    /// them by code and re-ranks those within the error margin, so recall is close to 1 but not
+    /// Returns the nearest live nodes among the distinct `nodes`, with exact distances. It measures
+    /// those whose error bounds reach the results, so recall is close to 1 but not
     /// guaranteed. Without codes, as in a flat graph, it is exact. `effort` is ignored.
     pub fn scan<'s>(
         &self,
@@ -149,8 +149,8 @@ impl Graph {
         &scratch.ranking.neighbors
     }
 
-    /// Like `scan` for all nodes but `query.excluded`, without reading a link. If there are codes it
-    /// reads a bounded number of vectors. It calls `pause` at short intervals.
+    /// Like `scan` for all nodes but `query.excluded`, without reading a link. Unless codes are absent
+    /// or blind to the query, it reads a bounded number of vectors. It calls `pause` at short intervals.
     pub fn scan_all_nodes<'s>(
         &self,
         query: SearchQuery<'_>,
@@ -165,23 +165,34 @@ impl Graph {
             }
             rows.is_live(node) && Some(NodeId(node)) != query.excluded
         });
-        let Some(codes) = view.codes.as_ref().filter(|_| query.result_count > 0) else {
-            self.scan_nodes(query, nodes, vectors, scratch);
+        if self.try_short_scan(query, &view, nodes.clone(), vectors, scratch) {
             return &scratch.ranking.neighbors;
-        };
-        if !self.select_scanned(query, nodes.clone(), scratch)
-            || !self.measure_selected(query, vectors, scratch)
-        {
-            self.prepare_query(&view, query.vector, self.config.metric, scratch);
+        }
+        if let Some(codes) = &view.codes {
+            let (sample, control) = (view.get_sampled_points(), &mut scratch.ranking.control);
             let probe = &mut CodeProbe {
                 rows,
                 codes,
                 query: &scratch.code_query,
             };
-            (scratch.scan).scan_nodes(probe, rows, nodes, MAX_MEASURED_COUNT);
-            let nodes = Vec::from_iter(scratch.scan.candidates.iter().map(|node| node.get_node()));
-            self.scan_vectors(query, nodes.into_iter(), vectors, scratch);
+            let exact_probe = &mut ExactProbe {
+                rows,
+                vectors,
+                scratch: &mut scratch.exact,
+            };
+            control.predict_distances(probe, sample);
+            if !control.detect_blindness(exact_probe, sample) {
+                scratch.code_query.visit_lowered_query(|query| {
+                    let probe = &mut CodeProbe { rows, codes, query };
+                    (scratch.scan).scan_nodes(probe, rows, nodes, MAX_MEASURED_COUNT);
+                });
+                let nodes =
+                    Vec::from_iter(scratch.scan.candidates.iter().map(|node| node.get_node()));
+                self.complete_scan(query, &view, nodes.into_iter(), vectors, scratch);
+                return &scratch.ranking.neighbors;
+            }
         }
+        self.complete_scan(query, &view, nodes, vectors, scratch);
         &scratch.ranking.neighbors
     }
 
@@ -193,61 +204,93 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &mut SearchScratch,
     ) {
-        if query.result_count == 0 {
-            scratch.ranking.neighbors.clear();
-        } else if !self.select_scanned(query, nodes.clone(), scratch)
-            || !self.measure_selected(query, vectors, scratch)
-        {
-            self.scan_vectors(query, nodes, vectors, scratch);
+        let view = self.read_view(query.pinned);
+        if !self.try_short_scan(query, &view, nodes.clone(), vectors, scratch) {
+            self.complete_scan(query, &view, nodes, vectors, scratch);
         }
     }
 
-    /// Like `scan_nodes` by exact distances alone, for a prepared query.
-    fn scan_vectors(
+    /// The first pass of a scan. Returns whether the ranking has the results.
+    fn try_short_scan(
         &self,
         query: SearchQuery<'_>,
+        view: &View,
+        nodes: impl Iterator<Item = u32>,
+        vectors: &dyn VectorSource,
+        scratch: &mut SearchScratch,
+    ) -> bool {
+        scratch.ranking.neighbors.clear();
+        query.result_count == 0
+            || self.select_scanned(query, view, nodes, scratch)
+                && self.measure_selected(query, vectors, scratch)
+    }
+
+    /// The second pass. It measures each of `nodes` whose lower bound reaches the results of the first.
+    fn complete_scan(
+        &self,
+        query: SearchQuery<'_>,
+        view: &View,
         nodes: impl Iterator<Item = u32>,
         vectors: &dyn VectorSource,
         scratch: &mut SearchScratch,
     ) {
+        let rows = self.read_rows(query.pinned);
         scratch.is_exact = true;
-        let (rows, scan) = (self.read_rows(query.pinned), &mut scratch.scan);
+        let (scan, ranking) = (&mut scratch.scan, &mut scratch.ranking);
         let probe = &mut ExactProbe {
             rows,
             vectors,
             scratch: &mut scratch.exact,
         };
-        scan.scan_nodes(probe, rows, nodes, query.result_count);
-        (scratch.ranking).take_candidates(&scan.candidates, query.result_count, probe);
+        if let Some(codes) = &view.codes {
+            let code_probe = CodeProbe {
+                rows,
+                codes,
+                query: &scratch.code_query,
+            };
+            let last_result = ranking.neighbors.get(query.result_count - 1);
+            let radius = last_result.map_or(f32::INFINITY, |neighbor| neighbor.distance);
+            // A result is a candidate even if its lower bound is wrong.
+            let mut result_nodes = Vec::from_iter(ranking.neighbors.iter().map(|one| one.node.0));
+            result_nodes.sort_unstable();
+            let other_nodes = range::list_range_candidates(code_probe, nodes, radius)
+                .filter(|node| result_nodes.binary_search(node).is_err());
+            let candidates = result_nodes.iter().copied().chain(other_nodes);
+            scan.scan_nodes(probe, rows, candidates, query.result_count);
+        } else {
+            scan.scan_nodes(probe, rows, nodes, query.result_count);
+        }
+        ranking.take_candidates(&scan.candidates, query.result_count, probe);
     }
 
-    /// Does the part of `scan` that needs no full vector. Returns `false` if the codes cannot select
-    /// the candidates.
+    /// Does the part of `scan` that needs no full vector. Returns `false` if there are no codes.
     fn select_scanned(
         &self,
         query: SearchQuery<'_>,
-        nodes: impl Iterator<Item = u32> + Clone,
+        view: &View,
+        nodes: impl Iterator<Item = u32>,
         scratch: &mut SearchScratch,
     ) -> bool {
-        let (view, rows) = (self.read_view(query.pinned), self.read_rows(query.pinned));
-        self.prepare_query(&view, query.vector, self.config.metric, scratch);
+        let rows = self.read_rows(query.pinned);
+        self.prepare_query(view, query.vector, self.config.metric, scratch);
         let Some(codes) = &view.codes else {
             return false;
         };
+        let (scan, ranking) = (&mut scratch.scan, &mut scratch.ranking);
+        let width = (query.result_count.saturating_mul(SCAN_WIDTH_PER_RESULT))
+            .saturating_add(MIN_SCAN_WIDTH);
+        scratch.code_query.visit_lowered_query(|query| {
+            scan.scan_nodes(&mut CodeProbe { rows, codes, query }, rows, nodes, width);
+        });
         let probe = &mut CodeProbe {
             rows,
             codes,
             query: &scratch.code_query,
         };
-        let (scan, ranking) = (&mut scratch.scan, &mut scratch.ranking);
-        let width = (query.result_count.saturating_mul(SCAN_WIDTH_PER_RESULT))
-            .saturating_add(MIN_SCAN_WIDTH);
-        SCAN_WIDENINGS.into_iter().any(|widening| {
-            let width = width.saturating_mul(widening);
-            scan.scan_nodes(probe, rows, nodes.clone(), width);
-            ranking.select_candidates(&scan.candidates, query.result_count, MAX_MARGIN, probe)
-                || scan.candidates.len() < width
-        })
+        let unlisted_bound = scan.estimate_candidates(probe);
+        ranking.select_candidates(&scan.candidates, query.result_count, MAX_MARGIN, probe);
+        ranking.unlisted_bound = unlisted_bound.filter(|_| scan.candidates.len() == width);
+        true
     }
 
     /// Returns `false` if the exact distances of the selected candidates refute the selection.

@@ -5,13 +5,16 @@ use crate::codes::CodeTable;
 use crate::graph::SAMPLED_POINT_COUNT;
 use crate::rows::FREE;
 use crate::search::RowReader;
-use vecgraft_distance::{CodeQuery, DistancePredictions, ExactQuery};
+use std::iter::once;
+use vecgraft_distance::{CodeQuery, DistancePredictions, ExactQuery, Measure};
 use vecgraft_model::NodeId;
 
 /// An outer point is at least half as far from the center as the farthest sampled point but this many.
 const OUTLIER_POINT_COUNT: usize = 3;
 /// One outer point in this many is farther from the center than the typical one.
 const OUTER_RANK_DIVISOR: usize = 5;
+/// The sampled points whose full vectors are read for their norms.
+const NORM_POINT_COUNT: usize = 16;
 
 pub trait Probe {
     /// Returns the bound below which nodes can be measured. A torn row can hold any value.
@@ -154,6 +157,39 @@ pub struct ExactProbe<'a> {
     pub rows: RowReader<'a>,
     pub vectors: &'a dyn VectorSource,
     pub scratch: &'a mut ExactScratch,
+}
+
+impl ExactProbe<'_> {
+    /// Like [`CodeProbe::find_least_distance`] for a graph without codes, with norms from the origin.
+    pub fn find_least_distance(&mut self, seed: u32, sample: &[u32]) -> f32 {
+        if self.scratch.query.get_measure() != Measure::InnerProduct {
+            return 0.0;
+        }
+        let sample = sample.iter().take(NORM_POINT_COUNT).copied();
+        let mut norms = self.compute_norms(&Vec::from_iter(once(seed).chain(sample)));
+        let seed_norm = norms[0];
+        norms.sort_unstable_by(|left, right| right.total_cmp(left));
+        -self.scratch.query.compute_norm() * seed_norm.max(norms[norms.len() / OUTER_RANK_DIVISOR])
+    }
+
+    /// Returns the norm of each of `nodes`, or infinity for a free slot.
+    pub fn compute_norms(&mut self, nodes: &[u32]) -> Vec<f32> {
+        let (mut norms, mut stored) = (Vec::new(), ExactQuery::default());
+        (self.scratch).list_used_nodes(self.rows, nodes, &mut norms);
+        let ExactScratch {
+            query,
+            nodes,
+            indexes,
+            buffer,
+            ..
+        } = self.scratch;
+        self.vectors
+            .visit_vectors(nodes, buffer, &mut |index, vector| {
+                stored.set_vector(Measure::L2, query.get_format(), vector);
+                norms[indexes[index]] = stored.compute_norm();
+            });
+        norms
+    }
 }
 
 impl Probe for ExactProbe<'_> {

@@ -1,8 +1,8 @@
 //! Narrows a scan for all nodes within a radius to those that their codes cannot exclude.
 
+use super::SearchScratch;
 use super::probe::CodeProbe;
-use super::scan::measure_in_blocks;
-use super::{MAX_MARGIN, SearchScratch};
+use super::scan::{CHUNK_NODE_COUNT, measure_in_blocks};
 use crate::{Graph, PinnedGraph};
 use vecgraft_distance::DistancePredictions;
 use vecgraft_model::NodeId;
@@ -19,36 +19,48 @@ impl Graph {
         scratch: &mut SearchScratch,
     ) {
         let view = self.read_view(pinned);
-        let Some(codes) = &view.codes else {
-            return;
-        };
         self.prepare_query(&view, vector, self.config.metric, scratch);
-        let probe = CodeProbe {
-            rows: self.read_rows(pinned),
-            codes,
-            query: &scratch.code_query,
-        };
-        // A later slot was written during the scan.
-        let has_code = |&node: &u32| (node as usize) < codes.get_capacity();
-        let coded_nodes = Vec::from_iter(nodes.drain(..).map(|node| node.0).filter(has_code));
-        let mut predictions = DistancePredictions::default();
+        if let Some(codes) = &view.codes {
+            let probe = CodeProbe {
+                rows: self.read_rows(pinned),
+                codes,
+                query: &scratch.code_query,
+            };
+            let all_nodes = std::mem::take(nodes).into_iter().map(|node| node.0);
+            nodes.extend(list_range_candidates(probe, all_nodes, radius).map(NodeId));
+        }
+    }
+}
+
+/// Lists those of `nodes` whose lower bounds are within `radius`, or NaN.
+pub(super) fn list_range_candidates(
+    probe: CodeProbe<'_>,
+    nodes: impl Iterator<Item = u32>,
+    radius: f32,
+) -> impl Iterator<Item = u32> {
+    // A later slot was written during the scan.
+    let mut nodes = nodes.filter(move |&node| (node as usize) < probe.codes.get_capacity());
+    let (mut chunk, mut estimates) = (Vec::new(), Vec::new());
+    let mut predictions = DistancePredictions::default();
+    let filter_chunk = move || {
+        chunk.clear();
+        chunk.extend(nodes.by_ref().take(CHUNK_NODE_COUNT));
+        let mut candidates = Vec::new();
         measure_in_blocks(
             &mut { probe },
-            &coded_nodes,
-            &mut Vec::new(),
+            &chunk,
+            &mut estimates,
             #[inline(always)]
             |block, estimates| {
                 probe.predict_distances(block, estimates.iter().copied(), &mut predictions);
-                // Apart from its noise, an estimate is a lower bound of the distance.
-                let noise_deviations = &predictions.noise_deviations;
-                for ((&node, estimate), noise) in block.iter().zip(estimates).zip(noise_deviations)
-                {
-                    let lower_bound = estimate - MAX_MARGIN * noise;
+                for (&node, &lower_bound) in block.iter().zip(&predictions.lower_bounds) {
                     if lower_bound <= radius || lower_bound.is_nan() {
-                        nodes.push(NodeId(node));
+                        candidates.push(node);
                     }
                 }
             },
         );
-    }
+        (!chunk.is_empty()).then_some(candidates)
+    };
+    std::iter::from_fn(filter_chunk).flatten()
 }

@@ -7,6 +7,7 @@
 
 use super::Neighbor;
 use super::beam::Candidate;
+use super::control::ControlSample;
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
@@ -58,6 +59,12 @@ pub struct Ranking {
     selected_indexes: Vec<usize>,
     distances: Vec<f32>,
     excluded_indexes: Vec<usize>,
+    /// An upper bound for the distance of the last result, by the codes.
+    result_bound: f32,
+    /// The results hold only if they are nearer than this bound of the nodes that are no candidates.
+    pub(super) unlisted_bound: Option<f32>,
+    /// Its nodes follow the selected candidates in `nodes`.
+    pub(super) control: ControlSample,
 }
 
 impl Ranking {
@@ -108,6 +115,7 @@ impl Ranking {
         let estimates = candidates.iter().map(|candidate| candidate.get_distance());
         probe.predict_distances(&self.nodes, estimates, &mut self.predictions);
         let result_bound = self.compute_result_bound(candidates, probe);
+        (self.result_bound, self.unlisted_bound) = (result_bound, None);
         let noise_margin = self.compute_noise_margin(result_bound);
         let predictions = &self.predictions;
         // A bound that is NaN excludes nothing.
@@ -119,6 +127,7 @@ impl Ranking {
         self.nodes.clear();
         self.selected_indexes.clear();
         self.excluded_indexes.clear();
+        self.control.nodes.clear();
         // The residuals of a group with a mean of its own are parallel, as the estimates assume. So
         // a candidate must be beyond the last result by its estimate too.
         let mut estimate_bound = f32::INFINITY;
@@ -148,6 +157,25 @@ impl Ranking {
         let is_blind = BLIND_SPARE_COUNTS.contains(&spare_count)
             && self.excluded_indexes.len() < spare_count / SPARE_CANDIDATES_PER_EXCLUSION;
         self.is_tail_excluded && !is_blind
+    }
+
+    /// Takes the `candidates` of the last selection as those of a traversal, and adds the uniform
+    /// `sample` to the selected nodes if it has control nodes.
+    pub(crate) fn prepare_checks(
+        &mut self,
+        candidates: &[Candidate],
+        sample: &[u32],
+        probe: &mut CodeProbe<'_>,
+    ) {
+        let max_estimate = candidates
+            .last()
+            .map_or(f32::INFINITY, |last| last.get_distance());
+        (self.control).select_nodes(probe, sample, max_estimate, self.result_bound);
+        self.nodes.extend(&self.control.nodes);
+        // Candidates with large errors can have made `result_bound` far too low.
+        let tail_means = self.predictions.means.iter().rev().take(TAIL_LENGTH);
+        self.unlisted_bound =
+            (tail_means.copied().reduce(f32::max)).filter(|_| self.is_tail_excluded);
     }
 
     /// Returns whether the selected candidates are a small part of the list.
@@ -188,12 +216,17 @@ impl Ranking {
     }
 
     /// Fills `neighbors`. Returns whether the errors of the predictions leave the excluded candidates
-    /// beyond the last result.
+    /// and the other nodes beyond the last result.
     fn rank_measured(&mut self) -> bool {
-        self.collect_neighbors(self.result_count);
+        let selected_count = self.selected_indexes.len();
+        let is_control_passed = (self.control).check_distances(&self.distances[selected_count..]);
+        self.collect_neighbors(selected_count, self.result_count);
         let Some(last) = self.neighbors.get(self.result_count - 1) else {
             return true;
         };
+        if !is_control_passed || !(self.unlisted_bound).is_none_or(|bound| last.distance < bound) {
+            return false;
+        }
         let DistancePredictions {
             means, deviations, ..
         } = &self.predictions;
@@ -203,7 +236,7 @@ impl Ranking {
             error_sum += error;
             error_square_sum += error * error;
         }
-        let error_count = self.distances.len() as f32;
+        let error_count = selected_count as f32;
         let mean = error_sum / error_count;
         let deviation = (error_square_sum / error_count - mean * mean).abs().sqrt();
         let least_margin = MIN_CONFIRMED_MARGIN_FRACTION * (self.margin + RESULT_MARGIN);
@@ -228,18 +261,19 @@ impl Ranking {
         let live_nodes = nodes.filter(|&node| probe.rows.is_live(node));
         self.nodes.extend(live_nodes.take(result_count));
         probe.measure_nodes(&self.nodes, &mut self.distances);
-        self.collect_neighbors(result_count);
+        self.collect_neighbors(self.nodes.len(), result_count);
     }
 
-    /// Makes `neighbors` of the nearest `result_count` of `nodes`.
-    fn collect_neighbors(&mut self, result_count: usize) {
+    /// Makes `neighbors` of the nearest `result_count` of the first `node_count` of `nodes`.
+    fn collect_neighbors(&mut self, node_count: usize, result_count: usize) {
         let create_neighbor = |(&node, &distance)| Neighbor {
             node: NodeId(node),
             distance,
         };
         let neighbors = &mut self.neighbors;
         neighbors.clear();
-        neighbors.extend(self.nodes.iter().zip(&self.distances).map(create_neighbor));
+        let nodes = self.nodes[..node_count].iter();
+        neighbors.extend(nodes.zip(&self.distances).map(create_neighbor));
         neighbors.sort_unstable_by(compare_neighbors);
         neighbors.truncate(result_count);
         // A node can be admitted twice if its slot is reused during a search.

@@ -1,14 +1,16 @@
 //! Finds the nearest of a given list of nodes without following links.
 
 use super::beam::Candidate;
-use super::probe::Probe;
+use super::probe::{CodeProbe, Probe};
 use crate::search::RowReader;
-use vecgraft_distance::{MAX_SELECTION_LENGTH, find_values_below, run_vectorized};
+use vecgraft_distance::{
+    DistancePredictions, MAX_SELECTION_LENGTH, find_values_below, run_vectorized,
+};
 
 /// Nodes that are requested together, one block before they are measured.
 const BLOCK_SIZE: usize = MAX_SELECTION_LENGTH;
 /// Nodes that are listed together, so that the list stays in the cache at any size of the graph.
-const CHUNK_NODE_COUNT: usize = 1 << 14;
+pub(super) const CHUNK_NODE_COUNT: usize = 1 << 14;
 
 #[derive(Default)]
 pub struct Scan {
@@ -16,6 +18,7 @@ pub struct Scan {
     pub candidates: Vec<Candidate>,
     nodes: Vec<u32>,
     distances: Vec<f32>,
+    predictions: DistancePredictions,
 }
 
 impl Scan {
@@ -79,6 +82,27 @@ impl Scan {
         }
         discard_candidates(candidates);
         candidates.sort_unstable();
+    }
+
+    /// Replaces the lowered estimates of the candidates by those of `probe`. Returns a lower bound for
+    /// the distances of the nodes that the run has dropped.
+    pub fn estimate_candidates(&mut self, probe: &mut CodeProbe<'_>) -> Option<f32> {
+        let last_estimate = self.candidates.last()?.get_distance();
+        self.nodes.clear();
+        (self.nodes).extend(self.candidates.iter().map(|candidate| candidate.get_node()));
+        probe.measure_nodes(&self.nodes, &mut self.distances);
+        let estimates = self.distances.iter().copied();
+        probe.predict_distances(&self.nodes, estimates.clone(), &mut self.predictions);
+        // The candidates stand for the dropped nodes in the errors that a lowered estimate omits.
+        let mut max_error = 0.0_f32;
+        for ((candidate, estimate), lower_bound) in
+            (self.candidates.iter_mut().zip(estimates)).zip(&self.predictions.lower_bounds)
+        {
+            max_error = max_error.max(candidate.get_distance() - lower_bound);
+            *candidate = Candidate::new(candidate.get_node(), estimate);
+        }
+        self.candidates.sort_unstable();
+        Some(last_estimate - max_error)
     }
 }
 

@@ -4,6 +4,7 @@
 //! and codes alone. So a node that gets the exact distances from elsewhere gives the same answer.
 
 use super::beam::{BeamLimits, Candidate};
+use super::control::{check_coverage, detect_ignored_norms};
 use super::hubs::{HubProbe, HubSearch, LiftedProbe};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::traversal::Traversal;
@@ -27,6 +28,8 @@ const RESULTS_PER_DEAD_NODE: usize = 4;
 /// slots in the time of one live node.
 const SCANNED_NODES_PER_EXPANSION: usize = 100;
 const SCANNED_SLOTS_PER_NODE: usize = 4;
+/// It measures about this many in the time of one distance of a traversal.
+const SCANNED_NODES_PER_DISTANCE: usize = 4;
 
 /// What remains to be done after a traversal.
 #[derive(Clone, Copy, PartialEq)]
@@ -80,7 +83,7 @@ impl Graph {
         let is_selected = match search.traverse_codes(scratch) {
             NextStep::ScanAllNodes => {
                 query.result_count > 0
-                    && self.select_scanned(query, search.list_live_nodes(), scratch)
+                    && self.select_scanned(query, &view, search.list_live_nodes(), scratch)
             }
             step => step == NextStep::Finish,
         };
@@ -198,11 +201,30 @@ impl<'a> BeamSearch<'a> {
                 && width < max_width
                 && !scratch.traversal.beam.is_complete()
                 && !scratch.ranking.are_estimates_selective();
-            if is_wide_enough && !is_marginal || step == NextStep::ScanAllNodes {
+            if step == NextStep::ScanAllNodes {
                 return step;
             }
-            if width >= max_width || self.is_short && width >= self.limits.slack_width {
-                return NextStep::TraverseVectors;
+            let is_selected = is_wide_enough && !is_marginal;
+            if is_selected
+                || width >= max_width
+                || self.is_short && width >= self.limits.slack_width
+            {
+                let traversal = &scratch.traversal;
+                let (candidates, sample) =
+                    (traversal.beam.get_candidates(), view.get_sampled_points());
+                (scratch.ranking).prepare_checks(candidates, sample, probe);
+                return match is_selected {
+                    true => {
+                        let reads_few_vectors = scratch.ranking.control.nodes.is_empty();
+                        self.check_coverage(
+                            probe,
+                            traversal,
+                            reads_few_vectors,
+                            &mut scratch.sample_distances,
+                        )
+                    }
+                    false => NextStep::TraverseVectors,
+                };
             }
             limits.width = (2 * width).min(max_width);
             limits.slack_width = limits.slack_width.max(limits.width);
@@ -225,14 +247,31 @@ impl<'a> BeamSearch<'a> {
         };
         if view.codes.is_none() {
             traversal.seed_from_entry_points(probe, view.get_sampled_points());
+            if let Some(seed) = traversal.beam.get_candidates().first() {
+                self.limits.least_distance =
+                    probe.find_least_distance(seed.get_node(), &view.entry_points);
+            }
             let hub_search = &mut scratch.hub_search;
             self.traverse_from_seeds(traversal, hub_search, probe, view.get_long_points());
+        } else if scratch
+            .ranking
+            .control
+            .detect_blindness(probe, view.get_sampled_points())
+        {
+            return NextStep::ScanAllNodes;
         } else {
             self.traverse_graph(traversal, probe, self.limits, &[]);
         }
         let candidates = traversal.beam.get_candidates();
         (scratch.ranking).take_candidates(candidates, self.query.result_count, probe);
-        self.check_beam(scratch)
+        let results = &scratch.ranking.neighbors;
+        if detect_ignored_norms(probe, results, view, &mut scratch.sample_distances) {
+            return NextStep::ScanAllNodes;
+        }
+        match self.check_coverage(probe, traversal, true, &mut scratch.sample_distances) {
+            NextStep::Finish => self.check_beam(scratch),
+            step => step,
+        }
     }
 
     /// Like `traverse_graph` for a beam of entry points. If hubs dominate those or the resulting
@@ -320,6 +359,25 @@ impl<'a> BeamSearch<'a> {
             NextStep::ScanAllNodes
         } else {
             NextStep::Finish
+        }
+    }
+
+    /// Decides whether the links have led the traversal to the nodes near the query.
+    /// `reads_few_vectors` is false if a scan would read far more vectors than the traversal has.
+    fn check_coverage(
+        &self,
+        probe: &mut impl Probe,
+        traversal: &Traversal,
+        reads_few_vectors: bool,
+        distances: &mut Vec<f32>,
+    ) -> NextStep {
+        let live_count = self.view.header.counts.live_count as usize;
+        let is_scan_cheaper =
+            reads_few_vectors && traversal.distance_count > live_count / SCANNED_NODES_PER_DISTANCE;
+        let coverage = (traversal.beam.get_candidates(), is_scan_cheaper);
+        match check_coverage(probe, coverage, self.query, self.view, distances) {
+            true => NextStep::Finish,
+            false => NextStep::ScanAllNodes,
         }
     }
 

@@ -11,3 +11,4 @@ mod precision;
 mod recall;
 mod replication;
 mod small_cases;
+mod uneven_scales;

@@ -10,6 +10,7 @@ mod traversal;
 
 pub use traversal::FilteredTraversal;
 
+use super::control::{check_coverage, detect_ignored_norms};
 use super::hubs::{HubProbe, Hubs};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::{Neighbor, SearchQuery, SearchScratch};
@@ -195,6 +196,7 @@ impl Graph {
             is_exact,
             lifted,
             ranking,
+            sample_distances,
             traversal,
             ..
         } = scratch;
@@ -238,24 +240,49 @@ impl Graph {
                     return false;
                 }
                 let budget = Budget::Remaining(max_distance_count);
+                let mut is_selected = false;
                 for _ in 0..=MAX_DOUBLING_COUNT {
                     if !filtered.expand_nodes(&mut probe, &mut task, budget) {
                         return false;
                     }
-                    if ranking.select_candidates(&filtered.candidates, result_count, margin, &probe)
-                        || filtered.frontier.is_empty()
-                    {
-                        if ranking.measure_selected(&mut exact_probe) {
-                            return true;
-                        }
+                    is_selected = ranking.select_candidates(
+                        &filtered.candidates,
+                        result_count,
+                        margin,
+                        &probe,
+                    ) || filtered.frontier.is_empty();
+                    if is_selected {
                         break;
                     }
                     task.accepted_width = task.accepted_width.saturating_mul(2);
+                }
+                let routed = &filtered.list_routed_candidates();
+                ranking.prepare_checks(routed, view.get_sampled_points(), &mut probe);
+                let is_scan_cheaper =
+                    task.distance_count > max_distance_count && ranking.control.nodes.is_empty();
+                let coverage = (&routed[..], is_scan_cheaper);
+                if is_selected
+                    && !check_coverage(&mut probe, coverage, query, &view, sample_distances)
+                {
+                    return false;
+                }
+                if is_selected && ranking.measure_selected(&mut exact_probe) {
+                    return true;
+                }
+                if ranking
+                    .control
+                    .detect_blindness(&mut exact_probe, view.get_sampled_points())
+                {
+                    return false;
                 }
             }
             *is_exact = true;
             (task.accepted_width, task.expands_rejected_nodes) = (accepted_width, true);
             filtered.start_from(&mut exact_probe, &view.entry_points);
+            if let (None, Some(seed)) = (&view.codes, filtered.frontier.find_nearest()) {
+                filtered.least_distance =
+                    exact_probe.find_least_distance(seed.get_node(), &view.entry_points);
+            }
             let (hubs, probe) = ((&mut *lifted, &mut hub_search.hubs), &mut exact_probe);
             let is_finished = match view.codes {
                 Some(_) => {
@@ -272,7 +299,16 @@ impl Graph {
                 ),
             };
             ranking.take_candidates(&filtered.candidates, result_count, &mut exact_probe);
+            let routed = &filtered.list_routed_candidates();
+            let coverage = (&routed[..], task.distance_count > max_distance_count);
             is_finished
+                && check_coverage(&mut exact_probe, coverage, query, &view, sample_distances)
+                && !detect_ignored_norms(
+                    &mut exact_probe,
+                    &ranking.neighbors,
+                    &view,
+                    sample_distances,
+                )
         };
         let is_finished = search_nodes();
         traversal.distance_count = task.distance_count;

@@ -1,0 +1,115 @@
+//! Queries that are zero in the elements that dominate the stored vectors.
+
+use crate::harness::{Generator, Table, Vector, create_options, create_query};
+use rayon::prelude::*;
+use vecgraft_graph::{Neighbor, SearchQuery, SearchScratch};
+use vecgraft_model::{Metric, NodeId};
+
+const VECTOR_COUNT: usize = 16_000;
+const QUERY_COUNT: usize = 40;
+const DIMENSION: usize = 256;
+
+/// Returns unit vectors near a subspace of few dimensions.
+fn generate_unit_vectors(dimension: usize, seed: u64, count: usize) -> Vec<Vector> {
+    let mut vectors = Generator::new(dimension as u32, seed).generate_vectors(count);
+    for vector in &mut vectors {
+        let norm = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+        vector.iter_mut().for_each(|value| *value /= norm);
+    }
+    vectors
+}
+
+/// Stores unit vectors, each followed by one of `parts`, and checks each method with queries that
+/// are followed by zeros.
+fn check_recall(metric: Metric, parts: Vec<Vector>) {
+    let mut vectors =
+        generate_unit_vectors(DIMENSION - parts[0].len(), 1, VECTOR_COUNT + QUERY_COUNT);
+    let mut queries = vectors.split_off(VECTOR_COUNT);
+    (queries.iter_mut()).for_each(|query| query.resize(DIMENSION, 0.0));
+    (vectors.iter_mut().zip(parts)).for_each(|(vector, part)| vector.extend(part));
+    let table = Table::new(create_options(DIMENSION as u32, metric));
+    table.insert_vectors(&vectors, 1000);
+    table.finish_pending_work();
+    let (graph, source, nodes) = (&table.graph, &table.vectors, table.list_live_nodes());
+    let is_even = |node: NodeId| node.0.is_multiple_of(2);
+    let even_nodes = Vec::from_iter(nodes.iter().copied().filter(|&node| is_even(node)));
+
+    let count_misses = |vector: &Vector| {
+        let scratch = &mut SearchScratch::default();
+        let query = SearchQuery {
+            slack: 0.26,
+            ..create_query(vector, 10, 64)
+        };
+        let expected = &table.rank_exactly(vector, &nodes)[..10];
+        let expected_even = &table.rank_exactly(vector, &even_nodes)[..10];
+        let count_absent = |expected: &[Neighbor], actual: &[Neighbor]| {
+            expected.iter().filter(|one| !actual.contains(one)).count()
+        };
+        let scanned = graph.scan(query, &even_nodes, source, scratch).to_vec();
+        let mut candidates = nodes.clone();
+        let radius = expected[9].distance;
+        graph.retain_range_candidates(query.vector, radius, &mut candidates, None, scratch);
+        [
+            count_absent(expected, graph.search(query, source, scratch)),
+            count_absent(
+                expected_even,
+                (graph.search_filtered(query, &mut { is_even }, usize::MAX, source, scratch))
+                    .unwrap_or(&scanned),
+            ),
+            count_absent(expected_even, &scanned),
+            count_absent(
+                expected,
+                graph.scan_all_nodes(query, source, scratch, || {}),
+            ),
+            count_absent(expected, &table.rank_exactly(vector, &candidates)),
+        ]
+    };
+    let miss_counts = queries.par_iter().map(count_misses).reduce(
+        || [0; 5],
+        |left, right| std::array::from_fn(|index| left[index] + right[index]),
+    );
+    assert!(
+        miss_counts.iter().all(|&count| count <= QUERY_COUNT / 10),
+        "of {} neighbors, a search, a filtered search, a scan, the ground truth and a range miss {miss_counts:?}",
+        10 * QUERY_COUNT
+    );
+}
+
+/// Returns a log-normal value around `median` for one vector in `interval`, and 0 for the others.
+fn generate_prices(median: f32, interval: usize) -> Vec<Vector> {
+    let logarithms = Generator::new(1, 2).generate_noise(VECTOR_COUNT, 1.0);
+    let create_part = |(index, logarithm): (usize, f32)| match index % interval {
+        0 => vec![median * logarithm.exp()],
+        _ => vec![0.0],
+    };
+    (logarithms.into_iter().enumerate().map(create_part)).collect()
+}
+
+/// Returns parts of norm `weight` whose variance decays slowly, so that they fill the basis.
+fn generate_heavy_parts(dimension: usize, weight: f32) -> Vec<Vector> {
+    let mut generator = Generator::new(1, 3);
+    let generate_part = |_| {
+        let mut part = generator.generate_noise(dimension, 1.0);
+        for (index, value) in part.iter_mut().enumerate() {
+            *value /= (1.0 + index as f32).powf(0.75);
+        }
+        let norm = part.iter().map(|value| value * value).sum::<f32>().sqrt();
+        Vec::from_iter(part.iter().map(|value| weight * value / norm))
+    };
+    (0..VECTOR_COUNT).map(generate_part).collect()
+}
+
+#[test]
+fn keep_the_recall_beside_an_unscaled_element() {
+    check_recall(Metric::InnerProduct, generate_prices(300.0, 1));
+}
+
+#[test]
+fn keep_the_recall_beside_an_element_that_dominates_a_minority() {
+    check_recall(Metric::InnerProduct, generate_prices(300.0, 9));
+}
+
+#[test]
+fn keep_the_recall_beside_a_part_with_a_large_weight() {
+    check_recall(Metric::Cosine, generate_heavy_parts(DIMENSION - 32, 40.0));
+}
