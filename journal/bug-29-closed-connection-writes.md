@@ -6,7 +6,7 @@ Found by an independent tester (a model): clients and connectors.
 
 **Cause.** Only `WAIT` looked at the socket while it waited.
 
-**Fix.** `Channel::admit_write` runs before each write. After a wait for an index, a holder or a position it fails if the input has ended. TCP does not tell a closed socket from a half-closed one until data are sent, so after any other long wait it sends the replies so far and gives a closed socket 100 ms to answer with a reset.
+**Fix.** `Channel::admit_write` runs before each write. After a wait for an index, a holder or a position it fails if the input has ended. TCP does not tell a closed socket from a half-closed one until data are sent, so after any other long wait it sent the replies so far and gave a closed socket 100 ms to answer with a reset. [A check for conflicts](bug-timed-out-write-overwrites.md) has replaced that.
 
 An independent tester (a model) who attacked the fix hid the close behind 12 MB of unread requests. The faster reading ahead of [bug 27](bug-27-pipeline-deadlock.md) now reaches it.
 

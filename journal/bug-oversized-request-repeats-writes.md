@@ -17,6 +17,6 @@ for every later command. It also showed that the budget's own refusal never reac
 
 ## A commit that outlasts the client's timeout (open)
 
-The same tester sent an `HINCRBY` in a `MULTI` of 90,000 vectors, on three cores. It took over 5 s, and applied 3 to 7 times. Copies that have not started
-[are now dropped](bug-timed-out-write-overwrites.md), but one that has started cannot be withdrawn, and RESP gives a request no identity by which the node could tell the next copy
+The same tester sent an `HINCRBY` in a `MULTI` of 90,000 vectors, on three cores. It took over 5 s, and applied 3 to 7 times. A copy that its successor has overtaken
+[is now refused](bug-timed-out-write-overwrites.md), but one that has started cannot be withdrawn, and RESP gives a request no identity by which the node could tell the next copy
 from a new request. `test_apply_a_write_once_whose_commit_outlasts_the_timeout_of_its_client` in `tests/known_issues/test_resent_pipelines.py` is expected to fail.

@@ -9,22 +9,26 @@ It took a write queue that was full for over 5 s, or a primary that was paused f
 [bug 29](bug-29-closed-connection-writes.md) gave a closed socket 100 ms to answer with a reset, but a socket resets only if it gets data, and this one was owed no other reply.
 Those 100 ms were also the time in which the later write overtook it.
 
-**Fix** (`server/src/connection/input_end.rs`). A client that half-closes does so right after its last request. One that times out has waited first. The node asks the kernel (`TCP_INFO`)
-for the time between the last data and the end of the input, before it sends anything that would be acknowledged. From 80 ms, no further write starts. The kernel's times hold across a pause
-of the process, which the node's own would not. A close can also wait behind unsent requests. So if the node reads the first input 80 ms late, it reads the rest before it writes, and
-an end of the input then counts as a timeout unless a reply gets no reset.
+**Fix** (`server/src/connection/write_order.rs`). The node no longer guesses whether a client has timed out or half-closed. It looks for the harm instead. It remembers which connection
+last submitted a write to each of the last 28,000 to 56,000 keys. A late write of a connection whose input has ended gets an error if another connection has written one of its keys since
+its pipeline arrived. The check and the submission share one lock, so the old write either precedes the later one or sees it. The arrival time is the kernel's (`TCP_INFO`), which holds across a pause of the process.
+The probe for a reset and its 100 ms are gone. Behind HAProxy with TLS, 11 of 1,595 timeouts still overwrote, and none of 2,112 after two changes:
+the check first lets the event loop refresh the socket's readiness, and input that is read while the node accepts no writes counts as very late.
 
-The first fix let a reset decide whenever the node had a reply to send, and measured the silence in both directions. An independent tester (a model) broke it five ways: HAProxy
-acknowledges replies to a closed client; asyncio ends TLS and sends no FIN; the close waits behind a request of 130 KB; the round trip that was added to the 80 ms includes delayed
-acknowledgements; and a `+QUEUED` ended the silence.
+**What failed.** Two fixes tried to tell a timeout from a half-close, and an independent tester (a model) broke each within half an hour.
 
-Dropping every write of an ended connection after any wait was rejected: a half-closed client would lose its replies whenever the queue is full. So was a byte of
+| Attempt | How it broke |
+|---|---|
+| A reset decides if there is a reply to send; otherwise 80 ms of silence before the close | HAProxy acknowledges replies to a closed client. asyncio ends TLS and sends no FIN. The close waits behind a request of 130 KB. A `+QUEUED` ends the silence. |
+| 80 ms between the last request and the close decide, with special cases for TLS and for input that is read late | ioredis sends until its timeout, so there is no such gap. The TLS alert hides the age of the request. And `nc -N` and `socat` lost writes without any fault, which the release had applied. |
+
+Dropping every write of an ended connection after any wait was rejected: a half-closed client would lose its writes whenever the queue is full. So was a byte of
 urgent data as a probe, which some proxies move into the stream.
 
-**What remains.** The node cannot see a close that a partition hides, or that lies behind more input than it reads ahead. Behind a proxy, it takes a close that waited behind unsent requests for a half-close. It also takes a timeout of under 80 ms for a half-close.
+**What remains.** The node cannot see a close that a partition hides, or that lies behind more input than it reads ahead. It exempts a write that cannot have waited 80 ms, or two
+concurrent `echo HINCRBY … | nc -N` would refuse each other. It forgets a key after 28,000 others.
 `test_keep_a_write_that_overtook_a_delayed_one_of_its_client` in `tests/known_issues/test_resent_pipelines.py` is expected to fail.
 
-**Cost.** One system call for each write, and on a primary one for each read of a socket. A write that is read 80 ms late waits 20 ms more. A client that half-closes long after its
-request, while the node has not started it, gets a close in place of its reply.
+**Cost.** A hash and a lock for each write, about 4 MiB on a primary, and there one system call for each pipeline. A half-closed client that shares keys with other writers can get errors for its last writes.
 
 **Test.** `tests/server/test_timed_out_clients.py`.

@@ -1,4 +1,4 @@
-"""A client that has timed out has no write started, and one that half-closes gets its replies."""
+"""A write that has timed out overwrites no later one, and a half-closed client gets its replies."""
 
 import contextlib
 import socket
@@ -12,61 +12,120 @@ from harness import Cluster, Node, wait_until
 from harness.certificate import create_certificate
 from harness.raw_client import RawClient, encode_request
 
+MIB = 1 << 20
 CLIENT_TIMEOUT_S = 0.3
 INCREMENT = encode_request("HINCRBY", "counter", "n", 1)
-REQUESTS = {
-    "write": INCREMENT,
-    "read and write": b"PING\n" + INCREMENT,
-    "transaction": b"MULTI\n" + INCREMENT * 1000 + b"EXEC\n",
-    # It exceeds the node's socket buffer, so that the close waits behind it.
-    "large write": encode_request("HSET", "counter", "n", bytes(200_000)),
-}
+OLD_WRITE = encode_request("HSET", "order", "state", "old")
+# The requests behind these wait until the client reads their replies.
+READ_COUNT = 100
+READS = encode_request("HGET", "large", "f") * READ_COUNT
 
 
-def assert_no_write_started(primary: Node) -> None:
+def store_large_value(primary: Node) -> None:
+    primary.execute("HSET", "large", "f", bytes(MIB))
+
+
+def wait_for_close(primary: Node) -> None:
     wait_until(lambda: primary.get_info("clients")["connected_clients"] == "1", "the close")
-    primary.execute("HSET", "later", "field", "value")
-    assert primary.execute("EXISTS", "counter") == 0
 
 
-@pytest.mark.parametrize("is_proxied", [False, True])
-@pytest.mark.parametrize("kind", REQUESTS)
-def test_start_no_write_of_client_that_timed_out_during_a_pause(
-    primary: Node, kind: str, is_proxied: bool
+@pytest.mark.parametrize(
+    ("old_requests", "later_command"),
+    [
+        (OLD_WRITE, ("HSET", "order", "state", "new")),
+        (b"MULTI\n" + INCREMENT + OLD_WRITE + b"EXEC\n", ("HSET", "order", "state", "new")),
+        (b"FLUSHALL\n", ("HSET", "order", "state", "new")),
+        (OLD_WRITE, ("DEL", "order")),
+        (OLD_WRITE, ("DEL", "order", *range(30_000))),
+        (
+            b"FT.CREATE i SCHEMA f TAG\n",
+            ("FT.CREATE", "other", "PREFIX", 1, "p:", "SCHEMA", "f", "TAG"),
+        ),
+    ],
+    ids=["write", "transaction", "flush", "later delete", "later large delete", "index"],
+)
+def test_refuse_the_writes_of_an_ended_connection_once_one_is_overtaken(
+    primary: Node, old_requests: bytes, later_command: tuple[object, ...]
 ) -> None:
+    store_large_value(primary)
     with RawClient(primary.port) as client:
-        client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
-        client.execute("PING")
-        primary.pause()
-        client.send_bytes(REQUESTS[kind])
+        client.send_bytes(READS + old_requests + INCREMENT)
         time.sleep(CLIENT_TIMEOUT_S)
         # A proxy passes on the close of its client, but answers no reply with a reset.
         client.socket.shutdown(socket.SHUT_WR)
-        if not is_proxied:
-            client.close()
+        primary.execute(*later_command)
+        _, digest = primary.get_digest()
+        assert client.read_until_closed()[-1000:].count(b"-ERR not applied") == 2
+    assert primary.get_digest()[1] == digest
+
+
+@pytest.mark.parametrize(("other_key", "has_ended"), [("other", True), ("order", False)])
+def test_apply_a_late_write_that_has_no_conflict_or_an_open_connection(
+    primary: Node, other_key: str, has_ended: bool
+) -> None:
+    store_large_value(primary)
+    with RawClient(primary.port) as client:
+        client.send_bytes(READS + OLD_WRITE)
+        time.sleep(CLIENT_TIMEOUT_S)
+        if has_ended:
+            client.socket.shutdown(socket.SHUT_WR)
+        primary.execute("HSET", other_key, "other field", "new")
+        assert [client.read_reply() for _ in range(READ_COUNT + 1)][-1] == 1
+
+
+@pytest.mark.parametrize(
+    "requests",
+    [
+        OLD_WRITE,
+        b"MULTI\n" + INCREMENT * 1000 + OLD_WRITE + b"EXEC\n",
+        # It exceeds the node's socket buffer, so that the close waits behind it.
+        encode_request("HSET", "order", "state", "old", "body", bytes(300_000)),
+    ],
+    ids=["write", "transaction", "large write"],
+)
+def test_keep_the_later_write_of_client_that_timed_out_during_a_pause(
+    primary: Node, requests: bytes
+) -> None:
+    with RawClient(primary.port) as later_client:
+        later_client.execute("PING")
+        with RawClient(primary.port) as client:
+            client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, MIB)
+            client.execute("PING")
+            primary.pause()
+            client.send_bytes(requests)
+            time.sleep(CLIENT_TIMEOUT_S)
+        later_client.send_bytes(encode_request("HSET", "order", "state", "new"))
         primary.resume()
-        assert_no_write_started(primary)
+        assert later_client.read_reply() in (0, 1)
+    wait_for_close(primary)
+    primary.execute("HSET", "last", "field", "value")
+    assert primary.execute("HGET", "order", "state") == b"new"
 
 
-def test_start_no_write_of_client_that_ended_only_tls(cluster: Cluster, tmp_path: Path) -> None:
+def test_refuse_an_overtaken_write_of_client_that_ended_only_tls(
+    cluster: Cluster, tmp_path: Path
+) -> None:
     """asyncio sends no FIN until the node answers its TLS alert."""
     flags = create_certificate(tmp_path / "tls")
     primary = cluster.create_node(**flags)
     primary.client_options = {"ssl": True, "ssl_ca_certs": str(flags["tls_cert_file"])}
-    primary.start().wait_until_serving()
+    store_large_value(cluster.wait_for_primary([primary.start()]))
     context = ssl.create_default_context(cafile=flags["tls_cert_file"])
     connection = socket.create_connection(("127.0.0.1", primary.port))
     with context.wrap_socket(connection, server_hostname="127.0.0.1") as client:
-        client.sendall(b"PING\n")
-        assert client.recv(100) == b"+PONG\r\n"
         primary.pause()
-        client.sendall(INCREMENT)
+        client.sendall(READS + OLD_WRITE)
         client.setblocking(False)
         with contextlib.suppress(ssl.SSLWantReadError):
             client.unwrap()
         time.sleep(CLIENT_TIMEOUT_S)
         primary.resume()
-        assert_no_write_started(primary)
+        primary.execute("HSET", "order", "state", "new")
+        client.settimeout(30)
+        # The encrypted replies are discarded.
+        while socket.socket.recv(client, MIB):
+            pass
+    assert primary.execute("HGET", "order", "state") == b"new"
 
 
 @pytest.mark.parametrize("write_count", [1, 1000])
@@ -76,10 +135,8 @@ def test_answer_the_writes_of_client_that_half_closed_during_a_pause(
     with RawClient(primary.port) as client:
         client.execute("PING")
         primary.pause()
-        # The end of the input leaves with the last request, however this process is scheduled.
-        client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
         client.send_bytes(INCREMENT * write_count)
-        client.socket.shutdown(socket.SHUT_WR)
         time.sleep(CLIENT_TIMEOUT_S)
+        client.socket.shutdown(socket.SHUT_WR)
         primary.resume()
         assert [client.read_reply() for _ in range(write_count)] == [*range(1, write_count + 1)]

@@ -100,6 +100,7 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
         sentinel_events: Default::default(),
         demotion: Default::default(),
         write_gate: Default::default(),
+        recent_writes: Default::default(),
         pool_permits: Arc::new(Semaphore::new(settings.pool_thread_count)),
         control_runtime: tokio::runtime::Handle::current(),
         shutdown: Default::default(),

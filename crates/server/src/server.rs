@@ -4,9 +4,11 @@ use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
 use crate::machine;
 use crate::metrics::{CommandKind, HistogramSnapshot};
+use crate::recent_writes::RecentWrites;
 use crate::sentinel::{Demotion, SentinelEvents};
 use crate::settings::{BLOCKING_READS_PER_CORE, Settings};
 use crate::write_gate::WriteGate;
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Instant;
 use tokio::runtime::Handle;
@@ -26,6 +28,8 @@ pub struct Server {
     pub sentinel_events: SentinelEvents,
     pub demotion: Demotion,
     pub write_gate: Arc<WriteGate>,
+    /// Held while a write is submitted, so that it has the order of the log.
+    pub recent_writes: Mutex<RecentWrites>,
     /// Its blocking threads are the pool for expensive reads.
     pub control_runtime: Handle,
     /// One for each pool thread. A read that never blocks takes a whole core's share.

@@ -14,12 +14,9 @@ const TCP_ESTABLISHED: u8 = 1;
 #[repr(C)]
 struct TcpInfo {
     state: u8,
-    _before_unacked: [u8; 23],
-    unacked: u32,
-    _before_last_data_recv: [u32; 6],
+    _before_last_data_recv: [u32; 12],
     last_data_recv_ms: u32,
-    last_ack_recv_ms: u32,
-    _before_rtt: [u32; 2],
+    _before_rtt: [u32; 3],
     rtt_us: u32,
     _before_bytes_acked: [u32; 12],
     bytes_acked: u64,
@@ -36,11 +33,8 @@ pub struct TcpStatistics {
     pub unsent_bytes: u32,
     /// False once the peer has closed at least its sending side, or has reset the connection.
     pub is_established: bool,
-    pub has_unacknowledged_data: bool,
     /// Time since data last arrived.
     pub last_data_age: Duration,
-    /// Time since any segment last arrived: data, an acknowledgement or the end of the input.
-    pub last_segment_age: Duration,
 }
 
 impl TcpStatistics {
@@ -64,9 +58,7 @@ impl TcpStatistics {
             unsent_bytes: info.notsent_bytes,
             acknowledged_bytes: info.bytes_acked,
             is_established: info.state == TCP_ESTABLISHED,
-            has_unacknowledged_data: info.unacked > 0,
             last_data_age: Duration::from_millis(info.last_data_recv_ms.into()),
-            last_segment_age: Duration::from_millis(info.last_ack_recv_ms.into()),
         })
     }
 }

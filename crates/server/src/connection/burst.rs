@@ -6,6 +6,7 @@
 
 use super::CloseReason;
 use super::channel::Channel;
+use super::write_order::PipelineTimes;
 use crate::write_gate::WritePermit;
 use futures_util::FutureExt;
 use std::future::poll_fn;
@@ -60,10 +61,6 @@ pub(super) struct PipelineState {
     drain_deadline: Option<Instant>,
     /// A request has waited for an index, a holder, a position or a reservation.
     pub has_waited_for_data: bool,
-    /// The budget was low during a wait, so the read-ahead may not have reached the end of the input.
-    pub has_suspended_read_ahead: bool,
-    /// The first input was read so late that its client may have timed out, behind unsent requests.
-    pub has_late_start: bool,
 }
 
 impl PipelineState {
@@ -106,13 +103,9 @@ impl PipelineState {
 }
 
 impl Channel {
-    /// Call it directly before a write is submitted. Fails if the client has given up meanwhile: it
-    /// may have sent a later write on another connection, which this one would overwrite.
+    /// Call it directly before a write is submitted. Fails if the client has closed during a wait for data.
     pub async fn admit_write(&mut self) -> Result<(), CloseReason> {
         if self.burst.is_none() {
-            if self.pipeline.has_late_start {
-                self.read_ahead_to_end().await?;
-            }
             let permit = self.server.write_gate.clone().acquire_permit();
             self.burst = Some(Burst {
                 _permit: self.wait_for(permit).await?,
@@ -122,12 +115,15 @@ impl Channel {
         if self.pipeline.has_waited_for_data {
             self.check_open()?;
         }
-        self.check_for_closed_client().await
+        Ok(())
     }
 
     /// The connection must have no pending writes.
     pub fn end_burst(&mut self) {
         (self.burst, self.pipeline) = Default::default();
+        if self.input.is_empty() && self.read_ahead.is_empty() {
+            self.pipeline_times = PipelineTimes::new();
+        }
         self.replies.has_applied_write = false;
     }
 

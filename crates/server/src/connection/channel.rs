@@ -6,11 +6,11 @@
 //! after each request and before each wait.
 
 use super::burst::{Burst, PipelineState};
-use super::input_end::InputEnd;
 use super::read_ahead::ReadAhead;
 use super::reply_queue::{MIN_WAITING_RESULT_BYTES, ReplyQueue};
 use super::reservation::ReservationWait;
 use super::socket::{self, Socket};
+use super::write_order::PipelineTimes;
 use super::{AUTHENTICATION_TIMEOUT, CloseReason};
 use crate::clients::{Client, LARGE_BUFFER_BYTES, Registration};
 use crate::metrics::CommandKind;
@@ -67,7 +67,7 @@ pub struct Channel {
     pub(super) read_ahead: ReadAhead,
     pub(super) burst: Option<Burst>,
     pub(super) pipeline: PipelineState,
-    pub(super) input_end: InputEnd,
+    pub(super) pipeline_times: PipelineTimes,
     pub(super) socket: Socket,
     registration: Registration,
     /// Memory that the connection holds outside the channel's buffers.
@@ -98,7 +98,7 @@ impl Channel {
             read_ahead: ReadAhead::default(),
             burst: None,
             pipeline: PipelineState::default(),
-            input_end: InputEnd::Open(std::time::Instant::now()),
+            pipeline_times: PipelineTimes::new(),
             external_bytes: 0,
             reserved_input_bytes: 0,
             expected_input: ExpectedInput::default(),
@@ -301,7 +301,7 @@ impl Channel {
     }
 
     /// Returns whether the client has closed at least its sending side, even if input is left.
-    pub(super) fn is_input_closed(&mut self) -> io::Result<bool> {
+    fn is_input_closed(&mut self) -> io::Result<bool> {
         let readiness = self
             .get_tcp_stream()
             .ready(Interest::READABLE)
@@ -384,7 +384,6 @@ impl Channel {
         let may_write = self.burst.is_some() || self.pipeline.has_waited_for_data;
         while self.is_authenticated() {
             let clients = &self.server.clients;
-            self.pipeline.has_suspended_read_ahead |= clients.is_budget_low();
             let is_due = (self.read_ahead.poll_minimum_rate(context) && !clients.is_budget_low())
                 || (may_write && clients.is_budget_ample());
             if !((is_due && !has_last_input) || is_output_stalled || self.is_draining)
@@ -396,18 +395,17 @@ impl Channel {
         Ok(())
     }
 
+    pub(super) fn may_read_ahead_for_writes(&self) -> bool {
+        self.server.clients.is_budget_ample()
+            && !self.burst.as_ref().is_some_and(Burst::has_last_input)
+    }
+
     /// Returns 0 at the end of the input.
     pub(super) fn poll_read_ahead_chunk(
         &mut self,
         context: &mut Context,
     ) -> Poll<Result<usize, CloseReason>> {
         let byte_count = ready!(self.read_ahead.poll_chunk(&mut self.socket, context))?;
-        match &mut self.input_end {
-            InputEnd::Open(arrival_time) if byte_count > 0 => {
-                *arrival_time = std::time::Instant::now()
-            }
-            _ => self.record_input_end()?,
-        }
         if self.is_draining {
             self.read_ahead.discard_chunks();
         }
@@ -454,9 +452,6 @@ impl Channel {
                 result
             },
         );
-        if !self.replies.output.get_unsent_bytes().is_empty() {
-            self.record_input_end()?;
-        }
         let is_blocked = self.poll_send(context)?.is_pending();
         self.update_charge()?;
         if !is_blocked {
@@ -508,10 +503,10 @@ impl Channel {
         let result = match self.read_ahead.move_chunk(&mut self.input) {
             Some(byte_count) => Poll::Ready(byte_count),
             None => {
-                if self.server.node.is_accepting_writes()
+                if !self.pipeline_times.has_arrival_time()
                     && self.get_tcp_stream().poll_read_ready(context)?.is_ready()
                 {
-                    self.record_input_age()?;
+                    self.record_arrival_time()?;
                 }
                 let socket = Pin::new(&mut self.socket);
                 let result = tokio_util::io::poll_read_buf(socket, context, &mut self.input)?;

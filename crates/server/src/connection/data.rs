@@ -119,12 +119,15 @@ impl Connection {
         if is_writing_to_former_primary(&self.server, client) {
             client.request_drain();
         }
-        let (node, pipeline) = (&self.server.node, &mut self.channel.pipeline);
-        let write = match pipeline.check_refusal(node.is_accepting_writes())? {
+        let accepts_writes = self.server.node.is_accepting_writes();
+        let write = match self.channel.pipeline.check_refusal(accepts_writes)? {
             Some(error) => PendingWrite::from_error(error),
             None => {
-                let write = node.submit(transaction, byte_count);
-                (write.get_refusal()).inspect(|error| pipeline.record_refusal(error));
+                let write = self
+                    .channel
+                    .submit_in_order(transaction, byte_count)
+                    .await?;
+                (write.get_refusal()).inspect(|error| self.channel.pipeline.record_refusal(error));
                 write
             }
         };

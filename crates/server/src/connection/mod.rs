@@ -7,7 +7,6 @@ mod burst;
 mod channel;
 mod data;
 mod eviction;
-mod input_end;
 mod output_buffer;
 mod read_ahead;
 mod reply_queue;
@@ -17,6 +16,7 @@ mod socket;
 mod subscriptions;
 mod suspended_search;
 mod transaction;
+mod write_order;
 
 use crate::clients::Registration;
 use crate::node_commands::{NodeReply, execute_node_command, may_hand_over};
