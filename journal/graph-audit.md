@@ -103,3 +103,9 @@ effort helps them; see `calibration.md`.
 
 Links for sampled queries were not built. Each would serve one missed result, and a few thousand samples
 are unlikely to matter among millions of nodes.
+
+## After a rebuild
+
+We suspected that continuous writes starve the audit of a rebuilt graph. They do not: a rebuild finishes one audit before the node serves, and
+each later insert pays for its own. A replica rebuilt 50,000 Gaussian vectors of 48 dimensions under inserts. While inserts or other writes went on,
+all of 26,000 searches for stored vectors found them, also those written during the rebuild.
