@@ -90,10 +90,14 @@ class Node:
         assert self.process is not None, f"{self.address} was not started"
         exit_status = self.process.wait(timeout_s)
         self.process = None
+        self.close_connection()
+        return exit_status
+
+    def close_connection(self) -> None:
+        """The next call of `execute` connects again."""
         if self._client is not None:
             self._client.close()
             self._client = None
-        return exit_status
 
     def is_running(self) -> bool:
         return self.process is not None and self.process.poll() is None

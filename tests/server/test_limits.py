@@ -111,18 +111,20 @@ def test_bound_partial_requests_of_all_clients_together(node: Node) -> None:
         metrics = fetch_path(node, "/metrics")[1]
         return int(metrics.partition(f"\nvecgraft_{name} ")[2].split()[0])
 
-    initial_bytes = read_field("client_buffer_bytes")
+    # The charge of another connection would vary: it frees its buffers while the budget is low.
+    node.close_connection()
+    wait_until(lambda: read_field("clients") == 0, "no connection")
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(RawClient(node.port)) for _ in range(20)]
         for client in clients:
             client.send_bytes(partial_request)
-        # Two such requests fit the budget. The harness has one connection.
-        wait_until(lambda: read_field("clients") == 3, "18 disconnections")
+        # Two such requests fit the budget.
+        wait_until(lambda: read_field("clients") == 2, "18 disconnections")
         closed_sockets = select.select([client.socket for client in clients], [], [], 0)[0]
         assert len(closed_sockets) == 18
         assert all(b"--max-client-memory" in closed.recv(1000) for closed in closed_sockets)
-    wait_until(lambda: read_field("clients") == 1, "20 disconnections")
-    wait_until(lambda: read_field("client_buffer_bytes") == initial_bytes, "freed buffers")
+    wait_until(lambda: read_field("clients") == 0, "20 disconnections")
+    wait_until(lambda: read_field("client_buffer_bytes") == 0, "freed buffers")
 
 
 @pytest.mark.parametrize("is_transaction", [False, True])
