@@ -46,6 +46,17 @@ The variance of the errors is 0.06 to 0.16 of that of the sampled distances for 
 Such a query reads up to all full vectors: 15 to 40 ms for 30,000 of 384 dimensions, and 110 to 140 ms for 200,000. Neither the codes nor the links hold what it depends on.
 Random queries on MiniLM keep their traversal, but a scan for one reads 14,000 of 30,000 vectors instead of 2,500.
 
+Searches per second and core on ordinary data, in-process, before and after. Each figure is the median of three alternating runs, which varied by up to 40%. No recall fell.
+
+| Data | `KNN` | Half match a filter | Scan of a tenth | Traversal of a range |
+|---|---|---|---|---|
+| MiniLM, 200,000 × 384 | 5,500, 5,700 | 3,300, 3,100 | 4,300, 4,100 | 1,060, 730 |
+| MiniLM, 30,000 × 384 | 5,700, 3,000 | 4,100, 3,300 | 16,100, 11,800 | 1,180, 780 |
+| Rank 12, 200,000 × 128 | 17,200, 20,000 | 9,900, 11,800 | 6,300, 6,400 | 6,900, 6,600 |
+| Gaussian, 100,000 × 24, `IP`, no codes | 720, 590 | 550, 230 | 240, 250 | 290, 190 |
+
+On a small index the hard queries now end in a scan. Without codes the slack now applies under `IP`, which raised the filtered recall from 0.980 to 1.
+
 ## Tests
 
 `crates/graph/tests/graph/uneven_scales.rs` and `tests/test_unevenly_scaled_vectors.py`.
