@@ -29,7 +29,7 @@ Disk mode was ten times slower. With four cores for all nodes and other work, si
 At 2b01b3e, with seed 31, memory mode passed 30 minutes: 1,021 actions, and a peak of 772 MiB. **Disk mode failed** after 24 minutes and 179 actions, because [a write had no reply for 120 s](bug-graph-repair-stalls-writes.md). No process died, and the peak was 701 MiB.
 
 After that fix, with seed 31 and two shared cores for all nodes, both modes passed 30 minutes. Memory mode at 8dbf983 had 1,140 actions and a peak of 842 MiB,
-and disk mode with the changes of 4907e03 had 267 actions and a peak of 723 MiB.
+and disk mode at 7766d46 had 615 actions and a peak of 758 MiB.
 
 The short form runs in CI without cgroups, at an eighth of the sizes. It bounds resident memory by the documented shares, 448 MiB in all; its peak was 207 MiB in the one run of each mode that was read.
 

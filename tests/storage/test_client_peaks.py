@@ -97,3 +97,17 @@ def test_refuse_writes_before_files_on_a_tmpfs_fill_the_cgroup(
             return False
 
         wait_until(is_write_accepted, "an accepted write")
+
+
+@pytest.mark.xfail(reason="a replica's checkpoint relies on ENOSPC", strict=False)
+def test_survive_a_checkpoint_of_a_replica_on_a_tmpfs(cgroup: Path, cluster: Cluster) -> None:
+    primary = cluster.start_primary(max_memory="2gb")
+    for number in range(132):
+        primary.execute("HSET", number, "f", bytes(4 * MIB))
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, contextlib.ExitStack() as stack:
+        replica = join_cgroup(cluster.create_node(data_dir=directory), cgroup)
+        stack.callback(replica.kill)
+        replica.start(replica_of=primary.address).wait_until_serving().wait_for_all_vectors(15)
+        with contextlib.suppress(redis.ResponseError):
+            replica.execute("SAVE")
+        assert replica.is_running()
