@@ -11,7 +11,7 @@ Those 100 ms were also the time in which the later write overtook it.
 
 **Fix** (`server/src/connection/write_order.rs`). The node no longer guesses whether a client has timed out or half-closed. It looks for the harm instead. It remembers which connection
 last submitted a write to each of the last 28,000 to 56,000 keys. A late write of a connection whose input has ended gets an error if another connection has written one of its keys since
-its pipeline arrived. The check and the submission share one lock, so the old write either precedes the later one or sees it. The arrival time is the kernel's (`TCP_INFO`), which holds across a pause of the process.
+its client could have given up: 80 ms after its pipeline arrived. The check and the submission share one lock, so the old write either precedes the later one or sees it. The arrival time is the kernel's (`TCP_INFO`), which holds across a pause of the process.
 The probe for a reset and its 100 ms are gone. Behind HAProxy with TLS, 11 of 1,595 timeouts still overwrote, and none of 2,112 after two changes:
 the check first lets the event loop refresh the socket's readiness, and input that is read while the node accepts no writes counts as very late.
 
@@ -22,13 +22,17 @@ the check first lets the event loop refresh the socket's readiness, and input th
 | A reset decides if there is a reply to send; otherwise 80 ms of silence before the close | HAProxy acknowledges replies to a closed client. asyncio ends TLS and sends no FIN. The close waits behind a request of 130 KB. A `+QUEUED` ends the silence. |
 | 80 ms between the last request and the close decide, with special cases for TLS and for input that is read late | ioredis sends until its timeout, so there is no such gap. The TLS alert hides the age of the request. And `nc -N` and `socat` lost writes without any fault, which the release had applied. |
 
+A fourth tester found four faults in the first form of the check for conflicts. It yielded for every conflicting write, which made pipelines on a shared key 20 times slower; it now does so every 5 ms.
+It counted idle time as waiting, so clients that closed at once lost writes to shared keys. It missed a timeout in the last 80 ms of a pause; a timer now detects pauses. And it did not read ahead while a
+bulk load held the client budget. One refusal also refused the rest of the pipeline, which cost two parallel imports with one shared counter 80% of their rows.
+
 Dropping every write of an ended connection after any wait was rejected: a half-closed client would lose its writes whenever the queue is full. So was a byte of
 urgent data as a probe, which some proxies move into the stream.
 
-**What remains.** The node cannot see a close that a partition hides, or that lies behind more input than it reads ahead. It exempts a write that cannot have waited 80 ms, or two
+**What remains.** The node cannot see a close that a partition hides, or that lies behind more input than it reads ahead. It exempts the first 80 ms, or two
 concurrent `echo HINCRBY … | nc -N` would refuse each other. It forgets a key after 28,000 others.
 `test_keep_a_write_that_overtook_a_delayed_one_of_its_client` in `tests/known_issues/test_resent_pipelines.py` is expected to fail.
 
-**Cost.** A hash and a lock for each write, about 4 MiB on a primary, and there one system call for each pipeline. A half-closed client that shares keys with other writers can get errors for its last writes.
+**Cost.** A hash and a lock for each write, about 4 MiB on a primary, and there one system call for each pipeline. A half-closed client that shares keys with other writers can get errors for those keys, unless its input ends within 80 ms.
 
-**Test.** `tests/server/test_timed_out_clients.py`.
+**Test.** `tests/server/test_timed_out_clients.py`. Its `test_refuse_only_the_overtaken_write_of_a_pipeline` also shows what a half-closed client can lose.

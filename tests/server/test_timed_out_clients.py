@@ -44,18 +44,18 @@ def wait_for_close(primary: Node) -> None:
     ],
     ids=["write", "transaction", "flush", "later delete", "later large delete", "index"],
 )
-def test_refuse_the_writes_of_an_ended_connection_once_one_is_overtaken(
+def test_refuse_an_overtaken_write_of_an_ended_connection(
     primary: Node, old_requests: bytes, later_command: tuple[object, ...]
 ) -> None:
     store_large_value(primary)
     with RawClient(primary.port) as client:
-        client.send_bytes(READS + old_requests + INCREMENT)
+        client.send_bytes(READS + old_requests)
         time.sleep(CLIENT_TIMEOUT_S)
         # A proxy passes on the close of its client, but answers no reply with a reset.
         client.socket.shutdown(socket.SHUT_WR)
         primary.execute(*later_command)
         _, digest = primary.get_digest()
-        assert client.read_until_closed()[-1000:].count(b"-ERR not applied") == 2
+        assert client.read_until_closed()[-1000:].count(b"-ERR not applied") == 1
     assert primary.get_digest()[1] == digest
 
 
@@ -71,6 +71,36 @@ def test_apply_a_late_write_that_has_no_conflict_or_an_open_connection(
             client.socket.shutdown(socket.SHUT_WR)
         primary.execute("HSET", other_key, "other field", "new")
         assert [client.read_reply() for _ in range(READ_COUNT + 1)][-1] == 1
+
+
+def test_refuse_only_the_overtaken_write_of_a_pipeline(primary: Node) -> None:
+    store_large_value(primary)
+    with RawClient(primary.port) as client:
+        client.send_bytes(READS + OLD_WRITE + INCREMENT)
+        time.sleep(CLIENT_TIMEOUT_S)
+        client.socket.shutdown(socket.SHUT_WR)
+        primary.execute("HSET", "order", "state", "new")
+        *_, error, count = [client.read_reply() for _ in range(READ_COUNT + 2)]
+    assert error.message.startswith("ERR not applied")
+    assert count == 1
+
+
+def test_apply_an_overtaken_write_of_client_that_half_closed_at_once(primary: Node) -> None:
+    store_large_value(primary)
+
+    def is_applied() -> bool:
+        with RawClient(primary.port) as client:
+            client.execute("PING")
+            time.sleep(CLIENT_TIMEOUT_S)
+            client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+            client.send_bytes(READS + OLD_WRITE)
+            client.socket.shutdown(socket.SHUT_WR)
+            time.sleep(CLIENT_TIMEOUT_S)
+            primary.execute("HSET", "order", "state", "new")
+            return client.read_until_closed().endswith(b":0\r\n")
+
+    # A starved node reads the pipeline late, and must then refuse the write.
+    wait_until(is_applied, "a write that the node has read in time")
 
 
 @pytest.mark.parametrize(

@@ -19,6 +19,7 @@ mod metrics;
 mod node_commands;
 mod options;
 mod password;
+mod pause_detector;
 mod recent_writes;
 mod sentinel;
 mod server;

@@ -100,6 +100,7 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
         sentinel_events: Default::default(),
         demotion: Default::default(),
         write_gate: Default::default(),
+        pause_detector: Default::default(),
         recent_writes: Default::default(),
         pool_permits: Arc::new(Semaphore::new(settings.pool_thread_count)),
         control_runtime: tokio::runtime::Handle::current(),
@@ -110,6 +111,7 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
     tokio::spawn(balancer::balance_connections(server.clone()));
     tokio::spawn(sentinel::publish_events(server.clone()));
     tokio::spawn(watch_resident_memory(server.clone()));
+    tokio::spawn(crate::pause_detector::detect_pauses(server.clone()));
     tokio::spawn(report_searches(server.clone()));
     if let Some(http_listener) = http_listener {
         tracing::info!(address = %http_listener.local_addr()?, "listening for HTTP");

@@ -4,6 +4,7 @@ use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
 use crate::machine;
 use crate::metrics::{CommandKind, HistogramSnapshot};
+use crate::pause_detector::PauseDetector;
 use crate::recent_writes::RecentWrites;
 use crate::sentinel::{Demotion, SentinelEvents};
 use crate::settings::{BLOCKING_READS_PER_CORE, Settings};
@@ -28,6 +29,7 @@ pub struct Server {
     pub sentinel_events: SentinelEvents,
     pub demotion: Demotion,
     pub write_gate: Arc<WriteGate>,
+    pub pause_detector: PauseDetector,
     /// Held while a write is submitted, so that it has the order of the log.
     pub recent_writes: Mutex<RecentWrites>,
     /// Its blocking threads are the pool for expensive reads.

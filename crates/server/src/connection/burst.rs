@@ -122,7 +122,7 @@ impl Channel {
     pub fn end_burst(&mut self) {
         (self.burst, self.pipeline) = Default::default();
         if self.input.is_empty() && self.read_ahead.is_empty() {
-            self.pipeline_times = PipelineTimes::new();
+            self.pipeline_times = PipelineTimes::default();
         }
         self.replies.has_applied_write = false;
     }

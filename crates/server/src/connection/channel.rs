@@ -98,7 +98,7 @@ impl Channel {
             read_ahead: ReadAhead::default(),
             burst: None,
             pipeline: PipelineState::default(),
-            pipeline_times: PipelineTimes::new(),
+            pipeline_times: PipelineTimes::default(),
             external_bytes: 0,
             reserved_input_bytes: 0,
             expected_input: ExpectedInput::default(),
@@ -395,17 +395,15 @@ impl Channel {
         Ok(())
     }
 
-    pub(super) fn may_read_ahead_for_writes(&self) -> bool {
-        self.server.clients.is_budget_ample()
-            && !self.burst.as_ref().is_some_and(Burst::has_last_input)
-    }
-
     /// Returns 0 at the end of the input.
     pub(super) fn poll_read_ahead_chunk(
         &mut self,
         context: &mut Context,
     ) -> Poll<Result<usize, CloseReason>> {
         let byte_count = ready!(self.read_ahead.poll_chunk(&mut self.socket, context))?;
+        if byte_count == 0 {
+            self.pipeline_times.record_end_of_input();
+        }
         if self.is_draining {
             self.read_ahead.discard_chunks();
         }
@@ -503,10 +501,10 @@ impl Channel {
         let result = match self.read_ahead.move_chunk(&mut self.input) {
             Some(byte_count) => Poll::Ready(byte_count),
             None => {
-                if !self.pipeline_times.has_arrival_time()
+                if !self.pipeline_times.has_started()
                     && self.get_tcp_stream().poll_read_ready(context)?.is_ready()
                 {
-                    self.record_arrival_time()?;
+                    self.record_pipeline_start()?;
                 }
                 let socket = Pin::new(&mut self.socket);
                 let result = tokio_util::io::poll_read_buf(socket, context, &mut self.input)?;

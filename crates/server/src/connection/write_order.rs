@@ -2,10 +2,10 @@
 //!
 //! A client that times out closes its connection, and writes again on another. The node cannot tell
 //! that from a half-close. So a late write of a connection whose input has ended is refused if, and
-//! only if, another connection has written one of its keys since its pipeline arrived.
+//! only if, another connection has written one of its keys since its client could have given up.
 
 use super::CloseReason;
-use super::burst::{MAX_LAST_INPUT_TIME, QUIET_TIME};
+use super::burst::{Burst, MAX_LAST_INPUT_TIME, QUIET_TIME};
 use super::channel::Channel;
 use super::socket::has_tls_ended;
 use crate::recent_writes::WriteScope;
@@ -23,56 +23,53 @@ const MIN_CLIENT_TIMEOUT: Duration = Duration::from_millis(80);
 /// The kernel counts the age of input in ticks of at most this length.
 const KERNEL_TICK: Duration = Duration::from_millis(10);
 
-/// When the requests since the connection was last idle have arrived.
+/// A connection looks for an end behind unread input at most this often, which costs it a turn.
+const READ_AHEAD_INTERVAL: Duration = Duration::from_millis(5);
+/// What it may then hold although the budget is no longer ample. It exceeds a new socket's buffer.
+const MAX_EXTRA_READ_AHEAD_BYTES: usize = 256 << 10;
+
+/// Describes the requests since the connection was last idle.
+#[derive(Default)]
 pub(super) struct PipelineTimes {
-    idle_time: Instant,
-    /// A later write of a client that has given up is not earlier than this.
-    arrival_time: Option<Instant>,
+    /// The earliest time at which their client could have given up, once the first have been read.
+    timeout_time: Option<Instant>,
+    /// The input has ended before `timeout_time`.
+    is_half_closed: bool,
     /// The first input was read late, so a close may wait behind input that did not fit the socket.
     may_hide_close: bool,
-    /// A write was refused, and so are all that follow it.
-    is_overtaken: bool,
+    read_ahead_time: Option<Instant>,
 }
 
 impl PipelineTimes {
-    pub fn new() -> Self {
-        Self {
-            idle_time: Instant::now(),
-            arrival_time: None,
-            may_hide_close: false,
-            is_overtaken: false,
-        }
+    pub fn has_started(&self) -> bool {
+        self.timeout_time.is_some()
     }
 
-    pub fn has_arrival_time(&self) -> bool {
-        self.arrival_time.is_some()
-    }
-
-    fn get_start_time(&self) -> Instant {
-        self.arrival_time.unwrap_or(self.idle_time)
-    }
-
-    /// The kernel knows only the age of the last input, so the first may be as old as `idle_time`.
-    fn may_have_timed_out(&self) -> bool {
-        self.get_start_time().min(self.idle_time).elapsed() >= MIN_CLIENT_TIMEOUT
+    pub fn record_end_of_input(&mut self) {
+        self.is_half_closed |= self.timeout_time > Some(Instant::now());
     }
 }
 
 impl Channel {
     /// Call it before a pipeline's first read. The kernel's time also holds if this process was paused.
-    pub(super) fn record_arrival_time(&mut self) -> io::Result<()> {
+    pub(super) fn record_pipeline_start(&mut self) -> io::Result<()> {
         if !self.server.node.is_accepting_writes() {
             // This spares replicas the system call. A write is unlikely, and counts as very late.
-            self.pipeline_times.arrival_time = Some(self.server.start_time);
+            self.pipeline_times.timeout_time = Some(self.server.start_time);
             return Ok(());
         }
-        let input_age = TcpStatistics::read_from_socket(self.get_tcp_stream())?.last_data_age;
-        let times = &mut self.pipeline_times;
-        times.may_hide_close = input_age >= MIN_CLIENT_TIMEOUT;
-        times.arrival_time = Instant::now().checked_sub(input_age + KERNEL_TICK);
-        // Only input that has waited, such as for the accept, precedes `idle_time`.
-        if !times.may_hide_close {
-            times.arrival_time = times.arrival_time.max(Some(times.idle_time));
+        let now = Instant::now();
+        let statistics = TcpStatistics::read_from_socket(self.get_tcp_stream())?;
+        let (times, input_age) = (&mut self.pipeline_times, statistics.last_data_age);
+        // The kernel knows only the age of the last input. After a pause the first can be far older.
+        times.may_hide_close =
+            input_age >= MIN_CLIENT_TIMEOUT || self.server.has_resumed_recently();
+        times.timeout_time = match times.may_hide_close {
+            true => now.checked_sub(input_age + KERNEL_TICK),
+            false => Some(now + (MIN_CLIENT_TIMEOUT - input_age)),
+        };
+        if !statistics.is_established {
+            times.record_end_of_input();
         }
         Ok(())
     }
@@ -85,35 +82,47 @@ impl Channel {
     ) -> Result<PendingWrite, CloseReason> {
         let (server, client_id) = (self.server.clone(), self.get_client().id);
         let scope = WriteScope::from_transaction(&transaction);
-        let mut has_checked_input = false;
-        while !self.pipeline_times.is_overtaken {
+        let timeout_time = self
+            .pipeline_times
+            .timeout_time
+            .unwrap_or(server.start_time);
+        let mut is_safe = self.pipeline_times.is_half_closed;
+        loop {
             {
-                let (mut writes, times) = (server.recent_writes.lock(), &self.pipeline_times);
-                if has_checked_input
-                    || !times.may_have_timed_out()
-                    || !writes.has_conflict(&scope, client_id, times.get_start_time())
-                {
+                let mut writes = server.recent_writes.lock();
+                if is_safe || !writes.has_conflict(&scope, client_id, timeout_time) {
                     writes.record_write(&scope, client_id, Instant::now());
                     return Ok(server.node.submit(transaction, byte_count));
                 }
             }
-            self.pipeline_times.is_overtaken = self.find_end_of_input().await?;
-            has_checked_input = true;
+            is_safe = !self.find_end_of_input().await?;
+            if !is_safe {
+                return Ok(PendingWrite::from_error(CommandError::Invalid(
+                    "not applied: the input of this connection has ended, and another connection \
+                     has written the same key while this write waited"
+                        .into(),
+                )));
+            }
         }
-        Ok(PendingWrite::from_error(CommandError::Invalid(
-            "not applied: the input of this connection has ended, and another connection has since \
-             written a key of this write or of an earlier one"
-                .into(),
-        )))
     }
 
-    /// Returns whether the client has closed at least its sending side, reading ahead to find out.
+    /// Returns whether the client has closed at least its sending side.
     async fn find_end_of_input(&mut self) -> Result<bool, CloseReason> {
+        let read_ahead_time = self.pipeline_times.read_ahead_time;
+        if read_ahead_time.is_none_or(|time| time.elapsed() >= READ_AHEAD_INTERVAL) {
+            self.read_ahead_to_end().await?;
+            self.pipeline_times.read_ahead_time = Some(Instant::now());
+        }
+        Ok(has_tls_ended(&mut self.socket)
+            || !TcpStatistics::read_from_socket(self.get_tcp_stream())?.is_established)
+    }
+
+    async fn read_ahead_to_end(&mut self) -> Result<(), CloseReason> {
         // The event loop then has the current readiness of the socket.
         tokio::task::yield_now().await;
         let start_time = Instant::now();
         let may_hide_close = std::mem::take(&mut self.pipeline_times.may_hide_close);
-        while start_time.elapsed() < MAX_LAST_INPUT_TIME && self.may_read_ahead_for_writes() {
+        while start_time.elapsed() < MAX_LAST_INPUT_TIME && self.may_read_ahead() {
             let chunk = poll_fn(|context| self.poll_read_ahead_chunk(context));
             let result = match may_hide_close {
                 true => timeout(QUIET_TIME, chunk).await.ok(),
@@ -123,7 +132,13 @@ impl Channel {
                 break;
             }
         }
-        Ok(has_tls_ended(&mut self.socket)
-            || !TcpStatistics::read_from_socket(self.get_tcp_stream())?.is_established)
+        Ok(())
+    }
+
+    fn may_read_ahead(&self) -> bool {
+        let clients = &self.server.clients;
+        let is_small = self.read_ahead.get_memory_bytes() < MAX_EXTRA_READ_AHEAD_BYTES;
+        (clients.is_budget_ample() || (is_small && !clients.is_budget_low()))
+            && !self.burst.as_ref().is_some_and(Burst::has_last_input)
     }
 }
