@@ -35,6 +35,10 @@ Recall before and after, at the least effort of the default target, on 30,000 ve
 
 The variance of the errors is 0.06 to 0.16 of that of the sampled distances for random queries on MiniLM, and mostly over 0.3 for the 16 elements. Hence the limit of 0.25.
 
+A second independent tester (a model) gave the dominant part to one topic of 1.2 to 1.5% of the vectors, too few for five sampled points. The long entry points
+now stand for such a group. With a price, `KNN`, filtered `KNN` and ranges rose from 0.822, 0.944 and 0.858 to 0.991, 0.996 and 0.991. With a heavier part they rose
+from 0.943, 0.996 and 0.989 to 1. A search that may concern such a group reads 512 more vectors. A group of under 256 vectors consists of entry points.
+
 ## What failed
 
 - Comparing the errors only with the spread of the control nodes themselves: that spread is narrow by selection, so the limit had to be 0.6, and 16 elements kept 0.81 to 0.95.
@@ -55,7 +59,7 @@ Searches per second and core on ordinary data, in-process, before and after. Eac
 | Rank 12, 200,000 × 128 | 17,200, 20,000 | 9,900, 11,800 | 6,300, 6,400 | 6,900, 6,600 |
 | Gaussian, 100,000 × 24, `IP`, no codes | 720, 590 | 550, 230 | 240, 250 | 290, 190 |
 
-On a small index the hard queries now end in a scan. Without codes the slack now applies under `IP`, which raised the filtered recall from 0.980 to 1.
+On a small index the hard queries now end in a scan. Without codes the slack now applies under `IP`, which raised the filtered recall from 0.980 to 1. With log-normal norms a filtered search takes 3 to 6 times as long, at the same recall.
 
 ## Tests
 

@@ -9,9 +9,9 @@ use super::beam::Candidate;
 use super::hubs::find_median;
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::{Neighbor, SearchQuery};
-use crate::graph::View;
+use crate::graph::{NORM_SAMPLE_COUNT, View};
 use std::iter::once;
-use vecgraft_distance::DistancePredictions;
+use vecgraft_distance::{CodeQuery, DistancePredictions, Measure};
 
 /// With fewer control nodes the codes exclude about 98% of all nodes, and no further vector is read.
 const MIN_CONTROL_COUNT: usize = 5;
@@ -27,6 +27,10 @@ const LONG_NORM_RATIO: f32 = 3.0;
 /// Long vectors count as no different from the others if the variance of their distances is below this
 /// multiple of the others'. By their norms it would be at least 9.
 const MAX_IGNORED_VARIANCE_RATIO: f64 = 6.0;
+/// The long points lie near the query if this many are nearer than the sampled point at this rank.
+/// By chance about 9 are.
+const MIN_NEAR_LONG_COUNT: usize = 24;
+const NEAR_POINT_RANK: usize = 8;
 /// The results whose norms are read.
 const NORM_RESULT_COUNT: usize = 10;
 /// Arbitrary nodes are about equally far from the query, so the slack widens a beam of them. One
@@ -164,6 +168,47 @@ pub(super) fn detect_ignored_norms(
         && long_distances
             .iter()
             .any(|&distance| distance < other_median)
+}
+
+/// Like [`detect_ignored_norms`], with or without codes, for a group of long vectors that is too small
+/// for the sample. The long points stand for it. Returns whether it lies near the query, although its
+/// products vary no more than those of the other vectors. With codes it must hold one of `results`.
+pub(super) fn detect_ignored_long_points(
+    probe: &mut ExactProbe<'_>,
+    results: &[Neighbor],
+    view: &View,
+    distances: &mut Vec<f32>,
+) -> bool {
+    let (sample, long_points) = (view.get_sampled_points(), view.get_long_points());
+    let Some(&shortest_point) = long_points.first() else {
+        return false;
+    };
+    // Long points exist only beside a full sample.
+    let mut nodes = sample[..NORM_SAMPLE_COUNT].to_vec();
+    nodes.push(shortest_point);
+    nodes.extend((results.iter().take(NORM_RESULT_COUNT)).map(|result| result.node.0));
+    let mut norms = match &view.codes {
+        Some(codes) => Vec::from_iter(nodes.iter().map(|&node| {
+            let measure_code = |code: &_| CodeQuery::compute_center_distance(code, Measure::L2);
+            probe.rows.read_code(codes, node, measure_code).sqrt()
+        })),
+        None => probe.compute_norms(&nodes),
+    };
+    let (sample_norms, other_norms) = norms.split_at_mut(NORM_SAMPLE_COUNT);
+    let min_long_norm = LONG_NORM_RATIO * find_median(sample_norms);
+    let is_long = |&norm: &f32| norm > min_long_norm;
+    // Without codes, the traversal has read all entry points anyway.
+    let is_reached = view.codes.is_none() || other_norms[1..].iter().any(is_long);
+    if !is_long(&other_norms[0]) || !is_reached {
+        return false;
+    }
+    probe.measure_nodes(&view.entry_points, distances);
+    let (sample_distances, long_distances) = distances.split_at_mut(sample.len());
+    let variance_ratio = compute_variance(long_distances.iter().copied())
+        / compute_variance(sample_distances.iter().copied());
+    let near_bound = *(sample_distances.select_nth_unstable_by(NEAR_POINT_RANK, f32::total_cmp)).1;
+    let near_distances = (long_distances.iter()).filter(|&&distance| distance < near_bound);
+    variance_ratio < MAX_IGNORED_VARIANCE_RATIO && near_distances.count() >= MIN_NEAR_LONG_COUNT
 }
 
 /// Returns whether the sorted `candidates` of a traversal are most of the nodes that are as near,

@@ -4,7 +4,7 @@
 //! and codes alone. So a node that gets the exact distances from elsewhere gives the same answer.
 
 use super::beam::{BeamLimits, Candidate};
-use super::control::{check_coverage, detect_ignored_norms};
+use super::control::{check_coverage, detect_ignored_long_points, detect_ignored_norms};
 use super::hubs::{HubProbe, HubSearch, LiftedProbe};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::traversal::Traversal;
@@ -146,6 +146,17 @@ impl<'a> BeamSearch<'a> {
                 return false;
             }
             step = self.traverse_vectors(vectors, scratch);
+        }
+        let probe = &mut ExactProbe {
+            rows: self.rows,
+            vectors,
+            scratch: &mut scratch.exact,
+        };
+        let (results, distances) = (&scratch.ranking.neighbors, &mut scratch.sample_distances);
+        if step == NextStep::Finish
+            && detect_ignored_long_points(probe, results, self.view, distances)
+        {
+            step = NextStep::ScanAllNodes;
         }
         if step == NextStep::ScanAllNodes && !self.is_short {
             (self.graph).scan_nodes(self.query, self.list_live_nodes(), vectors, scratch);

@@ -1,6 +1,7 @@
 //! Queries that are zero in the elements that dominate the stored vectors.
 
 use crate::harness::{Generator, Table, Vector, create_options, create_query};
+use rand::seq::SliceRandom;
 use rayon::prelude::*;
 use vecgraft_graph::{Neighbor, SearchQuery, SearchScratch};
 use vecgraft_model::{Metric, NodeId};
@@ -27,8 +28,12 @@ fn check_recall(metric: Metric, parts: Vec<Vector>) {
     let mut queries = vectors.split_off(VECTOR_COUNT);
     (queries.iter_mut()).for_each(|query| query.resize(DIMENSION, 0.0));
     (vectors.iter_mut().zip(parts)).for_each(|(vector, part)| vector.extend(part));
-    let table = Table::new(create_options(DIMENSION as u32, metric));
-    table.insert_vectors(&vectors, 1000);
+    check_methods(metric, &vectors, &queries);
+}
+
+fn check_methods(metric: Metric, vectors: &[Vector], queries: &[Vector]) {
+    let table = Table::new(create_options(vectors[0].len() as u32, metric));
+    table.insert_vectors(vectors, 1000);
     table.finish_pending_work();
     let (graph, source, nodes) = (&table.graph, &table.vectors, table.list_live_nodes());
     let is_even = |node: NodeId| node.0.is_multiple_of(2);
@@ -112,4 +117,19 @@ fn keep_the_recall_beside_an_element_that_dominates_a_minority() {
 #[test]
 fn keep_the_recall_beside_a_part_with_a_large_weight() {
     check_recall(Metric::Cosine, generate_heavy_parts(DIMENSION - 32, 40.0));
+}
+
+#[test]
+fn keep_the_recall_within_a_small_topic_that_has_a_dominant_element() {
+    const TOPIC_COUNT: usize = 700;
+    let mut vectors = generate_unit_vectors(23, 1, 80_000);
+    vectors.sort_by(|left, right| right[0].total_cmp(&left[0]));
+    let mut queries = Vec::from_iter((0..QUERY_COUNT).map(|index| vectors.remove(10 * index)));
+    let prices = generate_prices(30.0, 1);
+    for (index, vector) in vectors.iter_mut().enumerate() {
+        vector.push(prices[..TOPIC_COUNT].get(index).map_or(0.0, |part| part[0]));
+    }
+    queries.iter_mut().for_each(|query| query.push(0.0));
+    vectors.shuffle(&mut Generator::new(1, 4).rng);
+    check_methods(Metric::InnerProduct, &vectors, &queries);
 }

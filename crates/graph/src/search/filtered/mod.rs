@@ -10,7 +10,7 @@ mod traversal;
 
 pub use traversal::FilteredTraversal;
 
-use super::control::{check_coverage, detect_ignored_norms};
+use super::control::{check_coverage, detect_ignored_long_points, detect_ignored_norms};
 use super::hubs::{HubProbe, Hubs};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::{Neighbor, SearchQuery, SearchScratch};
@@ -310,7 +310,13 @@ impl Graph {
                     sample_distances,
                 )
         };
-        let is_finished = search_nodes();
+        let is_finished = search_nodes()
+            && !detect_ignored_long_points(
+                &mut exact_probe,
+                &ranking.neighbors,
+                &view,
+                sample_distances,
+            );
         traversal.distance_count = task.distance_count;
         is_finished.then_some(&ranking.neighbors)
     }
