@@ -9,8 +9,9 @@ empty voters of a new cluster then followed it too, and Sentinel sent their clie
 
 **Cause.** An empty node obeyed any primary, because a voter that has lost its disk must rejoin even if its flags are out of date.
 
-**Fix** (`empty_node.rs`). It obeys at once only if its flags name another voter of that primary. Otherwise it probes the nodes that they name. It refuses if one of them belongs to
-another cluster or is a voter on a backup, and is a seed or lists this node as a voter. It also refuses unless something relates it to the primary: the primary
+**Fix** (`empty_node.rs`). It probes the nodes in its flags that are no voters of that primary. It refuses if one of them belongs to
+another cluster or is a voter on a backup, and lists this node as a voter, or is a seed while the flags name no other voter of that primary.
+It also refuses unless something relates it to the primary: the flags name another of its voters, the primary
 counts it as a voter, one of those nodes belongs to its cluster, or two of its `--voters` are superseded ones.
 
 **What failed.** The first version knew another cluster only by its commits. Its test failed once in 20 runs: between the first entry and the first commit
@@ -23,3 +24,28 @@ of an emptied voter whose fellow founders were all replaced, which must rejoin. 
 
 **Tests.** The two `test_keep_an_empty_*` in `tests/failover/test_new_group.py` and the one in `test_forced_histories.py`; the unit test in `empty_node.rs`;
 `keep_an_empty_voter_of_a_backup_out_of_the_original_cluster` in the simulation. The case without `is_backup_first` is the expected failure for the rest.
+
+## Flags that name voters of two clusters
+
+**Found by** an independent tester (a model) of consensus and membership.
+
+**How it showed.** An emptied voter whose flags named a removed address followed the unrelated primary that now ran there, or never finished its sync (6 of 6 runs).
+With current flags it did so for 3 s after the removal of a primary. And two empty voters of a restored cluster, both at addresses that the original listed,
+joined the original although the backup ran first (3 of 3).
+
+**Cause.** The check probed nobody if the flags named any other voter of the primary. Also, the topology client of an empty voter attached to the first primary
+that answered, whichever one consensus had chosen.
+
+**Fix.** The check always probes the addresses that are no voters of the primary. The topology client of a recovering voter without a cluster id accepts only
+the last leader that consensus has named, unless the log has failed.
+
+**What failed.** The first version of the client's rule asked for a node without a history. An empty voter has one, with an empty lineage. The test caught that.
+
+**What remains.** No fix was tried for these two, which are known issues. While no node of its own cluster answers, an emptied voter has the disk and the flags of a
+removed voter of the other primary, and becomes its replica; an empty read replica follows the first primary that answers. A backup at one of two addresses that the
+original lists passes for a voter of the original that was restored from a backup.
+
+**Cost.** The wait of up to 0.6 s now applies whenever the flags of an empty node name a silent address that is no voter. An empty voter names no primary until consensus has found one.
+
+**Tests.** `test_keep_an_emptied_voter_from_another_primary_at_a_removed_address` in `tests/failover/test_stale_flags.py`, and
+`test_keep_two_empty_voters_of_a_backup_out_of_the_original_cluster` in `test_new_group.py`. The second case of each is the expected failure.

@@ -6,8 +6,12 @@
 
 **Cause.** Its directory said that it is a voter, and a voter looked for a primary only among voters.
 
-**Fix.** When no other known voter answers, it takes the voters from any seed that knows of a later commit in its cluster. Their primary makes it a read replica.
+**Fix.** When a known voter is silent, it takes the voters from any seed that knows of a later commit in its cluster. Their primary makes it a read replica.
+
+**What failed.** The first version used the seeds only when no known voter answered. An independent tester (a model) of consensus and membership showed that two
+removed voters then kept each other waiting, as did a node of another cluster at a former voter's address.
 
 **Cost.** None beyond [the probes of the seeds](bug-voters-ignore-forced-seed.md).
 
-**Test.** `test_find_the_voters_through_a_seed_after_all_known_ones_were_replaced` in `tests/failover/test_forced_histories.py`.
+**Test.** `test_find_the_voters_through_a_seed_after_all_known_ones_were_replaced` in `tests/failover/test_forced_histories.py`, and
+`test_find_the_voters_through_a_seed_while_another_removed_voter_answers` in `test_stale_flags.py`.

@@ -11,6 +11,7 @@ from harness import Cluster, Node, wait_for_convergence, wait_until
 LARGE_WRITE_COUNT = 60
 VALUE_BYTES = 1_000_000
 AMBIGUITY_REASON = "alone, the empty node equals an emptied voter with outdated flags"
+BACKUP_REASON = "the backup equals that of a voter of the original with outdated flags"
 
 
 def test_resume_after_each_voter_is_restored_from_its_own_backup(cluster: Cluster) -> None:
@@ -89,6 +90,35 @@ def test_keep_an_empty_voter_of_a_backup_out_of_the_original_cluster(
     last.start(voters=addresses)
 
     assert reused.wait_until_serving().execute("EXISTS", "later") == 0
+
+
+@pytest.mark.parametrize(
+    "has_new_address", [True, pytest.param(False, marks=pytest.mark.xfail(reason=BACKUP_REASON))]
+)
+def test_keep_two_empty_voters_of_a_backup_out_of_the_original_cluster(
+    cluster: Cluster, has_new_address: bool
+) -> None:
+    voters = cluster.start_voters([4] * 5)
+    wait_for_voters(voters)
+    primary = cluster.wait_for_primary()
+    primary.execute("BACKUP", "nightly")
+    *reused, _, _ = [node for node in voters if node is not primary]
+    originals = [node for node in voters if node not in reused]
+    for node in reused:
+        replace_disk(node, None)
+    wait_until(lambda: try_write(cluster.wait_for_primary(originals), "later") == "OK", "a write")
+    added = cluster.create_node()
+    backup, *empty = (added, *reused) if has_new_address else (*reused, added)
+    shutil.copytree(primary.data_directory / "backups" / "nightly", backup.data_directory)
+    addresses = ",".join(node.address for node in (backup, *empty))
+    backup.start(voters=addresses).wait_until_loaded()
+    empty[0].start(voters=addresses)
+    # The original's primary announces itself to a voter that has been silent for 1.2 s.
+    time.sleep(3)
+
+    empty[1].start(voters=addresses)
+
+    assert [node.wait_until_serving().execute("EXISTS", "later") for node in empty] == [0, 0]
 
 
 def test_keep_an_empty_replica_out_of_another_cluster_that_lists_its_address(

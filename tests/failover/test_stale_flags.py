@@ -4,10 +4,12 @@ import shutil
 
 import pytest
 import redis
-from failover_load import force_failover, try_write, wait_for_voters
+from failover_load import force_failover, replace_disk, try_write, wait_for_voters
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
 from harness.released_state import write_released_state
+
+AMBIGUITY_REASON = "alone, the empty node equals an emptied voter that was removed"
 
 
 def change_voters(cluster: Cluster, voters: list[Node], action: str, node: Node) -> None:
@@ -103,6 +105,71 @@ def test_keep_a_voter_of_a_restored_cluster_at_an_address_that_the_original_list
 
     wait_for_voters([restored, reused])
     assert "claimant" not in reused.read_log()
+
+
+@pytest.mark.parametrize(
+    "is_peer_running", [True, pytest.param(False, marks=pytest.mark.xfail(reason=AMBIGUITY_REASON))]
+)
+def test_keep_an_emptied_voter_from_another_primary_at_a_removed_address(
+    cluster: Cluster, is_peer_running: bool
+) -> None:
+    *voters, reused = cluster.start_voters([4] * 4)
+    wait_for_voters(cluster.nodes)
+    replace_disk(reused, None)
+    change_voters(cluster, voters, "REMOVE", reused)
+    wait_until(lambda: try_write(cluster.wait_for_primary(voters), "own") == "OK", "a write")
+    wait_for_convergence(voters)
+    cluster.wait_for_primary([reused.start(voters=None)]).execute("HSET", "foreign", "field", 1)
+    primary = cluster.wait_for_primary(voters)
+    emptied = next(node for node in voters if node is not primary)
+    replace_disk(emptied, None)
+    stopped = [primary] if is_peer_running else [node for node in voters if node is not emptied]
+    for node in stopped:
+        node.kill()
+
+    emptied.start()
+
+    def has_decided() -> bool:
+        info = emptied.get_info()
+        return "another cluster" in info.get("detail", "") or info["state"] == "serving"
+
+    wait_until(has_decided, "a refusal or a sync")
+    assert emptied.get_info().get("master_port") != str(reused.port)
+    for node in stopped:
+        node.start()
+    wait_for_voters(voters)
+    assert [emptied.wait_until_serving().execute("EXISTS", k) for k in ("own", "foreign")] == [1, 0]
+
+
+def test_find_the_voters_through_a_seed_while_another_removed_voter_answers(
+    cluster: Cluster,
+) -> None:
+    voters = cluster.start_voters()
+    wait_for_voters(voters)
+    successor = cluster.start_replica(*voters).wait_until_serving()
+    last, *removed = voters
+    removed_images = [node.data_directory.with_name("image") for node in removed]
+    for node, image in zip(removed, removed_images, strict=True):
+        node.kill()
+        shutil.copytree(node.data_directory, image)
+        node.start()
+        wait_for_voters(voters)
+    for node in removed:
+        change_voters(cluster, voters, "REMOVE", node)
+    change_voters(cluster, [last], "ADD", successor)
+    wait_for_voters([last, successor])
+    change_voters(cluster, [last, successor], "REMOVE", last)
+    cluster.wait_for_primary([successor])
+    for node in (last, successor):
+        node.kill()
+    for node, image in zip(removed, removed_images, strict=True):
+        replace_disk(node, image)
+    for node in removed:
+        node.start(voters=None, replica_of=successor.address)
+
+    successor.start()
+
+    assert [node.wait_until_serving().get_info()["is_voter"] for node in removed] == ["0", "0"]
 
 
 def test_count_a_voter_whose_flags_keep_it_from_voting(cluster: Cluster) -> None:

@@ -18,10 +18,10 @@ pub async fn check_empty_node(context: &Context, leader: &PeerState) -> io::Resu
     // Only the simulation starts nodes without any address in their flags.
     let has_flags = !addresses.is_empty();
     addresses.remove(&state.address);
-    if !has_flags || !addresses.is_disjoint(&leader.voters) {
+    if !has_flags {
         return Ok(());
     }
-    let probes = (addresses.iter())
+    let probes = (addresses.difference(&leader.voters))
         .map(|address| context.fetch_peer_state(address, Request::Probe(None), PROBE_TIMEOUT));
     let peers: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
     check_named_nodes(&state, leader, &peers).map_err(io::Error::other)
@@ -42,8 +42,11 @@ fn check_named_nodes(
         (peer.is_voter && peer.is_backup)
             || get_cluster_id(peer).is_some_and(|id| Some(id) != cluster_id)
     };
+    let names_voter = (state.configured_voters.union(&state.seed_addresses))
+        .any(|address| *address != state.address && leader.voters.contains(address));
     let expects_node = |peer: &&PeerState| {
-        state.seed_addresses.contains(&peer.address) || peer.voters.contains(&state.address)
+        (!names_voter && state.seed_addresses.contains(&peer.address))
+            || peer.voters.contains(&state.address)
     };
     if let Some(peer) = peers.iter().filter(is_foreign).find(expects_node) {
         return Err(format!(
@@ -54,7 +57,8 @@ fn check_named_nodes(
     let is_member = |peer: &PeerState| !is_foreign(&peer) && get_cluster_id(peer).is_some();
     let superseded_voters: Addresses = &state.configured_voters & &leader.superseded_voters;
     // A voter that has lost its disk must rejoin even if its flags are out of date.
-    let is_related = leader.voters.contains(&state.address)
+    let is_related = names_voter
+        || leader.voters.contains(&state.address)
         || peers.iter().any(is_member)
         || superseded_voters.len() > 1;
     match is_related {
@@ -102,7 +106,11 @@ mod tests {
         };
         for (voters, superseded_voters, peer, expected) in [
             ("la", "", None, true),
-            ("la", "", Some(backup), false),
+            ("la", "", Some(backup.clone()), false),
+            ("lac", "", Some(backup), false),
+            ("lac", "", Some(create_node("b", 2, "b")), true),
+            ("c", "", Some(create_node("b", 2, "ab")), false),
+            ("c", "", None, true),
             // This node has begun a new cluster, and has committed nothing yet.
             ("la", "", Some(create_node("b", 2, "abc")), false),
             ("la", "", Some(create_node("b", 2, "b")), true),

@@ -100,8 +100,8 @@ impl Supervisor {
                 Err(_) => {}
             }
         }
-        // All voters that this node knows may have been replaced.
-        if peers.is_empty() && !failures.is_empty() {
+        // The silent voters may have been replaced, and `peers` may be as outdated as this node.
+        if !failures.is_empty() {
             seeds.iter().for_each(discover_later_voters);
         }
         context.volatile.lock().leader_address = None;

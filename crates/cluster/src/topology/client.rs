@@ -55,6 +55,8 @@ enum PollError {
          to the node whose data must survive"
     )]
     OldDisk,
+    #[error("consensus has not selected it as the primary of this empty voter")]
+    NotSelected,
 }
 
 /// A connection to a primary whose history this node accepted.
@@ -65,20 +67,26 @@ struct PrimaryLink {
     voters: Vec<NodeAddress>,
     /// The shortest time that the handshake or a poll took for one.
     round_trip: Duration,
+    /// The last leader that consensus named before this connection was opened.
+    leader_address: Option<NodeAddress>,
 }
 
 pub(crate) async fn run_client(context: Arc<Context>) {
     let mut status = context.get_consensus().watch_status();
     let mut candidates = BTreeSet::from_iter(context.config.seed_addresses.iter().cloned());
+    // Outlasts a probe of consensus that times out, so that a sync over a slow link continues.
+    let mut last_leader_address = None;
     loop {
         let current = status.borrow_and_update().clone();
+        last_leader_address = current.leader_address.clone().or(last_leader_address);
         candidates.extend(current.voters.iter().cloned());
         let stay_connected = async {
             if matches!(current.role, Role::Leader { .. }) {
                 *context.topology.problem.lock() = None;
                 std::future::pending::<()>().await;
             }
-            let link = find_primary(&context, &mut candidates).await;
+            let link =
+                find_primary(&context, &mut candidates, last_leader_address.as_deref()).await;
             let error = poll_primary(&context, link, &mut candidates).await;
             tracing::info!(%error, "lost the primary");
         };
@@ -103,12 +111,16 @@ pub(crate) async fn run_client(context: Arc<Context>) {
 }
 
 /// Probes all known addresses at once, so that a paused node delays nothing.
-async fn find_primary(context: &Context, candidates: &mut BTreeSet<NodeAddress>) -> PrimaryLink {
+async fn find_primary(
+    context: &Context,
+    candidates: &mut BTreeSet<NodeAddress>,
+    leader_address: Option<&str>,
+) -> PrimaryLink {
     let probe_after = async |address: NodeAddress, delay: Duration| {
         if !delay.is_zero() {
             sleep(delay).await;
         }
-        (probe_node(context, &address).await, address)
+        (probe_node(context, &address, leader_address).await, address)
     };
     let mut probes = FuturesUnordered::new();
     let mut probed_addresses = BTreeSet::from([context.config.address.clone()]);
@@ -137,6 +149,7 @@ async fn find_primary(context: &Context, candidates: &mut BTreeSet<NodeAddress>)
                 new_addresses = record_redirect(context, *redirect);
                 candidates.extend(new_addresses.iter().cloned());
             }
+            PollError::NotSelected => {}
             _ => {
                 report_problem(context, &address, &error);
                 directory.lock().record_failure(&address);
@@ -201,7 +214,11 @@ fn report_problem(context: &Context, address: &str, error: &PollError) {
     }
 }
 
-async fn probe_node(context: &Context, address: &str) -> Result<PrimaryLink, PollError> {
+async fn probe_node(
+    context: &Context,
+    address: &str,
+    leader_address: Option<&str>,
+) -> Result<PrimaryLink, PollError> {
     let transport = &context.config.transport;
     let connection = (transport.connect_to_any_node(address, Service::Topology)).await?;
     let mut link = PrimaryLink {
@@ -210,6 +227,7 @@ async fn probe_node(context: &Context, address: &str) -> Result<PrimaryLink, Pol
         view: None,
         nodes: None,
         voters: Vec::new(),
+        leader_address: leader_address.map(Into::into),
     };
     let poll = Poll {
         needs_nodes: true,
@@ -321,6 +339,16 @@ impl PrimaryLink {
             PollReply::Redirect(redirect) => return Err(PollError::Redirected(redirect)),
             PollReply::Primary(reply) => *reply,
         };
+        // Without a cluster id, only consensus can tell the primary of this voter from that of
+        // another cluster. It contacts no leader while the log has failed.
+        if get_cluster_id(context).is_none()
+            && self.view.is_none()
+            && self.leader_address.as_ref() != Some(&reply.address)
+            && context.get_role() == Role::Recovering
+            && context.log.get_failure().is_none()
+        {
+            return Err(PollError::NotSelected);
+        }
         self.round_trip = self.round_trip.min(send_time.elapsed());
         let previous_lineage = self.view.take().map(|view| view.lineage);
         let lineage = reply.lineage.map(Arc::new).or(previous_lineage);
