@@ -26,6 +26,9 @@ A fourth tester found four faults in the first form of the check for conflicts. 
 It counted idle time as waiting, so clients that closed at once lost writes to shared keys. It missed a timeout in the last 80 ms of a pause; a timer now detects pauses. And it did not read ahead while a
 bulk load held the client budget. One refusal also refused the rest of the pipeline, which cost two parallel imports with one shared counter 80% of their rows.
 
+A fifth found that a request which arrives with the end of a TLS handshake had no arrival time, because the socket was never readable for it. Any earlier write to its key then counted as a conflict,
+and 2 to 6 of 50 clients that closed at once behind HAProxy got the error. The time is now also taken after such a read.
+
 Dropping every write of an ended connection after any wait was rejected: a half-closed client would lose its writes whenever the queue is full. So was a byte of
 urgent data as a probe, which some proxies move into the stream.
 

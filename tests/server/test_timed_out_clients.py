@@ -25,6 +25,14 @@ def store_large_value(primary: Node) -> None:
     primary.execute("HSET", "large", "f", bytes(MIB))
 
 
+def start_tls_primary(cluster: Cluster, tmp_path: Path) -> tuple[Node, ssl.SSLContext]:
+    flags = create_certificate(tmp_path / "tls")
+    primary = cluster.create_node(**flags)
+    primary.client_options = {"ssl": True, "ssl_ca_certs": str(flags["tls_cert_file"])}
+    cluster.wait_for_primary([primary.start()])
+    return primary, ssl.create_default_context(cafile=flags["tls_cert_file"])
+
+
 def wait_for_close(primary: Node) -> None:
     wait_until(lambda: primary.get_info("clients")["connected_clients"] == "1", "the close")
 
@@ -136,11 +144,8 @@ def test_refuse_an_overtaken_write_of_client_that_ended_only_tls(
     cluster: Cluster, tmp_path: Path
 ) -> None:
     """asyncio sends no FIN until the node answers its TLS alert."""
-    flags = create_certificate(tmp_path / "tls")
-    primary = cluster.create_node(**flags)
-    primary.client_options = {"ssl": True, "ssl_ca_certs": str(flags["tls_cert_file"])}
-    store_large_value(cluster.wait_for_primary([primary.start()]))
-    context = ssl.create_default_context(cafile=flags["tls_cert_file"])
+    primary, context = start_tls_primary(cluster, tmp_path)
+    store_large_value(primary)
     connection = socket.create_connection(("127.0.0.1", primary.port))
     with context.wrap_socket(connection, server_hostname="127.0.0.1") as client:
         primary.pause()
@@ -170,3 +175,28 @@ def test_answer_the_writes_of_client_that_half_closed_during_a_pause(
         client.socket.shutdown(socket.SHUT_WR)
         primary.resume()
         assert [client.read_reply() for _ in range(write_count)] == [*range(1, write_count + 1)]
+
+
+def test_apply_a_write_that_arrives_with_the_tls_handshake_and_its_end(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    primary, context = start_tls_primary(cluster, tmp_path)
+    primary.execute("HINCRBY", "counter", "n", 1)
+    time.sleep(CLIENT_TIMEOUT_S)
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    tls = context.wrap_bio(incoming, outgoing, server_hostname="127.0.0.1")
+    with socket.create_connection(("127.0.0.1", primary.port), timeout=30) as connection:
+        while tls.version() is None:
+            try:
+                tls.do_handshake()
+            except ssl.SSLWantReadError:
+                connection.sendall(outgoing.read())
+                incoming.write(connection.recv(MIB))
+        tls.write(INCREMENT)
+        with contextlib.suppress(ssl.SSLWantReadError):
+            tls.unwrap()
+        # One segment has the handshake's last message, the request and the alert.
+        connection.sendall(outgoing.read())
+        while connection.recv(MIB):
+            pass
+    assert primary.execute("HGET", "counter", "n") == b"2"

@@ -510,6 +510,10 @@ impl Channel {
                 let result = tokio_util::io::poll_read_buf(socket, context, &mut self.input)?;
                 if let Poll::Ready(byte_count) = result {
                     self.read_ahead.count_received_bytes(byte_count);
+                    // TLS can hold input that arrived with the handshake.
+                    if !self.pipeline_times.has_started() {
+                        self.record_pipeline_start()?;
+                    }
                 }
                 result
             }

@@ -51,7 +51,7 @@ impl PipelineTimes {
 }
 
 impl Channel {
-    /// Call it before a pipeline's first read. The kernel's time also holds if this process was paused.
+    /// Call it before a pipeline's first socket read. The kernel's time holds across a pause of this process.
     pub(super) fn record_pipeline_start(&mut self) -> io::Result<()> {
         if !self.server.node.is_accepting_writes() {
             // This spares replicas the system call. A write is unlikely, and counts as very late.
