@@ -288,7 +288,7 @@ commit after it restores 5ac28ac.
 - [An absent replica lets a dropped index's vectors move into memory](bug-absent-replica-triggers-evacuation.md) (open)
 - [A `remote` replica stores the vectors that it redoes](bug-remote-redo-stores-vectors.md) (open)
 - [Memory in the allocator's partly used pages](bug-uncounted-memory.md) (open)
-- [A node with its files on a tmpfs was killed while it was filled](bug-tmpfs-kills-node.md) (open for replicas)
+- [A node with its files on a tmpfs was killed while it was filled](bug-tmpfs-kills-node.md) (open for the restart of a full replica)
 - [Stalled uploads refused other clients' large requests for good](bug-stalled-upload-holds-budget.md)
 - [Deletes get `OOM` once another program has taken the disk reserve](bug-deletes-refused-on-exhausted-disk.md) (open)
 - [A replica without vectors cannot search without a holder](bug-no-reachable-holder.md) (open)

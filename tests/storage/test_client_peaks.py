@@ -99,7 +99,6 @@ def test_refuse_writes_before_files_on_a_tmpfs_fill_the_cgroup(
         wait_until(is_write_accepted, "an accepted write")
 
 
-@pytest.mark.xfail(reason="a replica's checkpoint relies on ENOSPC", strict=False)
 def test_survive_a_checkpoint_of_a_replica_on_a_tmpfs(cgroup: Path, cluster: Cluster) -> None:
     primary = cluster.start_primary(max_memory="2gb")
     for number in range(132):
@@ -108,6 +107,19 @@ def test_survive_a_checkpoint_of_a_replica_on_a_tmpfs(cgroup: Path, cluster: Clu
         replica = join_cgroup(cluster.create_node(data_dir=directory), cgroup)
         stack.callback(replica.kill)
         replica.start(replica_of=primary.address).wait_until_serving().wait_for_all_vectors(15)
-        with contextlib.suppress(redis.ResponseError):
+        with pytest.raises(redis.ResponseError, match="on a tmpfs"):
             replica.execute("SAVE")
-        assert replica.is_running()
+        assert replica.execute("DBSIZE") == 132
+
+
+@pytest.mark.xfail(reason="a redo needs more memory than the files have left", strict=False)
+def test_restart_a_replica_whose_log_has_filled_a_tmpfs(cgroup: Path, cluster: Cluster) -> None:
+    primary = cluster.start_primary(max_memory="2gb")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, contextlib.ExitStack() as stack:
+        replica = join_cgroup(cluster.create_node(data_dir=directory), cgroup)
+        stack.callback(replica.kill)
+        replica.start(replica_of=primary.address).wait_until_serving()
+        for number in range(132):
+            primary.execute("HSET", number, "f", bytes(4 * MIB))
+        wait_until(lambda: "on a tmpfs" in replica.get_info("all").get("detail", ""), "a full log")
+        replica.restart().wait_until_serving(timeout_s=15)

@@ -1,5 +1,6 @@
 //! Bulk file I/O that bypasses the page cache where alignment and the file system allow it.
 
+use crate::directory::get_tmpfs_limit;
 use crate::page_cache::{CachedPages, start_writeback};
 use fs_err::os::unix::fs::{FileExt, OpenOptionsExt};
 use fs_err::{File, OpenOptions};
@@ -7,6 +8,7 @@ use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, StatxFlags};
 use rustix::io::Errno;
 use std::io;
 use std::num::NonZeroU64;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 /// An alignment of addresses, offsets and lengths that direct I/O accepts on every disk.
@@ -19,6 +21,7 @@ pub struct BlockFile {
     buffered: File,
     direct: Option<File>,
     sector_bytes: usize,
+    tmpfs_limit: Option<fn() -> u64>,
 }
 
 impl BlockFile {
@@ -38,6 +41,7 @@ impl BlockFile {
             .open(path);
         Ok(Self {
             sector_bytes: find_sector_bytes(&buffered).unwrap_or(BLOCK_BYTES),
+            tmpfs_limit: (rustix::fs::fstatfs(&buffered).ok().as_ref()).and_then(get_tmpfs_limit),
             buffered,
             direct: direct.ok(),
         })
@@ -74,6 +78,7 @@ impl BlockFile {
     pub fn write_uncached(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let mut direct_bytes = 0;
         if let Some((direct, aligned_bytes)) = self.find_aligned_prefix(bytes, offset) {
+            self.check_tmpfs_space(offset, aligned_bytes as u64)?;
             direct_bytes = direct.write_at(&bytes[..aligned_bytes], offset)?;
         }
         self.write_cached(&bytes[direct_bytes..], offset + direct_bytes as u64)
@@ -97,6 +102,7 @@ impl BlockFile {
     }
 
     pub fn write_cached(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.check_tmpfs_space(offset, bytes.len() as u64)?;
         self.buffered.write_all_at(bytes, offset)
     }
 
@@ -136,6 +142,7 @@ impl BlockFile {
             return Ok(());
         }
         let added_bytes = byte_count - old_byte_count;
+        self.check_tmpfs_space(old_byte_count, added_bytes)?;
         match rustix::fs::fallocate(
             &self.buffered,
             FallocateFlags::empty(),
@@ -171,6 +178,27 @@ impl BlockFile {
 
     pub fn sync_data(&self) -> io::Result<()> {
         self.buffered.sync_data()
+    }
+
+    /// Fails like a full disk if the range may need more memory than is left. A tmpfs that is larger
+    /// than the memory never returns `ENOSPC`: the kernel kills the process instead.
+    fn check_tmpfs_space(&self, offset: u64, byte_count: u64) -> io::Result<()> {
+        let Some(measure_free_bytes) = self.tmpfs_limit else {
+            return Ok(());
+        };
+        let metadata = self.buffered.metadata()?;
+        let end_offset = metadata.len().max(offset + byte_count);
+        let added_bytes = byte_count.min(end_offset.saturating_sub(metadata.blocks() * 512));
+        match added_bytes == 0 || added_bytes <= measure_free_bytes() {
+            true => Ok(()),
+            false => Err(io::Error::new(
+                io::ErrorKind::StorageFull,
+                format!(
+                    "no memory is left for {added_bytes} more bytes of {:?} on a tmpfs",
+                    self.get_path()
+                ),
+            )),
+        }
     }
 
     /// Returns the direct descriptor and how many of `bytes` it can transfer, unless that is none.

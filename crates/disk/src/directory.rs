@@ -1,7 +1,7 @@
 //! Listings of directories, and durable and gradual changes to them.
 
 use fs_err::{File, OpenOptions};
-use rustix::fs::{FsWord, Mode};
+use rustix::fs::{FsWord, Mode, StatFs};
 use std::io::ErrorKind::{NotADirectory, NotFound, UnexpectedEof};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -52,12 +52,17 @@ pub fn set_tmpfs_limit(measure_free_bytes: fn() -> u64) {
     TMPFS_LIMIT.get_or_init(|| measure_free_bytes);
 }
 
+/// Returns the function of [`set_tmpfs_limit`] if `usage` describes a tmpfs.
+pub(crate) fn get_tmpfs_limit(usage: &StatFs) -> Option<fn() -> u64> {
+    (TMPFS_LIMIT.get().copied()).filter(|_| usage.f_type == TMPFS_MAGIC)
+}
+
 /// Returns the bytes that are available in the file system of `directory`.
 pub fn get_free_bytes(directory: &Path) -> u64 {
     // A file system that gives no figures is taken to have space; a write will tell.
     rustix::fs::statfs(directory).map_or(u64::MAX, |usage| {
         let free_bytes = usage.f_bavail.saturating_mul(usage.f_frsize as u64);
-        match TMPFS_LIMIT.get().filter(|_| usage.f_type == TMPFS_MAGIC) {
+        match get_tmpfs_limit(&usage) {
             Some(measure_free_bytes) => free_bytes.min(measure_free_bytes()),
             None => free_bytes,
         }
