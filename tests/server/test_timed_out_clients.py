@@ -177,26 +177,64 @@ def test_answer_the_writes_of_client_that_half_closed_during_a_pause(
         assert [client.read_reply() for _ in range(write_count)] == [*range(1, write_count + 1)]
 
 
+def send_with_tls_handshake(
+    connection: socket.socket, context: ssl.SSLContext, request: bytes
+) -> None:
+    """Sends the handshake's last message, `request` and the closing alert in one segment."""
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    tls = context.wrap_bio(incoming, outgoing, server_hostname="127.0.0.1")
+    while tls.version() is None:
+        try:
+            tls.do_handshake()
+        except ssl.SSLWantReadError:
+            connection.sendall(outgoing.read())
+            incoming.write(connection.recv(MIB))
+    tls.write(request)
+    with contextlib.suppress(ssl.SSLWantReadError):
+        tls.unwrap()
+    connection.sendall(outgoing.read())
+    while connection.recv(MIB):
+        pass
+
+
 def test_apply_a_write_that_arrives_with_the_tls_handshake_and_its_end(
     cluster: Cluster, tmp_path: Path
 ) -> None:
     primary, context = start_tls_primary(cluster, tmp_path)
     primary.execute("HINCRBY", "counter", "n", 1)
     time.sleep(CLIENT_TIMEOUT_S)
-    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-    tls = context.wrap_bio(incoming, outgoing, server_hostname="127.0.0.1")
     with socket.create_connection(("127.0.0.1", primary.port), timeout=30) as connection:
-        while tls.version() is None:
-            try:
-                tls.do_handshake()
-            except ssl.SSLWantReadError:
-                connection.sendall(outgoing.read())
-                incoming.write(connection.recv(MIB))
-        tls.write(INCREMENT)
-        with contextlib.suppress(ssl.SSLWantReadError):
-            tls.unwrap()
-        # One segment has the handshake's last message, the request and the alert.
-        connection.sendall(outgoing.read())
-        while connection.recv(MIB):
-            pass
+        send_with_tls_handshake(connection, context, INCREMENT)
     assert primary.execute("HGET", "counter", "n") == b"2"
+
+
+def test_refuse_an_overtaken_write_that_a_proxy_held_during_the_tls_handshake(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    primary, context = start_tls_primary(cluster, tmp_path)
+    primary.pause()
+    with socket.create_connection(("127.0.0.1", primary.port), timeout=30) as connection:
+        time.sleep(CLIENT_TIMEOUT_S)
+        primary.resume()
+        primary.execute("HSET", "order", "state", "new")
+        time.sleep(CLIENT_TIMEOUT_S)
+        send_with_tls_handshake(connection, context, OLD_WRITE)
+    assert primary.execute("HGET", "order", "state") == b"new"
+
+
+def test_apply_sequential_half_closed_writes_directly_after_a_pause(primary: Node) -> None:
+    def send_increment() -> object:
+        with RawClient(primary.port) as client:
+            client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+            client.send_bytes(INCREMENT)
+            client.socket.shutdown(socket.SHUT_WR)
+            return client.read_reply()
+
+    def are_all_applied() -> bool:
+        primary.pause()
+        time.sleep(CLIENT_TIMEOUT_S)
+        primary.resume()
+        return all(isinstance(send_increment(), int) for _ in range(20))
+
+    # A starved node reads a request late, and must then refuse the write.
+    wait_until(are_all_applied, "writes that the node has read in time")

@@ -14,7 +14,9 @@ const TCP_ESTABLISHED: u8 = 1;
 #[repr(C)]
 struct TcpInfo {
     state: u8,
-    _before_last_data_recv: [u32; 12],
+    _before_last_data_sent: [u32; 10],
+    last_data_sent_ms: u32,
+    _last_ack_sent_ms: u32,
     last_data_recv_ms: u32,
     _before_rtt: [u32; 3],
     rtt_us: u32,
@@ -35,6 +37,8 @@ pub struct TcpStatistics {
     pub is_established: bool,
     /// Time since data last arrived.
     pub last_data_age: Duration,
+    /// Time since data was last sent or, if none was, since the connection was established.
+    pub last_send_age: Duration,
 }
 
 impl TcpStatistics {
@@ -59,6 +63,7 @@ impl TcpStatistics {
             acknowledged_bytes: info.bytes_acked,
             is_established: info.state == TCP_ESTABLISHED,
             last_data_age: Duration::from_millis(info.last_data_recv_ms.into()),
+            last_send_age: Duration::from_millis(info.last_data_sent_ms.into()),
         })
     }
 }

@@ -10,7 +10,7 @@ use super::read_ahead::ReadAhead;
 use super::reply_queue::{MIN_WAITING_RESULT_BYTES, ReplyQueue};
 use super::reservation::ReservationWait;
 use super::socket::{self, Socket};
-use super::write_order::PipelineTimes;
+use super::write_order::{ConnectionTimes, PipelineTimes};
 use super::{AUTHENTICATION_TIMEOUT, CloseReason};
 use crate::clients::{Client, LARGE_BUFFER_BYTES, Registration};
 use crate::metrics::CommandKind;
@@ -68,6 +68,7 @@ pub struct Channel {
     pub(super) burst: Option<Burst>,
     pub(super) pipeline: PipelineState,
     pub(super) pipeline_times: PipelineTimes,
+    pub(super) connection_times: ConnectionTimes,
     pub(super) socket: Socket,
     registration: Registration,
     /// Memory that the connection holds outside the channel's buffers.
@@ -87,7 +88,12 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn new(server: Arc<Server>, socket: Socket, registration: Registration) -> Self {
+    pub fn new(
+        server: Arc<Server>,
+        socket: Socket,
+        registration: Registration,
+        establish_time: std::time::Instant,
+    ) -> Self {
         let password = server.settings.password.as_ref();
         Self {
             input: BytesMut::new(),
@@ -99,6 +105,7 @@ impl Channel {
             burst: None,
             pipeline: PipelineState::default(),
             pipeline_times: PipelineTimes::default(),
+            connection_times: ConnectionTimes::new(establish_time),
             external_bytes: 0,
             reserved_input_bytes: 0,
             expected_input: ExpectedInput::default(),
@@ -510,10 +517,7 @@ impl Channel {
                 let result = tokio_util::io::poll_read_buf(socket, context, &mut self.input)?;
                 if let Poll::Ready(byte_count) = result {
                     self.read_ahead.count_received_bytes(byte_count);
-                    // TLS can hold input that arrived with the handshake.
-                    if !self.pipeline_times.has_started() {
-                        self.record_pipeline_start()?;
-                    }
+                    self.record_input()?;
                 }
                 result
             }

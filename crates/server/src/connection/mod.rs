@@ -36,6 +36,7 @@ use vecgraft_protocol::{
     Command, CommandParser, NodeCommand, ProtocolError, Request, RequestLimits, RequestParser,
     SessionCommand,
 };
+use write_order::read_establish_time;
 
 pub use socket::secure_socket;
 
@@ -115,10 +116,11 @@ impl Connection {
         registration: Registration,
         permit: OwnedSemaphorePermit,
     ) -> io::Result<Self> {
+        let establish_time = read_establish_time(&stream)?;
         let handshake = secure_socket(stream.try_into()?, server.settings.tls.as_ref());
         let socket = tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??;
         Ok(Self {
-            channel: Channel::new(server.clone(), socket, registration),
+            channel: Channel::new(server.clone(), socket, registration, establish_time),
             server,
             request_parser: RequestParser::default(),
             command_parser: CommandParser::default(),

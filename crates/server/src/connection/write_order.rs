@@ -28,6 +28,29 @@ const READ_AHEAD_INTERVAL: Duration = Duration::from_millis(5);
 /// What it may then hold although the budget is no longer ample. It exceeds a new socket's buffer.
 const MAX_EXTRA_READ_AHEAD_BYTES: usize = 256 << 10;
 
+pub(super) struct ConnectionTimes {
+    establish_time: Instant,
+    /// A proxy may have held the first input for this long. It is zero once that has been read.
+    handshake_duration: Duration,
+}
+
+impl ConnectionTimes {
+    /// Call it at the end of the handshake.
+    pub fn new(establish_time: Instant) -> Self {
+        Self {
+            establish_time,
+            handshake_duration: establish_time.elapsed(),
+        }
+    }
+}
+
+/// Returns when the kernel accepted `stream`, on which nothing must have been sent yet.
+pub(super) fn read_establish_time(stream: &std::net::TcpStream) -> io::Result<Instant> {
+    let now = Instant::now();
+    let connection_age = TcpStatistics::read_from_socket(stream)?.last_send_age;
+    Ok(now.checked_sub(connection_age).unwrap_or(now))
+}
+
 /// Describes the requests since the connection was last idle.
 #[derive(Default)]
 pub(super) struct PipelineTimes {
@@ -60,10 +83,13 @@ impl Channel {
         }
         let now = Instant::now();
         let statistics = TcpStatistics::read_from_socket(self.get_tcp_stream())?;
-        let (times, input_age) = (&mut self.pipeline_times, statistics.last_data_age);
+        let (times, connection_times) = (&mut self.pipeline_times, &self.connection_times);
+        let connection_age = connection_times.establish_time.elapsed();
+        let input_age =
+            connection_age.min(statistics.last_data_age + connection_times.handshake_duration);
         // The kernel knows only the age of the last input. After a pause the first can be far older.
-        times.may_hide_close =
-            input_age >= MIN_CLIENT_TIMEOUT || self.server.has_resumed_recently();
+        times.may_hide_close = input_age >= MIN_CLIENT_TIMEOUT
+            || (connection_age >= MIN_CLIENT_TIMEOUT && self.server.has_resumed_recently());
         times.timeout_time = match times.may_hide_close {
             true => now.checked_sub(input_age + KERNEL_TICK),
             false => Some(now + (MIN_CLIENT_TIMEOUT - input_age)),
@@ -71,6 +97,16 @@ impl Channel {
         if !statistics.is_established {
             times.record_end_of_input();
         }
+        Ok(())
+    }
+
+    /// Call it after each read of requests.
+    pub(super) fn record_input(&mut self) -> io::Result<()> {
+        // TLS can hold input that arrived with the handshake.
+        if !self.pipeline_times.has_started() {
+            self.record_pipeline_start()?;
+        }
+        self.connection_times.handshake_duration = Duration::ZERO;
         Ok(())
     }
 
