@@ -29,15 +29,16 @@ bulk load held the client budget. One refusal also refused the rest of the pipel
 A fifth found that a request which arrives with the end of a TLS handshake had no arrival time, because the socket was never readable for it. Any earlier write to its key then counted as a conflict,
 and 2 to 6 of 50 clients that closed at once behind HAProxy got the error. The time is now also taken after such a read.
 
-A sixth, whose part was recorded histories, found two more. A proxy that adds TLS holds the request until a paused node finishes the handshake, so the timed-out write looked new, and overwrote the later one. The handshake's duration now counts toward the age of the first
-input. And directly after a pause all input counted as late, so one client's successive `nc -N` writes refused each other. No input is now older than its connection, whose age the kernel reports.
+A sixth, whose part was recorded histories, found three more. A proxy that adds TLS holds the request until a paused node finishes the handshake, so the timed-out write looked new, and overwrote the later one. The handshake's duration now counts toward the age of the first
+input. With half of the client budget in use the node read nothing ahead, and so missed the end of TLS; it now reads up to 32 KiB. And directly after a pause all input counted as late, so one client's successive `nc -N` writes refused each other. No input is now older than its connection, whose age the kernel reports.
 
 Dropping every write of an ended connection after any wait was rejected: a half-closed client would lose its writes whenever the queue is full. So was a byte of
 urgent data as a probe, which some proxies move into the stream.
 
 **What remains.** The node cannot see a close that a partition hides, or that lies behind more input than it reads ahead. It exempts the first 80 ms, or two
-concurrent `echo HINCRBY … | nc -N` would refuse each other. It forgets a key after 28,000 others.
-`test_keep_a_write_that_overtook_a_delayed_one_of_its_client` in `tests/known_issues/test_resent_pipelines.py` is expected to fail.
+concurrent `echo HINCRBY … | nc -N` would refuse each other. A client that half-closes at once and times out later sends no further packet, so it looks exactly like one that
+still waits. Its write is applied: refusing both would fail programs that work with 0.2.0. The node forgets a key after 28,000 others.
+`test_keep_a_write_that_overtook_a_delayed_one_of_its_client` and the test after it in `tests/known_issues/test_resent_pipelines.py` are expected to fail.
 
 **Cost.** A hash and a lock for each write, about 4 MiB on a primary, and there one system call for each pipeline. Each new connection takes one too. A half-closed client that shares keys with other writers can get errors for those keys, unless its input ends within 80 ms.
 

@@ -25,9 +25,11 @@ def store_large_value(primary: Node) -> None:
     primary.execute("HSET", "large", "f", bytes(MIB))
 
 
-def start_tls_primary(cluster: Cluster, tmp_path: Path) -> tuple[Node, ssl.SSLContext]:
+def start_tls_primary(
+    cluster: Cluster, tmp_path: Path, **other_flags: str
+) -> tuple[Node, ssl.SSLContext]:
     flags = create_certificate(tmp_path / "tls")
-    primary = cluster.create_node(**flags)
+    primary = cluster.create_node(**flags, **other_flags)
     primary.client_options = {"ssl": True, "ssl_ca_certs": str(flags["tls_cert_file"])}
     cluster.wait_for_primary([primary.start()])
     return primary, ssl.create_default_context(cafile=flags["tls_cert_file"])
@@ -158,6 +160,35 @@ def test_refuse_an_overtaken_write_of_client_that_ended_only_tls(
         primary.execute("HSET", "order", "state", "new")
         client.settimeout(30)
         # The encrypted replies are discarded.
+        while socket.socket.recv(client, MIB):
+            pass
+    assert primary.execute("HGET", "order", "state") == b"new"
+
+
+def test_see_the_end_of_tls_while_the_client_budget_is_low(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    primary, context = start_tls_primary(cluster, tmp_path, max_client_memory="64mb")
+    store_large_value(primary)
+    address = ("127.0.0.1", primary.port)
+    other_client, client = (
+        context.wrap_socket(socket.create_connection(address, 30), server_hostname=address[0])
+        for _ in range(2)
+    )
+    with other_client, client:
+        other_client.sendall(b"MULTI\n" + encode_request("EXISTS", bytes(100_000)) * 520)
+        wait_until(
+            lambda: int(primary.get_info("all")["client_buffer_bytes"]) > 48 * MIB, "a low budget"
+        )
+        client.sendall(READS + OLD_WRITE)
+        client.recv(1)
+        time.sleep(CLIENT_TIMEOUT_S)
+        client.setblocking(False)
+        # The alert is sent before the unread replies cause an error.
+        with contextlib.suppress(ssl.SSLError):
+            client.unwrap()
+        primary.execute("HSET", "order", "state", "new")
+        client.settimeout(30)
         while socket.socket.recv(client, MIB):
             pass
     assert primary.execute("HGET", "order", "state") == b"new"

@@ -27,6 +27,8 @@ const KERNEL_TICK: Duration = Duration::from_millis(10);
 const READ_AHEAD_INTERVAL: Duration = Duration::from_millis(5);
 /// What it may then hold although the budget is no longer ample. It exceeds a new socket's buffer.
 const MAX_EXTRA_READ_AHEAD_BYTES: usize = 256 << 10;
+/// The same while the budget is low. The end of a TLS stream is visible only once it has been read.
+const LOW_BUDGET_READ_AHEAD_BYTES: usize = 32 << 10;
 
 pub(super) struct ConnectionTimes {
     establish_time: Instant,
@@ -173,8 +175,11 @@ impl Channel {
 
     fn may_read_ahead(&self) -> bool {
         let clients = &self.server.clients;
-        let is_small = self.read_ahead.get_memory_bytes() < MAX_EXTRA_READ_AHEAD_BYTES;
-        (clients.is_budget_ample() || (is_small && !clients.is_budget_low()))
+        let max_bytes = match clients.is_budget_low() {
+            true => LOW_BUDGET_READ_AHEAD_BYTES,
+            false => MAX_EXTRA_READ_AHEAD_BYTES,
+        };
+        (clients.is_budget_ample() || self.read_ahead.get_memory_bytes() < max_bytes)
             && !self.burst.as_ref().is_some_and(Burst::has_last_input)
     }
 }
