@@ -265,6 +265,7 @@ commit after it restores 5ac28ac.
 - [A non-ASCII space hid a tag, and a byte order mark cancelled a negation](bug-unicode-space-around-tags.md)
 - [A write that had timed out overwrote its client's later write](bug-timed-out-write-overwrites.md)
 - [A request above the limits, or a slow commit, made redis-py repeat writes](bug-oversized-request-repeats-writes.md)
+- [A pipeline that got `READONLY` had a later write applied](bug-write-after-queued-readonly.md)
 - [A power loss after a restore lost acknowledged writes](bug-copied-files-not-durable.md)
 - [A transient read error stopped the only voter until a restart](bug-read-error-stops-only-voter.md)
 - [Read errors stopped all voters until a restart, or one node at every start](bug-read-errors-stop-several-nodes.md)

@@ -11,9 +11,11 @@ Found by an independent tester (a model), whose part was clients and connectors.
 The first fix refused the rest of the pipeline, as for [the client budget](bug-client-budget-repeats-writes.md). An independent tester (a model) showed that a client that never pauses then got that error
 for every later command. It also showed that the budget's own refusal never reached its limit of 60 s, because that was checked only after a pause.
 
+Another, whose part was recorded histories, suspected that an eviction inside such a request counts the rest of its bytes as requests. It did: one request got 201 errors. Both now share one counter.
+
 **Cost.** A client that sends only the header of such a request gets its error at once, but its close only after 5 s.
 
-**Test.** `test_refuse_only_the_request_that_is_above_its_limits` and `test_close_an_evicted_connection_whose_client_never_pauses` in `tests/server/test_oversized_pipelines.py`.
+**Test.** `test_refuse_only_the_request_that_is_above_its_limits`, `test_answer_each_request_after_an_eviction_inside_an_oversized_one` and `test_close_an_evicted_connection_whose_client_never_pauses` in `tests/server/test_oversized_pipelines.py`.
 
 ## A commit that outlasts the client's timeout (open)
 

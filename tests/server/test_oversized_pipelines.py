@@ -1,5 +1,6 @@
 """A pipeline that exceeds --max-client-memory or a limit on requests gets all its replies."""
 
+import contextlib
 import socket
 import time
 
@@ -113,3 +114,20 @@ def test_answer_a_pipeline_that_arrives_slowly(cluster: Cluster) -> None:
         time.sleep(3.5)  # Longer than any other wait of a closing connection.
         client.send_bytes(request[-1:] + b"PING\n")
         assert "--max-client-memory" in client.read_reply().message
+
+
+def test_answer_each_request_after_an_eviction_inside_an_oversized_one(cluster: Cluster) -> None:
+    primary = cluster.start_primary(max_client_memory="16mb")
+    queued_request = encode_request("EXISTS", bytes(10_000))
+    oversized_request = encode_request("ECHO", b"PING\n" * 13 * MIB)
+    with RawClient(primary.port) as client, contextlib.ExitStack() as stack:
+        client.send_bytes(b"MULTI\n" + queued_request * 600 + oversized_request[:-1000])
+        assert "exceeds the limit" in [client.read_reply() for _ in range(602)][-1].message
+        # Together these exceed the budget, and `client` holds the most.
+        for _ in range(12):
+            other_client = stack.enter_context(RawClient(primary.port))
+            other_client.send_bytes(b"MULTI\n" + queued_request * 100)
+            for _ in range(101):
+                other_client.read_reply()
+        client.send_bytes(oversized_request[-1000:] + b"EXEC\n")
+        assert client.read_until_closed().count(b"-OOM") == 1

@@ -263,3 +263,45 @@ def test_apply_nothing_of_pipeline_whose_start_was_refused(
         with contextlib.suppress(EOFError):
             assert isinstance(client.read_reply(), ErrorReply)
     assert follower.execute("HINCRBY", "counter", "n", 1) == 1
+
+
+def send_pipeline_across_failback(cluster: Cluster, voters: list[Node]) -> object:
+    """Returns the reply to the first write. The last write is to the key `last`."""
+    primary = cluster.wait_for_primary()
+    followers = [voter for voter in voters if voter is not primary]
+    with RawClient(primary.port) as other_client, RawClient(primary.port) as client:
+        for follower in followers:
+            follower.pause()
+        # Uncommitted batches keep later writes in the queue.
+        for number in range(20):
+            other_client.send_bytes(encode_request("HSET", number, "f", 1))
+            time.sleep(0.002)
+        client.send_bytes(b"HINCRBY first n 1\nWAIT 5 5000\nHINCRBY last n 1\n")
+        time.sleep(0.02)
+        primary.pause()
+        for follower in followers:
+            follower.resume()
+        cluster.wait_for_primary(followers)
+        primary.resume()
+
+        def fail_back() -> bool:
+            with contextlib.suppress(redis.RedisError):
+                cluster.wait_for_primary().execute("FAILOVER", "TO", "127.0.0.1", primary.port)
+            return cluster.wait_for_primary() is primary
+
+        first_reply = client.read_reply()
+        wait_until(fail_back, "the failback")
+        with contextlib.suppress(OSError, EOFError):
+            client.read_reply()
+            client.read_reply()
+    return first_reply
+
+
+@pytest.mark.parametrize("attempt", range(3))
+def test_apply_nothing_of_pipeline_whose_start_was_refused_in_the_queue(
+    cluster: Cluster, attempt: int
+) -> None:
+    """In about half of the attempts the first write gets NOREPLICAS, which no client resends."""
+    first_reply = send_pipeline_across_failback(cluster, cluster.start_voters((4, 2, 3)))
+    is_last_applied = cluster.wait_for_primary().execute("EXISTS", "last")
+    assert not ("READONLY" in str(first_reply) and is_last_applied)

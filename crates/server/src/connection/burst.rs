@@ -79,6 +79,13 @@ impl PipelineState {
         }
     }
 
+    /// Like `record_refusal`, for the result of a queued write. It does not extend an earlier refusal.
+    pub fn record_late_refusal(&mut self, error: &CommandError) {
+        if self.refusal.is_none() {
+            self.record_refusal(error);
+        }
+    }
+
     /// Returns the error for a write that the client is going to resend anyway. Fails if the client
     /// never pauses although the node `accepts_writes`: only a new connection starts a new pipeline.
     pub fn check_refusal(

@@ -26,7 +26,7 @@ use std::time::Duration;
 use tokio::io::{AsyncWrite, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
-use vecgraft_protocol::RequestLimits;
+use vecgraft_protocol::{RequestCounter, RequestLimits};
 use vecgraft_store::{ExpectedInput, has_process_capacity};
 
 /// Holds several requests with a vector each, and is small enough for every idle client.
@@ -69,6 +69,8 @@ pub struct Channel {
     pub(super) pipeline: PipelineState,
     pub(super) pipeline_times: PipelineTimes,
     pub(super) connection_times: ConnectionTimes,
+    /// Follows the input that is discarded. An eviction can begin inside a discarded request.
+    pub(super) request_counter: RequestCounter,
     pub(super) socket: Socket,
     registration: Registration,
     /// Memory that the connection holds outside the channel's buffers.
@@ -106,6 +108,7 @@ impl Channel {
             pipeline: PipelineState::default(),
             pipeline_times: PipelineTimes::default(),
             connection_times: ConnectionTimes::new(establish_time),
+            request_counter: RequestCounter::default(),
             external_bytes: 0,
             reserved_input_bytes: 0,
             expected_input: ExpectedInput::default(),
@@ -438,9 +441,11 @@ impl Channel {
     fn poll_output(&mut self, context: &mut Context) -> Result<(), CloseReason> {
         let event_loop = &self.server.event_loops[self.loop_index];
         let latencies = &event_loop.latencies[CommandKind::Write as usize];
+        let mut has_waited = false;
         self.replies.poll_writes(
             context,
             |latency| latencies.record_latency(latency),
+            |error| self.pipeline.record_late_refusal(error),
             |byte_count, context| {
                 if byte_count < MIN_WAITING_RESULT_BYTES {
                     return Poll::Ready(self.registration.try_reserve(byte_count));
@@ -453,10 +458,11 @@ impl Channel {
                     true,
                     context,
                 );
-                self.pipeline.has_waited_for_data |= result.is_pending();
+                has_waited |= result.is_pending();
                 result
             },
         );
+        self.pipeline.has_waited_for_data |= has_waited;
         let is_blocked = self.poll_send(context)?.is_pending();
         self.update_charge()?;
         if !is_blocked {

@@ -11,7 +11,6 @@ use bytes::BytesMut;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
-use vecgraft_protocol::RequestCounter;
 
 /// Errors that are encoded at a time.
 const ERROR_BATCH_SIZE: usize = 256;
@@ -23,15 +22,14 @@ const PARTIAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 impl Channel {
     /// Discards the array request that starts `input`, however large it is.
     pub async fn discard_request(&mut self) -> Result<(), CloseReason> {
-        let mut counter = RequestCounter::default();
-        counter.skip_requests(&mut self.input, 1)?;
+        self.request_counter.skip_requests(&mut self.input, 1)?;
         self.release_request_buffer();
-        while counter.is_inside_request() {
+        while self.request_counter.is_inside_request() {
             // The pauses of this request do not end its pipeline.
             self.pipeline.record_piece();
             let input = timeout(PARTIAL_REQUEST_TIMEOUT, self.read_input()).await;
             input.unwrap_or(Err(CloseReason::CloseRequested))?;
-            counter.skip_requests(&mut self.input, 0)?;
+            self.request_counter.skip_requests(&mut self.input, 0)?;
         }
         Ok(())
     }
@@ -43,10 +41,13 @@ impl Channel {
         reason: &CloseReason,
         mut unanswered_count: usize,
     ) -> Result<(), CloseReason> {
-        let mut counter = RequestCounter::default();
-        unanswered_count += counter.skip_requests(&mut self.input, usize::MAX)?;
+        unanswered_count += self
+            .request_counter
+            .skip_requests(&mut self.input, usize::MAX)?;
         while self.read_ahead.move_chunk(&mut self.input).is_some() {
-            unanswered_count += counter.skip_requests(&mut self.input, usize::MAX)?;
+            unanswered_count += self
+                .request_counter
+                .skip_requests(&mut self.input, usize::MAX)?;
         }
         self.input = BytesMut::from(&self.input[..]);
         self.set_external_bytes(0);
@@ -73,18 +74,22 @@ impl Channel {
                     return Poll::Ready(Ok(()));
                 }
                 let has_timed_out = start_time.elapsed() > MAX_REFUSAL_TIME;
-                if has_input_ended || (has_timed_out && !counter.is_inside_request()) {
+                if has_input_ended
+                    || (has_timed_out && !channel.request_counter.is_inside_request())
+                {
                     return Poll::Pending;
                 }
                 (channel.poll_receive(context))
                     .map_ok(|byte_count| has_input_ended = byte_count == 0)
             });
             let result = timeout(pause_time, step).await.ok().transpose()?;
-            unanswered_count += counter.skip_requests(&mut self.input, usize::MAX)?;
+            unanswered_count += self
+                .request_counter
+                .skip_requests(&mut self.input, usize::MAX)?;
             if result.is_some() {
                 progress_time = Instant::now();
             }
-            let awaits_request = counter.is_inside_request()
+            let awaits_request = self.request_counter.is_inside_request()
                 && (self.replies.has_written()
                     || progress_time.elapsed() < PARTIAL_REQUEST_TIMEOUT);
             let has_paused = result.is_none() && !awaits_request;

@@ -116,6 +116,7 @@ impl ReplyQueue {
         &mut self,
         context: &mut Context,
         record_latency: impl Fn(Duration),
+        mut record_refusal: impl FnMut(&CommandError),
         mut poll_reservation: impl FnMut(usize, &mut Context) -> Poll<bool>,
     ) {
         while let Some(oldest) = self.pending.front_mut() {
@@ -140,6 +141,9 @@ impl ReplyQueue {
             let now = Instant::now();
             record_latency(now - finished.submit_time);
             self.has_applied_write |= matches!(result, Ok(_) | Err(CommandError::Timeout(_)));
+            if let (Err(error), false) = (&result, self.has_applied_write) {
+                record_refusal(error);
+            }
             if let Ok(result) = &result {
                 self.last_acknowledgement_time = Some(now);
                 self.last_write_position = self.last_write_position.max(result.position);

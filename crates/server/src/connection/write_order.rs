@@ -23,6 +23,10 @@ const MIN_CLIENT_TIMEOUT: Duration = Duration::from_millis(80);
 /// The kernel counts the age of input in ticks of at most this length.
 const KERNEL_TICK: Duration = Duration::from_millis(10);
 
+/// An older check for the end of the input may span a pause of this process, and is repeated.
+const MAX_CHECK_AGE: Duration = QUIET_TIME.saturating_mul(2);
+/// Lets a write proceed on an event loop whose every turn exceeds `MAX_CHECK_AGE`.
+const MAX_CHECK_COUNT: usize = 3;
 /// A connection looks for an end behind unread input at most this often, which costs it a turn.
 const READ_AHEAD_INTERVAL: Duration = Duration::from_millis(5);
 /// What it may then hold although the budget is no longer ample. It exceeds a new socket's buffer.
@@ -124,17 +128,23 @@ impl Channel {
             .pipeline_times
             .timeout_time
             .unwrap_or(server.start_time);
-        let mut is_safe = self.pipeline_times.is_half_closed;
+        let (mut check_count, mut check_time) = (0, None::<Instant>);
         loop {
             {
                 let mut writes = server.recent_writes.lock();
+                let is_safe = self.pipeline_times.is_half_closed
+                    || check_count == MAX_CHECK_COUNT
+                    || check_time.is_some_and(|time| time.elapsed() < MAX_CHECK_AGE);
                 if is_safe || !writes.has_conflict(&scope, client_id, timeout_time) {
                     writes.record_write(&scope, client_id, Instant::now());
                     return Ok(server.node.submit(transaction, byte_count));
                 }
             }
-            is_safe = !self.find_end_of_input().await?;
-            if !is_safe {
+            if check_count > 0 {
+                self.pipeline_times.read_ahead_time = None;
+            }
+            (check_count, check_time) = (check_count + 1, Some(Instant::now()));
+            if self.find_end_of_input().await? {
                 return Ok(PendingWrite::from_error(CommandError::Invalid(
                     "not applied: the input of this connection has ended, and another connection \
                      has written the same key while this write waited"
