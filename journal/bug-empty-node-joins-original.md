@@ -42,10 +42,25 @@ the last leader that consensus has named, unless the log has failed.
 **What failed.** The first version of the client's rule asked for a node without a history. An empty voter has one, with an empty lineage. The test caught that.
 
 **What remains.** No fix was tried for these two, which are known issues. While no node of its own cluster answers, an emptied voter has the disk and the flags of a
-removed voter of the other primary, and becomes its replica; an empty read replica follows the first primary that answers. A backup at one of two addresses that the
+removed voter of the other primary, and becomes its replica; an empty read replica [is in the same position](bug-node-without-data-follows-other-cluster.md). A backup at one of two addresses that the
 original lists passes for a voter of the original that was restored from a backup.
 
 **Cost.** The wait of up to 0.6 s now applies whenever the flags of an empty node name a silent address that is no voter. An empty voter names no primary until consensus has found one.
 
 **Tests.** `test_keep_an_emptied_voter_from_another_primary_at_a_removed_address` in `tests/failover/test_stale_flags.py`, and
 `test_keep_two_empty_voters_of_a_backup_out_of_the_original_cluster` in `test_new_group.py`. The second case of each is the expected failure.
+
+## A formation of the original
+
+**Found by** an independent tester (a model) of consensus and membership.
+
+**How it showed.** The original had no primary, and waited for the address of a lost voter. A voter of a restored cluster started there, and became a voter of the
+original. If it held the backup, all three restored nodes joined the original, and replayed the `FLUSHALL` that the restore was to undo.
+
+**Cause.** The checks for an empty node and for a backup applied only to a primary. The coordinator of a formation stored its commit on the node, which disabled both.
+
+**Fix.** `Prepare` carries the coordinator's state unless the cluster is new, and the node applies the same checks to it. A refusal only prevents a formation.
+
+**Cost.** The wait of up to 0.6 s applies to a formation too. The original repeats its attempt, with an fsync on each voter, until the restored cluster has formed.
+
+**Test.** `test_keep_a_restored_voter_out_of_a_formation_of_the_original` in `tests/failover/test_reused_addresses.py`.

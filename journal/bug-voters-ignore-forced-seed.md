@@ -18,3 +18,21 @@ a removed node that leads on an old disk [must not be asked](bug-identity-follow
 
 **Tests.** `test_form_no_group_while_a_seed_knows_of_a_force` in `tests/failover/test_forced_histories.py`, and
 `follow_a_forced_seed_that_has_never_heard_of_this_voter` in the simulation.
+
+## A seed under another name
+
+**Found by** an independent tester (a model) of consensus and membership.
+
+**How it showed.** With `localhost` in `--replica-of`, where the forced node advertised `127.0.0.1`, the superseded voter led again. Both acknowledged writes.
+
+**Cause.** A seed may be an alias for the topology client. Consensus refuses a node that advertises another address than the dialed one, because of stale DNS records,
+and so took such a seed for a silent one.
+
+**Fix.** The network remembers the advertised address from that refusal. For a seed that was never a voter's address, the call is repeated there: in the recovery of a
+voter, in `FAILOVER FORCE`, in a forced primary's announcements, and in the checks of an empty node. Raft and formations still accept only the dialed address.
+
+**What remains.** A successor that inherits the alias as a superseded voter resolves it only if its own `--replica-of` has it too.
+
+**Cost.** One more handshake for each such call.
+
+**Tests.** The `localhost` cases of `test_form_no_group_while_a_seed_knows_of_a_force`, and `test_announce_a_force_to_a_seed_with_an_alias`, in the same file.

@@ -11,7 +11,7 @@ from typing import Any
 
 import redis
 
-from harness import Node, encode_vector, wait_for_convergence, wait_until
+from harness import Cluster, Node, encode_vector, wait_for_convergence, wait_until
 from harness.background import run_in_background
 from harness.products import CREATE_PRODUCTS, build_search
 
@@ -63,6 +63,19 @@ def copy_disk(node: Node) -> Path:
     shutil.copytree(node.data_directory, image)
     node.resume()
     return image
+
+
+def change_voters(cluster: Cluster, voters: list[Node], action: str, node: Node) -> None:
+    """Repeats the command if an election interrupts it."""
+
+    def try_change() -> bool:
+        try:
+            cluster.wait_for_primary(voters).execute("VOTER", action, "127.0.0.1", node.port)
+        except (redis.ResponseError, redis.ConnectionError) as error:
+            return "a voter already" in str(error) or "it is not a voter" in str(error)
+        return True
+
+    wait_until(try_change, f"VOTER {action}")
 
 
 def replace_disk(node: Node, image: Path | None) -> None:

@@ -8,7 +8,7 @@ import time
 
 import pytest
 import redis
-from failover_load import replace_disk, wait_for_voters
+from failover_load import change_voters, replace_disk, wait_for_voters
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
 from harness.checksum import compute_crc32c
@@ -181,13 +181,14 @@ def test_count_no_node_of_a_forced_history_on_a_restarted_primary(
     assert restarted.execute("WAIT", 2, 500) == 1
 
 
+@pytest.mark.parametrize("seed_host", ["127.0.0.1", "localhost"])
 @pytest.mark.parametrize("is_seed_forced", [True, False])
 def test_form_no_group_while_a_seed_knows_of_a_force(
-    cluster: Cluster, primary: Node, is_seed_forced: bool
+    cluster: Cluster, primary: Node, is_seed_forced: bool, seed_host: str
 ) -> None:
     forced = stop_replica_with_checkpoint(cluster, primary)
     seed = forced if is_seed_forced else cluster.create_node(replica_of=forced.address)
-    voters = replace_primary_with_voters(cluster, primary, seed.address)
+    voters = replace_primary_with_voters(cluster, primary, f"{seed_host}:{seed.port}")
     # The forced node has never heard of these voters, so it does not contact them.
     force_failover(cluster, forced)
     forced.execute("HSET", "key", "field", "value")
@@ -240,3 +241,19 @@ def test_find_the_voters_through_a_seed_after_all_known_ones_were_replaced(
     removed.start(voters=None, replica_of=successor.address).wait_until_serving()
 
     assert removed.get_info()["is_voter"] == "0"
+
+
+def test_announce_a_force_to_a_seed_with_an_alias(cluster: Cluster, primary: Node) -> None:
+    forced = stop_replica_with_checkpoint(cluster, primary)
+    successor = cluster.start_replica(primary).wait_until_serving()
+    primary.execute("VOTER", "ADD", "127.0.0.1", successor.port)
+    wait_for_voters([primary, successor])
+    change_voters(cluster, [primary, successor], "REMOVE", primary)
+    primary.kill()
+    successor.kill()
+    forced.flags["replica_of"] = f"localhost:{successor.port}"
+    force_failover(cluster, forced)
+
+    successor.start()
+
+    wait_until(lambda: successor.get_info().get("master_port") == str(forced.port), "the demotion")

@@ -3,26 +3,12 @@
 import shutil
 
 import pytest
-import redis
-from failover_load import force_failover, replace_disk, try_write, wait_for_voters
+from failover_load import change_voters, force_failover, replace_disk, try_write, wait_for_voters
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
 from harness.released_state import write_released_state
 
 AMBIGUITY_REASON = "alone, the empty node equals an emptied voter that was removed"
-
-
-def change_voters(cluster: Cluster, voters: list[Node], action: str, node: Node) -> None:
-    """Repeats the command if an election interrupts it."""
-
-    def try_change() -> bool:
-        try:
-            cluster.wait_for_primary(voters).execute("VOTER", action, "127.0.0.1", node.port)
-        except (redis.ResponseError, redis.ConnectionError) as error:
-            return "a voter already" in str(error) or "it is not a voter" in str(error)
-        return True
-
-    wait_until(try_change, f"VOTER {action}")
 
 
 def test_form_no_group_of_first_voters_that_have_exchanged_their_disks(cluster: Cluster) -> None:

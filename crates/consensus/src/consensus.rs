@@ -4,6 +4,7 @@ use crate::announcement::inherit_superseded_voters;
 use crate::cached_log::CachedLog;
 use crate::context::{Command, Context, Environment};
 use crate::durable_state::DurableState;
+use crate::empty_node::check_peer_cluster;
 use crate::handler::send_repeated_command;
 use crate::identity::{add_logged_voters, check_cluster_id, resolve_start};
 use crate::leadership;
@@ -48,7 +49,7 @@ impl Consensus {
         let environment = Environment {
             log: Arc::new(CachedLog::new(Arc::new(DiskLog(log)))),
             state_file: Arc::new(DiskStateFile(config.directory.clone())),
-            network: Arc::new(TcpNetwork(transport.clone(), Handle::current())),
+            network: Arc::new(TcpNetwork::new(transport.clone(), Handle::current())),
             host,
         };
         let mut consensus = Self::start_in(config, environment).await?;
@@ -94,6 +95,9 @@ impl Consensus {
             && state.configured_voters.len() > 1
             && (stored.as_ref())
                 .is_some_and(|old| old.configured_voters != state.configured_voters);
+        let new_seed_addresses = (stored.as_ref())
+            .map(|old| &state.seed_addresses - &old.seed_addresses)
+            .unwrap_or_default();
         if stored.as_ref() != Some(&state) {
             let result = environment.state_file.write_state(state.encode()).await;
             // A node must start on a full disk. The next change of the state stores the rest too.
@@ -111,6 +115,7 @@ impl Consensus {
         let context = Arc::new(Context::new(config, environment, state, commands));
         context.volatile.lock().voters = voters;
         context.volatile.lock().ignores_flags = ignores_flags;
+        context.volatile.lock().new_seed_addresses = new_seed_addresses;
         context.volatile.lock().needs_following = has_reset_log;
         context.publish_status();
         let tasks = [
@@ -160,6 +165,21 @@ impl Consensus {
     pub fn get_restored_cluster_id(&self) -> Option<u64> {
         let durable = self.context.get_durable_state();
         durable.pending_cluster_id.filter(|_| durable.is_backup)
+    }
+
+    /// Returns what another node passes to `check_peer_cluster`, or `None` if the log is unreadable.
+    pub async fn read_peer_state(&self) -> Option<PeerState> {
+        self.context.read_peer_state().await.ok()
+    }
+
+    /// Returns why a host without a lineage must neither follow nor advertise `peer`. With
+    /// `is_loading`, it may still find one on its disk. May probe the nodes in the flags.
+    pub async fn check_peer_cluster(
+        &self,
+        peer: &PeerState,
+        is_loading: bool,
+    ) -> Result<(), String> {
+        check_peer_cluster(&self.context, peer, is_loading).await
     }
 
     /// Returns the nodes that this leader contacts in vain, each with the latest error.
@@ -324,7 +344,7 @@ mod tests {
             let environment = Environment {
                 log: Arc::new(CachedLog::new(Arc::new(DiskLog(log)))),
                 state_file: Arc::new(FullDiskStateFile(stored.encode())),
-                network: Arc::new(TcpNetwork(transport, Handle::current())),
+                network: Arc::new(TcpNetwork::new(transport, Handle::current())),
                 host: Arc::new(IdleHost),
             };
             let result = Consensus::start_in(config, environment).await;

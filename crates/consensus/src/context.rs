@@ -20,6 +20,7 @@ use crate::session::Session;
 use crate::status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role};
 use crate::storage::StateFile;
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::io;
 use std::mem::replace;
 use std::sync::Arc;
@@ -86,6 +87,10 @@ pub struct VolatileState {
     pub discovered_voters: Addresses,
     /// A lone primary was restarted with several `--voters`.
     pub ignores_flags: bool,
+    /// The addresses that were added to `--replica-of` since the previous start.
+    pub new_seed_addresses: Addresses,
+    /// The latest answer of each node in the flags that this one has probed while it had no data.
+    pub named_nodes: BTreeMap<NodeAddress, PeerState>,
     /// What to report while the node has no session that knows better.
     pub leader_address: Option<NodeAddress>,
     pub voters: Addresses,
@@ -270,6 +275,31 @@ impl Context {
         timeout: Duration,
     ) -> Result<PeerState, String> {
         extract_peer_state(address, self.call_peer(address, request, timeout).await)
+    }
+
+    /// Returns `address`, or the advertised one if a call has shown that it is an alias in
+    /// `--replica-of`. A voter's address is no alias: it leads elsewhere only by a stale DNS record.
+    pub fn resolve_seed(&self, address: &str) -> NodeAddress {
+        let durable = self.durable.lock();
+        let may_be_alias =
+            durable.seed_addresses.contains(address) && !durable.seen_voters.contains(address);
+        (self.network.find_advertised_address(address))
+            .filter(|advertised| may_be_alias && *advertised != durable.address)
+            .unwrap_or_else(|| address.to_owned())
+    }
+
+    /// Like `fetch_peer_state`, but `address` may be an alias in `--replica-of`.
+    pub async fn fetch_seed_state(
+        &self,
+        address: &str,
+        create_request: impl Fn() -> Request,
+    ) -> Result<PeerState, String> {
+        let result = (self.fetch_peer_state(address, create_request(), PROBE_TIMEOUT)).await;
+        let advertised = self.resolve_seed(address);
+        match result.is_ok() || advertised == address {
+            true => result,
+            false => (self.fetch_peer_state(&advertised, create_request(), PROBE_TIMEOUT)).await,
+        }
     }
 
     /// Probes over a new connection, for a caller that asks only once: a broken connection cannot

@@ -1,7 +1,7 @@
-//! Decides whether a node without a log and without a cluster obeys a leader.
+//! Decides which cluster a node obeys, follows and advertises while no data binds it to one.
 //!
-//! A leader contacts its silent and its superseded voters by address, and such an address may now
-//! belong to a node that is meant for another cluster. Only that node's flags can tell.
+//! Nodes contact one another by address, and an address may now belong to a node that is meant for
+//! another cluster. Only a known commit, or else the node's flags, can tell.
 
 use crate::context::{Context, PROBE_TIMEOUT};
 use crate::durable_state::DurableState;
@@ -9,55 +9,160 @@ use crate::membership::Addresses;
 use crate::message::Request;
 use crate::peer_state::PeerState;
 use futures_util::future::join_all;
-use std::io;
 
-/// Fails if the flags of this empty node do not lead to the cluster of `leader`.
-pub async fn check_empty_node(context: &Context, leader: &PeerState) -> io::Result<()> {
-    let state = context.get_durable_state();
-    let mut addresses = &state.configured_voters | &state.seed_addresses;
-    // Only the simulation starts nodes without any address in their flags.
-    let has_flags = !addresses.is_empty();
-    addresses.remove(&state.address);
-    if !has_flags {
+/// Fails if `own` knows of no commit, and its flags do not lead to the cluster of `leader`, which is
+/// a primary or the coordinator of a formation.
+pub async fn check_empty_node(
+    context: &Context,
+    own: &PeerState,
+    leader: &PeerState,
+) -> Result<(), String> {
+    if own.known_commit.is_some() {
         return Ok(());
     }
-    let probes = (addresses.difference(&leader.voters))
-        .map(|address| context.fetch_peer_state(address, Request::Probe(None), PROBE_TIMEOUT));
-    let peers: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
-    check_named_nodes(&state, leader, &peers).map_err(io::Error::other)
+    let mut state = context.get_durable_state();
+    // A backup that is to start a new cluster may be at an address that the original contacts.
+    let shared_voters = &state.configured_voters & &leader.voters;
+    if state.is_backup
+        && state.configured_voters.contains(&own.address)
+        && !(shared_voters.contains(&own.address) && shared_voters.len() > 1)
+    {
+        return Err(format!(
+            "this node runs on a backup, and its --voters are not those of {}",
+            leader.address
+        ));
+    }
+    // Only the simulation starts nodes without any address in their flags.
+    let has_flags = !(state.configured_voters.is_empty() && state.seed_addresses.is_empty());
+    if own.history.is_some() || !has_flags {
+        return Ok(());
+    }
+    let peers = probe_named_nodes(context, &mut state, leader).await;
+    check_named_nodes(&state, leader, &peers)
 }
 
-/// `peers` are the nodes in the flags of `state` that have answered. None is a voter of `leader`.
+/// Fails if this node, whose host has no lineage, has evidence that `node` is of another cluster,
+/// or leads an abandoned history.
+pub async fn check_peer_cluster(
+    context: &Context,
+    node: &PeerState,
+    is_loading: bool,
+) -> Result<(), String> {
+    let mut state = context.get_durable_state();
+    // The commit that a fenced node knows of is that of a group that was formed by mistake.
+    if state.is_fenced || get_cluster_id(node).is_none() {
+        return Ok(());
+    }
+    let history = state.known_commit.as_ref().map(|commit| commit.history);
+    if let Some(history) = history.filter(|own| Some(own.cluster_id) == get_cluster_id(node)) {
+        return match node.is_leading() && node.get_forced_at_unix_ms() < history.forced_at_unix_ms {
+            true => Err("FAILOVER FORCE abandoned its history".to_owned()),
+            false => Ok(()),
+        };
+    }
+    let peers = probe_named_nodes(context, &mut state, node).await;
+    if let Some(commit) = &state.known_commit {
+        // The cluster id changes when all voters restart empty or on backups, or all have moved.
+        let new_seeds = context.volatile.lock().new_seed_addresses.clone();
+        let is_successor = commit.voters.is_subset(&node.voters)
+            || (new_seeds.iter()).any(|seed| node.voters.contains(&context.resolve_seed(seed)));
+        if state.is_voter || is_loading || !is_successor {
+            return Err("it belongs to another cluster than this node's data directory".to_owned());
+        }
+    }
+    check_other_clusters(&state, node, &peers)
+}
+
+/// Returns the addresses of the other nodes in `--voters` and `--replica-of`.
+fn list_named_addresses(state: &DurableState) -> Addresses {
+    let mut addresses = &state.configured_voters | &state.seed_addresses;
+    addresses.remove(&state.address);
+    addresses
+}
+
+/// Returns the nodes in the flags of `state` that answer, except for the voters of `leader`.
+/// Replaces each alias among the seeds of `state` with the advertised address.
+async fn probe_named_nodes(
+    context: &Context,
+    state: &mut DurableState,
+    leader: &PeerState,
+) -> Vec<PeerState> {
+    let addresses = list_named_addresses(state);
+    let mut peers = probe_nodes(context, &addresses - &leader.voters).await;
+    let seeds = state.seed_addresses.iter();
+    state.seed_addresses = seeds.map(|seed| context.resolve_seed(seed)).collect();
+    let advertised_addresses = &list_named_addresses(state) - &addresses;
+    peers.extend(probe_nodes(context, &advertised_addresses - &leader.voters).await);
+    peers
+}
+
+/// Returns the previous answer of a silent node, so that its restart or a stall reverses no refusal.
+async fn probe_nodes(context: &Context, addresses: Addresses) -> Vec<PeerState> {
+    let probes = (addresses.iter())
+        .map(|address| context.fetch_peer_state(address, Request::Probe(None), PROBE_TIMEOUT));
+    let peers = join_all(probes).await.into_iter().flatten();
+    let named_nodes = &mut context.volatile.lock().named_nodes;
+    named_nodes.extend(peers.map(|peer| (peer.address.clone(), peer)));
+    (addresses.iter())
+        .filter_map(|address| named_nodes.get(address).cloned())
+        .collect()
+}
+
+fn get_cluster_id(node: &PeerState) -> Option<u64> {
+    let history = node.known_commit.as_ref().map(|commit| commit.history);
+    history.or(node.history).map(|history| history.cluster_id)
+}
+
+fn is_foreign(peer: &PeerState, leader: &PeerState) -> bool {
+    (peer.is_voter && peer.is_backup)
+        || get_cluster_id(peer).is_some_and(|id| Some(id) != get_cluster_id(leader))
+}
+
+/// Fails if `peers`, the result of `probe_named_nodes`, show that the flags of `state` may mean
+/// another cluster than that of `leader`.
+fn check_other_clusters(
+    state: &DurableState,
+    leader: &PeerState,
+    peers: &[PeerState],
+) -> Result<(), String> {
+    let named_voter_count = (&list_named_addresses(state) & &leader.voters).len();
+    let (foreign_peers, members): (Vec<_>, Vec<_>) = (peers.iter())
+        .filter(|peer| get_cluster_id(peer).is_some())
+        .partition(|peer| is_foreign(peer, leader));
+    let expects_node = |peer: &PeerState| {
+        (named_voter_count == 0
+            && members.is_empty()
+            && state.seed_addresses.contains(&peer.address))
+            || peer.voters.contains(&state.address)
+    };
+    let has_equal_support = |peer: &PeerState| {
+        let is_same_cluster = |other: &&&PeerState| get_cluster_id(other) == get_cluster_id(peer);
+        let node_count = foreign_peers.iter().filter(is_same_cluster).count();
+        node_count >= named_voter_count + members.len()
+            && !leader.voters.contains(&state.address)
+            // Read replicas outlast a cluster whose voters have all restarted empty or on backups.
+            && !peer.voters.is_subset(&leader.voters)
+    };
+    match (foreign_peers.iter()).find(|peer| expects_node(peer) || has_equal_support(peer)) {
+        Some(peer) => Err(format!(
+            "the flags of this empty node name {}, which belongs to another cluster than {}",
+            peer.address, leader.address
+        )),
+        None => Ok(()),
+    }
+}
+
+/// `peers` is the result of `probe_named_nodes`.
 fn check_named_nodes(
     state: &DurableState,
     leader: &PeerState,
     peers: &[PeerState],
 ) -> Result<(), String> {
-    let cluster_id = leader.history.map(|history| history.cluster_id);
-    let get_cluster_id = |peer: &PeerState| {
-        let history = peer.known_commit.as_ref().map(|commit| commit.history);
-        history.or(peer.history).map(|history| history.cluster_id)
-    };
-    let is_foreign = |peer: &&PeerState| {
-        (peer.is_voter && peer.is_backup)
-            || get_cluster_id(peer).is_some_and(|id| Some(id) != cluster_id)
-    };
-    let names_voter = (state.configured_voters.union(&state.seed_addresses))
-        .any(|address| *address != state.address && leader.voters.contains(address));
-    let expects_node = |peer: &&PeerState| {
-        (!names_voter && state.seed_addresses.contains(&peer.address))
-            || peer.voters.contains(&state.address)
-    };
-    if let Some(peer) = peers.iter().filter(is_foreign).find(expects_node) {
-        return Err(format!(
-            "the flags of this empty node name {}, which belongs to another cluster than the primary {}",
-            peer.address, leader.address
-        ));
-    }
-    let is_member = |peer: &PeerState| !is_foreign(&peer) && get_cluster_id(peer).is_some();
+    check_other_clusters(state, leader, peers)?;
+    let is_member = |peer: &PeerState| !is_foreign(peer, leader) && get_cluster_id(peer).is_some();
     let superseded_voters: Addresses = &state.configured_voters & &leader.superseded_voters;
     // A voter that has lost its disk must rejoin even if its flags are out of date.
-    let is_related = names_voter
+    let is_related = !list_named_addresses(state).is_disjoint(&leader.voters)
         || leader.voters.contains(&state.address)
         || peers.iter().any(is_member)
         || superseded_voters.len() > 1;
@@ -124,6 +229,32 @@ mod tests {
             };
             let result = check_named_nodes(&state, &leader, peer.as_slice());
             assert_eq!(result.is_ok(), expected, "{leader:?} and {peer:?}");
+        }
+    }
+
+    #[test]
+    fn follow_only_the_cluster_with_the_most_seeds() {
+        let state = DurableState {
+            address: "r".into(),
+            seed_addresses: create_addresses("abc"),
+            ..DurableState::default()
+        };
+        for (voters, peers, expected) in [
+            ("a", vec![], true),
+            ("a", vec![("b", 2, "bc"), ("c", 2, "bc")], false),
+            ("a", vec![("b", 2, "b")], false),
+            ("ac", vec![("b", 2, "b")], true),
+            ("a", vec![("b", 2, "b"), ("c", 1, "a")], true),
+            ("l", vec![("a", 1, "l"), ("b", 2, "b"), ("c", 1, "l")], true),
+            // The lone primary has restarted empty, and its replicas keep their data.
+            ("a", vec![("b", 2, "a"), ("c", 2, "a")], true),
+        ] {
+            let peers: Vec<_> = (peers.into_iter())
+                .map(|(address, cluster_id, voters)| create_node(address, cluster_id, voters))
+                .collect();
+            let leader = create_node(&voters[..1], 1, voters);
+            let result = check_other_clusters(&state, &leader, &peers);
+            assert_eq!(result.is_ok(), expected, "{leader:?} and {peers:?}");
         }
     }
 }

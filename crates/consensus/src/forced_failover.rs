@@ -88,6 +88,14 @@ impl Supervisor {
             .iter()
             .map(|address| context.probe_peer_once(address, PROBE_TIMEOUT));
         let mut peers: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
+        let advertised_addresses: Vec<_> = (addresses.iter())
+            .map(|address| context.resolve_seed(address))
+            .filter(|address| !addresses.contains(address))
+            .collect();
+        let probes = (advertised_addresses.iter())
+            .map(|address| context.probe_peer_once(address, PROBE_TIMEOUT));
+        peers.extend(join_all(probes).await.into_iter().flatten());
+        addresses.extend(advertised_addresses);
         peers.retain(|peer| !peer.conflicts_with(own.history));
         let nodes: Vec<_> = peers.iter().chain([&own]).collect();
         if let Some(leader) = nodes.iter().find(|node| node.is_leading()) {

@@ -175,7 +175,7 @@ pub fn find_continued_cluster(own: &PeerState, peers: &[PeerState]) -> Option<u6
 }
 
 /// Fails if one of `nodes` knows of a commit in the cluster of `own` that the log of `own` lacks.
-fn check_commits<'a>(
+pub fn check_commits<'a>(
     own: &PeerState,
     nodes: impl IntoIterator<Item = &'a PeerState>,
 ) -> Result<(), String> {

@@ -67,5 +67,6 @@ pub use consensus::Consensus;
 pub use error::{OperatorError, ProposeError, StartError};
 pub use host::Host;
 pub use identity::{is_lone_primary, mark_backup};
+pub use peer_state::PeerState;
 pub use proposal::Origin;
 pub use status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role, UnmarkedCheckpoint};

@@ -4,6 +4,7 @@ use crate::message::{Request, Response};
 use futures_util::future::BoxFuture;
 use std::sync::Arc;
 use std::time::Duration;
+use vecgraft_model::NodeAddress;
 
 /// The error says why no response arrived. The request may have taken effect.
 pub type CallResult = Result<Response, String>;
@@ -11,6 +12,12 @@ pub type CallResult = Result<Response, String>;
 pub trait Network: Send + Sync + 'static {
     /// Does no I/O: the channel connects on its first call, and again after each failure.
     fn open_channel(&self, address: &str) -> Arc<dyn Channel>;
+
+    /// Returns the address that the node at `address` advertises, if the latest attempt to connect
+    /// has failed because the two differ.
+    fn find_advertised_address(&self, _address: &str) -> Option<NodeAddress> {
+        None
+    }
 }
 
 pub trait Channel: Send + Sync + 'static {

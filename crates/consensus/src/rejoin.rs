@@ -3,7 +3,9 @@
 use crate::context::PROBE_TIMEOUT;
 use crate::empty_node::check_empty_node;
 use crate::fencing::{is_claimed, send_claims};
-use crate::formation_rules::{check_formation, check_other_voters, find_moved_voters};
+use crate::formation_rules::{
+    check_commits, check_formation, check_other_voters, find_moved_voters,
+};
 use crate::message::{Request, Response, Verdict};
 use crate::network::describe_failure;
 use crate::peer_state::PeerState;
@@ -46,9 +48,10 @@ impl Supervisor {
         addresses.remove(&own.address);
         let probe_peer = async |address: String| {
             let request = Request::Probe(own.knows_voter(&address).then(|| own.address.clone()));
-            let result = context
-                .fetch_peer_state(&address, request, PROBE_TIMEOUT)
-                .await;
+            let result = match seed_addresses.contains(&address) {
+                true => (context.fetch_seed_state(&address, || Request::Probe(None))).await,
+                false => (context.fetch_peer_state(&address, request, PROBE_TIMEOUT)).await,
+            };
             (address, result)
         };
         let mut probes: FuturesUnordered<_> = addresses.into_iter().map(probe_peer).collect();
@@ -100,10 +103,15 @@ impl Supervisor {
                 Err(_) => {}
             }
         }
-        // The silent voters may have been replaced, and `peers` may be as outdated as this node.
-        if !failures.is_empty() {
-            seeds.iter().for_each(discover_later_voters);
+        // A voter that is silent, empty or of another cluster may have been replaced, and the
+        // others may be as outdated as this node.
+        let is_lost = |peer: &PeerState| {
+            (own.history).is_none_or(|history| !peer.holds_entry_of(history.cluster_id))
+        };
+        if failures.is_empty() && !peers.iter().chain(&refusing_leaders).any(is_lost) {
+            seeds.clear();
         }
+        seeds.iter().for_each(discover_later_voters);
         context.volatile.lock().leader_address = None;
         let silent_voters = failures.iter().map(|(address, _)| address);
         let flags = &durable.configured_voters;
@@ -120,6 +128,9 @@ impl Supervisor {
             context.log.load_headers().await?;
         }
         if failures.is_empty() {
+            if !own.is_restored {
+                check_commits(&own, &seeds).map_err(io::Error::other)?;
+            }
             send_claims(&context, &own, peers.iter().chain(&refusing_leaders)).await;
         }
         // A leader at an address that is not required belongs to some other group.
@@ -192,20 +203,7 @@ impl Supervisor {
         if durable.is_fenced && own.history == leader.history {
             return Ok(String::new());
         }
-        // A backup that is to start a new cluster may be at an address that the original contacts.
-        let shared_voters = &durable.configured_voters & &leader.voters;
-        if durable.is_backup
-            && own.known_commit.is_none()
-            && durable.configured_voters.contains(&own.address)
-            && !(shared_voters.contains(&own.address) && shared_voters.len() > 1)
-        {
-            return Err(io::Error::other(format!(
-                "this node runs on a backup, and its --voters are not those of the primary {address}"
-            )));
-        }
-        if own.known_commit.is_none() && own.history.is_none() {
-            check_empty_node(&context, leader).await?;
-        }
+        (check_empty_node(&context, &own, leader).await).map_err(io::Error::other)?;
         if own.supersedes(leader.history) {
             return Err(io::Error::other(format!(
                 "FAILOVER FORCE abandoned the history of the primary {address}"

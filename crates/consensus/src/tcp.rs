@@ -11,6 +11,8 @@ use crate::raft_clock::scale_call_timeout;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, try_join};
 use futures_util::{TryStreamExt, stream};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
@@ -18,8 +20,9 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
+use vecgraft_model::NodeAddress;
 use vecgraft_transport::{
-    HasAttachments, IncomingPeer, PeerReader, PeerWriter, Service, Transport,
+    HasAttachments, IncomingPeer, PeerReader, PeerWriter, Service, Transport, TransportError,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,7 +31,22 @@ const MAX_QUEUED_CALL_COUNT: usize = 64;
 const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Connections run on the given runtime, whichever one opens them.
-pub struct TcpNetwork(pub Arc<Transport>, pub Handle);
+#[derive(Clone)]
+pub struct TcpNetwork {
+    transport: Arc<Transport>,
+    runtime: Handle,
+    advertised_addresses: Arc<Mutex<BTreeMap<NodeAddress, NodeAddress>>>,
+}
+
+impl TcpNetwork {
+    pub fn new(transport: Arc<Transport>, runtime: Handle) -> Self {
+        Self {
+            transport,
+            runtime,
+            advertised_addresses: Arc::default(),
+        }
+    }
+}
 
 struct TcpChannel(mpsc::Sender<Call>);
 
@@ -41,9 +59,13 @@ struct Call {
 impl Network for TcpNetwork {
     fn open_channel(&self, address: &str) -> Arc<dyn Channel> {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_CALL_COUNT);
-        self.1
-            .spawn(run_channel(self.0.clone(), address.to_owned(), receiver));
+        self.runtime
+            .spawn(run_channel(self.clone(), address.to_owned(), receiver));
         Arc::new(TcpChannel(sender))
+    }
+
+    fn find_advertised_address(&self, address: &str) -> Option<NodeAddress> {
+        self.advertised_addresses.lock().get(address).cloned()
     }
 }
 
@@ -64,19 +86,23 @@ impl Channel for TcpChannel {
     }
 }
 
-async fn run_channel(transport: Arc<Transport>, address: String, mut calls: mpsc::Receiver<Call>) {
+async fn run_channel(network: TcpNetwork, address: String, mut calls: mpsc::Receiver<Call>) {
     while let Some(first_call) = calls.recv().await {
         let connect_timeout = match first_call.request {
             // It may be the one that measures the round trip.
             Request::Ping => scale_call_timeout(CONNECT_TIMEOUT).max(2 * first_call.timeout),
             _ => scale_call_timeout(CONNECT_TIMEOUT),
         };
-        match timeout(
-            connect_timeout,
-            transport.connect(&address, Service::Consensus),
-        )
-        .await
-        {
+        let connection = network.transport.connect(&address, Service::Consensus);
+        let result = timeout(connect_timeout, connection).await;
+        let advertised_addresses = &network.advertised_addresses;
+        match &result {
+            Ok(Err(TransportError::AddressMismatch { actual, .. })) => {
+                (advertised_addresses.lock()).insert(address.clone(), actual.clone())
+            }
+            _ => advertised_addresses.lock().remove(&address),
+        };
+        match result {
             Ok(Ok(connection)) => {
                 let (reader, writer) = connection.split();
                 if let Err(error) = exchange_calls(reader, writer, first_call, &mut calls).await {
@@ -187,7 +213,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let transport = Arc::new(Transport::new(None, None));
-        let channel = TcpNetwork(transport.clone(), Handle::current()).open_channel(&address);
+        let channel = TcpNetwork::new(transport.clone(), Handle::current()).open_channel(&address);
         let answer_one_call = async || {
             let socket = listener.accept().await.unwrap().0.into_std().unwrap();
             let peer = transport.read_preamble(socket).await.unwrap();

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::time::{MissedTickBehavior, sleep};
 use vecgraft_consensus::Role;
-use vecgraft_lifecycle::{POLL_INTERVAL, PrimaryView};
+use vecgraft_lifecycle::{POLL_INTERVAL, PrimaryView, State};
 use vecgraft_model::{HistoryRelation, NodeAddress, NodeRole, NodeStatus, Position};
 use vecgraft_transport::{PeerConnection, Service, TransportError};
 
@@ -57,6 +57,8 @@ enum PollError {
     OldDisk,
     #[error("consensus has not selected it as the primary of this empty voter")]
     NotSelected,
+    #[error("{0}")]
+    ForeignPeer(String),
 }
 
 /// A connection to a primary whose history this node accepted.
@@ -231,6 +233,7 @@ async fn probe_node(
     };
     let poll = Poll {
         needs_nodes: true,
+        needs_peer_state: get_cluster_id(context).is_none(),
         position: context.local.get_cursor().position,
         ..Poll::default()
     };
@@ -281,7 +284,7 @@ async fn poll_primary(
                 || node_list_time.elapsed() + link.round_trip >= node_list_interval,
             position: context.local.get_cursor().position,
             query_samples: store.map_or_else(Vec::new, |store| store.take_query_samples()),
-            claim: None,
+            ..Poll::default()
         };
         if let Err(error) = link.send_poll(context, &poll).await {
             return error;
@@ -331,14 +334,30 @@ impl PrimaryLink {
         // The local history is read first, so it is never ahead of the reply of its own primary.
         let lifecycle = context.local.get_lifecycle();
         let history = (lifecycle.get_local_history()).map(|(l, position)| (l.clone(), position));
+        let is_loading = lifecycle.state == State::Restoring;
         drop(lifecycle);
         let send_time = Instant::now();
         self.connection.send(poll).await?;
         let idle_timeout = POLL_TIMEOUT + self.round_trip;
+        let check_peer = async |peer| {
+            let check = context
+                .get_consensus()
+                .check_peer_cluster(&peer, is_loading);
+            check.await.map_err(PollError::ForeignPeer)
+        };
         let reply = match self.connection.receive_unless_idle(idle_timeout).await? {
-            PollReply::Redirect(redirect) => return Err(PollError::Redirected(redirect)),
+            PollReply::Redirect(mut redirect) => {
+                if let Some(peer) = redirect.peer_state.take() {
+                    check_peer(peer).await?;
+                }
+                return Err(PollError::Redirected(redirect));
+            }
             PollReply::Primary(reply) => *reply,
         };
+        self.round_trip = self.round_trip.min(send_time.elapsed());
+        if poll.needs_peer_state {
+            check_peer(reply.peer_state.ok_or(PollError::Unconfirmed)?).await?;
+        }
         // Without a cluster id, only consensus can tell the primary of this voter from that of
         // another cluster. It contacts no leader while the log has failed.
         if get_cluster_id(context).is_none()
@@ -349,7 +368,6 @@ impl PrimaryLink {
         {
             return Err(PollError::NotSelected);
         }
-        self.round_trip = self.round_trip.min(send_time.elapsed());
         let previous_lineage = self.view.take().map(|view| view.lineage);
         let lineage = reply.lineage.map(Arc::new).or(previous_lineage);
         let lineage = lineage.unwrap_or_default();

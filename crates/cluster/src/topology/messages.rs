@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+use vecgraft_consensus::PeerState;
 use vecgraft_model::{Lineage, LogIndex, NodeAddress, NodeStatus, Position};
 use vecgraft_store::QuerySample;
 
@@ -10,6 +11,8 @@ pub(super) struct Poll {
     /// Absent until the node has accepted the primary's history.
     pub report: Option<Report>,
     pub needs_nodes: bool,
+    /// The sender has no lineage by which to recognize its cluster.
+    pub needs_peer_state: bool,
     /// The sender's position, in whatever history.
     pub position: Position,
     /// Queries that the node received, for search-effort calibration.
@@ -80,6 +83,8 @@ pub(super) struct Redirect {
     pub cluster_id: Option<u64>,
     /// The node was the only voter until a read replica's `Claim`.
     pub has_old_disk: bool,
+    /// Absent unless the poll has `needs_peer_state`.
+    pub peer_state: Option<PeerState>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,4 +104,6 @@ pub(super) struct PrimaryReply {
     pub assignment: Option<Assignment>,
     pub voters: Vec<NodeAddress>,
     pub nodes: Option<Vec<NodeStatus>>,
+    /// Absent unless the poll has `needs_peer_state`.
+    pub peer_state: Option<PeerState>,
 }

@@ -49,6 +49,10 @@ pub(crate) async fn answer_polls(
 async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: Poll) -> PollReply {
     let topology = &context.topology;
     (topology.max_polled_position).fetch_max(poll.position.0, Relaxed);
+    let peer_state = match poll.needs_peer_state {
+        true => context.get_consensus().read_peer_state().await,
+        false => None,
+    };
     let get_history = || {
         let Role::Leader { first_index, .. } = context.get_role() else {
             return None;
@@ -96,11 +100,16 @@ async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: 
     let voters = context.list_voters();
     let Some((lineage, position)) = history else {
         let (status, consensus) = (context.get_status(), context.get_consensus_status());
+        let cluster_id = get_cluster_id(context);
+        // The voters of an empty node are those of its flags, which may name a reused address.
+        let is_empty =
+            cluster_id.is_none() && context.get_consensus().list_committed_voters().is_empty();
         return PollReply::Redirect(Box::new(Redirect {
             has_old_disk: consensus.is_fenced && consensus.voters.is_empty(),
             status,
-            voters,
-            cluster_id: get_cluster_id(context),
+            voters: if is_empty { Vec::new() } else { voters },
+            cluster_id,
+            peer_state,
         }));
     };
     let nonce = lineage.get_latest_nonce();
@@ -140,5 +149,6 @@ async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: 
         voters,
         nodes: is_list_due.then(|| context.list_nodes()),
         address,
+        peer_state,
     }))
 }

@@ -32,9 +32,12 @@ impl Topology {
     fn read(server: &Server) -> Self {
         let own_status = server.node.get_status();
         let mut topology = Self::default();
+        // Otherwise the voters may be those of the flags, which can name a reused address.
+        let knows_voters =
+            own_status.history_point.is_some() || own_status.primary_address.is_some();
         for status in server.node.list_nodes() {
             let is_self = status.address == own_status.address;
-            if status.is_voter() && !is_self {
+            if status.is_voter() && !is_self && (knows_voters || status.is_reachable()) {
                 let address = status.address.clone();
                 topology.other_voters.insert(address, status.is_reachable());
             }

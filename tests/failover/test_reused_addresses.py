@@ -1,0 +1,245 @@
+"""A node without data meets another cluster at an address that its own cluster has used."""
+
+import os
+import shutil
+
+import pytest
+from failover_load import change_voters, force_failover, replace_disk, try_write, wait_for_voters
+
+from harness import Cluster, Node, wait_for_convergence, wait_until
+
+PAUSE_BYTES = 2 << 20
+KNOWN_CLUSTER_REASON = "another cluster than this node's data directory"
+AMBIGUITY_REASON = "while its other seeds are silent, the node equals a replica of that primary"
+
+
+def write_key(cluster: Cluster, nodes: list[Node], key: str) -> None:
+    wait_until(lambda: try_write(cluster.wait_for_primary(nodes), key) == "OK", f"HSET {key}")
+
+
+def assert_refusal(node: Node, reason: str) -> None:
+    """Waits until `node` gives `reason`, and fails if it serves instead."""
+
+    def find_decision() -> dict[str, str] | None:
+        info = node.get_info()
+        has_refused = reason in info.get("detail", "")
+        return info if has_refused or info["state"] == "serving" else None
+
+    assert wait_until(find_decision, "a refusal or a sync")["state"] != "serving"
+
+
+def stop_with_checkpoint(replica: Node, voter: Node) -> None:
+    """Waits for a stored commit of `voter`, whose address must not be in the flags of `replica`."""
+    replica.wait_until_serving().execute("SAVE")
+    state_path = replica.data_directory / "consensus.state"
+    wait_until(lambda: voter.address.encode() in state_path.read_bytes(), "a stored commit")
+    replica.kill()
+
+
+def stop_without_checkpoint(replica: Node, voter: Node) -> None:
+    """Leaves the directory of an unfinished sync."""
+    stop_with_checkpoint(replica, voter)
+    shutil.rmtree(replica.data_directory / "checkpoint")
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_keep_a_restored_voter_out_of_a_formation_of_the_original(
+    cluster: Cluster, has_backup: bool
+) -> None:
+    original, reused = cluster.start_voters([4, 3])
+    wait_for_voters(cluster.nodes)
+    original.execute("BACKUP", "nightly")
+    write_key(cluster, cluster.nodes, "later")
+    original.kill()
+    replace_disk(reused, None)
+    added, last = cluster.create_node(), cluster.create_node()
+    backup = reused if has_backup else added
+    shutil.copytree(original.data_directory / "backups" / "nightly", backup.data_directory)
+    addresses = ",".join(node.address for node in (added, reused, last))
+    for node in (added, reused):
+        node.start(voters=addresses)
+    backup.wait_until_loaded()
+
+    assert_refusal(original.start(), "did not take part")
+
+    original.kill()
+    wait_for_voters([added, reused, last.start(voters=addresses)])
+    assert reused.execute("EXISTS", "later") == 0
+
+
+@pytest.mark.parametrize(
+    ("seed_host", "are_voters_running"),
+    [
+        ("127.0.0.1", True),
+        ("localhost", True),
+        pytest.param("127.0.0.1", False, marks=pytest.mark.xfail(reason=AMBIGUITY_REASON)),
+    ],
+)
+def test_follow_the_cluster_that_most_seeds_belong_to(
+    cluster: Cluster, seed_host: str, are_voters_running: bool
+) -> None:
+    voters = cluster.start_voters([4] * 4)
+    wait_for_voters(voters)
+    write_key(cluster, voters, "own")
+    foreign = cluster.start_primary()
+    stopped = voters[:2] if are_voters_running else voters
+    for node in voters:
+        node.kill()
+    for node in voters[len(stopped) :]:
+        node.start()
+    seeds = ",".join(f"{seed_host}:{node.port}" for node in (foreign, *voters))
+
+    replica = cluster.create_node(replica_of=seeds).start()
+
+    assert_refusal(replica, "another cluster")
+    for node in stopped:
+        node.start()
+    assert replica.wait_until_serving().execute("EXISTS", "own") == 1
+
+
+def test_remember_the_cluster_without_a_checkpoint(cluster: Cluster) -> None:
+    survivor, reused = voters = cluster.start_voters([4, 3])
+    wait_for_voters(voters)
+    write_key(cluster, voters, "own")
+    replica = cluster.start_replica(survivor)
+    stop_without_checkpoint(replica, reused)
+    change_voters(cluster, voters, "REMOVE", reused)
+    survivor.kill()
+    replace_disk(reused, None)
+    cluster.wait_for_primary([reused.start(voters=None)])
+
+    assert_refusal(replica.start(), "another cluster")
+
+    survivor.start()
+    assert replica.wait_until_serving().execute("EXISTS", "own") == 1
+
+
+def test_name_no_primary_of_another_cluster_while_loading(cluster: Cluster, primary: Node) -> None:
+    primary.execute("HSET", "own", "field", "value")
+    replica = cluster.create_node(replica_of=f"localhost:{primary.port}").start()
+    stop_with_checkpoint(replica, primary)
+    # The load is repeated for as long as the file is unreadable.
+    for path in list((replica.data_directory / "checkpoint").glob("*.documents")):
+        path.unlink()
+        path.symlink_to(path)
+    replace_disk(primary, None)
+    cluster.wait_for_primary([primary.start()])
+
+    replica.start()
+
+    query = ("SENTINEL", "GET-MASTER-ADDR-BY-NAME", "vecgraft")
+    wait_until(
+        lambda: KNOWN_CLUSTER_REASON in replica.read_log() or replica.execute(*query),
+        "a refusal or a primary",
+    )
+    assert replica.execute(*query) is None
+
+
+def test_keep_a_syncing_voter_from_a_new_cluster_at_the_address_of_its_primary(
+    cluster: Cluster,
+) -> None:
+    proxies = cluster.start_proxied_voters()
+    voters = list(proxies)
+    wait_for_voters(voters)
+    cluster.wait_for_primary().execute("HSET", "own", "field", os.urandom(3 * PAUSE_BYTES))
+    wait_for_convergence(voters)
+    primary = cluster.wait_for_primary()
+    emptied, stopped = (node for node in voters if node is not primary)
+    replace_disk(emptied, None)
+    for node in (primary, stopped):
+        proxies[node].pause_byte_count = proxies[node].forwarded_byte_count + PAUSE_BYTES
+    emptied.start()
+    wait_until(
+        lambda: any(proxies[node].pause_byte_count == float("inf") for node in (primary, stopped)),
+        "the pause of a proxy",
+    )
+    stopped.kill()
+    replace_disk(primary, None)
+    for node in (primary, stopped):
+        proxies[node].drop_connections()
+        proxies[node].pause_byte_count = float("inf")
+        proxies[node].resume()
+
+    cluster.wait_for_primary([primary.start(voters=None)])
+
+    assert_refusal(emptied, KNOWN_CLUSTER_REASON)
+
+
+def test_remember_a_force_without_a_checkpoint(cluster: Cluster, primary: Node) -> None:
+    forced = cluster.start_replica(primary).wait_for_all_vectors()
+    primary.kill()
+    force_failover(forced)
+    write_key(cluster, [forced], "forced")
+    seed = cluster.start_replica(forced).wait_until_serving()
+    replica = cluster.start_replica(primary, seed)
+    stop_without_checkpoint(replica, forced)
+    for node in (forced, seed):
+        node.kill()
+    cluster.wait_for_primary([primary.start()])
+
+    assert_refusal(replica.start(), "abandoned its history")
+
+    forced.start()
+    assert replica.wait_until_serving().execute("EXISTS", "forced") == 1
+
+
+@pytest.mark.parametrize("has_new_seed", [False, True])
+def test_follow_the_successor_of_a_cluster_without_a_checkpoint(
+    cluster: Cluster, primary: Node, has_new_seed: bool
+) -> None:
+    replica = cluster.create_node(replica_of=f"localhost:{primary.port}").start()
+    stop_without_checkpoint(replica, primary)
+    replace_disk(primary, None)
+    successor = cluster.create_node() if has_new_seed else primary
+    write_key(cluster, [successor.start()], "new")
+
+    replica.start(replica_of=f"localhost:{successor.port}")
+
+    assert replica.wait_until_serving().execute("EXISTS", "new") == 1
+
+
+def test_advertise_no_other_cluster_on_an_emptied_voter(cluster: Cluster) -> None:
+    survivor, emptied, stopped, reused = cluster.start_voters([4] * 4)
+    voters = [survivor, emptied, stopped]
+    wait_for_voters(cluster.nodes)
+    replace_disk(reused, None)
+    change_voters(cluster, voters, "REMOVE", reused)
+    write_key(cluster, voters, "own")
+    foreign = cluster.start_primary()
+    reused.start(voters=None, replica_of=foreign.address).wait_until_serving()
+    for node in voters:
+        node.kill()
+    replace_disk(emptied, None)
+    survivor.start()
+
+    assert_refusal(emptied.start(), "another cluster")
+
+    replica = cluster.start_replica(emptied)
+    wait_until(lambda: emptied.execute("SENTINEL", "SENTINELS", "vecgraft"), "another voter")
+    for query in ("REPLICAS", "SENTINELS"):
+        assert reused.address not in str(emptied.execute("SENTINEL", query, "vecgraft"))
+    stopped.start()
+    assert replica.wait_until_serving().execute("EXISTS", "own") == 1
+
+
+def test_find_the_voters_through_a_seed_while_another_cluster_answers(cluster: Cluster) -> None:
+    reused, stale = cluster.start_voters([4, 3])
+    wait_for_voters(cluster.nodes)
+    write_key(cluster, cluster.nodes, "own")
+    stale.kill()
+    image = shutil.copytree(stale.data_directory, stale.data_directory.with_name("image"))
+    wait_for_voters([reused, stale.start()])
+    change_voters(cluster, [reused, stale], "REMOVE", stale)
+    replace_disk(stale, image)
+    successor = cluster.start_replica(reused).wait_until_serving()
+    change_voters(cluster, [reused], "ADD", successor)
+    wait_for_voters([reused, successor])
+    change_voters(cluster, [reused, successor], "REMOVE", reused)
+    replace_disk(reused, None)
+    write_key(cluster, [successor], "later")
+    cluster.wait_for_primary([reused.start(voters=None)])
+
+    stale.start(voters=None, replica_of=successor.address)
+
+    assert stale.wait_until_serving().execute("EXISTS", "later") == 1
+    assert reused.is_primary()
