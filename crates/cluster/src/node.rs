@@ -105,6 +105,11 @@ impl Node {
         self.context.log.get_usage()
     }
 
+    /// Returns `log_rank` of `INFO`, or `None` while the end of the log has not been read.
+    pub fn format_log_rank(&self) -> Option<String> {
+        self.context.format_log_rank()
+    }
+
     pub fn get_applied_index(&self) -> vecgraft_model::LogIndex {
         self.context.local.get_cursor().log_index
     }

@@ -2,8 +2,10 @@
 
 use crate::context::Context;
 use crate::local_state::Lifecycle;
+use futures_util::FutureExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+use tokio::task::unconstrained;
 use vecgraft_consensus::{ProposeError, Role};
 use vecgraft_lifecycle::State;
 use vecgraft_model::{CommandError, HistoryPoint, NodeAddress, NodeRole, NodeStatus, ServingState};
@@ -34,6 +36,25 @@ impl Context {
     pub fn list_nodes(&self) -> Vec<NodeStatus> {
         let voters = self.list_voters();
         self.topology.list_nodes(self.get_status(), &voters)
+    }
+
+    /// Returns the rank of the log's last entry, committed or not, as text that sorts in the order
+    /// of `PeerState::get_log_rank`. Returns `None` instead of waiting for the disk: consensus reads
+    /// the same headers periodically, and caches them.
+    pub fn format_log_rank(&self) -> Option<String> {
+        let (forced_at_unix_ms, last_log_id) = if self.log.get_failure().is_some() {
+            (0, None)
+        } else {
+            let _runtime_guard = self.runtime.enter();
+            let state = unconstrained(self.consensus.get()?.read_peer_state());
+            state.now_or_never()??.get_log_rank()
+        };
+        let (term, session_id, index) = last_log_id.map_or((0, 0, 0), |id| {
+            (id.leader_id.term, id.leader_id.node_id, id.index)
+        });
+        Some(format!(
+            "{forced_at_unix_ms:020}-{term:020}-{session_id:020}-{index:020}"
+        ))
     }
 
     pub fn describe_loading(&self) -> CommandError {
@@ -97,6 +118,8 @@ impl Context {
             (diagnostics.checkpoint_problem)
                 .filter(|_| lifecycle.is_complete() && !lifecycle.is_recoverable),
             diagnostics.stream_problem,
+            // Distinguishes a node that can soon be forced from one without a copy of the data.
+            (lifecycle.state == State::Restoring).then(|| "loading the data directory".to_owned()),
             (lifecycle.needs_vectors() && state != ServingState::Serving)
                 .then(|| "waiting for the vectors".to_owned()),
             diagnostics.vector_problem,
@@ -198,7 +221,6 @@ impl Context {
             match (lifecycle.get_serving_state(), self.topology.get_primary()) {
                 (ServingState::Serving, _) => return None,
                 (ServingState::Rebuilding, _) => "rebuilding the graph".to_owned(),
-                _ if lifecycle.state == State::Restoring => "loading the data directory".to_owned(),
                 (ServingState::Syncing, _) if status.sync_progress.is_some() => {
                     "receiving a snapshot".to_owned()
                 }

@@ -131,6 +131,9 @@ fn write_replication_section(text: &mut InfoText, server: &Server, status: &Node
     );
     text.write_field("state", status.state.get_name());
     text.write_field("position", status.position);
+    if let Some(log_rank) = server.node.format_log_rank() {
+        text.write_field("log_rank", log_rank);
+    }
     text.write_field("shard_count", status.shard_count);
     text.write_field("lag_ms", status.lag_ms);
     text.write_field("last_sync_mode", status.last_sync_mode.get_name());

@@ -1,0 +1,73 @@
+"""The rule of docs/operations.md that selects the node for FAILOVER FORCE."""
+
+import pytest
+import redis
+from failover_load import try_write, wait_for_voters
+
+from harness import Cluster, Node, wait_for_convergence, wait_until
+
+
+def read_log_rank(node: Node) -> str:
+    return wait_until(lambda: node.get_info().get("log_rank"), f"log_rank of {node.address}")
+
+
+def try_force(node: Node) -> bool:
+    """Returns False if `node` refuses, as it does while it loads its data directory."""
+    try:
+        node.execute("FAILOVER", "FORCE")
+    except redis.ResponseError:
+        return False
+    return True
+
+
+def write_key(voters: list[Node], key: str) -> None:
+    wait_until(lambda: any(try_write(voter, key) == "OK" for voter in voters), f"write of {key}")
+
+
+@pytest.mark.parametrize(
+    ("stale_role", "current_role"), [("voter", "voter"), ("replica", "voter"), ("voter", "replica")]
+)
+def test_select_the_survivor_with_every_acknowledged_write(
+    cluster: Cluster, stale_role: str, current_role: str
+) -> None:
+    voters = cluster.start_voters()
+    wait_for_voters(voters)
+    write_key(voters, "first")
+    replica = cluster.start_replica(*voters).wait_for_all_vectors()
+    wait_for_convergence(cluster.nodes)
+    for node in cluster.nodes:
+        node.execute("SAVE")
+    stale = voters[1] if stale_role == "voter" else replica
+    current = voters[2] if current_role == "voter" else replica
+    # The last write then needs the acknowledgement of voters[2].
+    for node in {voters[1], stale}:
+        node.kill()
+    write_key([voters[0], voters[2]], "last")
+    if current is replica:
+        wait_for_convergence([voters[0], voters[2], replica])
+        replica.execute("SAVE")
+    for node in (voters[2], voters[0], replica):
+        node.kill()
+
+    # Of equal ranks, `max` returns the first.
+    selected = max((stale.start(), current.start()), key=read_log_rank)
+    wait_until(lambda: try_force(selected), "FAILOVER FORCE")
+
+    assert cluster.wait_for_primary([selected]).execute("EXISTS", "first", "last") == 2
+
+
+def test_rank_a_forced_history_above_a_longer_abandoned_log(
+    cluster: Cluster, primary: Node
+) -> None:
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    replica.execute("SAVE")
+    replica.kill()
+    for index in range(20):
+        write_key([primary], f"key:{index}")
+    abandoned_rank = read_log_rank(primary)
+    primary.kill()
+    assert read_log_rank(replica.start()) < abandoned_rank
+
+    wait_until(lambda: try_force(replica), "FAILOVER FORCE")
+
+    assert read_log_rank(replica) > abandoned_rank
