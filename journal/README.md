@@ -273,6 +273,7 @@ commit after it restores 5ac28ac.
 - [`WAIT` counts nodes of a forced history](bug-wait-counts-forced-history.md)
 - [Superseded voters formed a group although their seed had been forced](bug-voters-ignore-forced-seed.md)
 - [An empty node joined another cluster than its flags named](bug-empty-node-joins-original.md)
+- [A node without data followed or advertised another cluster](bug-node-without-data-follows-other-cluster.md)
 - [A removed voter never served once the voters that it knew were gone](bug-removed-voter-ignores-seeds.md)
 - [`FAILOVER FORCE` claimed every write after the other voter had been forced](bug-second-force-reports-no-loss.md)
 - [An elected voter rebuilt a graph that the other voters could supply](bug-elected-voter-rebuilds-graph.md)
