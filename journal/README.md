@@ -272,6 +272,7 @@ commit after it restores 5ac28ac.
 - [Transient read errors at a start lost acknowledged writes](bug-read-error-at-start-loses-log.md)
 - [`WAIT` counts nodes of a forced history](bug-wait-counts-forced-history.md)
 - [Superseded voters formed a group although their seed had been forced](bug-voters-ignore-forced-seed.md)
+- [The manual's rule for `FAILOVER FORCE` selected a node with a shorter log](bug-force-rule-selects-shorter-log.md)
 - [An empty node joined another cluster than its flags named](bug-empty-node-joins-original.md)
 - [A node without data followed or advertised another cluster](bug-node-without-data-follows-other-cluster.md)
 - [A removed voter never served once the voters that it knew were gone](bug-removed-voter-ignores-seeds.md)
