@@ -30,10 +30,14 @@ A fifth found that a request which arrives with the end of a TLS handshake had n
 and 2 to 6 of 50 clients that closed at once behind HAProxy got the error. The time is now also taken after such a read.
 
 A sixth, whose part was recorded histories, found three more. A proxy that adds TLS holds the request until a paused node finishes the handshake, so the timed-out write looked new, and overwrote the later one. The handshake's duration now counts toward the age of the first
-input. With half of the client budget in use the node read nothing ahead, and so missed the end of TLS; it now reads up to 32 KiB. And directly after a pause all input counted as late, so one client's successive `nc -N` writes refused each other. No input is now older than its connection, whose age the kernel reports.
+input. With half of the client budget in use the node read nothing ahead, and so missed the end of TLS; under TLS it now does until 80% are. And directly after a pause all input counted as late, so one client's successive `nc -N` writes refused each other. No input is now older than its connection, whose age the kernel reports.
 
 Its random test, which pauses a TLS primary every 60 to 200 ms, also lost 18 later writes in 11,400 timeouts: a pause fell inside the check for the end of the input. A check that took over 40 ms is now repeated, at most twice.
 That left 1 loss in 11,600, whose cause is unknown. Two directed scripts failed to place a pause inside the check, so this part has no regression test.
+
+A seventh saw 1 such loss in 4,557, and three regressions. Idle time before the first byte counted as handshake, so `slow_producer | nc -N` was refused; so was every TLS client at a round trip of 100 ms. Only a TLS handshake that the
+node itself has delayed counts now, from its first byte. And reading 32 KiB ahead at any budget evicted a quarter of 1,200 plain clients; that gave way to the limit of 80%. Only the tester's scripts show these last two.
+The price of the first change: behind an overloaded HAProxy that adds TLS, 8% of the timeouts on new connections still overwrite, against 2 to 6% with the whole handshake counted, and 20% before either. Such a delay looks like a round trip.
 
 Dropping every write of an ended connection after any wait was rejected: a half-closed client would lose its writes whenever the queue is full. So was a byte of
 urgent data as a probe, which some proxies move into the stream.

@@ -4,6 +4,7 @@ import contextlib
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import pairwise
 
 import pytest
@@ -305,3 +306,25 @@ def test_apply_nothing_of_pipeline_whose_start_was_refused_in_the_queue(
     first_reply = send_pipeline_across_failback(cluster, cluster.start_voters((4, 2, 3)))
     is_last_applied = cluster.wait_for_primary().execute("EXISTS", "last")
     assert not ("READONLY" in str(first_reply) and is_last_applied)
+
+
+def test_refuse_all_or_none_of_a_pipeline_while_the_node_takes_over(cluster: Cluster) -> None:
+    voters, mixed_replies = cluster.start_voters((4, 2)), []
+
+    def send_pipeline(node: Node) -> None:
+        with contextlib.suppress(OSError, EOFError), RawClient(node.port) as client:
+            client.send_bytes(INCREMENT * 150)
+            replies = [client.read_reply() for _ in range(150)]
+            if "READONLY" in str(replies[0]) and any(isinstance(reply, int) for reply in replies):
+                mixed_replies.append(replies)
+
+    def hand_over(successor: Node) -> bool:
+        if (primary := cluster.wait_for_primary()) is not successor:
+            with contextlib.suppress(redis.RedisError):
+                primary.execute("FAILOVER")
+        return primary is successor
+
+    for successor in voters * 5:
+        with repeat_in_background(partial(send_pipeline, successor)):
+            wait_until(partial(hand_over, successor), "the handover")
+    assert mixed_replies == []

@@ -4,6 +4,7 @@ import contextlib
 import socket
 import ssl
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -209,7 +210,11 @@ def test_answer_the_writes_of_client_that_half_closed_during_a_pause(
 
 
 def send_with_tls_handshake(
-    connection: socket.socket, context: ssl.SSLContext, request: bytes
+    connection: socket.socket,
+    context: ssl.SSLContext,
+    request: bytes,
+    before_send: Callable[[], None] = lambda: None,
+    after_hello: Callable[[], None] = lambda: None,
 ) -> None:
     """Sends the handshake's last message, `request` and the closing alert in one segment."""
     incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
@@ -219,7 +224,9 @@ def send_with_tls_handshake(
             tls.do_handshake()
         except ssl.SSLWantReadError:
             connection.sendall(outgoing.read())
+            after_hello()
             incoming.write(connection.recv(MIB))
+    before_send()
     tls.write(request)
     with contextlib.suppress(ssl.SSLWantReadError):
         tls.unwrap()
@@ -243,13 +250,20 @@ def test_refuse_an_overtaken_write_that_a_proxy_held_during_the_tls_handshake(
     cluster: Cluster, tmp_path: Path
 ) -> None:
     primary, context = start_tls_primary(cluster, tmp_path)
-    primary.pause()
-    with socket.create_connection(("127.0.0.1", primary.port), timeout=30) as connection:
+
+    def resume_after_timeout() -> None:
         time.sleep(CLIENT_TIMEOUT_S)
         primary.resume()
+
+    def write_new_value() -> None:
         primary.execute("HSET", "order", "state", "new")
         time.sleep(CLIENT_TIMEOUT_S)
-        send_with_tls_handshake(connection, context, OLD_WRITE)
+
+    primary.pause()
+    with socket.create_connection(("127.0.0.1", primary.port), timeout=30) as connection:
+        send_with_tls_handshake(
+            connection, context, OLD_WRITE, write_new_value, resume_after_timeout
+        )
     assert primary.execute("HGET", "order", "state") == b"new"
 
 
@@ -269,3 +283,13 @@ def test_apply_sequential_half_closed_writes_directly_after_a_pause(primary: Nod
 
     # A starved node reads a request late, and must then refuse the write.
     wait_until(are_all_applied, "writes that the node has read in time")
+
+
+def test_apply_the_first_write_of_an_idle_connection_that_closes_at_once(primary: Node) -> None:
+    with RawClient(primary.port) as client:
+        primary.execute("HINCRBY", "counter", "n", 1)
+        time.sleep(CLIENT_TIMEOUT_S)
+        client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        client.send_bytes(INCREMENT)
+        client.socket.shutdown(socket.SHUT_WR)
+        assert client.read_reply() == 2

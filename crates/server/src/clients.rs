@@ -239,6 +239,10 @@ impl ClientRegistry {
             && self.read_ahead_bytes.load(Relaxed) < free_bytes / 5 * 3
     }
 
+    pub fn is_budget_nearly_full(&self) -> bool {
+        self.get_buffer_bytes() >= self.max_buffer_bytes / 5 * 4
+    }
+
     pub fn exceeds_budget(&self) -> bool {
         self.get_buffer_bytes() > self.max_buffer_bytes
     }

@@ -30,6 +30,7 @@ const SLOW_BATCH_THRESHOLD: Duration = Duration::from_millis(250);
 
 pub(crate) fn run_pipeline(context: Arc<Context>) {
     while !context.shutdown.is_cancelled() {
+        let was_leader = context.is_leader();
         if let Some(mut pipeline) = Pipeline::begin(&context) {
             tracing::info!(position = %pipeline.store.get_cursor().position, "accepting writes");
             context.writes.set_accepting(true);
@@ -42,7 +43,11 @@ pub(crate) fn run_pipeline(context: Arc<Context>) {
             }
         } else {
             let batch = context.writes.take_batch(IDLE_INTERVAL);
-            batch.fail_writes(context.describe_write_refusal());
+            match !was_leader && context.is_leader() {
+                // These writes were queued for the new leadership, like those behind them.
+                true => context.writes.defer_batch(batch),
+                false => batch.fail_writes(context.describe_write_refusal()),
+            }
         }
         context.handle_event(Event::LeadershipConfirmed(None));
     }

@@ -94,7 +94,7 @@ impl Channel {
         server: Arc<Server>,
         socket: Socket,
         registration: Registration,
-        establish_time: std::time::Instant,
+        connection_times: ConnectionTimes,
     ) -> Self {
         let password = server.settings.password.as_ref();
         Self {
@@ -107,7 +107,7 @@ impl Channel {
             burst: None,
             pipeline: PipelineState::default(),
             pipeline_times: PipelineTimes::default(),
-            connection_times: ConnectionTimes::new(establish_time),
+            connection_times,
             request_counter: RequestCounter::default(),
             external_bytes: 0,
             reserved_input_bytes: 0,

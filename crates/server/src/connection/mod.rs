@@ -36,7 +36,7 @@ use vecgraft_protocol::{
     Command, CommandParser, NodeCommand, ProtocolError, Request, RequestLimits, RequestParser,
     SessionCommand,
 };
-use write_order::read_establish_time;
+use write_order::ConnectionTimes;
 
 pub use socket::secure_socket;
 
@@ -116,11 +116,10 @@ impl Connection {
         registration: Registration,
         permit: OwnedSemaphorePermit,
     ) -> io::Result<Self> {
-        let establish_time = read_establish_time(&stream)?;
-        let handshake = secure_socket(stream.try_into()?, server.settings.tls.as_ref());
-        let socket = tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??;
+        let handshake = ConnectionTimes::measure_handshake(&server, stream.try_into()?);
+        let (socket, times) = tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??;
         Ok(Self {
-            channel: Channel::new(server.clone(), socket, registration, establish_time),
+            channel: Channel::new(server.clone(), socket, registration, times),
             server,
             request_parser: RequestParser::default(),
             command_parser: CommandParser::default(),

@@ -7,12 +7,14 @@
 use super::CloseReason;
 use super::burst::{Burst, MAX_LAST_INPUT_TIME, QUIET_TIME};
 use super::channel::Channel;
-use super::socket::has_tls_ended;
+use super::socket::{Socket, has_tls_ended, secure_socket};
 use crate::recent_writes::WriteScope;
+use crate::server::Server;
 use futures_util::FutureExt;
 use std::future::poll_fn;
 use std::io;
 use std::time::{Duration, Instant};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 use vecgraft_cluster::PendingWrite;
 use vecgraft_model::{CommandError, Transaction};
@@ -31,8 +33,6 @@ const MAX_CHECK_COUNT: usize = 3;
 const READ_AHEAD_INTERVAL: Duration = Duration::from_millis(5);
 /// What it may then hold although the budget is no longer ample. It exceeds a new socket's buffer.
 const MAX_EXTRA_READ_AHEAD_BYTES: usize = 256 << 10;
-/// The same while the budget is low. The end of a TLS stream is visible only once it has been read.
-const LOW_BUDGET_READ_AHEAD_BYTES: usize = 32 << 10;
 
 pub(super) struct ConnectionTimes {
     establish_time: Instant,
@@ -41,20 +41,26 @@ pub(super) struct ConnectionTimes {
 }
 
 impl ConnectionTimes {
-    /// Call it at the end of the handshake.
-    pub fn new(establish_time: Instant) -> Self {
-        Self {
-            establish_time,
-            handshake_duration: establish_time.elapsed(),
-        }
+    /// Performs the TLS handshake, if any, on `stream`, which has received input but sent nothing.
+    pub async fn measure_handshake(
+        server: &Server,
+        stream: TcpStream,
+    ) -> io::Result<(Socket, Self)> {
+        let (start_time, statistics) = (Instant::now(), TcpStatistics::read_from_socket(&stream)?);
+        let (tls, input_age) = (server.settings.tls.as_ref(), statistics.last_data_age);
+        let socket = secure_socket(stream, tls).await?;
+        // Otherwise the handshake has taken only a round trip, which no client's timeout is below.
+        let is_delayed = input_age >= MIN_CLIENT_TIMEOUT || server.has_resumed_recently();
+        let times = Self {
+            establish_time: (start_time.checked_sub(statistics.last_send_age))
+                .unwrap_or(start_time),
+            handshake_duration: match tls.is_some() && is_delayed {
+                true => input_age + start_time.elapsed(),
+                false => Duration::ZERO,
+            },
+        };
+        Ok((socket, times))
     }
-}
-
-/// Returns when the kernel accepted `stream`, on which nothing must have been sent yet.
-pub(super) fn read_establish_time(stream: &std::net::TcpStream) -> io::Result<Instant> {
-    let now = Instant::now();
-    let connection_age = TcpStatistics::read_from_socket(stream)?.last_send_age;
-    Ok(now.checked_sub(connection_age).unwrap_or(now))
 }
 
 /// Describes the requests since the connection was last idle.
@@ -185,11 +191,13 @@ impl Channel {
 
     fn may_read_ahead(&self) -> bool {
         let clients = &self.server.clients;
-        let max_bytes = match clients.is_budget_low() {
-            true => LOW_BUDGET_READ_AHEAD_BYTES,
-            false => MAX_EXTRA_READ_AHEAD_BYTES,
+        let is_small = self.read_ahead.get_memory_bytes() < MAX_EXTRA_READ_AHEAD_BYTES;
+        // Unlike a FIN, the end of a TLS stream is visible only once it has been read.
+        let lacks_budget = match self.server.settings.tls {
+            Some(_) => clients.is_budget_nearly_full(),
+            None => clients.is_budget_low(),
         };
-        (clients.is_budget_ample() || self.read_ahead.get_memory_bytes() < max_bytes)
+        (clients.is_budget_ample() || (is_small && !lacks_budget))
             && !self.burst.as_ref().is_some_and(Burst::has_last_input)
     }
 }
