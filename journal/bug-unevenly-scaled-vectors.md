@@ -37,7 +37,7 @@ The variance of the errors is 0.06 to 0.16 of that of the sampled distances for 
 
 A second independent tester (a model) gave the dominant part to one topic of 1.2 to 1.5% of the vectors, too few for five sampled points. The long entry points
 now stand for such a group. With a price, `KNN`, filtered `KNN` and ranges rose from 0.822, 0.944 and 0.858 to 0.991, 0.996 and 0.991. With a heavier part they rose
-from 0.943, 0.996 and 0.989 to 1. A search that may concern such a group reads 512 more vectors. A group of under 256 vectors consists of entry points.
+from 0.943, 0.996 and 0.989 to 1. Both checks of norms also made ordinary searches scan, and were [replaced](bug-scans-beside-long-clusters.md).
 
 ## What failed
 

@@ -54,6 +54,8 @@ pub struct BeamLimits {
     /// A fraction of the distance from `least_distance` to that candidate.
     pub slack: f32,
     pub least_distance: f32,
+    /// A lifted traversal only adds candidates, so it does not widen beyond `slack_width`.
+    pub is_lifted: bool,
 }
 
 impl BeamLimits {
@@ -65,6 +67,7 @@ impl BeamLimits {
             result_count: 1,
             slack: 0.0,
             least_distance: 0.0,
+            is_lifted: false,
         }
     }
 }
@@ -148,6 +151,7 @@ impl Beam {
             result_count,
             slack,
             least_distance,
+            is_lifted,
         } = self.limits;
         let candidates = self.get_candidates();
         if candidates.len() < width {
@@ -168,6 +172,7 @@ impl Beam {
         };
         let required_distance = add_slack(result_distance, REQUIRED_SLACK_FRACTION * slack);
         let converged_width = match slack > 0.0 {
+            true if is_lifted => slack_width,
             true => slack_width.max(CONVERGENCE_FACTOR * self.last_result_expansion),
             false => width,
         };

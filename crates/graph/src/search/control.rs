@@ -10,7 +10,7 @@ use super::hubs::find_median;
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::{Neighbor, SearchQuery};
 use crate::graph::{NORM_SAMPLE_COUNT, View};
-use std::iter::once;
+use crate::rows::mix_bits;
 use vecgraft_distance::{CodeQuery, DistancePredictions, Measure};
 
 /// With fewer control nodes the codes exclude about 98% of all nodes, and no further vector is read.
@@ -22,14 +22,19 @@ const MAX_SAMPLE_VARIANCE_SHARE: f64 = 0.25;
 /// than this share of the variance of their own distances.
 const MIN_ORDERED_COUNT: usize = 16;
 const MAX_CONTROL_VARIANCE_SHARE: f64 = 0.7;
-/// A vector with this multiple of a result's norm is long.
+/// A vector is long at this multiple of the typical norm, or of a result's. Long vectors are far apart
+/// at this multiple of the distance between the others.
 const LONG_NORM_RATIO: f32 = 3.0;
-/// Long vectors count as no different from the others if the variance of their distances is below this
-/// multiple of the others'. By their norms it would be at least 9.
-const MAX_IGNORED_VARIANCE_RATIO: f64 = 6.0;
-/// The long points lie near the query if this many are nearer than the sampled point at this rank.
-/// By chance about 9 are.
-const MIN_NEAR_LONG_COUNT: usize = 24;
+/// A query ignores what separates long vectors if their products differ by less than the first multiple
+/// of the others' difference, and by less than the second per unit of their distance.
+const MAX_IGNORED_PRODUCT_RATIO: f32 = 2.5;
+const MAX_IGNORED_SLOPE_RATIO: f32 = 1.0 / 6.0;
+/// The vectors of each kind that are read for that comparison.
+const MIN_COMPARED_COUNT: usize = 16;
+const MAX_COMPARED_COUNT: usize = 48;
+/// Long points lie near the query if one in this many is nearer than the sampled point at this rank.
+/// By chance one in 28 is.
+const LONG_POINTS_PER_NEAR_POINT: usize = 11;
 const NEAR_POINT_RANK: usize = 8;
 /// The results whose norms are read.
 const NORM_RESULT_COUNT: usize = 10;
@@ -132,83 +137,99 @@ fn compute_variance(values: impl ExactSizeIterator<Item = f32> + Clone) -> f64 {
     (values.map(|value| (value - mean) * (value - mean))).sum::<f64>() / count
 }
 
-/// The counterpart of [`ControlSample::detect_blindness`] for inner products without codes. Returns
-/// whether many vectors are far longer than one of the sorted `results`, but neither better nor worse
-/// than the others. The query then ignores the elements that decide their links.
-pub(super) fn detect_ignored_norms(
-    probe: &mut ExactProbe<'_>,
-    results: &[Neighbor],
-    view: &View,
-    distances: &mut Vec<f32>,
-) -> bool {
-    let (None, Some(&long_point)) = (&view.codes, view.get_long_points().first()) else {
-        return false;
-    };
-    let result_nodes = (results.iter().take(NORM_RESULT_COUNT)).map(|result| result.node.0);
-    let norms = probe.compute_norms(&Vec::from_iter(once(long_point).chain(result_nodes)));
-    let min_long_norm = LONG_NORM_RATIO * norms.iter().copied().fold(f32::INFINITY, f32::min);
-    if norms[0] <= min_long_norm {
-        return false;
-    }
-    let sample = view.get_sampled_points();
-    probe.measure_nodes(sample, distances);
-    let (mut long_distances, mut other_distances) = (Vec::new(), Vec::new());
-    for (norm, &distance) in probe.compute_norms(sample).into_iter().zip(&*distances) {
-        match norm > min_long_norm {
-            true => long_distances.push(distance),
-            false => other_distances.push(distance),
-        }
-    }
-    // Ordinarily the products spread with the norm, or all long vectors point away from the query.
-    let other_variance = compute_variance(other_distances.iter().copied());
-    let variance_ratio = compute_variance(long_distances.iter().copied()) / other_variance;
-    let other_median = find_median(&mut other_distances);
-    long_distances.len() >= MIN_CONTROL_COUNT
-        && variance_ratio < MAX_IGNORED_VARIANCE_RATIO
-        && long_distances
-            .iter()
-            .any(|&distance| distance < other_median)
-}
-
-/// Like [`detect_ignored_norms`], with or without codes, for a group of long vectors that is too small
-/// for the sample. The long points stand for it. Returns whether it lies near the query, although its
-/// products vary no more than those of the other vectors. With codes it must hold one of `results`.
+/// Returns whether vectors that are far longer than the others compete with the sorted `results`,
+/// although the query ignores the elements that separate them, and so decide their links.
 pub(super) fn detect_ignored_long_points(
     probe: &mut ExactProbe<'_>,
+    code_query: &CodeQuery,
     results: &[Neighbor],
     view: &View,
     distances: &mut Vec<f32>,
 ) -> bool {
     let (sample, long_points) = (view.get_sampled_points(), view.get_long_points());
-    let Some(&shortest_point) = long_points.first() else {
+    let (Some(&shortest_point), Some(last_result)) = (long_points.first(), results.last()) else {
         return false;
     };
     // Long points exist only beside a full sample.
     let mut nodes = sample[..NORM_SAMPLE_COUNT].to_vec();
-    nodes.push(shortest_point);
     nodes.extend((results.iter().take(NORM_RESULT_COUNT)).map(|result| result.node.0));
-    let mut norms = match &view.codes {
-        Some(codes) => Vec::from_iter(nodes.iter().map(|&node| {
-            let measure_code = |code: &_| CodeQuery::compute_center_distance(code, Measure::L2);
-            probe.rows.read_code(codes, node, measure_code).sqrt()
-        })),
-        None => probe.compute_norms(&nodes),
+    let mut norms = estimate_norms(probe, view, &nodes);
+    let (sample_norms, result_norms) = norms.split_at_mut(NORM_SAMPLE_COUNT);
+    let short_norm = (result_norms.iter().copied()).fold(find_median(sample_norms), f32::min);
+    let is_long = |norm: f32| norm > LONG_NORM_RATIO * short_norm;
+    let mut partition_by_norm = |nodes: &[u32]| -> (Vec<u32>, Vec<u32>) {
+        let mut norms = estimate_norms(probe, view, nodes).into_iter();
+        (nodes.iter()).partition(|_| norms.next().is_some_and(is_long))
     };
-    let (sample_norms, other_norms) = norms.split_at_mut(NORM_SAMPLE_COUNT);
-    let min_long_norm = LONG_NORM_RATIO * find_median(sample_norms);
-    let is_long = |&norm: &f32| norm > min_long_norm;
-    // Without codes, the traversal has read all entry points anyway.
-    let is_reached = view.codes.is_none() || other_norms[1..].iter().any(is_long);
-    if !is_long(&other_norms[0]) || !is_reached {
+    // Without codes, the traversal has ranked a group exactly if it consists of entry points.
+    let long_nodes = match view.codes {
+        Some(_) => partition_by_norm(long_points).0,
+        None if partition_by_norm(&[shortest_point]).0.is_empty() => return false,
+        None => long_points.to_vec(),
+    };
+    if long_nodes.len() < MIN_COMPARED_COUNT {
         return false;
     }
-    probe.measure_nodes(&view.entry_points, distances);
+    let (long_sample, other_nodes) = partition_by_norm(sample);
+    let is_reached = view.codes.is_none() || result_norms.iter().copied().any(is_long);
+    if !is_reached && let Some(codes) = &view.codes {
+        let (rows, query, mut control) = (probe.rows, code_query, ControlSample::default());
+        control.predict_distances(&mut CodeProbe { rows, codes, query }, &long_nodes);
+        control.list_control_nodes(last_result.distance);
+        if control.indexes.is_empty() {
+            return false;
+        }
+    }
+    if !is_separation_ignored(probe, &long_nodes, &other_nodes) {
+        return false;
+    }
+    probe.measure_nodes(&[sample, &long_nodes].concat(), distances);
     let (sample_distances, long_distances) = distances.split_at_mut(sample.len());
-    let variance_ratio = compute_variance(long_distances.iter().copied())
-        / compute_variance(sample_distances.iter().copied());
     let near_bound = *(sample_distances.select_nth_unstable_by(NEAR_POINT_RANK, f32::total_cmp)).1;
-    let near_distances = (long_distances.iter()).filter(|&&distance| distance < near_bound);
-    variance_ratio < MAX_IGNORED_VARIANCE_RATIO && near_distances.count() >= MIN_NEAR_LONG_COUNT
+    let count_nearer =
+        |bound| (long_distances.iter().filter(|&&distance| distance < bound)).count();
+    // A large group holds results without being nearer than the others. Codes are blind to it.
+    let min_near_count = match view.codes.is_none() && long_sample.len() >= MIN_CONTROL_COUNT {
+        true => 1,
+        false => long_nodes.len().div_ceil(LONG_POINTS_PER_NEAR_POINT),
+    };
+    count_nearer(near_bound) >= min_near_count
+        && (is_reached || count_nearer(last_result.distance) > 0)
+}
+
+/// Codes measure a norm from the center of the data, and save reading the vector.
+fn estimate_norms(probe: &mut ExactProbe<'_>, view: &View, nodes: &[u32]) -> Vec<f32> {
+    let Some(codes) = &view.codes else {
+        return probe.compute_norms(nodes);
+    };
+    let measure_code = |code: &_| CodeQuery::compute_center_distance(code, Measure::L2).sqrt();
+    Vec::from_iter((nodes.iter()).map(|&node| probe.rows.read_code(codes, node, measure_code)))
+}
+
+/// Returns whether `long_nodes` are far apart compared with `other_nodes`, while their products are not.
+fn is_separation_ignored(
+    probe: &mut ExactProbe<'_>,
+    long_nodes: &[u32],
+    other_nodes: &[u32],
+) -> bool {
+    if other_nodes.len() < MIN_COMPARED_COUNT {
+        return false;
+    }
+    let [long, other] = [long_nodes, other_nodes].map(|nodes| {
+        let stride = nodes.len().div_ceil(MAX_COMPARED_COUNT);
+        let mut nodes = Vec::from_iter(nodes.iter().copied().step_by(stride));
+        // Long points are sorted by norm, but the pairs must be arbitrary.
+        nodes.sort_by_key(|&node| mix_bits(node.into()));
+        let (mut separations, mut differences) = probe.compare_adjacent_nodes(&nodes);
+        // The products of a few clusters can be equal by chance. The lower quartile is then the
+        // separation within a cluster.
+        separations.sort_unstable_by(f32::total_cmp);
+        separations.truncate(separations.len() / 2);
+        (find_median(&mut separations), find_median(&mut differences))
+    });
+    let (separation_ratio, product_ratio) = (long.0 / other.0, long.1 / other.1);
+    separation_ratio > LONG_NORM_RATIO
+        && product_ratio < MAX_IGNORED_PRODUCT_RATIO.min(MAX_IGNORED_SLOPE_RATIO * separation_ratio)
 }
 
 /// Returns whether the sorted `candidates` of a traversal are most of the nodes that are as near,

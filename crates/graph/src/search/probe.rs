@@ -190,6 +190,31 @@ impl ExactProbe<'_> {
             });
         norms
     }
+
+    /// Returns the Euclidean distances between successive `nodes`, and the absolute differences of
+    /// their distances from the query. It skips free slots.
+    pub fn compare_adjacent_nodes(&mut self, nodes: &[u32]) -> (Vec<f32>, Vec<f32>) {
+        (self.scratch).list_used_nodes(self.rows, nodes, &mut Vec::new());
+        let ExactScratch {
+            query,
+            nodes,
+            buffer,
+            read_count,
+            ..
+        } = self.scratch;
+        *read_count += nodes.len();
+        let (mut pairs, mut previous) = (Vec::new(), ExactQuery::default());
+        let mut previous_distance = None;
+        (self.vectors).visit_vectors(nodes, buffer, &mut |_, vector| {
+            let distance = query.compute_distance(vector);
+            if let Some(previous_distance) = previous_distance.replace(distance) {
+                let separation = previous.compute_distance(vector).sqrt();
+                pairs.push((separation, (distance - previous_distance).abs()));
+            }
+            previous.set_vector(Measure::L2, query.get_format(), vector);
+        });
+        pairs.into_iter().unzip()
+    }
 }
 
 impl Probe for ExactProbe<'_> {

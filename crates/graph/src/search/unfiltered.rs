@@ -4,7 +4,7 @@
 //! and codes alone. So a node that gets the exact distances from elsewhere gives the same answer.
 
 use super::beam::{BeamLimits, Candidate};
-use super::control::{check_coverage, detect_ignored_long_points, detect_ignored_norms};
+use super::control::{check_coverage, detect_ignored_long_points};
 use super::hubs::{HubProbe, HubSearch, LiftedProbe};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::traversal::Traversal;
@@ -123,6 +123,7 @@ impl<'a> BeamSearch<'a> {
             result_count: query.result_count,
             slack: query.slack,
             least_distance: 0.0,
+            is_lifted: false,
         };
         Self {
             graph,
@@ -154,7 +155,7 @@ impl<'a> BeamSearch<'a> {
         };
         let (results, distances) = (&scratch.ranking.neighbors, &mut scratch.sample_distances);
         if step == NextStep::Finish
-            && detect_ignored_long_points(probe, results, self.view, distances)
+            && detect_ignored_long_points(probe, &scratch.code_query, results, self.view, distances)
         {
             step = NextStep::ScanAllNodes;
         }
@@ -275,10 +276,6 @@ impl<'a> BeamSearch<'a> {
         }
         let candidates = traversal.beam.get_candidates();
         (scratch.ranking).take_candidates(candidates, self.query.result_count, probe);
-        let results = &scratch.ranking.neighbors;
-        if detect_ignored_norms(probe, results, view, &mut scratch.sample_distances) {
-            return NextStep::ScanAllNodes;
-        }
         match self.check_coverage(probe, traversal, true, &mut scratch.sample_distances) {
             NextStep::Finish => self.check_beam(scratch),
             step => step,
@@ -295,10 +292,15 @@ impl<'a> BeamSearch<'a> {
         later_points: &[u32],
     ) {
         let (limits, result_count) = (self.limits, self.query.result_count);
+        let mut lifted_limits = BeamLimits {
+            is_lifted: true,
+            ..limits
+        };
         let mut is_incomplete = false;
         let mut traverse_lifted = |lifted: &mut Traversal, probe: &mut LiftedProbe<'_, Inner>| {
             lifted.seed_from_entry_points(probe, self.view.get_sampled_points());
-            self.traverse_graph(lifted, probe, limits, &[]);
+            lifted_limits.slack = probe.choose_slack(limits.slack, self.view.get_sampled_points());
+            self.traverse_graph(lifted, probe, lifted_limits, &[]);
             is_incomplete |= lifted.is_incomplete();
         };
         let seeds = traversal.beam.get_candidates();

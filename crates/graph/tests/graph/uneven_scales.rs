@@ -119,17 +119,124 @@ fn keep_the_recall_beside_a_part_with_a_large_weight() {
     check_recall(Metric::Cosine, generate_heavy_parts(DIMENSION - 32, 40.0));
 }
 
-#[test]
-fn keep_the_recall_within_a_small_topic_that_has_a_dominant_element() {
-    const TOPIC_COUNT: usize = 700;
-    let mut vectors = generate_unit_vectors(23, 1, 80_000);
+/// Returns vectors of which a topic of `topic_count` has a price around `median`, and queries in that topic.
+fn generate_priced_topic(
+    dimension: usize,
+    topic_count: usize,
+    median: f32,
+) -> (Vec<Vector>, Vec<Vector>) {
+    let mut vectors = generate_unit_vectors(dimension - 1, 1, 80_000);
     vectors.sort_by(|left, right| right[0].total_cmp(&left[0]));
-    let mut queries = Vec::from_iter((0..QUERY_COUNT).map(|index| vectors.remove(10 * index)));
-    let prices = generate_prices(30.0, 1);
+    let stride = topic_count / 70;
+    let mut queries = Vec::from_iter((0..QUERY_COUNT).map(|index| vectors.remove(stride * index)));
+    let prices = generate_prices(median, 1);
     for (index, vector) in vectors.iter_mut().enumerate() {
-        vector.push(prices[..TOPIC_COUNT].get(index).map_or(0.0, |part| part[0]));
+        vector.push(prices[..topic_count].get(index).map_or(0.0, |part| part[0]));
     }
     queries.iter_mut().for_each(|query| query.push(0.0));
     vectors.shuffle(&mut Generator::new(1, 4).rng);
+    (vectors, queries)
+}
+
+fn scale_vectors(vectors: &mut [Vector], factor: f32) {
+    (vectors.iter_mut().flatten()).for_each(|value| *value *= factor);
+}
+
+#[test]
+fn keep_the_recall_within_a_small_topic_that_has_a_dominant_element() {
+    let (vectors, queries) = generate_priced_topic(24, 700, 30.0);
     check_methods(Metric::InnerProduct, &vectors, &queries);
+}
+
+#[test]
+fn keep_the_recall_within_a_long_topic_beside_unnormalized_outliers() {
+    let (mut vectors, queries) = generate_priced_topic(24, 700, 30.0);
+    // They point away from the queries, so they are no results.
+    (vectors[..3].iter_mut()).for_each(|vector| vector[0] = -200.0);
+    check_methods(Metric::InnerProduct, &vectors, &queries);
+}
+
+#[test]
+fn keep_the_recall_within_a_topic_that_is_smaller_than_the_list_of_long_points() {
+    let (mut vectors, queries) = generate_priced_topic(128, 200, 100.0);
+    scale_vectors(&mut vectors[..300], 1.1);
+    check_methods(Metric::InnerProduct, &vectors, &queries);
+}
+
+#[test]
+fn keep_the_recall_within_a_long_topic_that_the_codes_rank_last() {
+    let (vectors, queries) = generate_priced_topic(128, 700, 1000.0);
+    check_methods(Metric::InnerProduct, &vectors, &queries);
+}
+
+/// Returns the number of `queries` whose search reads all `vectors`, which must have no codes.
+fn count_scans(metric: Metric, vectors: &[Vector], queries: &[Vector]) -> usize {
+    let table = Table::new(create_options(vectors[0].len() as u32, metric));
+    table.insert_vectors(vectors, 1000);
+    table.finish_pending_work();
+    let scratch = &mut SearchScratch::default();
+    let is_scanned = |vector: &&Vector| {
+        let query = SearchQuery {
+            slack: 0.26,
+            ..create_query(vector, 10, 32)
+        };
+        table.graph.search(query, &table.vectors, scratch);
+        scratch.get_costs().vector_count >= vectors.len()
+    };
+    queries.iter().filter(is_scanned).count()
+}
+
+/// Adds `centers` to `vectors` in turn.
+fn add_centers(vectors: &mut [Vector], centers: &[Vector]) {
+    for (vector, center) in vectors.iter_mut().zip(centers.iter().cycle()) {
+        (vector.iter_mut().zip(center)).for_each(|(value, offset)| *value += offset);
+    }
+}
+
+/// Makes `member_count` of the unit `vectors` near-duplicates of norm 4 along the first axis.
+fn add_long_cluster(vectors: &mut [Vector], member_count: usize) {
+    scale_vectors(&mut vectors[..member_count], 0.2);
+    (vectors[..member_count].iter_mut()).for_each(|vector| vector[0] += 4.0);
+    vectors.shuffle(&mut Generator::new(1, 4).rng);
+}
+
+#[test]
+fn do_not_scan_because_of_a_tight_cluster_of_long_vectors() {
+    // Only the larger cluster has five sampled entry points.
+    let scan_counts = [300, 1000].map(|member_count| {
+        let mut vectors = generate_unit_vectors(24, 1, VECTOR_COUNT + QUERY_COUNT);
+        let queries = vectors.split_off(VECTOR_COUNT);
+        add_long_cluster(&mut vectors, member_count);
+        count_scans(Metric::InnerProduct, &vectors, &queries)
+    });
+    assert_eq!(scan_counts, [0, 0]);
+}
+
+#[test]
+fn rarely_scan_beside_a_long_hub() {
+    let mut vectors = generate_unit_vectors(24, 1, 2 * VECTOR_COUNT);
+    let mut queries = vectors.split_off(VECTOR_COUNT);
+    // The hub's products are then just below those of the results.
+    queries.retain(|query| (0.17..0.19).contains(&query[0]));
+    queries.truncate(QUERY_COUNT);
+    add_long_cluster(&mut vectors, 200);
+    let scan_count = count_scans(Metric::InnerProduct, &vectors, &queries);
+    assert!(
+        scan_count <= 8,
+        "{scan_count} of {QUERY_COUNT} searches scan"
+    );
+}
+
+#[test]
+fn rarely_scan_for_queries_beside_clusters() {
+    let mut generator = Generator::new(1, 5);
+    let mut generate_noise = |count, deviation| {
+        Vec::from_iter((0..count).map(|_| generator.generate_noise(24, deviation)))
+    };
+    let centers = generate_noise(100, 1.0);
+    let (mut vectors, mut queries) = (generate_noise(60_000, 0.25), generate_noise(100, 0.6));
+    add_centers(&mut vectors, &centers);
+    add_centers(&mut queries, &centers);
+    let scan_count = count_scans(Metric::L2, &vectors, &queries);
+    assert!(scan_count <= 10, "{scan_count} of 100 searches scan");
 }

@@ -10,7 +10,7 @@ mod traversal;
 
 pub use traversal::FilteredTraversal;
 
-use super::control::{check_coverage, detect_ignored_long_points, detect_ignored_norms};
+use super::control::{check_coverage, detect_ignored_long_points};
 use super::hubs::{HubProbe, Hubs};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::{Neighbor, SearchQuery, SearchScratch};
@@ -127,7 +127,7 @@ fn collect_past_hubs<Filter: NodeFilter, Inner: HubProbe>(
 ) -> bool {
     let (result_count, accepted_width) = (task.query.result_count, task.accepted_width);
     let budget = Budget::Total(HUB_TEST_DISTANCE_COUNT);
-    lifted.least_distance = traversal.least_distance;
+    (lifted.least_distance, lifted.is_lifted) = (traversal.least_distance, true);
     let mut add_hidden_nodes = |traversal: &mut FilteredTraversal,
                                 hubs: &mut Hubs,
                                 probe: &mut Inner,
@@ -138,6 +138,7 @@ fn collect_past_hubs<Filter: NodeFilter, Inner: HubProbe>(
             expands_rejected_nodes: true,
             ..*task
         };
+        task.query.slack = hubs.lift_probe(probe).choose_slack(task.query.slack, seeds);
         loop {
             task.distance_count = 0;
             lifted.start_from(&mut hubs.lift_probe(probe), seeds);
@@ -303,16 +304,11 @@ impl Graph {
             let coverage = (&routed[..], task.distance_count > max_distance_count);
             is_finished
                 && check_coverage(&mut exact_probe, coverage, query, &view, sample_distances)
-                && !detect_ignored_norms(
-                    &mut exact_probe,
-                    &ranking.neighbors,
-                    &view,
-                    sample_distances,
-                )
         };
         let is_finished = search_nodes()
             && !detect_ignored_long_points(
                 &mut exact_probe,
+                code_query,
                 &ranking.neighbors,
                 &view,
                 sample_distances,

@@ -57,6 +57,8 @@ pub struct FilteredTraversal {
     last_result_expansion: usize,
     /// The origin from which the slack is measured.
     pub(super) least_distance: f32,
+    /// A lifted traversal only adds candidates, so it counts as converged once it has overflowed.
+    pub(super) is_lifted: bool,
     step_candidates: Vec<Candidate>,
     step_nodes: Vec<NodeId>,
     expanded_nodes: Vec<u32>,
@@ -184,7 +186,9 @@ impl FilteredTraversal {
         }
         let mut slack_factor = SLACK_FACTOR;
         if self.has_overflowed(task.query) {
-            if self.routed_distances.len() >= CONVERGENCE_FACTOR * self.last_result_expansion {
+            if self.is_lifted
+                || self.routed_distances.len() >= CONVERGENCE_FACTOR * self.last_result_expansion
+            {
                 return Routing::Converged;
             }
             slack_factor *= REQUIRED_SLACK_FRACTION;
