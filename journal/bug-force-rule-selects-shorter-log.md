@@ -12,6 +12,9 @@ a node that is loading has applied less still. Nothing showed the end of the log
 **Fix.** `INFO replication` has `log_rank`: the order by which a formation selects its log, as text of a fixed width. It does not depend on the store. The manual
 selects by it and waits for a loading node. `detail` now always says that a node is loading; any other text used to hide that.
 
+An independent tester (a model) of this fix found two nodes that ranked wrongly, each of which cost 1,000 keys or more. A fenced lone primary with an old disk had the latest term; it now reports zeros. A node
+with a full disk reported zeros; it now omits the field, so that the operator waits for it. Its 106 random trials of the procedure lost nothing.
+
 **Rejected, without building them.**
 
 - Refusing the force while a reachable node has a later log. A node probes only voters and seeds, so it would miss a longer read replica, and the manual would need

@@ -1,5 +1,8 @@
 """The rule of docs/operations.md that selects the node for FAILOVER FORCE."""
 
+import shutil
+from pathlib import Path
+
 import pytest
 import redis
 from failover_load import try_write, wait_for_voters
@@ -71,3 +74,22 @@ def test_rank_a_forced_history_above_a_longer_abandoned_log(
     wait_until(lambda: try_force(replica), "FAILOVER FORCE")
 
     assert read_log_rank(replica) > abandoned_rank
+
+
+def test_rank_a_fenced_old_disk_below_its_replica(
+    cluster: Cluster, primary: Node, tmp_path: Path
+) -> None:
+    write_key([primary], "first")
+    primary.execute("SAVE")
+    primary.pause()
+    shutil.copytree(primary.data_directory, tmp_path / "old")
+    primary.resume()
+    write_key([primary], "last")
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    primary.kill()
+    shutil.rmtree(primary.data_directory)
+    shutil.copytree(tmp_path / "old", primary.data_directory)
+    primary.start()
+    wait_until(lambda: "old" in primary.get_info().get("detail", ""), "the fencing")
+
+    assert read_log_rank(primary) < read_log_rank(replica)

@@ -233,6 +233,7 @@ def test_resume_a_replica_whose_log_failed_once_space_returns(
     replica.execute("SAVE")
     filler_path = fill_disk(small_disk)
     write_until_log_fails(keys, primary, replica)
+    assert replica.get_info().get("log_rank", "absent").strip("0-")
     keys.write_batches(primary, 10)
 
     filler_path.unlink()

@@ -39,10 +39,11 @@ impl Context {
     }
 
     /// Returns the rank of the log's last entry, committed or not, as text that sorts in the order
-    /// of `PeerState::get_log_rank`. Returns `None` instead of waiting for the disk: consensus reads
-    /// the same headers periodically, and caches them.
+    /// of `PeerState::get_log_rank`. Returns `None` if the log has failed, and instead of waiting for
+    /// the disk: consensus reads the same headers periodically, and caches them.
     pub fn format_log_rank(&self) -> Option<String> {
-        let (forced_at_unix_ms, last_log_id) = if self.log.get_failure().is_some() {
+        let (forced_at_unix_ms, last_log_id) = if self.get_consensus_status().is_fenced {
+            // A start as the only voter has given an old disk a later term than the current log.
             (0, None)
         } else {
             let _runtime_guard = self.runtime.enter();
