@@ -243,6 +243,7 @@ commit after it restores 5ac28ac.
 - [One slow replica throttled every sync of large documents](bug-slow-replica-blocks-large-documents.md)
 - [Searches among many placeholders are slow](bug-slow-searches-among-placeholders.md)
 - [Queries that ignore the dominant elements had a low recall](bug-unevenly-scaled-vectors.md)
+- [Ordinary searches scanned the index beside clusters of long vectors](bug-scans-beside-long-clusters.md)
 - [Small inner products tied in the score](bug-small-inner-products.md)
 - [A majority of placeholders shortened searches under `IP`](bug-placeholders-shorten-slack.md)
 - [`VECTOR_RANGE` on a graph misses a few matches](bug-range-misses-matches.md)
