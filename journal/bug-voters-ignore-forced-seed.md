@@ -31,8 +31,22 @@ and so took such a seed for a silent one.
 **Fix.** The network remembers the advertised address from that refusal. For a seed that was never a voter's address, the call is repeated there: in the recovery of a
 voter, in `FAILOVER FORCE`, in a forced primary's announcements, and in the checks of an empty node. Raft and formations still accept only the dialed address.
 
-**What remains.** A successor that inherits the alias as a superseded voter resolves it only if its own `--replica-of` has it too.
-
 **Cost.** One more handshake for each such call.
 
 **Tests.** The `localhost` cases of `test_form_no_group_while_a_seed_knows_of_a_force`, and `test_announce_a_force_to_a_seed_with_an_alias`, in the same file.
+
+## An inherited alias
+
+**Found by** an independent tester (a model) of the fixes for reused addresses and aliases.
+
+**How it showed.** After a force, the leadership moved to an added voter, or the forced node restarted with other flags. The superseded voter, which was known only by an
+alias, returned and acknowledged writes beside the new primary.
+
+**Cause.** The alias was in `superseded_voters`, but a node resolved only its own current seeds.
+
+**Fix.** It resolves superseded voters too. A successor cannot tell an alias from a voter's name with a stale DNS record, so the reply of a node with another address no
+longer ends the contact. That had also been wrong for a load balancer, whose first backend ended it for all.
+
+**Cost.** An alias stays in the list for good, like a lost voter's address: a refused handshake and a probe every 250 ms.
+
+**Tests.** The `flags` and `primary` cases of `test_announce_a_force_to_a_seed_with_an_alias`, and `test_announce_a_force_to_each_node_behind_an_alias`.

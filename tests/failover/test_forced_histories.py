@@ -243,7 +243,10 @@ def test_find_the_voters_through_a_seed_after_all_known_ones_were_replaced(
     assert removed.get_info()["is_voter"] == "0"
 
 
-def test_announce_a_force_to_a_seed_with_an_alias(cluster: Cluster, primary: Node) -> None:
+@pytest.mark.parametrize("change", ["none", "flags", "primary"])
+def test_announce_a_force_to_a_seed_with_an_alias(
+    cluster: Cluster, primary: Node, change: str
+) -> None:
     forced = stop_replica_with_checkpoint(cluster, primary)
     successor = cluster.start_replica(primary).wait_until_serving()
     primary.execute("VOTER", "ADD", "127.0.0.1", successor.port)
@@ -253,7 +256,34 @@ def test_announce_a_force_to_a_seed_with_an_alias(cluster: Cluster, primary: Nod
     successor.kill()
     forced.flags["replica_of"] = f"localhost:{successor.port}"
     force_failover(cluster, forced)
+    leader = cluster.wait_for_primary([forced])
+    if change == "flags":
+        forced.restart(replica_of=primary.address)
+    elif change == "primary":
+        leader = cluster.start_replica(forced).wait_until_serving()
+        change_voters(cluster, [forced], "ADD", leader)
+        wait_for_voters([forced, leader])
+        change_voters(cluster, [forced, leader], "REMOVE", forced)
+        cluster.wait_for_primary([leader])
 
     successor.start()
+
+    wait_until(lambda: successor.get_info().get("master_port") == str(leader.port), "the demotion")
+
+
+def test_announce_a_force_to_each_node_behind_an_alias(cluster: Cluster, primary: Node) -> None:
+    forced = stop_replica_with_checkpoint(cluster, primary)
+    successor = cluster.start_replica(primary).wait_until_serving()
+    change_voters(cluster, [primary], "ADD", successor)
+    wait_for_voters([primary, successor])
+    change_voters(cluster, [primary, successor], "REMOVE", primary)
+    primary.kill()
+    successor.kill()
+    alias = cluster.create_proxy(cluster.start_primary())
+    forced.flags["replica_of"] = alias.address
+    force_failover(cluster, forced)
+    wait_until(lambda: "superseded voter" in forced.read_log(), "a round of announcements")
+
+    alias.target_port = successor.start().port
 
     wait_until(lambda: successor.get_info().get("master_port") == str(forced.port), "the demotion")

@@ -1,14 +1,20 @@
 """A node without data meets another cluster at an address that its own cluster has used."""
 
 import os
+import select
 import shutil
+import socket
 
 import pytest
 from failover_load import change_voters, force_failover, replace_disk, try_write, wait_for_voters
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, Proxy, wait_for_convergence, wait_until
 
 PAUSE_BYTES = 2 << 20
+# A node whose first probe times out, as it can on an overloaded machine, counts as stopped.
+MAX_START_COUNT = 3
+PREAMBLE_SERVICE_OFFSET = 4
+CONSENSUS_SERVICE = b"\x01"
 KNOWN_CLUSTER_REASON = "another cluster than this node's data directory"
 AMBIGUITY_REASON = "while its other seeds are silent, the node equals a replica of that primary"
 
@@ -28,7 +34,7 @@ def assert_refusal(node: Node, reason: str) -> None:
     assert wait_until(find_decision, "a refusal or a sync")["state"] != "serving"
 
 
-def stop_with_checkpoint(replica: Node, voter: Node) -> None:
+def stop_with_checkpoint(replica: Node, voter: Node | Proxy) -> None:
     """Waits for a stored commit of `voter`, whose address must not be in the flags of `replica`."""
     replica.wait_until_serving().execute("SAVE")
     state_path = replica.data_directory / "consensus.state"
@@ -36,7 +42,7 @@ def stop_with_checkpoint(replica: Node, voter: Node) -> None:
     replica.kill()
 
 
-def stop_without_checkpoint(replica: Node, voter: Node) -> None:
+def stop_without_checkpoint(replica: Node, voter: Node | Proxy) -> None:
     """Leaves the directory of an unfinished sync."""
     stop_with_checkpoint(replica, voter)
     shutil.rmtree(replica.data_directory / "checkpoint")
@@ -243,3 +249,161 @@ def test_find_the_voters_through_a_seed_while_another_cluster_answers(cluster: C
 
     assert stale.wait_until_serving().execute("EXISTS", "later") == 1
     assert reused.is_primary()
+
+
+def start_replica_in_tie(cluster: Cluster, *seeds: Node) -> Node:
+    """Returns an empty replica that has refused each of `seeds` because of another."""
+
+    def has_refused_seeds() -> bool:
+        return all(f"name {seed.address}, which" in replica.read_log() for seed in seeds)
+
+    def has_decided() -> bool:
+        return has_refused_seeds() or replica.get_info()["state"] == "serving"
+
+    for _ in range(MAX_START_COUNT):
+        replica = cluster.start_replica(*seeds)
+        wait_until(has_decided, "a tie or a sync")
+        if has_refused_seeds():
+            return replica
+        replica.kill()
+    raise AssertionError(f"each of {MAX_START_COUNT} replicas followed a cluster despite the tie")
+
+
+def test_follow_a_primary_once_a_tie_has_ended(cluster: Cluster, primary: Node) -> None:
+    write_key(cluster, [primary], "own")
+    foreign = cluster.start_primary()
+    replica = start_replica_in_tie(cluster, primary, foreign)
+
+    foreign.kill()
+
+    assert replica.wait_until_serving().execute("EXISTS", "own") == 1
+
+
+def test_follow_a_new_seed_after_a_second_restart(cluster: Cluster, primary: Node) -> None:
+    replica = cluster.create_node(replica_of=f"localhost:{primary.port}").start()
+    stop_without_checkpoint(replica, primary)
+    primary.kill()
+    successor = cluster.create_node()
+    replica.start(replica_of=successor.address).kill()
+    write_key(cluster, [successor.start()], "new")
+
+    assert replica.start().wait_until_serving().execute("EXISTS", "new") == 1
+
+
+def test_follow_moved_voters_through_an_unchanged_seed(cluster: Cluster) -> None:
+    voters = cluster.start_voters([4, 3])
+    wait_for_voters(voters)
+    write_key(cluster, voters, "own")
+    seed = cluster.create_proxy(voters[0])
+    replica = cluster.start_replica(seed)
+    stop_without_checkpoint(replica, voters[0])
+    moved_voters = [cluster.create_node(shards=voter.flags["shards"]) for voter in voters]
+    for voter, moved in zip(voters, moved_voters, strict=True):
+        voter.kill()
+        voter.data_directory.rename(moved.data_directory)
+    seed.target_port = cluster.start_group(moved_voters)[1].port
+
+    assert replica.start().wait_until_serving().execute("EXISTS", "own") == 1
+
+
+@pytest.mark.parametrize(
+    "voter_count",
+    [
+        2,
+        pytest.param(
+            1, marks=pytest.mark.xfail(reason="the silent seed could cause a tie", strict=False)
+        ),
+    ],
+)
+def test_probe_no_seed_that_cannot_change_the_majority(cluster: Cluster, voter_count: int) -> None:
+    voters = cluster.start_voters([4] * voter_count)
+    wait_for_voters(voters)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        seeds = [f"127.0.0.1:{listener.getsockname()[1]}", *(voter.address for voter in voters)]
+
+        cluster.create_node(replica_of=",".join(seeds)).start().wait_until_serving().kill()
+
+        while select.select([listener], [], [], 0)[0]:
+            with listener.accept()[0] as connection:
+                assert not connection.recv(64).startswith(
+                    CONSENSUS_SERVICE, PREAMBLE_SERVICE_OFFSET
+                )
+
+
+def start_clusters_with_shared_address(cluster: Cluster) -> tuple[Node, Node, Node]:
+    """Returns a voter, a lone primary at the address of another voter, and that one's replica."""
+    *voters, reused = cluster.start_voters()
+    wait_for_voters(cluster.nodes)
+    replace_disk(reused, None)
+    # The original must not reach the node before it has a cluster of its own.
+    for voter in voters:
+        voter.pause()
+    write_key(cluster, [reused.start(voters=None)], "new")
+    member = cluster.start_replica(reused).wait_until_serving()
+    write_key(cluster, [reused], "later")
+    wait_for_convergence([reused, member])
+    for voter in voters:
+        voter.resume()
+    return voters[0], reused, member
+
+
+def test_count_the_replica_of_a_new_cluster_at_a_listed_address(cluster: Cluster) -> None:
+    original, _, member = start_clusters_with_shared_address(cluster)
+
+    assert start_replica_in_tie(cluster, original, member).get_info()["state"] != "serving"
+
+
+@pytest.mark.xfail(reason="a majority of listed voters is not probed", strict=False)
+def test_count_a_listed_address_for_the_cluster_that_runs_there(cluster: Cluster) -> None:
+    seeds = start_clusters_with_shared_address(cluster)
+
+    for _ in range(8):
+        replica = cluster.start_replica(*seeds)
+        assert replica.wait_until_serving().execute("EXISTS", "new") == 1
+        replica.kill()
+
+
+@pytest.mark.xfail(reason=AMBIGUITY_REASON, strict=False)
+def test_count_a_distant_seed(cluster: Cluster, primary: Node) -> None:
+    _, proxy = cluster.start_proxied_primary()
+    proxy.round_trip_s = 0.35
+
+    assert_refusal(cluster.start_replica(primary, proxy), "another cluster")
+
+
+@pytest.mark.xfail(reason=AMBIGUITY_REASON, strict=False)
+@pytest.mark.parametrize("has_served", [False, True])
+def test_keep_a_replica_with_an_unfinished_sync_from_a_reused_seed(
+    cluster: Cluster, has_served: bool
+) -> None:
+    primary, proxy = cluster.start_proxied_primary()
+    primary.execute("HSET", "own", "field", os.urandom(3 * PAUSE_BYTES))
+    if not has_served:
+        proxy.pause_byte_count = PAUSE_BYTES
+    foreign = cluster.create_node()
+    replica = cluster.start_replica(proxy, foreign, failpoints="second-stage")
+    wait_until(lambda: proxy.forwarded_byte_count >= PAUSE_BYTES, "the transfer")
+    if has_served:
+        replica.wait_until_serving()
+    for node in (replica, primary):
+        node.kill()
+    shutil.rmtree(replica.data_directory / "checkpoint", ignore_errors=True)
+    cluster.wait_for_primary([foreign.start()])
+
+    assert_refusal(replica.start(), "another cluster")
+
+
+def test_stay_with_a_running_primary_despite_a_new_seed(cluster: Cluster) -> None:
+    primary, proxy = cluster.start_proxied_primary()
+    write_key(cluster, [primary], "own")
+    # The other cluster's primary answers first.
+    proxy.round_trip_s = 0.03
+    foreign = cluster.start_primary()
+
+    def has_kept_cluster() -> bool:
+        replica = cluster.start_replica(primary)
+        stop_without_checkpoint(replica, proxy)
+        replica.start(replica_of=foreign.address)
+        return bool(replica.wait_until_serving().execute("EXISTS", "own"))
+
+    assert any(has_kept_cluster() for _ in range(MAX_START_COUNT))

@@ -22,10 +22,24 @@ pub async fn announce_leader(context: &Context, address: &str) -> Result<PeerSta
         .await
         .map_err(|error| error.to_string())?;
     let create_request = || Request::Announce(own.clone().into());
-    match own.superseded_voters.contains(address) && !own.voters.contains(address) {
-        true => context.fetch_seed_state(address, create_request).await,
-        false => (context.fetch_peer_state(address, create_request(), PROBE_TIMEOUT)).await,
+    let result = (context.fetch_peer_state(address, create_request(), PROBE_TIMEOUT)).await;
+    let advertised = context.resolve_seed(address);
+    let is_superseded = own.superseded_voters.contains(address) && !own.voters.contains(address);
+    if result.is_ok() || advertised == address || !is_superseded {
+        return result;
     }
+    // An alias stays in `superseded_voters`, because it may lead to another node later.
+    let peer = (context.fetch_peer_state(&advertised, Request::Probe(None), PROBE_TIMEOUT)).await?;
+    match is_peer_settled(&own, &peer) {
+        true => Ok(peer),
+        false => (context.fetch_peer_state(&advertised, create_request(), PROBE_TIMEOUT)).await,
+    }
+}
+
+/// True if `peer` knows of the history of `own`, or belongs to another cluster.
+fn is_peer_settled(own: &PeerState, peer: &PeerState) -> bool {
+    let peer_unix_ms = peer.min_forced_at_unix_ms.max(peer.get_forced_at_unix_ms());
+    peer_unix_ms == own.get_forced_at_unix_ms() || peer.conflicts_with(own.history)
 }
 
 /// On a read replica of a forced history, copies the primary's superseded voters until there are
@@ -87,7 +101,7 @@ pub async fn run_announcements(context: Arc<Context>, session: Arc<Session>) {
                 .map(|address| announce_leader(&context, address)),
         )
         .await;
-        let errors: BTreeMap<_, _> = (addresses.iter().cloned().zip(&peers))
+        let errors: BTreeMap<_, _> = (addresses.into_iter().zip(&peers))
             .filter_map(|(address, result)| Some((address, result.as_ref().err()?.clone())))
             .collect();
         if errors != logged_errors && Instant::now() >= next_log_time {
@@ -97,24 +111,22 @@ pub async fn run_announcements(context: Arc<Context>, session: Arc<Session>) {
             (logged_errors, next_log_time) = (errors.clone(), Instant::now() + LOG_INTERVAL);
         }
         *session.announcement_errors.lock() = errors;
-        for (address, peer) in addresses.iter().zip(peers) {
-            let Ok(peer) = peer else { continue };
+        for peer in peers.into_iter().flatten() {
             // If this fails, the peer only gets another announcement.
-            drop(record_reply(&context, address, peer).await);
+            drop(record_reply(&context, peer).await);
         }
     }
 }
 
 /// Stops contacting `peer` once it knows of this history. If it knows of another forced one, the
 /// voters of that are contacted too, until the earlier of the two primaries has yielded.
-async fn record_reply(context: &Context, address: &str, peer: PeerState) -> io::Result<()> {
+async fn record_reply(context: &Context, peer: PeerState) -> io::Result<()> {
     let own = context.read_peer_state().await?;
-    let own_unix_ms = own.get_forced_at_unix_ms();
     let peer_unix_ms = peer.min_forced_at_unix_ms.max(peer.get_forced_at_unix_ms());
-    let is_settled = peer_unix_ms == own_unix_ms || peer.conflicts_with(own.history);
+    let is_settled = is_peer_settled(&own, &peer);
     let update = context.update_durable_state(|state| {
         if is_settled {
-            state.superseded_voters.remove(address);
+            state.superseded_voters.remove(&peer.address);
         } else if peer_unix_ms > 0 && !peer.is_restored {
             let voters = &peer.voters | &peer.announced_voters;
             state.superseded_voters.extend(&voters - &own.voters);

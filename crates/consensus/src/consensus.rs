@@ -95,9 +95,6 @@ impl Consensus {
             && state.configured_voters.len() > 1
             && (stored.as_ref())
                 .is_some_and(|old| old.configured_voters != state.configured_voters);
-        let new_seed_addresses = (stored.as_ref())
-            .map(|old| &state.seed_addresses - &old.seed_addresses)
-            .unwrap_or_default();
         if stored.as_ref() != Some(&state) {
             let result = environment.state_file.write_state(state.encode()).await;
             // A node must start on a full disk. The next change of the state stores the rest too.
@@ -115,7 +112,6 @@ impl Consensus {
         let context = Arc::new(Context::new(config, environment, state, commands));
         context.volatile.lock().voters = voters;
         context.volatile.lock().ignores_flags = ignores_flags;
-        context.volatile.lock().new_seed_addresses = new_seed_addresses;
         context.volatile.lock().needs_following = has_reset_log;
         context.publish_status();
         let tasks = [

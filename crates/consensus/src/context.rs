@@ -27,6 +27,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
 use vecgraft_model::NodeAddress;
 
 /// A node that does not describe itself within this time is taken to be unreachable.
@@ -87,10 +88,8 @@ pub struct VolatileState {
     pub discovered_voters: Addresses,
     /// A lone primary was restarted with several `--voters`.
     pub ignores_flags: bool,
-    /// The addresses that were added to `--replica-of` since the previous start.
-    pub new_seed_addresses: Addresses,
-    /// The latest answer of each node in the flags that this one has probed while it had no data.
-    pub named_nodes: BTreeMap<NodeAddress, PeerState>,
+    /// The latest answer, and its time, of each node that this one has probed while it had no data.
+    pub named_nodes: BTreeMap<NodeAddress, (PeerState, Instant)>,
     /// What to report while the node has no session that knows better.
     pub leader_address: Option<NodeAddress>,
     pub voters: Addresses,
@@ -277,12 +276,14 @@ impl Context {
         extract_peer_state(address, self.call_peer(address, request, timeout).await)
     }
 
-    /// Returns `address`, or the advertised one if a call has shown that it is an alias in
-    /// `--replica-of`. A voter's address is no alias: it leads elsewhere only by a stale DNS record.
+    /// Returns `address`, or the advertised one if a call has shown that it is an alias from the
+    /// `--replica-of` of this node or of a forced one. A voter's address is no alias: it leads
+    /// elsewhere only by a stale DNS record.
     pub fn resolve_seed(&self, address: &str) -> NodeAddress {
         let durable = self.durable.lock();
-        let may_be_alias =
-            durable.seed_addresses.contains(address) && !durable.seen_voters.contains(address);
+        let is_seed =
+            durable.seed_addresses.contains(address) || durable.superseded_voters.contains(address);
+        let may_be_alias = is_seed && !durable.seen_voters.contains(address);
         (self.network.find_advertised_address(address))
             .filter(|advertised| may_be_alias && *advertised != durable.address)
             .unwrap_or_else(|| address.to_owned())

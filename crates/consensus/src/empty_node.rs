@@ -5,10 +5,20 @@
 
 use crate::context::{Context, PROBE_TIMEOUT};
 use crate::durable_state::DurableState;
+use crate::known_commit::KnownCommit;
 use crate::membership::Addresses;
 use crate::message::Request;
 use crate::peer_state::PeerState;
+use crate::raft_clock::scale_call_timeout;
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A silent node's last answer counts for this long, so that its restart or a stall reverses no
+/// refusal.
+const MAX_ANSWER_AGE: Duration = Duration::from_secs(5);
 
 /// Fails if `own` knows of no commit, and its flags do not lead to the cluster of `leader`, which is
 /// a primary or the coordinator of a formation.
@@ -37,7 +47,7 @@ pub async fn check_empty_node(
     if own.history.is_some() || !has_flags {
         return Ok(());
     }
-    let peers = probe_named_nodes(context, &mut state, leader).await;
+    let peers = probe_named_nodes(context, &mut state, leader, false).await;
     check_named_nodes(&state, leader, &peers)
 }
 
@@ -60,17 +70,44 @@ pub async fn check_peer_cluster(
             false => Ok(()),
         };
     }
-    let peers = probe_named_nodes(context, &mut state, node).await;
+    let stops_at_majority = !state.is_voter;
+    let mut peers = probe_named_nodes(context, &mut state, node, stops_at_majority).await;
     if let Some(commit) = &state.known_commit {
+        let leads_to_voter = |seed: &String| {
+            let advertised = context.network.find_advertised_address(seed);
+            node.voters.contains(seed) || advertised.is_some_and(|a| node.voters.contains(&a))
+        };
         // The cluster id changes when all voters restart empty or on backups, or all have moved.
-        let new_seeds = context.volatile.lock().new_seed_addresses.clone();
         let is_successor = commit.voters.is_subset(&node.voters)
-            || (new_seeds.iter()).any(|seed| node.voters.contains(&context.resolve_seed(seed)));
-        if state.is_voter || is_loading || !is_successor {
+            || state.seed_addresses.iter().any(leads_to_voter)
+            || peers.iter().any(|peer| is_member(peer, node));
+        if state.is_voter || is_loading || !is_successor || has_leader(context, commit, node).await
+        {
             return Err("it belongs to another cluster than this node's data directory".to_owned());
         }
     }
-    check_other_clusters(&state, node, &peers)
+    // An address that two clusters list as a voter counts for the one that runs there.
+    let shared_voters: Addresses = (peers.iter().filter(|peer| is_foreign(peer, node)))
+        .flat_map(|peer| &peer.voters & &node.voters)
+        .collect();
+    let (mut node, named_addresses) = (node.clone(), list_named_addresses(&state));
+    for voter in probe_nodes(context, shared_voters).await {
+        if get_cluster_id(&voter).is_some_and(|id| Some(id) != get_cluster_id(&node)) {
+            node.voters.remove(&voter.address);
+            peers.extend(named_addresses.contains(&voter.address).then_some(voter));
+        }
+    }
+    check_other_clusters(&state, &node, &peers)
+}
+
+/// True if a voter of `commit` that is no voter of `successor` leads its history or a later one.
+async fn has_leader(context: &Context, commit: &KnownCommit, successor: &PeerState) -> bool {
+    let voters = probe_nodes(context, &commit.voters - &successor.voters).await;
+    voters.iter().any(|voter| {
+        voter.is_leading()
+            && get_cluster_id(voter) == Some(commit.history.cluster_id)
+            && voter.get_forced_at_unix_ms() >= commit.history.forced_at_unix_ms
+    })
 }
 
 /// Returns the addresses of the other nodes in `--voters` and `--replica-of`.
@@ -82,29 +119,52 @@ fn list_named_addresses(state: &DurableState) -> Addresses {
 
 /// Returns the nodes in the flags of `state` that answer, except for the voters of `leader`.
 /// Replaces each alias among the seeds of `state` with the advertised address.
+/// With `stops_at_majority`, returns once most of those nodes are of the cluster of `leader`.
 async fn probe_named_nodes(
     context: &Context,
     state: &mut DurableState,
     leader: &PeerState,
+    stops_at_majority: bool,
 ) -> Vec<PeerState> {
-    let addresses = list_named_addresses(state);
-    let mut peers = probe_nodes(context, &addresses - &leader.voters).await;
-    let seeds = state.seed_addresses.iter();
-    state.seed_addresses = seeds.map(|seed| context.resolve_seed(seed)).collect();
-    let advertised_addresses = &list_named_addresses(state) - &addresses;
-    peers.extend(probe_nodes(context, &advertised_addresses - &leader.voters).await);
-    peers
+    let seeds = state.seed_addresses.clone();
+    let probed_addresses = &list_named_addresses(state) - &leader.voters;
+    let mut probes: FuturesUnordered<_> = (probed_addresses.iter())
+        .map(|address| probe_node(context, address))
+        .collect();
+    loop {
+        state.seed_addresses = (seeds.iter().map(|seed| context.resolve_seed(seed))).collect();
+        let addresses = list_named_addresses(state);
+        let peers = list_recent_answers(context, &(&addresses - &leader.voters));
+        let member_count = (&addresses & &leader.voters).len()
+            + peers.iter().filter(|peer| is_member(peer, leader)).count();
+        let has_majority = 2 * member_count > addresses.len();
+        if (stops_at_majority && has_majority) || probes.next().await.is_none() {
+            return peers;
+        }
+    }
 }
 
-/// Returns the previous answer of a silent node, so that its restart or a stall reverses no refusal.
 async fn probe_nodes(context: &Context, addresses: Addresses) -> Vec<PeerState> {
-    let probes = (addresses.iter())
-        .map(|address| context.fetch_peer_state(address, Request::Probe(None), PROBE_TIMEOUT));
-    let peers = join_all(probes).await.into_iter().flatten();
-    let named_nodes = &mut context.volatile.lock().named_nodes;
-    named_nodes.extend(peers.map(|peer| (peer.address.clone(), peer)));
+    join_all(addresses.iter().map(|address| probe_node(context, address))).await;
+    list_recent_answers(context, &addresses)
+}
+
+/// Stores the answer for `list_recent_answers`, under the advertised address.
+async fn probe_node(context: &Context, address: &str) {
+    if let Ok(peer) = (context.fetch_seed_state(address, || Request::Probe(None))).await {
+        let named_nodes = &mut context.volatile.lock().named_nodes;
+        named_nodes.insert(peer.address.clone(), (peer, Instant::now()));
+    }
+}
+
+fn list_recent_answers(context: &Context, addresses: &Addresses) -> Vec<PeerState> {
+    // An answer must outlast the slowest probe of its round, whose timeout is scaled too.
+    let max_age = MAX_ANSWER_AGE.max(3 * scale_call_timeout(PROBE_TIMEOUT));
+    let named_nodes = &context.volatile.lock().named_nodes;
     (addresses.iter())
-        .filter_map(|address| named_nodes.get(address).cloned())
+        .filter_map(|address| named_nodes.get(address))
+        .filter(|(_, answer_time)| answer_time.elapsed() < max_age)
+        .map(|(peer, _)| peer.clone())
         .collect()
 }
 
@@ -116,6 +176,10 @@ fn get_cluster_id(node: &PeerState) -> Option<u64> {
 fn is_foreign(peer: &PeerState, leader: &PeerState) -> bool {
     (peer.is_voter && peer.is_backup)
         || get_cluster_id(peer).is_some_and(|id| Some(id) != get_cluster_id(leader))
+}
+
+fn is_member(peer: &PeerState, leader: &PeerState) -> bool {
+    !is_foreign(peer, leader) && get_cluster_id(peer).is_some()
 }
 
 /// Fails if `peers`, the result of `probe_named_nodes`, show that the flags of `state` may mean
@@ -159,12 +223,11 @@ fn check_named_nodes(
     peers: &[PeerState],
 ) -> Result<(), String> {
     check_other_clusters(state, leader, peers)?;
-    let is_member = |peer: &PeerState| !is_foreign(peer, leader) && get_cluster_id(peer).is_some();
     let superseded_voters: Addresses = &state.configured_voters & &leader.superseded_voters;
     // A voter that has lost its disk must rejoin even if its flags are out of date.
     let is_related = !list_named_addresses(state).is_disjoint(&leader.voters)
         || leader.voters.contains(&state.address)
-        || peers.iter().any(is_member)
+        || peers.iter().any(|peer| is_member(peer, leader))
         || superseded_voters.len() > 1;
     match is_related {
         true => Ok(()),
