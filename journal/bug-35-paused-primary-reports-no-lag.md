@@ -8,4 +8,7 @@ Found by an independent tester (a model): history checks.
 
 **Fix.** The note carries the time at which a quorum last acknowledged this node's leadership.
 
-**Test.** `test_count_a_pause_as_lag_on_a_deposed_primary` in `tests/failover/test_write_pipeline.py`.
+A later history check with five voters found the rest: an `INFO` that ran in the first milliseconds after a pause of 4 s still had the primary's fixed lag of 0. A primary now reports
+the time since that acknowledgement once it reaches 1 s.
+
+**Test.** `test_count_a_pause_as_lag_on_a_deposed_primary` and `test_report_a_pause_as_lag_before_the_primary_learns_of_its_successor` in `tests/failover/test_write_pipeline.py`.

@@ -1,9 +1,11 @@
 """What the write pipeline does while its node has no write quorum."""
 
+import contextlib
 import time
 
 from harness import Cluster, Node, wait_until
 from harness.products import load_churned_products
+from harness.raw_client import RawClient
 
 
 def test_add_a_voter_to_a_durable_primary_that_rebuilt_its_graph(
@@ -45,3 +47,21 @@ def test_count_a_pause_as_lag_on_a_deposed_primary(cluster: Cluster) -> None:
     min_lag_ms = 1000 * (time.monotonic() - write_time) - 100
     info = primary.get_info()
     assert int(info["lag_ms"]) >= min_lag_ms or primary.execute("EXISTS", "key")
+
+
+def test_report_a_pause_as_lag_before_the_primary_learns_of_its_successor(cluster: Cluster) -> None:
+    primary, *followers = cluster.start_voters()
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(RawClient(primary.port)) for _ in range(8)]
+        for client in clients:
+            client.execute("PING")
+        primary.pause()
+        cluster.wait_for_primary(followers).execute("HSET", "key", "value", 1)
+        for follower in followers:
+            follower.pause()
+        # The silence then exceeds the least election timeout.
+        time.sleep(1)
+        for client in clients:
+            client.send_bytes(b"INFO replication\n")
+        primary.resume()
+        assert not any(b"\nlag_ms:0\r" in client.read_reply() for client in clients)

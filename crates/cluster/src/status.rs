@@ -10,6 +10,9 @@ use vecgraft_consensus::{ProposeError, Role};
 use vecgraft_lifecycle::State;
 use vecgraft_model::{CommandError, HistoryPoint, NodeAddress, NodeRole, NodeStatus, ServingState};
 
+/// Followers elect no other primary before this much silence.
+const MIN_SUCCESSION_TIME: Duration = Duration::from_secs(1);
+
 impl Context {
     pub fn get_primary_address(&self) -> Option<NodeAddress> {
         let connected_primary = self.topology.get_primary().map(|view| view.address.clone());
@@ -133,7 +136,14 @@ impl Context {
                 .filter(|_| role == NodeRole::Primary),
         ];
         let lag = match role {
-            NodeRole::Primary => Duration::ZERO,
+            // After a pause, a request can precede the consensus task that ends the leadership.
+            NodeRole::Primary => (self.get_consensus().get_quorum_contact_time()).map_or_else(
+                || self.topology.get_lag(cursor.log_index),
+                |time| match time.elapsed() {
+                    silence if silence >= MIN_SUCCESSION_TIME => silence,
+                    _ => Duration::ZERO,
+                },
+            ),
             _ => self.topology.get_lag(cursor.log_index),
         };
         let primary_address = self.get_primary_address();
