@@ -24,7 +24,8 @@ with a full disk reported zeros; it now omits the field, so that the operator wa
   acknowledged writes.
 - Raising `position` to the end of the log. Clients compare it with the positions of their writes to know what a read sees.
 
-**What remains.** The command obeys an operator who selects another node, so a script that still selects by `position` loses the same writes to `abandoned/`.
+**What remains.** A replica that follows a lone primary's old disk before the fencing takes its term, and so outranks the current replica. Its log is then of the later history, and may hold new writes of its own. No fix was tried;
+it is the expected failure in the tests. The command obeys an operator who selects another node, so a script that still selects by `position` loses the same writes to `abandoned/`.
 
 **Cost.** `INFO replication` decodes two entry headers. It never waits for the disk, and omits the field instead. No format or message has changed.
 

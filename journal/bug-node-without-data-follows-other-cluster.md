@@ -51,8 +51,11 @@ an empty directory, unless that start adds a new address to its flags.
 | A replica refused its new seed after a second restart | A seed was new for one start only | That rule is gone: any seed can lead to a successor | `test_follow_a_new_seed_after_a_second_restart` |
 | A replica refused its own voters, which had moved behind a load balancer | No seed was new | The same | `test_follow_moved_voters_through_an_unchanged_seed` |
 | A silent seed beside three voters delayed each replica by 0.6 s | The check waited for all probes | A read replica stops at a majority of its seeds | `test_probe_no_seed_that_cannot_change_the_majority` |
-| With a new seed and a running former cluster, the first primary to answer won | Both were acceptable | A known voter that leads wins, as it does for a replica with a checkpoint | `test_stay_with_a_running_primary_despite_a_new_seed` |
+| With a new seed and a running former cluster, the first primary to answer won | Both were acceptable | A known voter that answers wins, as it does for a replica with a checkpoint | `test_stay_with_a_running_primary_despite_a_new_seed` |
 | One seed of the original beat three replicas of a backup that ran at a voter's address | They passed for the replicas of an emptied primary | An address that two answering clusters list is probed | `test_count_the_replica_of_a_new_cluster_at_a_listed_address` |
+
+The fifth rule first required a voter that leads. The next tester showed that an election during a resync then released a running replica to a reused seed.
+`test_stay_with_a_cluster_that_has_a_voter_but_no_primary` covers that.
 
 **What failed.** The tester expected the new seed to win in the fifth row. Letting the flags decide did that in 6 of 6 starts, but then 6 of 6 replicas with unchanged flags
 left their healthy cluster for a primary at a reused seed. So did the fix of the second row alone. After a second restart the two cases have equal disks and flags, unless
@@ -67,7 +70,7 @@ the stored format changes. So the manual says to empty the directory.
 - A cluster that lists most seeds as its voters wins without a probe, even if another cluster runs at one of them, or another seed lists this node as a voter.
   Waiting for those probes is the delay of the fourth row.
 - A replica in the first stage of a sync has stored and served nothing, so it is an empty node. The manual had claimed more.
-- A replica that has served, and restarts without a checkpoint while its primary is silent, follows another cluster at a reused seed. The first fix had prevented that,
+- A replica that has served, and restarts without a checkpoint while its voters are silent, follows another cluster at a reused seed. The first fix had prevented that,
   and this part is undone: voters that have all moved share neither the cluster id nor an address with its stored commit, so it cannot tell them from another cluster.
 
 **Cost.** A refusal ends 5 s after the right cluster falls silent. A replica that follows a successor waits up to 0.6 s for each redirect and for the primary if a former voter is silent.

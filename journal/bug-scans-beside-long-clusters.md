@@ -20,10 +20,9 @@ They were separated in-process, by recording the reason for each scan and by tur
 ## Fix
 
 - One check replaces both. It compares up to 48 long entry points with as many others, by quantiles of their distances and of the differences of their products. The long ones were 8 to 276 times as far apart with a dominant element, and 0.2 to 0.8 times in clusters. With log-normal norms they were 10 times as far apart, but their products differed as much. With codes, a long point that beats the last result counts like a long result.
-- The lifted traversal of a long hub has no slack.
 - No lifted traversal widens beyond 16 times the effort. It only adds candidates.
 
-Of 100 unfiltered searches in-process, before and after:
+Of 100 unfiltered searches in-process, before and after. These figures include the first attempt under "What failed", without which 2 or 3 of 40 searches beside long near-duplicates still scan in 16,000 × 24.
 
 | Data | Scans | Recall |
 |---|---|---|
@@ -42,6 +41,8 @@ With a filter that half of the vectors match, the scans beside clusters fell fro
 
 ## What failed
 
+- No slack in the lifted traversal of a long hub. An independent tester (a model) of this fix showed that it lowered the filtered recall beside long placeholders from 0.991 to 0.771, and the recall beside long
+  near-duplicates from 1.0 to 0.768. It was undone, so cause 3 is open, and `rarely_scan_beside_a_long_hub` is expected to fail. The test of the tight cluster now allows 6 scans instead of none.
 - Comparing long points in their stored order. They are sorted by norm, so successive ones were only 1.2 to 1.5 times as far apart as the others.
 - Measuring a long hub's slack from the origin of ordinary vectors left 3 scans of 11.
 - A fourfold limit on the width of a lifted beam without codes left 2 to 7 scans beside clusters, and all filtered ones.
@@ -56,6 +57,10 @@ Without codes it also reads the norms of 256. A node that lacks those vectors fe
 
 The lifted traversal past a whole cluster keeps its slack, which can include many other clusters. A query beside clusters therefore measures 10,000 to 15,000 nodes
 at an effort of 64. That does not grow with the index, but in a small one it costs about as much as an exact search.
+
+That tester also found two cases of low recall under `IP` that predate this fix, for a kind of query that is too rare to raise the effort. With a filter beside ten large groups of long near-duplicates it was 0.64 to 0.85; probably only four
+hubs are lifted. In a topic whose dominant element has three values it was 0.28; probably the long points share one value, and pass for a tight cluster. There was no time to try a fix.
+`tests/known_issues/test_long_groups.py` has their expected failures.
 
 ## Tests
 

@@ -38,6 +38,7 @@ That left 1 loss in 11,600, whose cause is unknown. Two directed scripts failed 
 A seventh saw 1 such loss in 4,557, and three regressions. Idle time before the first byte counted as handshake, so `slow_producer | nc -N` was refused; so was every TLS client at a round trip of 100 ms. Only a TLS handshake that the
 node itself has delayed counts now, from its first byte. And reading 32 KiB ahead at any budget evicted a quarter of 1,200 plain clients; that gave way to the limit of 80%. Only the tester's scripts show these last two.
 The price of the first change: behind an overloaded HAProxy that adds TLS, 8% of the timeouts on new connections still overwrite, against 2 to 6% with the whole handshake counted, and 20% before either. Such a delay looks like a round trip.
+So does a timeout below the proxy's round trip, as an eighth showed. `test_refuse_an_overtaken_write_whose_tls_handshake_the_proxy_delayed` is expected to fail.
 
 Dropping every write of an ended connection after any wait was rejected: a half-closed client would lose its writes whenever the queue is full. So was a byte of
 urgent data as a probe, which some proxies move into the stream.

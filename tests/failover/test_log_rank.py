@@ -76,8 +76,17 @@ def test_rank_a_forced_history_above_a_longer_abandoned_log(
     assert read_log_rank(replica) > abandoned_rank
 
 
+@pytest.mark.parametrize(
+    "has_follower",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(reason="its follower is not fenced", strict=False)
+        ),
+    ],
+)
 def test_rank_a_fenced_old_disk_below_its_replica(
-    cluster: Cluster, primary: Node, tmp_path: Path
+    cluster: Cluster, primary: Node, tmp_path: Path, has_follower: bool
 ) -> None:
     write_key([primary], "first")
     primary.execute("SAVE")
@@ -86,10 +95,14 @@ def test_rank_a_fenced_old_disk_below_its_replica(
     primary.resume()
     write_key([primary], "last")
     replica = cluster.start_replica(primary).wait_for_all_vectors()
+    replica.pause()
     primary.kill()
     shutil.rmtree(primary.data_directory)
     shutil.copytree(tmp_path / "old", primary.data_directory)
-    primary.start()
+    stale = primary.start()
+    if has_follower:
+        stale = cluster.start_replica(primary).wait_for_all_vectors()
+    replica.resume()
     wait_until(lambda: "old" in primary.get_info().get("detail", ""), "the fencing")
 
-    assert read_log_rank(primary) < read_log_rank(replica)
+    assert read_log_rank(stale) < read_log_rank(replica)

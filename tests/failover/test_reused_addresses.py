@@ -407,3 +407,23 @@ def test_stay_with_a_running_primary_despite_a_new_seed(cluster: Cluster) -> Non
         return bool(replica.wait_until_serving().execute("EXISTS", "own"))
 
     assert any(has_kept_cluster() for _ in range(MAX_START_COUNT))
+
+
+def test_stay_with_a_cluster_that_has_a_voter_but_no_primary(cluster: Cluster) -> None:
+    primary, follower = voters = cluster.start_voters([4, 3])
+    wait_for_voters(voters)
+    write_key(cluster, voters, "own")
+    replicas = [cluster.start_replica(primary) for _ in range(MAX_START_COUNT)]
+    for replica in replicas:
+        stop_without_checkpoint(replica, follower)
+    primary.kill()
+    foreign = cluster.wait_for_primary([cluster.create_node().start()])
+
+    def has_refused(replica: Node) -> bool:
+        try:
+            assert_refusal(replica.start(replica_of=foreign.address), KNOWN_CLUSTER_REASON)
+        except AssertionError:
+            return False
+        return True
+
+    assert any(map(has_refused, replicas))

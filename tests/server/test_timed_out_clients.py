@@ -293,3 +293,16 @@ def test_apply_the_first_write_of_an_idle_connection_that_closes_at_once(primary
         client.send_bytes(INCREMENT)
         client.socket.shutdown(socket.SHUT_WR)
         assert client.read_reply() == 2
+
+
+@pytest.mark.xfail(reason="a late handshake looks like an idle or distant client", strict=False)
+def test_refuse_an_overtaken_write_whose_tls_handshake_the_proxy_delayed(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    primary, context = start_tls_primary(cluster, tmp_path)
+    with socket.create_connection(("127.0.0.1", primary.port), timeout=30) as connection:
+        time.sleep(CLIENT_TIMEOUT_S)
+        primary.execute("HSET", "order", "state", "new")
+        time.sleep(CLIENT_TIMEOUT_S)
+        send_with_tls_handshake(connection, context, OLD_WRITE)
+    assert primary.execute("HGET", "order", "state") == b"new"

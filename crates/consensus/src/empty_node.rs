@@ -81,7 +81,10 @@ pub async fn check_peer_cluster(
         let is_successor = commit.voters.is_subset(&node.voters)
             || state.seed_addresses.iter().any(leads_to_voter)
             || peers.iter().any(|peer| is_member(peer, node));
-        if state.is_voter || is_loading || !is_successor || has_leader(context, commit, node).await
+        if state.is_voter
+            || is_loading
+            || !is_successor
+            || has_running_voter(context, commit, node).await
         {
             return Err("it belongs to another cluster than this node's data directory".to_owned());
         }
@@ -100,11 +103,12 @@ pub async fn check_peer_cluster(
     check_other_clusters(&state, &node, &peers)
 }
 
-/// True if a voter of `commit` that is no voter of `successor` leads its history or a later one.
-async fn has_leader(context: &Context, commit: &KnownCommit, successor: &PeerState) -> bool {
+/// True if a voter of `commit` that is no voter of `successor` answers as a voter of its history or
+/// a later one. It need not lead, because an election may be under way.
+async fn has_running_voter(context: &Context, commit: &KnownCommit, successor: &PeerState) -> bool {
     let voters = probe_nodes(context, &commit.voters - &successor.voters).await;
     voters.iter().any(|voter| {
-        voter.is_leading()
+        voter.is_voter
             && get_cluster_id(voter) == Some(commit.history.cluster_id)
             && voter.get_forced_at_unix_ms() >= commit.history.forced_at_unix_ms
     })

@@ -43,7 +43,7 @@ pub(crate) fn run_pipeline(context: Arc<Context>) {
             }
         } else {
             let batch = context.writes.take_batch(IDLE_INTERVAL);
-            match !was_leader && context.is_leader() {
+            match !was_leader && context.is_leader() && !batch.transactions.is_empty() {
                 // These writes were queued for the new leadership, like those behind them.
                 true => context.writes.defer_batch(batch),
                 false => batch.fail_writes(context.describe_write_refusal()),

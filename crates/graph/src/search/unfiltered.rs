@@ -292,14 +292,13 @@ impl<'a> BeamSearch<'a> {
         later_points: &[u32],
     ) {
         let (limits, result_count) = (self.limits, self.query.result_count);
-        let mut lifted_limits = BeamLimits {
+        let lifted_limits = BeamLimits {
             is_lifted: true,
             ..limits
         };
         let mut is_incomplete = false;
         let mut traverse_lifted = |lifted: &mut Traversal, probe: &mut LiftedProbe<'_, Inner>| {
             lifted.seed_from_entry_points(probe, self.view.get_sampled_points());
-            lifted_limits.slack = probe.choose_slack(limits.slack, self.view.get_sampled_points());
             self.traverse_graph(lifted, probe, lifted_limits, &[]);
             is_incomplete |= lifted.is_incomplete();
         };

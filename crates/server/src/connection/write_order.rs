@@ -49,7 +49,7 @@ impl ConnectionTimes {
         let (start_time, statistics) = (Instant::now(), TcpStatistics::read_from_socket(&stream)?);
         let (tls, input_age) = (server.settings.tls.as_ref(), statistics.last_data_age);
         let socket = secure_socket(stream, tls).await?;
-        // Otherwise the handshake has taken only a round trip, which no client's timeout is below.
+        // Counting a mere round trip would refuse the writes of distant clients that close at once.
         let is_delayed = input_age >= MIN_CLIENT_TIMEOUT || server.has_resumed_recently();
         let times = Self {
             establish_time: (start_time.checked_sub(statistics.last_send_age))

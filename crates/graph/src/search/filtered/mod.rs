@@ -138,7 +138,6 @@ fn collect_past_hubs<Filter: NodeFilter, Inner: HubProbe>(
             expands_rejected_nodes: true,
             ..*task
         };
-        task.query.slack = hubs.lift_probe(probe).choose_slack(task.query.slack, seeds);
         loop {
             task.distance_count = 0;
             lifted.start_from(&mut hubs.lift_probe(probe), seeds);
