@@ -20,9 +20,9 @@ They were separated in-process, by recording the reason for each scan and by tur
 ## Fix
 
 - One check replaces both. It compares up to 48 long entry points with as many others, by quantiles of their distances and of the differences of their products. The long ones were 8 to 276 times as far apart with a dominant element, and 0.2 to 0.8 times in clusters. With log-normal norms they were 10 times as far apart, but their products differed as much. With codes, a long point that beats the last result counts like a long result.
-- No lifted traversal widens beyond 16 times the effort. It only adds candidates.
+- No lifted traversal widens beyond 16 times the effort, except an unfiltered one past a long hub.
 
-Of 100 unfiltered searches in-process, before and after. These figures include the first attempt under "What failed", without which 2 or 3 of 40 searches beside long near-duplicates still scan in 16,000 × 24.
+Of 100 unfiltered searches in-process, before and after. These figures include the first two attempts under "What failed", without which 2 or 3 of 40 searches beside long near-duplicates still scan in 16,000 × 24.
 
 | Data | Scans | Recall |
 |---|---|---|
@@ -41,8 +41,9 @@ With a filter that half of the vectors match, the scans beside clusters fell fro
 
 ## What failed
 
-- No slack in the lifted traversal of a long hub. An independent tester (a model) of this fix showed that it lowered the filtered recall beside long placeholders from 0.991 to 0.771, and the recall beside long
-  near-duplicates from 1.0 to 0.768. It was undone, so cause 3 is open, and `rarely_scan_beside_a_long_hub` is expected to fail. The test of the tight cluster now allows 6 scans instead of none.
+- No slack in the lifted traversal of a long hub. An independent tester (a model) of this fix showed that it lowered the filtered recall beside long placeholders from 0.991 to 0.771.
+  It was undone, so cause 3 is open, and `rarely_scan_beside_a_long_hub` is expected to fail. The test of the tight cluster now allows 6 scans instead of none.
+- The limit of the width past a long hub. That tester showed that it lowered the recall beside long near-duplicates from 0.96 to 0.77. Only its script shows that: an in-process test of such data missed nothing either way.
 - Comparing long points in their stored order. They are sorted by norm, so successive ones were only 1.2 to 1.5 times as far apart as the others.
 - Measuring a long hub's slack from the origin of ordinary vectors left 3 scans of 11.
 - A fourfold limit on the width of a lifted beam without codes left 2 to 7 scans beside clusters, and all filtered ones.

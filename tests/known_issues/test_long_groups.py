@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from harness import Cluster, encode_vector
-from harness.search import build_knn_command, execute_commands
+from harness.search import execute_commands, search_knn
 
 QUERY_COUNT = 100
 
@@ -14,7 +14,7 @@ def normalize_rows(rows):
 
 
 def measure_recall(cluster: Cluster, vectors, queries) -> float:
-    """Filters for 90% of `vectors`, on a replica whose primary cannot calibrate."""
+    """Searches a replica whose primary cannot calibrate. The filter accepts 90% of `vectors`."""
     primary, match_count = cluster.start_primary(), len(vectors) * 9 // 10
     schema = f"n NUMERIC v VECTOR HNSW 6 TYPE FLOAT32 DIM {vectors.shape[1]} DISTANCE_METRIC IP"
     primary.execute("FT.CREATE", "i", "SCHEMA", *schema.split())
@@ -25,9 +25,9 @@ def measure_recall(cluster: Cluster, vectors, queries) -> float:
     primary.kill()
     hit_count = 0
     for query in queries:
-        reply = replica.execute(*build_knn_command(10, query, f"@n:[0 ({match_count}]"))
+        answer = search_knn(replica, 10, query, f"@n:[0 ({match_count}]")
         expected = np.argsort(-(vectors[:match_count] @ query))[:10]
-        hit_count += sum(str(key).encode() in reply[1:] for key in expected)
+        hit_count += sum(str(key) in answer.keys for key in expected)
     return hit_count / (10 * len(queries))
 
 

@@ -40,6 +40,10 @@ impl<Inner: HubProbe> HubProbe for SeparatingProbe<Inner> {
     fn measure_from_hub(&mut self, hub: &mut Hub, nodes: &[u32], distances: &mut Vec<f32>) {
         self.inner.measure_from_hub(hub, nodes, distances);
     }
+
+    fn measure_norms(&mut self, nodes: &[u32]) -> Vec<f32> {
+        self.inner.measure_norms(nodes)
+    }
 }
 
 impl<Inner: Probe> Probe for SeparatingProbe<Inner> {

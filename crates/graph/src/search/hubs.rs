@@ -41,6 +41,9 @@ const MIN_OUTSIDE_RATIO: f32 = 1.5;
 /// The ratios of the unrelated vectors' distance to the query's for which a wide hub helps. Below, an ordinary one does
 /// as well. Above, the query is too deep in the cluster for an unrelated vector to be a result.
 const WIDE_RADIUS_RATIOS: std::ops::Range<f32> = 1.3..6.0;
+/// A hub is long at this multiple of the lower quartile of the norms of this many entry points.
+const LONG_HUB_NORM_RATIO: f32 = 1.5;
+const NORM_SAMPLE_LENGTH: usize = 16;
 
 #[derive(Default)]
 pub struct Hub {
@@ -51,6 +54,8 @@ pub struct Hub {
     radius: f32,
     /// Converts distances from the hub to the units of the search.
     weight: f32,
+    /// 0 unless the measure is an inner product.
+    norm: f32,
     /// Distances from the hub up to this value are noise.
     noise_floor: f32,
     /// False if the center of the data is unknown.
@@ -67,9 +72,10 @@ impl Hub {
         distance: f32,
         get_norms: impl FnOnce() -> [f32; 2],
     ) {
-        (self.radius, self.weight) = (distance, 1.0);
+        (self.radius, self.weight, self.norm) = (distance, 1.0, 0.0);
         if measure == Measure::InnerProduct {
             let [query_norm, hub_norm] = get_norms();
+            self.norm = hub_norm;
             self.weight = query_norm / (2.0 * hub_norm);
             self.radius = (query_norm * hub_norm + distance) / self.weight;
         }
@@ -101,6 +107,9 @@ pub trait HubProbe: Probe {
 
     /// Replaces `distances` with the distances from `hub` to `nodes`.
     fn measure_from_hub(&mut self, hub: &mut Hub, nodes: &[u32], distances: &mut Vec<f32>);
+
+    /// Returns the norms of `nodes` from the origin.
+    fn measure_norms(&mut self, nodes: &[u32]) -> Vec<f32>;
 }
 
 impl HubProbe for CodeProbe<'_> {
@@ -123,6 +132,13 @@ impl HubProbe for CodeProbe<'_> {
     #[inline(always)]
     fn measure_from_hub(&mut self, hub: &mut Hub, nodes: &[u32], distances: &mut Vec<f32>) {
         (self.rows).estimate_distances(self.codes, &hub.code_query, nodes, distances);
+    }
+
+    fn measure_norms(&mut self, nodes: &[u32]) -> Vec<f32> {
+        let (rows, codes, estimates) = (self.rows, self.codes, &mut Vec::new());
+        let measure_norm =
+            |&node: &u32| rows.read_code(codes, node, |code| codes.estimate_norm(code, estimates));
+        nodes.iter().map(measure_norm).collect()
     }
 }
 
@@ -148,6 +164,10 @@ impl HubProbe for ExactProbe<'_> {
         (self.vectors).visit_vectors(used_nodes, &mut hub.buffer, &mut |index, vector| {
             distances[indexes[index]] = hub.exact_query.compute_distance(vector);
         });
+    }
+
+    fn measure_norms(&mut self, nodes: &[u32]) -> Vec<f32> {
+        self.compute_norms(nodes)
     }
 }
 
@@ -288,6 +308,19 @@ impl Hubs {
 pub struct LiftedProbe<'a, Inner> {
     inner: &'a mut Inner,
     hubs: &'a mut Hubs,
+}
+
+impl<Inner: HubProbe> LiftedProbe<'_, Inner> {
+    /// Returns whether the first hub is long compared with `sample`.
+    pub fn has_long_hub(&mut self, sample: &[u32]) -> bool {
+        let hub_norm = self.hubs.hubs[0].norm;
+        let Some(sample) = sample.get(..NORM_SAMPLE_LENGTH).filter(|_| hub_norm > 0.0) else {
+            return false;
+        };
+        let mut norms = self.inner.measure_norms(sample);
+        norms.sort_unstable_by(f32::total_cmp);
+        hub_norm > LONG_HUB_NORM_RATIO * norms[NORM_SAMPLE_LENGTH / 4]
+    }
 }
 
 impl<Inner: HubProbe> Probe for LiftedProbe<'_, Inner> {

@@ -292,14 +292,20 @@ impl<'a> BeamSearch<'a> {
         later_points: &[u32],
     ) {
         let (limits, result_count) = (self.limits, self.query.result_count);
-        let lifted_limits = BeamLimits {
-            is_lifted: true,
-            ..limits
-        };
         let mut is_incomplete = false;
         let mut traverse_lifted = |lifted: &mut Traversal, probe: &mut LiftedProbe<'_, Inner>| {
             lifted.seed_from_entry_points(probe, self.view.get_sampled_points());
-            self.traverse_graph(lifted, probe, lifted_limits, &[]);
+            // Other long groups fill a beam of limited width, so that past a long hub must converge.
+            let is_lifted = !probe.has_long_hub(self.view.get_sampled_points());
+            self.traverse_graph(
+                lifted,
+                probe,
+                BeamLimits {
+                    is_lifted,
+                    ..limits
+                },
+                &[],
+            );
             is_incomplete |= lifted.is_incomplete();
         };
         let seeds = traversal.beam.get_candidates();
