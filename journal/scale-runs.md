@@ -62,3 +62,5 @@ A separate client measured the gaps by writing one key. `bench record` counts al
 with `--only` for kills, pauses, partitions, a planned failover, an emptied primary and a replaced read replica. It found no violation in 1.6 million
 acknowledged writes at 14,700 per second, 144,000 searches and 85 million audited keys. Recall was 0.987 to 0.988, and the four timed failovers took 0.9 to 1.2 s.
 A rejoining follower delayed a write by 755 ms.
+
+The same with `--seed 54` at 638b543 found no violation in 1.9 million writes at 14,700 per second. The four timed failovers took 0.5 to 1.2 s, and a cut link delayed a write by 819 ms.
