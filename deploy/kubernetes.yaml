@@ -41,7 +41,7 @@ spec:
                 matchLabels: { app: vecgraft, role: voter }
       containers:
         - name: vecgraft
-          image: vecgraft:0.3.0
+          image: vecgraft:0.4.0
           env:
             - name: POD_NAME
               valueFrom: { fieldRef: { fieldPath: metadata.name } }
@@ -104,7 +104,7 @@ spec:
       terminationGracePeriodSeconds: 40
       containers:
         - name: vecgraft
-          image: vecgraft:0.3.0
+          image: vecgraft:0.4.0
           env:
             # Without VECGRAFT_ADVERTISE, a replica announces the pod's IP address.
             - name: VECGRAFT_REPLICA_OF

@@ -28,7 +28,7 @@ use tokio_util::either::Either;
 /// First byte of a connection from another node. No RESP or TLS client starts with it.
 pub const PEER_MARKER: u8 = 0;
 /// Covers this handshake and the messages of every service.
-const WIRE_VERSION: u8 = 3;
+const WIRE_VERSION: u8 = 4;
 /// For each round trip of a handshake. A retransmitted SYN takes 1 s.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Accepted connections that are not authenticated yet. Each can hold a thread and five file
