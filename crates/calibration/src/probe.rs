@@ -98,6 +98,7 @@ impl Prober<'_> {
                 epsilon: 0.0,
             }),
             projection: Projection::KeysOnly,
+            timeout: None,
             sort_order: None,
             offset: 0,
             limit: 0,

@@ -3,6 +3,7 @@
 use crate::Position;
 use bytes::Bytes;
 use std::ops::{Bound, Range};
+use std::time::Duration;
 use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
 
 /// Name of the last field of every hit that has fields. Schemas and documents cannot use it.
@@ -162,6 +163,8 @@ pub struct SearchRequest {
     pub sort_order: Option<SortOrder>,
     pub offset: usize,
     pub limit: usize,
+    /// The `TIMEOUT` option. Zero sets no limit.
+    pub timeout: Option<Duration>,
 }
 
 impl SearchRequest {

@@ -88,6 +88,7 @@ fn parse_search_options_in_any_order() {
         })
     );
     assert_eq!((request.offset, request.limit), (5, 20));
+    assert_eq!(request.timeout, Some(std::time::Duration::from_millis(9)));
 }
 
 #[test]

@@ -150,6 +150,7 @@ fn measure_searches(arguments: &Arguments, store: &Store) {
             filter,
             knn: None,
             projection: Projection::KeysOnly,
+            timeout: None,
             sort_order: None,
             offset: 0,
             limit: 10,

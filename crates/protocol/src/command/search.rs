@@ -3,6 +3,7 @@
 use super::arguments::{Arguments, check_unreserved, create_unsupported_error};
 use crate::query::{Dialect, parse_query};
 use bytes::Bytes;
+use std::time::Duration;
 use vecgraft_model::{
     CommandError, Filter, POSITION_FIELD, Projection, ReturnField, SearchRequest, SortOrder,
     quote_bytes,
@@ -78,8 +79,11 @@ impl SearchParser {
                         _ => Dialect::Version2,
                     }
                 }
-                // A search always runs to completion, without stemming or stop words, and counts.
-                "TIMEOUT" => drop(arguments.take_number("TIMEOUT", 0..=u64::MAX)?),
+                "TIMEOUT" => {
+                    let timeout_ms = arguments.take_number("TIMEOUT", 0..=u64::MAX)?;
+                    request.timeout = Some(Duration::from_millis(timeout_ms));
+                }
+                // A search has no stemming or stop words, and always counts.
                 "VERBATIM" | "NOSTOPWORDS" | "WITHCOUNT" | "WITHOUTCOUNT" => {}
                 "WITHSCORES" | "WITHPAYLOADS" | "WITHSORTKEYS" | "FILTER" | "GEOFILTER"
                 | "INKEYS" | "INFIELDS" | "SUMMARIZE" | "HIGHLIGHT" | "SLOP" | "INORDER"
@@ -144,6 +148,7 @@ fn create_default_request() -> SearchRequest {
         filter: Filter::All,
         knn: None,
         projection: Projection::AllFields,
+        timeout: None,
         sort_order: None,
         offset: 0,
         limit: 10,

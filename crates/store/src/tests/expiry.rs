@@ -44,6 +44,7 @@ fn create_search(neighbor_count: Option<usize>) -> ReadCommand {
         filter: Filter::All,
         knn: neighbor_count.map(create_clause),
         projection: Projection::AllFields,
+        timeout: None,
         sort_order: None,
         offset: 0,
         limit: KEY_COUNT,

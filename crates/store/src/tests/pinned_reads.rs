@@ -79,6 +79,7 @@ fn generate_search(random: &mut StdRng) -> ReadCommand {
             epsilon: 0.0,
         }),
         projection: Projection::AllFields,
+        timeout: None,
         sort_order: random.random_bool(0.5).then(|| SortOrder {
             attribute: "n".into(),
             is_descending: random.random(),

@@ -184,6 +184,7 @@ pub fn create_request(index_name: &'static str, filter: Filter) -> SearchRequest
         filter,
         knn: None,
         projection: Projection::AllFields,
+        timeout: None,
         sort_order: None,
         offset: 0,
         limit: 10,

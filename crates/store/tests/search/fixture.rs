@@ -183,6 +183,7 @@ pub fn create_request(filter: Filter) -> SearchRequest {
         filter,
         knn: None,
         projection: Projection::AllFields,
+        timeout: None,
         sort_order: None,
         offset: 0,
         limit: 10,

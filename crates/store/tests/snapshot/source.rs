@@ -310,6 +310,7 @@ fn create_search(index_name: &'static str, filter: Filter, knn: Option<KnnClause
         filter,
         knn,
         projection: Projection::KeysOnly,
+        timeout: None,
         sort_order: None,
         offset: 0,
         limit: 100_000,
