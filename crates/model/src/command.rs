@@ -133,6 +133,35 @@ pub enum WriteCommand {
     DeleteAlias {
         alias: Bytes,
     },
+    /// `WITHVERSION`. `command` writes exactly one key, and is not `Versioned` itself.
+    Versioned {
+        version: KeyVersion,
+        command: Box<WriteCommand>,
+    },
+}
+
+/// The number that `WITHVERSION` has last stored for a key, or 0.
+pub type KeyVersion = u64;
+
+impl WriteCommand {
+    /// Returns the keys that the command names.
+    pub fn list_keys(&self) -> &[Bytes] {
+        use WriteCommand::*;
+        match self {
+            HashSet { key, .. }
+            | HashSetIfAbsent { key, .. }
+            | HashDelete { key, .. }
+            | HashIncrement { key, .. }
+            | HashIncrementFloat { key, .. }
+            | Expire { key, .. }
+            | Persist { key } => std::slice::from_ref(key),
+            Delete { keys } => keys,
+            Versioned { command, .. } => command.list_keys(),
+            FlushAll | CreateIndex(_) | DropIndex { .. } | SetAlias { .. } | DeleteAlias { .. } => {
+                &[]
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -142,18 +171,27 @@ pub enum DataCommand {
 }
 
 impl DataCommand {
-    /// Returns false for a read, and for a write that can only remove data.
+    /// Returns the write without its `WITHVERSION`, or `None` for a read.
+    pub fn get_unversioned_write(&self) -> Option<&WriteCommand> {
+        match self {
+            Self::Read(_) => None,
+            Self::Write(WriteCommand::Versioned { command, .. }) => Some(command),
+            Self::Write(command) => Some(command),
+        }
+    }
+
+    /// Returns false for a read, and for a write that only removes data.
     pub fn can_add_data(&self) -> bool {
+        use WriteCommand::*;
         !matches!(
-            self,
-            Self::Read(_)
-                | Self::Write(
-                    WriteCommand::Delete { .. }
-                        | WriteCommand::HashDelete { .. }
-                        | WriteCommand::FlushAll
-                        | WriteCommand::DropIndex { .. }
-                        | WriteCommand::DeleteAlias { .. }
-                )
+            self.get_unversioned_write(),
+            None | Some(
+                Delete { .. }
+                    | HashDelete { .. }
+                    | FlushAll
+                    | DropIndex { .. }
+                    | DeleteAlias { .. }
+            )
         )
     }
 }

@@ -22,10 +22,10 @@ impl BatchPlan<'_> {
         self.overlay.catalog.to_mut()
     }
 
-    /// As in Redis, it drops the indexes too.
+    /// As in Redis, it drops the indexes too. No key keeps its version.
     pub(crate) fn flush_all(&mut self) -> Reply {
-        let catalog = &self.overlay.catalog;
-        if !catalog.indexes.is_empty() || self.overlay.count_visible_keys() > 0 {
+        self.pending_versions.clear();
+        if !self.overlay.catalog.indexes.is_empty() || !self.overlay.is_empty() {
             self.overlay.flush_documents();
             (self.entry_charges, self.charge) = Default::default();
             let catalog = self.edit_catalog();

@@ -21,6 +21,8 @@ use vecgraft_state::table::MIN_TABLE_BYTES;
 /// Length prefixes and flags of a document, and of a field.
 const DOCUMENT_OVERHEAD_BYTES: usize = 8;
 const FIELD_OVERHEAD_BYTES: usize = 2;
+/// The longest key version with its flag, and the expiry time of a tombstone.
+const KEY_VERSION_BYTES: usize = 18;
 /// A node id in its document and in the table's change, and the edit of its state in the graph.
 const NODE_BYTES: usize = 12;
 /// The link edits of one graph insert: 5 bytes for each of about 24 links, and 8 for each reverse one.
@@ -44,6 +46,8 @@ pub(crate) struct Charge {
     /// The indexes that gain the document.
     pub joined_index_count: usize,
     pub inserted_node_count: usize,
+    /// The tombstones that replace no stored document.
+    pub added_tombstone_count: usize,
 }
 
 impl Charge {
@@ -55,6 +59,10 @@ impl Charge {
             text_bytes: operation(self.text_bytes, other.text_bytes),
             joined_index_count: operation(self.joined_index_count, other.joined_index_count),
             inserted_node_count: operation(self.inserted_node_count, other.inserted_node_count),
+            added_tombstone_count: operation(
+                self.added_tombstone_count,
+                other.added_tombstone_count,
+            ),
         }
     }
 }
@@ -146,10 +154,17 @@ impl BatchPlan<'_> {
             ..Charge::default()
         };
         let mut document_bytes = DOCUMENT_OVERHEAD_BYTES + entry.key.len();
+        document_bytes += KEY_VERSION_BYTES * usize::from(entry.key_version > 0);
+        let old_bytes = entry.stored.map_or(0, |old| old.get_bytes().len());
         let indexes = self.overlay.catalog.list_matching_indexes(entry.key);
         let Some(document) = entry.current.as_deref() else {
             charge.record_bytes += document_bytes;
             charge.text_bytes = (entry.stored).map_or(0, |old| count_text_bytes(old, indexes));
+            if entry.key_version > 0 {
+                charge.added_tombstone_count = usize::from(entry.stored.is_none());
+                charge.stored_bytes = document_bytes * charge.added_tombstone_count;
+                charge.growth_bytes = (KEY_MEMORY_BYTES + document_bytes).saturating_sub(old_bytes);
+            }
             return charge;
         };
         document_bytes +=
@@ -200,7 +215,6 @@ impl BatchPlan<'_> {
                 charge = charge + self.estimate_row(entry.stored, document, index, row, shared);
             }
         }
-        let old_bytes = entry.stored.map_or(0, |old| old.get_bytes().len());
         charge.record_bytes += document_bytes;
         charge.stored_bytes = charge.record_bytes;
         charge.growth_bytes += KEY_MEMORY_BYTES + document_bytes.saturating_sub(old_bytes);

@@ -16,7 +16,8 @@ const NODE_COST: usize = 64;
 const BUSY_STEP_DIVISOR: usize = 4;
 /// A step is this many times longer at the memory limit, where writes need the space that it frees.
 const URGENT_STEP_FACTOR: usize = 16;
-/// Keys that a step deletes in addition for each `EXPIRE` of its batch, so that it outpaces any load.
+/// Keys that a step deletes in addition for each `EXPIRE` or `WITHVERSION` of its batch, so that it
+/// outpaces any load.
 const KEYS_PER_EXPIRE_COMMAND: usize = 2;
 /// Due keys are deleted before the batch's transactions only up to these sizes, and hidden otherwise.
 const MAX_DUE_KEY_BYTES: usize = 256 << 10;
@@ -88,8 +89,13 @@ impl<'a> BatchPlan<'a> {
             cost if transactions.is_empty() => cost,
             cost => cost.div_ceil(BUSY_STEP_DIVISOR),
         };
-        let expire_commands = (transactions.iter().flatten())
-            .filter(|command| matches!(command, DataCommand::Write(WriteCommand::Expire { .. })));
+        let expire_commands = (transactions.iter().flatten()).filter(|command| {
+            use WriteCommand::{Expire, Versioned};
+            matches!(
+                command,
+                DataCommand::Write(Expire { .. } | Versioned { .. })
+            )
+        });
         let mut budget = StepBudget {
             key_count: KEYS_PER_EXPIRE_COMMAND * expire_commands.count(),
             cost: step_cost,
@@ -102,7 +108,7 @@ impl<'a> BatchPlan<'a> {
                 && key_bytes <= MAX_DUE_KEY_BYTES
                 && document_bytes <= MAX_DUE_DOCUMENT_BYTES
         }) {
-            list_due().for_each(|due| self.remove_key(due.get_key()));
+            list_due().for_each(|due| self.remove_due_document(due));
             budget = remaining_budget;
             for (generation, times) in state.catalog.expired_times.list_ranges().enumerate() {
                 if !times.is_empty() && list_documents(state, times).next().is_none() {
@@ -199,9 +205,12 @@ impl<'a> BatchPlan<'a> {
         true
     }
 
-    /// Deletes a stored key, whether or not clients still see it.
-    fn remove_key(&mut self, key: &'a [u8]) {
-        let (entry_index, _) = self.overlay.clear_entry(key);
+    /// A hash with a version leaves a tombstone, and a tombstone leaves nothing.
+    fn remove_due_document(&mut self, due: Document<'a>) {
+        let (entry_index, _) = self.overlay.clear_entry(due.get_key());
+        if due.is_tombstone() {
+            self.overlay.entries[entry_index].key_version = 0;
+        }
         self.mark_written(entry_index);
     }
 }

@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use vecgraft_graph::{Deadline, Graph, GraphError, PlanRequest, Training};
-use vecgraft_model::{Digests, NodeId, TableId};
+use vecgraft_model::{Digests, KeyVersion, NodeId, TableId};
 use vecgraft_state::catalog::{Catalog, TableEntry};
 use vecgraft_state::decoded_document::DecodedDocument;
 use vecgraft_state::document::{Document, DocumentBuilder, ReferenceList, VectorReference};
@@ -85,6 +85,7 @@ impl BatchPlan<'_> {
         let changes = encode_entries(
             &self.overlay,
             &self.moved_vectors,
+            self.get_tombstone_expiry(),
             &mut plans,
             &mut document_bytes,
             &mut digests.documents,
@@ -105,6 +106,7 @@ impl BatchPlan<'_> {
             position: self.position,
             digests,
             sweep_percent,
+            has_client_write: self.has_client_write,
             clears_keyspace: self.overlay.is_flushed,
             epoch_links_digest: self.begins_graph_epoch.then(|| state.sum_link_digests()),
             catalog: matches!(self.overlay.catalog, Cow::Owned(_))
@@ -168,6 +170,7 @@ fn plan_graphs(
 fn encode_entries<'a: 'o, 'o>(
     overlay: &'a Overlay,
     moved_vectors: &MovedVectors,
+    tombstone_expiry: u64,
     plans: &mut [TablePlan<'a>],
     output: &'o mut Vec<u8>,
     digest: &mut u64,
@@ -177,10 +180,30 @@ fn encode_entries<'a: 'o, 'o>(
     for (entry_index, entry) in entries.filter(|(_, entry)| entry.is_written) {
         let find_target = |field_index| moved_vectors.get(&(entry_index, field_index)).copied();
         let start = output.len();
-        let document = entry.current.as_ref().map(|document| {
-            encode_document(document, &overlay.catalog, find_target, plans, output);
-            Document::from_valid_bytes(&output[start..])
-        });
+        match (&entry.current, entry.key_version) {
+            (None, 0) => {}
+            (None, version) => {
+                DocumentBuilder::begin_document(
+                    output,
+                    entry.key,
+                    0,
+                    Some(tombstone_expiry),
+                    &[],
+                    version,
+                );
+            }
+            (Some(document), version) => {
+                encode_document(
+                    document,
+                    version,
+                    &overlay.catalog,
+                    find_target,
+                    plans,
+                    output,
+                );
+            }
+        }
+        let document = (output.len() > start).then(|| Document::from_valid_bytes(&output[start..]));
         if document == entry.stored {
             continue;
         }
@@ -210,6 +233,7 @@ fn encode_entries<'a: 'o, 'o>(
 /// returns the new table of an evacuated field, by the field's index.
 fn encode_document<'a>(
     document: &'a DecodedDocument,
+    key_version: KeyVersion,
     catalog: &Catalog,
     find_target: impl Fn(usize) -> Option<TableId>,
     plans: &mut [TablePlan<'a>],
@@ -229,6 +253,7 @@ fn encode_document<'a>(
         document.catalog_version,
         document.expiry_unix_ms,
         &document.exclusions,
+        key_version,
     );
     for (field_index, field) in document.fields.iter().enumerate() {
         let get_value = || {

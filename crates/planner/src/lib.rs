@@ -22,6 +22,7 @@ mod repairs;
 mod sweep;
 mod training;
 mod transaction;
+mod versions;
 
 pub use lookahead::{NeighborFinder, NeighborHints};
 pub use memory::NodeLimits;
@@ -30,6 +31,7 @@ pub use vecgraft_memory::{
     get_spare_memory_bytes, get_tmpfs_bytes, measure_free_memory, set_huge_page_budget,
     set_process_memory_limit, set_tmpfs_bytes,
 };
+pub use versions::VersionRetention;
 
 use backfill_pace::BackfillPace;
 use bytes::Bytes;
@@ -114,6 +116,7 @@ pub struct Planner {
     /// The record hash and the time at which `poll_pending_work` last found none.
     idle_scan: Option<(u64, Instant)>,
     pub limits: StepLimits,
+    pub version_retention: VersionRetention,
 }
 
 /// Bounds on the background work in one batch. By default each takes 2 to 30 ms.
@@ -162,6 +165,8 @@ struct BatchPlan<'a> {
     position: Position,
     /// Set by a step that changes something, and cleared when a position is taken for it.
     has_change: bool,
+    /// Set once a transaction has changed something.
+    has_client_write: bool,
     cluster_unix_ms: u64,
     begins_graph_epoch: bool,
     /// One for each of the overlay's first entries, and their sum.
@@ -174,6 +179,9 @@ struct BatchPlan<'a> {
     memory: MemoryUse,
     limits: StepLimits,
     max_step_insert_count: usize,
+    version_retention: VersionRetention,
+    /// The versions that the current transaction stores at its end, by entry index.
+    pending_versions: Vec<(usize, KeyVersion)>,
 }
 
 impl Planner {
@@ -257,6 +265,7 @@ impl Planner {
             now_unix_ms,
             position: state.cursor.position,
             has_change: false,
+            has_client_write: false,
             cluster_unix_ms: now_unix_ms,
             begins_graph_epoch: false,
             entry_charges: Vec::new(),
@@ -267,6 +276,8 @@ impl Planner {
             memory: self.memory.estimate_memory(store, state),
             limits: self.limits,
             max_step_insert_count: inserts_per_thread * thread_count,
+            version_retention: self.version_retention,
+            pending_versions: Vec::new(),
         };
         maintenance
             .iter()

@@ -7,7 +7,7 @@ use hashbrown::HashMap;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use vecgraft_graph::NeighborHint;
-use vecgraft_model::{DataCommand, NodeId, TableId, Transaction, WriteCommand};
+use vecgraft_model::{NodeId, TableId, Transaction, WriteCommand};
 use vecgraft_state::Store;
 use vecgraft_state::catalog::Catalog;
 use vecgraft_state::record::TableChange;
@@ -120,7 +120,8 @@ fn list_written_vectors<'a>(
 ) -> Vec<(TableId, &'a [u8])> {
     let mut vectors = Vec::new();
     for command in transaction {
-        let DataCommand::Write(WriteCommand::HashSet { key, fields, .. }) = command else {
+        let Some(WriteCommand::HashSet { key, fields, .. }) = command.get_unversioned_write()
+        else {
             continue;
         };
         for index in catalog.list_matching_indexes(key) {

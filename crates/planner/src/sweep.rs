@@ -365,7 +365,7 @@ impl<'a> BatchPlan<'a> {
     }
 
     /// Calls `visit` with one stored document after another, until it returns false for one, at which
-    /// the next step starts. Returns true at the end of the keyspace.
+    /// the next step starts. It skips tombstones. Returns true at the end of the keyspace.
     fn sweep_slots(
         &mut self,
         next_address: &mut SlotAddress,
@@ -379,8 +379,9 @@ impl<'a> BatchPlan<'a> {
             let documents = stripe.get_documents();
             for slot_index in next_address.slot_index..documents.get_slot_count() {
                 if !self.has_step_capacity(step)
-                    || (documents.get_document(slot_index))
-                        .is_some_and(|document| !visit(self, step, document))
+                    || (documents.get_document(slot_index)).is_some_and(|document| {
+                        !document.is_tombstone() && !visit(self, step, document)
+                    })
                 {
                     next_address.slot_index = slot_index;
                     return false;

@@ -90,7 +90,7 @@ impl<'a> BatchPlan<'a> {
         }
         // No smaller write could free this key.
         let is_minimal = is_first && deletes_one_key(transaction);
-        let old_joined_count = self.charge.joined_index_count;
+        let old_charge = self.charge;
         let mut reader = Reader::new(Some(self.now_unix_ms));
         let mut replies = Vec::with_capacity(transaction.len());
         for command in transaction {
@@ -118,19 +118,22 @@ impl<'a> BatchPlan<'a> {
             replies.push(reply);
         }
         drop(reader);
+        self.store_pending_versions();
         if (transaction.iter()).any(|command| matches!(command, DataCommand::Read(_))) {
             (self.reply_charge.get_or_insert_default()).grow_for_copy(self.reply_bytes)?;
         }
-        // An `HDEL` can make a document valid for an index.
-        let joins_index = self.charge.joined_index_count > old_joined_count;
-        if joins_index && self.memory.is_exhausted() {
+        // An `HDEL` can make a document valid for an index, and a `DEL` can add a tombstone.
+        let has_new_entries = self.charge.joined_index_count > old_charge.joined_index_count
+            || self.charge.added_tombstone_count > old_charge.added_tombstone_count;
+        if has_new_entries && self.memory.is_exhausted() {
             return Err(self.describe_exhaustion());
         }
         if !is_minimal {
             // A later transaction is deferred instead, and is then the first of its batch.
             let counted_entries = 0..usize::from(is_first) * self.overlay.entries.len();
-            self.check_memory(has_new_data || joins_index, counted_entries)?;
+            self.check_memory(has_new_data || has_new_entries, counted_entries)?;
         }
+        self.has_client_write |= self.has_change;
         self.take_position();
         Ok(TransactionResult {
             position: self.position,
@@ -141,14 +144,17 @@ impl<'a> BatchPlan<'a> {
     fn describe_exhaustion(&self) -> CommandError {
         CommandError::OutOfMemory(match self.memory.is_growth_paused() {
             true => {
-                "the write adds a document to an index while memory or disk is short".to_owned()
+                "the write adds a tombstone, or a document to an index, while memory or disk is short".to_owned()
             }
             false => self.memory.describe_use(),
         })
     }
 
     /// A command that returns an error has changed nothing.
-    fn execute_write(&mut self, command: &'a WriteCommand) -> Result<Reply, CommandError> {
+    pub(crate) fn execute_write(
+        &mut self,
+        command: &'a WriteCommand,
+    ) -> Result<Reply, CommandError> {
         let reply_integer = |count: usize| Reply::Integer(count as i64);
         match command {
             WriteCommand::HashSet {
@@ -201,6 +207,9 @@ impl<'a> BatchPlan<'a> {
                 may_replace,
             } => self.set_alias(alias, index_name, *may_replace),
             WriteCommand::DeleteAlias { alias } => self.delete_alias(alias),
+            WriteCommand::Versioned { version, command } => {
+                self.execute_versioned_write(*version, command)
+            }
         }
     }
 }
@@ -209,8 +218,8 @@ impl<'a> BatchPlan<'a> {
 fn adds_data(command: &DataCommand) -> bool {
     use WriteCommand::*;
     matches!(
-        command,
-        DataCommand::Write(
+        command.get_unversioned_write(),
+        Some(
             HashSet { .. }
                 | HashSetIfAbsent { .. }
                 | HashIncrement { .. }
@@ -221,27 +230,22 @@ fn adds_data(command: &DataCommand) -> bool {
 }
 
 fn sets_expiry(command: &DataCommand) -> bool {
-    matches!(command, DataCommand::Write(WriteCommand::Expire { .. }))
+    matches!(
+        command.get_unversioned_write(),
+        Some(WriteCommand::Expire { .. })
+    )
 }
 
 fn deletes_one_key(transaction: &Transaction) -> bool {
-    matches!(&transaction[..], [DataCommand::Write(WriteCommand::Delete { keys })] if keys.len() == 1)
+    transaction.len() == 1
+        && matches!(transaction[0].get_unversioned_write(), Some(WriteCommand::Delete { keys }) if keys.len() == 1)
 }
 
 /// Returns the key of the hash whose fields `command` decodes.
 fn find_decoded_key(command: &DataCommand) -> Option<&Bytes> {
-    use {ReadCommand::*, WriteCommand::*};
+    use ReadCommand::*;
     match command {
-        DataCommand::Write(
-            HashSet { key, .. }
-            | HashSetIfAbsent { key, .. }
-            | HashDelete { key, .. }
-            | HashIncrement { key, .. }
-            | HashIncrementFloat { key, .. }
-            | Expire { key, .. }
-            | Persist { key },
-        )
-        | DataCommand::Read(
+        DataCommand::Read(
             HashGet { key, .. }
             | HashGetMany { key, .. }
             | HashGetAll { key }
@@ -251,23 +255,16 @@ fn find_decoded_key(command: &DataCommand) -> Option<&Bytes> {
             | HashExists { key, .. }
             | HashValueLength { key, .. },
         ) => Some(key),
-        _ => None,
+        _ => match command.get_unversioned_write()? {
+            WriteCommand::Delete { .. } => None,
+            write => write.list_keys().first(),
+        },
     }
 }
 
 fn list_written_keys(transaction: &Transaction) -> impl Iterator<Item = &Bytes> {
-    use WriteCommand::*;
-    transaction.iter().flat_map(|command| match command {
-        DataCommand::Write(
-            HashSet { key, .. }
-            | HashSetIfAbsent { key, .. }
-            | HashDelete { key, .. }
-            | HashIncrement { key, .. }
-            | HashIncrementFloat { key, .. }
-            | Expire { key, .. }
-            | Persist { key },
-        ) => std::slice::from_ref(key),
-        DataCommand::Write(Delete { keys }) => keys,
-        _ => &[],
-    })
+    (transaction
+        .iter()
+        .filter_map(DataCommand::get_unversioned_write))
+    .flat_map(WriteCommand::list_keys)
 }

@@ -391,7 +391,7 @@ fn copy_fields(
     let byte_count = FIELD_HEADER_BYTES + list_fields().map(count_bytes).sum::<usize>();
     charge_copy(byte_count)?;
     let mut bytes = Vec::with_capacity(byte_count);
-    let mut builder = DocumentBuilder::begin_document(&mut bytes, &[], 0, None, &[]);
+    let mut builder = DocumentBuilder::begin_document(&mut bytes, &[], 0, None, &[], 0);
     for (name, value) in list_fields() {
         match value {
             FieldValue::Inline(value) if is_omitted(name, value) => {

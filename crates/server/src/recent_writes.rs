@@ -27,14 +27,6 @@ impl WriteScope {
                 continue;
             };
             let keys = match write {
-                HashSet { key, .. }
-                | HashSetIfAbsent { key, .. }
-                | HashDelete { key, .. }
-                | HashIncrement { key, .. }
-                | HashIncrementFloat { key, .. }
-                | Expire { key, .. }
-                | Persist { key } => std::slice::from_ref(key),
-                Delete { keys } => keys,
                 FlushAll
                 | DropIndex {
                     deletes_documents: true,
@@ -44,6 +36,7 @@ impl WriteScope {
                     hashes.push(CATALOG_HASH);
                     continue;
                 }
+                _ => write.list_keys(),
             };
             if hashes.len() + keys.len() > GENERATION_KEY_COUNT {
                 return Self::AllKeys;

@@ -104,8 +104,14 @@ mod tests {
         for (index, names) in name_lists.iter().enumerate() {
             let (mut document, expiry) = (Vec::new(), (index % 3 == 0).then_some(7));
             if !names.is_empty() {
-                let mut builder =
-                    DocumentBuilder::begin_document(&mut document, b"key", 1, expiry, &[]);
+                let mut builder = DocumentBuilder::begin_document(
+                    &mut document,
+                    b"key",
+                    1,
+                    expiry,
+                    &[],
+                    index as u64,
+                );
                 (names.iter()).for_each(|name| {
                     builder.push_inline_field(name.as_bytes(), &vec![1; 20 * index])
                 });

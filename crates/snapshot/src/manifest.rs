@@ -19,7 +19,7 @@ use vecgraft_state::catalog::Catalog;
 use vecgraft_state::keyspace::ShardLayout;
 
 /// Covers the manifest and the chunks.
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 /// 32 TiB in chunks of the largest size.
 const MAX_CHUNK_COUNT: u64 = 1 << 24;
 /// Has no chunks. It defers the vectors of a table that no search reads.
@@ -249,7 +249,7 @@ impl Manifest {
             // Version 1 also lacks the last two fields.
             1 => decode_old_version::<vecgraft_state::version_1::Catalog>(body, &[0, 0]),
             2 => decode_old_version::<vecgraft_state::version_2::Catalog>(body, &[]),
-            FORMAT_VERSION => postcard::from_bytes(body),
+            3 | FORMAT_VERSION => postcard::from_bytes(body),
             _ => {
                 return Err(SnapshotError::UnsupportedVersion {
                     expected: FORMAT_VERSION,

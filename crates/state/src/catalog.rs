@@ -72,6 +72,9 @@ pub struct Deletion {
 #[derive(Clone, Debug, Default, Eq)]
 pub struct IndexSet(SmallVec<[u32; 4]>);
 
+/// The only word in the set of a tombstone. No index has the id 0.
+const TOMBSTONE_WORD: u32 = 0;
+
 impl PartialEq for IndexSet {
     /// The derived comparison calls `memcmp` for what is usually one word.
     #[inline]
@@ -176,7 +179,8 @@ impl Catalog {
     /// document only if it has expired.
     #[inline]
     pub fn is_deleted(&self, document: Document) -> bool {
-        (self.has_expired_documents() && self.is_expired(document.get_expiry_unix_ms()))
+        document.is_tombstone()
+            || (self.has_expired_documents() && self.is_expired(document.get_expiry_unix_ms()))
             || (!self.deletions.is_empty() && self.compute_membership(document).is_deleted(self))
     }
 
@@ -201,6 +205,9 @@ impl Catalog {
     /// Like [`Self::compute_membership`]. `membership` must be empty.
     #[inline]
     pub(crate) fn fill_membership(&self, document: Document, membership: &mut IndexSet) {
+        if document.is_tombstone() {
+            return membership.0.push(TOMBSTONE_WORD);
+        }
         let mut exclusions = SmallVec::<[Exclusion; 2]>::new();
         (document.get_exclusions()).for_each(|exclusion| exclusions.push(exclusion));
         let (key, version) = (document.get_key(), document.get_catalog_version());
@@ -295,7 +302,7 @@ impl Catalog {
         };
         match self.indexes.iter().find(|index| {
             let fields = &index.definition.fields;
-            index.id.0 > self.version
+            !(1..=self.version).contains(&index.id.0)
                 || fields.len() != index.table_ids.len()
                 || !fields.iter().zip(&index.table_ids).all(matches_table)
         }) {
@@ -315,8 +322,13 @@ impl IndexSet {
         self.0.contains(&(id.0 << 1 | 1))
     }
 
+    pub(crate) fn is_tombstone(&self) -> bool {
+        self.0.first() == Some(&TOMBSTONE_WORD)
+    }
+
     pub fn is_deleted(&self, catalog: &Catalog) -> bool {
-        (catalog.deletions.iter()).any(|deletion| self.contains_index(deletion.index_id))
+        self.is_tombstone()
+            || (catalog.deletions.iter()).any(|deletion| self.contains_index(deletion.index_id))
     }
 
     pub(crate) fn retain_known_indexes(&mut self, catalog: &Catalog) {

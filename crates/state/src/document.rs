@@ -2,12 +2,16 @@
 //! and in snapshots.
 //!
 //! ```text
-//! document  = string(key) varint(catalog_version << 2 | has_exclusions << 1 | has_expiry)
-//!             [u64 expiry_unix_ms] [string(exclusion*)] field*
+//! document  = string(key) varint(catalog_version << 2 | has_extension << 1 | has_expiry)
+//!             [u64 expiry_unix_ms] [extension] field*
+//! extension = varint(exclusion_count << 2 | has_key_version) exclusion* [varint(key_version)]
 //! exclusion = u32 (index_id << 1 | is_invalid)
 //! field     = string(name) varint(byte_count << 1 | is_vector) payload
 //! payload   = the value, or if is_vector: (varint(table_id) u32 node_id)+
 //! ```
+//!
+//! A *tombstone* has a key version and no field. It is absent for clients, and its catalog version 0
+//! keeps it out of every index.
 //!
 //! Invariant: the bytes of a [`Document`] passed [`Document::parse`] or came from
 //! [`DocumentBuilder`], so its accessors cannot fail.
@@ -15,7 +19,7 @@
 use crate::catalog::{CatalogVersion, IndexId};
 use crate::varint::*;
 use smallvec::SmallVec;
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{KeyVersion, NodeId, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Limit of the format. The limit on writes is far lower.
@@ -81,6 +85,7 @@ struct Header<'a> {
     catalog_version: CatalogVersion,
     expiry_unix_ms: Option<u64>,
     exclusions: &'a [[u8; 4]],
+    key_version: KeyVersion,
     fields: Fields<'a>,
 }
 
@@ -135,6 +140,17 @@ impl<'a> Document<'a> {
     #[inline]
     pub fn get_expiry_unix_ms(self) -> Option<u64> {
         self.get_header().expiry_unix_ms
+    }
+
+    #[inline]
+    pub fn get_key_version(self) -> KeyVersion {
+        self.get_header().key_version
+    }
+
+    #[inline]
+    pub fn is_tombstone(self) -> bool {
+        let header = self.get_header();
+        header.key_version > 0 && header.fields.0.is_empty()
     }
 
     #[inline]
@@ -210,14 +226,21 @@ impl<'a> Document<'a> {
             0 => None,
             _ => Some(u64::from_le_bytes(take_array(input)?)),
         };
-        let exclusions = match flags & 2 {
-            0 => &[][..],
-            _ => take_string(input)?,
-        };
+        let (mut exclusions, mut key_version) = (&[][..], 0);
+        if flags & 2 != 0 {
+            let extension = take_varint(input)?;
+            exclusions = take_bytes(input, extension & !3)?;
+            key_version = match extension & 3 {
+                0 => 0,
+                1 => take_varint(input)?,
+                _ => return None,
+            };
+        }
         Some(Header {
             catalog_version: (flags >> 2).try_into().ok()?,
             expiry_unix_ms,
             exclusions: exclusions.as_chunks().0,
+            key_version,
             fields: Fields(input),
         })
     }
@@ -235,19 +258,24 @@ impl<'a> DocumentBuilder<'a> {
         catalog_version: CatalogVersion,
         expiry_unix_ms: Option<u64>,
         exclusions: &[Exclusion],
+        key_version: KeyVersion,
     ) -> Self {
         push_string(output, key);
-        let flags = u64::from(!exclusions.is_empty()) << 1 | u64::from(expiry_unix_ms.is_some());
+        let extension = (exclusions.len() as u64) << 2 | u64::from(key_version > 0);
+        let flags = u64::from(extension > 0) << 1 | u64::from(expiry_unix_ms.is_some());
         push_varint(output, u64::from(catalog_version) << 2 | flags);
         if let Some(expiry_unix_ms) = expiry_unix_ms {
             output.extend_from_slice(&expiry_unix_ms.to_le_bytes());
         }
-        if !exclusions.is_empty() {
-            push_varint(output, 4 * exclusions.len() as u64);
+        if extension > 0 {
+            push_varint(output, extension);
         }
         for exclusion in exclusions {
             let word = exclusion.index_id.0 << 1 | u32::from(exclusion.is_invalid);
             output.extend_from_slice(&word.to_le_bytes());
+        }
+        if key_version > 0 {
+            push_varint(output, key_version);
         }
         Self { output }
     }

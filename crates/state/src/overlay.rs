@@ -11,6 +11,7 @@ use crate::store::State;
 use hashbrown::HashTable;
 use std::borrow::Cow;
 use std::sync::OnceLock;
+use vecgraft_model::KeyVersion;
 
 pub struct Overlay<'a> {
     pub state: &'a State,
@@ -34,7 +35,9 @@ pub struct Entry<'a> {
     pub stored_node_count: usize,
     /// `None` if the key does not exist.
     pub current: Option<Box<DecodedDocument<'a>>>,
-    /// True if the record must store `current`.
+    /// If it is not 0 and `current` is `None`, the record stores a tombstone.
+    pub key_version: KeyVersion,
+    /// True if the record must store `current` and `key_version`.
     pub is_written: bool,
 }
 
@@ -88,6 +91,22 @@ impl<'a> Overlay<'a> {
         }
     }
 
+    pub fn find_key_version(&self, key: &[u8]) -> KeyVersion {
+        let hash = KeyHash::compute_hash(key);
+        match self.find_entry_index(hash, key) {
+            Some(index) => self.entries[index].key_version,
+            None => self.get_stored_version(self.find_stored_document(hash, key)),
+        }
+    }
+
+    /// A hidden hash keeps its version, and an expired tombstone does not.
+    fn get_stored_version(&self, stored: Option<Document>) -> KeyVersion {
+        let is_expired = |stored: Document| self.catalog.is_expired(stored.get_expiry_unix_ms());
+        stored
+            .filter(|&stored| !(stored.is_tombstone() && is_expired(stored)))
+            .map_or(0, Document::get_key_version)
+    }
+
     /// Returns the index of the entry for `key`, whose `current` is what a client sees.
     pub fn load_entry(&mut self, key: &'a [u8]) -> usize {
         let (index, is_new) = self.open_entry(key);
@@ -137,6 +156,7 @@ impl<'a> Overlay<'a> {
             stored,
             stored_node_count: stored.map_or(0, |stored| stored.get_vector_references().count()),
             current: None,
+            key_version: self.get_stored_version(stored),
             is_written: false,
         });
         let get_hash = |index: &u32| spread_hash(self.entries[*index as usize].hash);
@@ -189,6 +209,13 @@ impl<'a> Overlay<'a> {
                 .for_each(|document| visit(document.get_key()));
         }
         self.visit_entry_keys(KeyHash(0)..KeyHash::END, visit);
+    }
+
+    /// Returns true if nothing is stored or written, including tombstones and hidden documents.
+    pub fn is_empty(&self) -> bool {
+        let is_stripe_empty = |stripe: &Stripe| stripe.get_documents().get_document_count() == 0;
+        (self.is_flushed || self.state.keyspace.stripes.iter().all(is_stripe_empty))
+            && self.entries.iter().all(|entry| !entry.is_written)
     }
 
     /// Returns the number of keys that exist for clients.

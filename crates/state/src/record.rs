@@ -23,10 +23,12 @@ use std::sync::Arc;
 use vecgraft_model::{Cursor, Digests, LogIndex, NodeId, Position, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 const CLEARS_KEYSPACE: u8 = 1;
 const BEGINS_GRAPH_EPOCH: u8 = 2;
 const HAS_CATALOG: u8 = 4;
+/// Never set before version 4.
+const LACKS_CLIENT_WRITE: u8 = 8;
 
 #[derive(Debug, Default)]
 pub struct Record<'a> {
@@ -37,6 +39,8 @@ pub struct Record<'a> {
     pub digests: Digests,
     /// Progress of the background sweep, for `FT.INFO`.
     pub sweep_percent: u8,
+    /// False if only expiry, background work and maintenance change anything.
+    pub has_client_write: bool,
     /// Removes all documents before `changes` take effect.
     pub clears_keyspace: bool,
     /// Set if the record begins a graph epoch: the link digest of the graphs that it was planned on.
@@ -100,7 +104,8 @@ impl<'a> Record<'a> {
         let mut output = Vec::with_capacity(self.estimate_byte_count());
         let flags = (u8::from(self.clears_keyspace) * CLEARS_KEYSPACE)
             | (u8::from(self.epoch_links_digest.is_some()) * BEGINS_GRAPH_EPOCH)
-            | (u8::from(self.catalog.is_some()) * HAS_CATALOG);
+            | (u8::from(self.catalog.is_some()) * HAS_CATALOG)
+            | (u8::from(!self.has_client_write) * LACKS_CLIENT_WRITE);
         output.extend([FORMAT_VERSION, flags, self.sweep_percent]);
         let Digests {
             documents,
@@ -161,7 +166,7 @@ impl<'a> Record<'a> {
             )
         };
         let [format_version, flags, sweep_percent] = take_array(input).ok_or_else(truncated)?;
-        if !(1..=FORMAT_VERSION).contains(&format_version) || flags >= 2 * HAS_CATALOG {
+        if !(1..=FORMAT_VERSION).contains(&format_version) || flags >= 2 * LACKS_CLIENT_WRITE {
             return Err(format!(
                 "format_version {format_version} with flags {flags:#x} is not supported: expected version 1 to {FORMAT_VERSION}"
             ));
@@ -180,6 +185,7 @@ impl<'a> Record<'a> {
                 links: take_word()?,
             },
             sweep_percent,
+            has_client_write: flags & LACKS_CLIENT_WRITE == 0,
             clears_keyspace: flags & CLEARS_KEYSPACE != 0,
             epoch_links_digest: (flags & BEGINS_GRAPH_EPOCH != 0)
                 .then(take_word)

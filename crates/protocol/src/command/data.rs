@@ -126,6 +126,7 @@ pub(super) fn parse_write(
         "PERSIST" => WriteCommand::Persist {
             key: arguments.take_bytes("key")?,
         },
+        "WITHVERSION" => parse_versioned_write(arguments)?,
         "FLUSHALL" | "FLUSHDB" => {
             if !arguments.skip_keyword("ASYNC") {
                 arguments.skip_keyword("SYNC");
@@ -152,6 +153,25 @@ pub(super) fn parse_write(
         },
         _ => return Ok(None),
     }))
+}
+
+fn parse_versioned_write(request: &mut Arguments) -> Result<WriteCommand, CommandError> {
+    let version = request.take_number("version", 0..=i64::MAX as u64)?;
+    let name = request.take_keyword("command")?;
+    let arguments = &mut Arguments::new(name.original, request.take_rest());
+    if &*name != "WITHVERSION"
+        && let Some(command) = parse_write(&name, arguments)?
+        && command.list_keys().len() == 1
+    {
+        arguments.check_end()?;
+        let command = Box::new(command);
+        return Ok(WriteCommand::Versioned { version, command });
+    }
+    Err(create_value_error(
+        "WITHVERSION command",
+        name.original,
+        "a write of exactly one key",
+    ))
 }
 
 fn take_field_name(arguments: &mut Arguments) -> Result<bytes::Bytes, CommandError> {

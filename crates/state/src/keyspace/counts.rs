@@ -9,10 +9,12 @@ use smallvec::SmallVec;
 #[derive(Clone, Default)]
 pub struct DocumentCounts {
     groups: SmallVec<[(IndexSet, i64); 2]>,
+    tombstone_count: i64,
 }
 
 impl DocumentCounts {
     pub(crate) fn add_documents(&mut self, membership: &IndexSet, document_count: i64) {
+        self.tombstone_count += document_count * i64::from(membership.is_tombstone());
         match self
             .groups
             .iter()
@@ -26,6 +28,10 @@ impl DocumentCounts {
             }
             None => self.groups.push((membership.clone(), document_count)),
         }
+    }
+
+    pub fn get_tombstone_count(&self) -> u64 {
+        self.tombstone_count as u64
     }
 
     /// Merges the groups that differ only in those of `removed_ids` that `catalog` does not know.

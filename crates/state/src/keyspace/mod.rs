@@ -225,6 +225,11 @@ impl Keyspace {
             return self.count_documents(catalog, |_| true);
         }
         let count_stripe = |stripe: &Stripe| u64::from(stripe.get_documents().get_document_count());
+        self.stripes.iter().map(count_stripe).sum::<u64>() - self.count_tombstones()
+    }
+
+    pub fn count_tombstones(&self) -> u64 {
+        let count_stripe = |stripe: &Stripe| stripe.get_counts().get_tombstone_count();
         self.stripes.iter().map(count_stripe).sum()
     }
 

@@ -181,6 +181,11 @@ pub fn delete_key(key: &str) -> WriteCommand {
     }
 }
 
+pub fn add_version(version: KeyVersion, command: WriteCommand) -> WriteCommand {
+    let command = Box::new(command);
+    WriteCommand::Versioned { version, command }
+}
+
 pub fn drop_index(name: &str, deletes_documents: bool) -> WriteCommand {
     WriteCommand::DropIndex {
         index_name: to_bytes(name),

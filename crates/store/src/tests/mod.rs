@@ -17,3 +17,4 @@ mod records;
 mod reference_model;
 mod scan;
 mod sliced_records;
+mod versions;

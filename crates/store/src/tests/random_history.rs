@@ -7,7 +7,9 @@ use crate::*;
 use bytes::Bytes;
 use rand::prelude::*;
 use rayon::prelude::*;
+use std::time::Duration;
 use vecgraft_model::*;
+use vecgraft_planner::VersionRetention;
 use vecgraft_vectors::StorageConfig;
 
 const BATCH_COUNT: usize = 150;
@@ -18,6 +20,9 @@ struct History {
     model: Model,
     primary: Primary,
     followers: Vec<Store>,
+    /// If set, tombstones expire within the history. Versions then only increase, because the time
+    /// at which a hidden hash becomes a tombstone depends on background work.
+    last_version: Option<KeyVersion>,
 }
 
 /// Set `VECGRAFT_TEST_SEED_COUNT` for a longer run.
@@ -57,8 +62,9 @@ fn run_history(seed: u64) {
             create_store(7),
             Store::create(disk_options).unwrap(),
         ],
+        last_version: (seed % 2 == 1).then_some(0),
     };
-    history.primary.restart_planner(SMALL_LIMITS);
+    history.restart_planner();
     for _ in 0..BATCH_COUNT {
         match history.random.random_range(0..40) {
             0 => history.fail_over(),
@@ -81,6 +87,24 @@ fn run_history(seed: u64) {
 }
 
 impl History {
+    fn restart_planner(&mut self) {
+        self.primary.restart_planner(SMALL_LIMITS);
+        if self.last_version.is_some() {
+            self.primary.planner.version_retention = VersionRetention(Duration::from_millis(15));
+        }
+    }
+
+    /// Adds a version to some of the writes of one key.
+    fn add_random_version(&mut self, command: WriteCommand) -> WriteCommand {
+        let ([key], true) = (command.list_keys(), self.random.random_bool(0.3)) else {
+            return command;
+        };
+        self.last_version = self.last_version.map(|version| version + 1);
+        let old_version = self.model.versions.get(key).copied().unwrap_or(0);
+        let near_version = (old_version + self.random.random_range(0..5)).saturating_sub(1);
+        add_version(self.last_version.unwrap_or(near_version), command)
+    }
+
     fn run_batch(&mut self) {
         let mut expected_results = Vec::new();
         let transactions: Vec<Transaction> = (0..self.random.random_range(0..12))
@@ -89,7 +113,10 @@ impl History {
                 let command_count = *[1, 1, 1, 2, 6].choose(&mut self.random).unwrap();
                 let (transaction, replies): (_, Vec<_>) =
                     (0..command_count).map(|_| self.generate_step()).unzip();
-                expected_results.push((replies, self.model.hashes != old_model.hashes));
+                self.model.end_transaction();
+                let changes_data = self.model.hashes != old_model.hashes
+                    || self.model.versions != old_model.versions;
+                expected_results.push((replies, changes_data));
                 transaction
             })
             .collect();
@@ -180,6 +207,7 @@ impl History {
                 return (DataCommand::Read(command), reply);
             }
         };
+        let command = self.add_random_version(command);
         let reply = self
             .model
             .execute_write(&command, self.primary.now_unix_ms as i64);
@@ -293,7 +321,7 @@ impl History {
         self.followers.shuffle(&mut self.random);
         self.primary.feed_follower(&self.followers[0]);
         std::mem::swap(&mut self.primary.store, &mut self.followers[0]);
-        self.primary.restart_planner(SMALL_LIMITS);
+        self.restart_planner();
         self.begin_leadership();
         if !self.primary.store.holds_shared_graph() {
             self.primary.run_batch(&[], &[Maintenance::BeginGraphEpoch]);
@@ -322,7 +350,23 @@ impl History {
             .stripes
             .iter()
             .map(|stripe| stripe.get_documents().get_document_count());
-        assert_eq!(stored_counts.sum::<u32>() as usize, self.model.hashes.len());
+        let (hashes, tombstone_count) = (
+            &self.model.hashes,
+            state.keyspace.count_tombstones() as usize,
+        );
+        assert_eq!(
+            stored_counts.sum::<u32>() as usize,
+            hashes.len() + tombstone_count
+        );
+        let absent_keys = self
+            .model
+            .versions
+            .keys()
+            .filter(|key| !hashes.contains_key(*key));
+        match self.last_version {
+            None => assert_eq!(tombstone_count, absent_keys.count()),
+            Some(_) => assert!(tombstone_count <= absent_keys.count()),
+        }
         assert!(
             state
                 .catalog

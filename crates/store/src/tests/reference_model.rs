@@ -23,6 +23,9 @@ pub struct ModelIndex {
 pub struct Model {
     pub hashes: BTreeMap<Bytes, ModelHash>,
     pub indexes: Vec<ModelIndex>,
+    /// The model keeps the version of an absent key until `FLUSHALL`.
+    pub versions: BTreeMap<Bytes, KeyVersion>,
+    pending_versions: Vec<(Bytes, KeyVersion)>,
 }
 
 /// Any error: the model does not predict the text.
@@ -61,6 +64,11 @@ impl ModelIndex {
 }
 
 impl Model {
+    pub fn end_transaction(&mut self) {
+        self.pending_versions.sort();
+        self.versions.extend(self.pending_versions.drain(..));
+    }
+
     pub fn expire_keys(&mut self, now_unix_ms: i64) {
         self.hashes.retain(|_, hash| {
             hash.expiry_unix_ms
@@ -162,6 +170,17 @@ impl Model {
                     .is_some()
                     .into(),
             ),
+            WriteCommand::Versioned { version, command } => {
+                let key = &command.list_keys()[0];
+                if version <= self.versions.get(key).unwrap_or(&0) {
+                    return Reply::Nil;
+                }
+                let reply = self.execute_write(command, now_unix_ms);
+                if reply != create_error() {
+                    self.pending_versions.push((key.clone(), *version));
+                }
+                reply
+            }
             WriteCommand::FlushAll => {
                 *self = Self::default();
                 Reply::OK
