@@ -3,6 +3,7 @@
 
 recall: searches/s against recall, from lines with `recall` and `searches_per_second`.
 spike: total searches/s over time, from the last summary of `vecgraft bench time-to-serve`.
+relief: searches/s and p99 over time, from the last summary of `vecgraft bench spike`.
 """
 
 import argparse
@@ -14,6 +15,9 @@ import matplotlib.pyplot as plt
 from matplotlib.axes import Axes
 
 Summaries = list[dict[str, Any]]
+
+NORMAL_P99_MS = 10
+DEADLINE_MS = 1000
 
 
 def draw_recall(axes: Axes, label: str, summaries: Summaries) -> None:
@@ -31,8 +35,33 @@ def draw_spike(axes: Axes, label: str, summaries: Summaries) -> None:
     axes.set(xlabel="Seconds since the replicas started", ylabel="Total searches/s")
 
 
+def draw_relief(axes: Axes, label: str, summaries: Summaries) -> None:
+    rate_axes, latency_axes = axes.figure.axes
+    summary = summaries[-1]
+    timeline, capacity = summary["timeline"], summary["capacity"]
+    intervals = timeline["intervals"]
+    start_seconds, interval_seconds = timeline["start_seconds"], timeline["interval_seconds"]
+    edges = [start_seconds + index * interval_seconds for index in range(len(intervals) + 1)]
+    if not rate_axes.has_data():
+        offered_loads = [interval["offered_per_second"] / capacity for interval in intervals]
+        rate_axes.stairs(offered_loads, edges, baseline=None, label="Offered", color="gray")
+        latency_axes.axhline(NORMAL_P99_MS, color="gray", linestyle=":")
+    loads = [interval["answered_per_second"] / capacity for interval in intervals]
+    rate_axes.stairs(loads, edges, baseline=None, label=label, linewidth=1.5)
+    rate_axes.set(ylabel="Answers / first capacity")
+    latencies_ms = [interval["p99_ms"] or DEADLINE_MS for interval in intervals]
+    latency_axes.stairs(latencies_ms, edges, baseline=None, linewidth=1.5)
+    event = {"spike": "the replicas started", "overload": "the overload ended"}
+    latency_axes.set(
+        xlabel=f"Seconds since {event.get(summary['case'], 'the fault')}",
+        ylabel=f"p99 in ms (failed: {DEADLINE_MS})",
+        yscale="log",
+    )
+    latency_axes.grid(alpha=0.3)
+
+
 def main() -> None:
-    draw_functions = {"recall": draw_recall, "spike": draw_spike}
+    draw_functions = {"recall": draw_recall, "spike": draw_spike, "relief": draw_relief}
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -42,7 +71,11 @@ def main() -> None:
     parser.add_argument("--output", type=Path, required=True)
     options = parser.parse_args()
     plt.rcParams["svg.fonttype"] = "none"
-    figure, axes = plt.subplots(figsize=(7, 3.6), layout="constrained")
+    row_count = 2 if options.kind == "relief" else 1
+    figure, _ = plt.subplots(
+        row_count, sharex=True, figsize=(7, 2.4 + 1.2 * row_count), layout="constrained"
+    )
+    axes = figure.axes[0]
     for curve in options.curves:
         label, path = curve.split("=", 1)
         summaries = list(map(json.loads, Path(path).read_text().splitlines()))

@@ -15,6 +15,7 @@ mod task;
 mod warm_memory;
 mod workload;
 
+pub use check::Report;
 pub use commands::{BenchCommand, run_bench};
 pub use workload::loader::{LoadOptions, write_rows};
 

@@ -18,11 +18,20 @@ pub struct TaskControl {
     is_stopping: AtomicBool,
     is_warming_up: AtomicBool,
     success_count: AtomicU64,
+    /// The bits of an `f64`, or 0 for a factor of 1.
+    rate_factor: AtomicU64,
 }
 
 impl TaskControl {
     pub fn is_stopping(&self) -> bool {
         self.is_stopping.load(Relaxed)
+    }
+
+    pub fn get_rate_factor(&self) -> f64 {
+        match self.rate_factor.load(Relaxed) {
+            0 => 1.0,
+            bits => f64::from_bits(bits),
+        }
     }
 
     /// Returns false if the request's latency is to be left out.
@@ -51,14 +60,18 @@ pub struct TaskOutput {
 impl TaskOutput {
     pub fn count_errors(&mut self, message: &str, count: u64) {
         let prefix = get_error_prefix(message);
-        let create_entry = || ErrorCount {
-            count: 0,
-            first_message: message.to_owned(),
-        };
-        self.errors
-            .entry(prefix.to_owned())
-            .or_insert_with(create_entry)
-            .count += count;
+        if let Some(entry) = self.errors.get_mut(prefix) {
+            entry.count += count;
+            return;
+        }
+        let first_message = message.to_owned();
+        (self.errors).insert(
+            prefix.to_owned(),
+            ErrorCount {
+                count,
+                first_message,
+            },
+        );
     }
 
     pub fn merge_from(&mut self, other: Self) {
@@ -93,6 +106,11 @@ impl Task {
 
     pub fn get_success_count(&self) -> u64 {
         self.control.success_count.load(Relaxed)
+    }
+
+    /// Makes clients with a fixed rate send at `factor` times that rate. It must be positive.
+    pub fn set_rate_factor(&self, factor: f64) {
+        self.control.rate_factor.store(factor.to_bits(), Relaxed);
     }
 
     pub fn is_finished(&self) -> bool {

@@ -40,7 +40,7 @@ pub enum Promise {
     P2,
     /// Every hit exists at the reported position, with the returned fields and score.
     P3,
-    /// A node's position never decreases.
+    /// The position of a node, and of a connection, never decreases.
     P4,
     /// Recall is at least 0.95 and within 0.01 of the primary's, and idle nodes answer identically.
     P5,
@@ -84,6 +84,10 @@ pub struct Report {
     pub search_count: u64,
     pub failed_search_count: u64,
     pub read_count: u64,
+    /// Reads that nodes reported to have passed to other nodes.
+    pub forwarded_count: u64,
+    /// Requests that a router answered without an error.
+    pub routed_count: u64,
     pub audited_key_count: u64,
     /// Pairs of digests from different nodes at the same position.
     pub digest_comparison_count: u64,
@@ -168,6 +172,7 @@ impl Report {
             EventKind::Search(_) => self.search_count += 1,
             EventKind::SearchFailure(_) => self.failed_search_count += 1,
             EventKind::Read { .. } => self.read_count += 1,
+            EventKind::Usage(usage) => self.forwarded_count += usage.forwarded_count,
             EventKind::Audit { documents, .. } => self.audited_key_count += documents.len() as u64,
             _ => {}
         }
@@ -227,10 +232,11 @@ pub fn check_history(history: &History, options: CheckOptions) -> Result<Report>
         violations: Mutex::default(),
     };
     let mut report = Report::default();
-    history
-        .events
-        .iter()
-        .for_each(|event| report.count_event(event));
+    for event in &history.events {
+        report.count_event(event);
+        let is_routed = event.node >= history.node_count && event.get_position().is_some();
+        report.routed_count += u64::from(is_routed);
+    }
     let known_positions = PositionTimeline::new(&history.events, Event::get_position);
     let deadlines = deadlines::Deadlines::new(&history.events);
     // Several checks have long serial phases, which the others fill.
@@ -238,6 +244,7 @@ pub fn check_history(history: &History, options: CheckOptions) -> Result<Report>
         scope.spawn(|_| answers::check_answers(&checker));
         scope.spawn(|_| positions::check_write_order(&checker, &known_positions));
         scope.spawn(|_| positions::check_node_positions(&checker));
+        scope.spawn(|_| positions::check_connection_positions(&checker));
         scope.spawn(|_| report.digest_comparison_count = positions::check_digests(&checker));
         scope.spawn(|_| {
             report.overdue_read_count =

@@ -57,7 +57,7 @@ pub fn check_write_order(checker: &Checker, known_positions: &PositionTimeline) 
 }
 
 /// A node's position never decreases, reaches a requested minimum, and after a start covers every
-/// write that was acknowledged before it.
+/// write that was acknowledged before it. A router promises only the minimum.
 pub fn check_node_positions(checker: &Checker) {
     let events = &checker.history.events;
     let acknowledged_positions = PositionTimeline::new(events, Event::get_write_position);
@@ -73,8 +73,9 @@ pub fn check_node_positions(checker: &Checker) {
             let Some(position) = event.get_position() else {
                 return;
             };
-            if let Some((shown_position, index)) =
-                shown_positions.find_highest_before(event.sent_us)
+            if node < checker.history.node_count
+                && let Some((shown_position, index)) =
+                    shown_positions.find_highest_before(event.sent_us)
                 && position < shown_position
             {
                 report_pair(
@@ -112,6 +113,22 @@ pub fn check_node_positions(checker: &Checker) {
                 );
             }
         });
+    }
+}
+
+/// The positions on one connection never decrease, even within a pipeline, so it reads its own
+/// writes. That holds on a node, which may forward some of the reads, and on a router.
+pub fn check_connection_positions(checker: &Checker) {
+    let mut last_events: HashMap<u32, &Event> = HashMap::new();
+    for event in &checker.history.events {
+        if event.connection_id != 0
+            && event.get_position().is_some()
+            && let Some(last_event) = last_events.insert(event.connection_id, event)
+            && event.get_position() < last_event.get_position()
+        {
+            let relation = "is behind its connection's earlier";
+            report_pair(checker, Promise::P4, event, relation, last_event);
+        }
     }
 }
 

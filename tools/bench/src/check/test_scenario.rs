@@ -9,6 +9,7 @@ use crate::workload::schema::compute_row_hash;
 const KEY_COUNT: u32 = 200;
 pub const PRIMARY: usize = 0;
 pub const REPLICA: usize = 1;
+pub const ROUTER: usize = 2;
 
 /// A correct store with two nodes, whose answers are computed naively from `documents`.
 pub struct Scenario {
@@ -35,7 +36,8 @@ impl Scenario {
         let history = History {
             spec,
             queries: dataset.create_queries(500, 0).unwrap(),
-            addresses: vec!["primary".into(), "replica".into()],
+            addresses: vec!["primary".into(), "replica".into(), "router".into()],
+            node_count: 2,
             initial_documents: documents.clone(),
             events: Vec::new(),
         };
@@ -54,6 +56,7 @@ impl Scenario {
         let (sent_us, received_us) = (self.time_us, self.time_us + 5);
         self.history.events.push(Event {
             node,
+            connection_id: 0,
             scheduled_us: sent_us,
             sent_us,
             received_us,

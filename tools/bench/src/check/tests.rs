@@ -1,6 +1,6 @@
 //! Each test plants one defect in a correct history and expects exactly that promise to fail.
 
-use super::test_scenario::{PRIMARY, REPLICA, Scenario};
+use super::test_scenario::{PRIMARY, REPLICA, ROUTER, Scenario};
 use super::*;
 use crate::dataset::filter::Filter;
 use crate::history::{Change, Search};
@@ -270,6 +270,23 @@ fn detect_a_position_that_decreases_across_a_restart() {
     // Concurrent requests may be answered in either order.
     scenario.history.events[2].sent_us = 0;
     scenario.assert_violations(&[]);
+}
+
+#[test]
+fn detect_a_decreasing_position_on_a_router_only_within_one_connection() {
+    let mut scenario = Scenario::new();
+    scenario.read_key(ROUTER, 7);
+    scenario.position -= 1;
+    scenario.read_key(ROUTER, 7);
+    for (connection_ids, expected) in [([1, 2], &[][..]), ([1, 1], &[Promise::P4])] {
+        for (event, connection_id) in scenario.history.events.iter_mut().zip(connection_ids) {
+            event.connection_id = connection_id;
+        }
+        scenario.assert_violations(expected);
+    }
+    // The order of a pipeline counts, although its requests overlap.
+    scenario.history.events[1].sent_us = 0;
+    scenario.assert_violations(&[Promise::P4]);
 }
 
 #[test]

@@ -7,6 +7,7 @@
 use super::Cluster;
 use super::load::read_thread_cpu_time;
 use super::resp::{Reply, ReplyBuffer};
+use super::schedule::{Schedule, ScheduleOptions};
 use crate::history::{Event, EventKind, get_time_us};
 use crate::task::{Task, TaskControl, TaskOutput};
 use anyhow::Result;
@@ -16,12 +17,15 @@ use std::io::{ErrorKind, Write};
 use std::net::TcpStream;
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 const MAX_WAIT_US: u64 = 5_000;
 const RECONNECT_DELAY: Duration = Duration::from_millis(2);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
-const MAX_SCHEDULE_DELAY_US: f64 = 3e6;
+
+/// The last `Event::connection_id` that was assigned.
+static CONNECTION_COUNT: AtomicU32 = AtomicU32::new(0);
 
 /// Prefix of the error that replaces the reply when a connection is lost or times out.
 pub const CONNECTION_ERROR: &str = "CONNECTION";
@@ -45,10 +49,14 @@ pub trait Client: Send + 'static {
     fn handle_connect_error(&mut self, _message: &str) -> Option<EventKind> {
         None
     }
+
+    /// Is called instead of `encode_request` for a request that is too late to send.
+    fn handle_skipped_request(&mut self, _scheduled_us: u64) {}
 }
 
 #[derive(Clone, Copy)]
 pub enum Target {
+    /// A node or a router.
     Node(usize),
     /// Follows `Cluster::get_primary`.
     Primary,
@@ -63,6 +71,7 @@ pub struct DriverOptions {
     pub pipeline_depth: usize,
     /// `None` sends a request whenever a connection has room for one.
     pub requests_per_second: Option<f64>,
+    pub schedule: ScheduleOptions,
     pub timeout: Duration,
 }
 
@@ -88,7 +97,7 @@ pub fn start_clients(
                 node: 0,
                 channels: Vec::new(),
                 next_channel_index: 0,
-                next_scheduled_us: start_us + index as f64 * phase_us,
+                schedule: Schedule::new(options.schedule, start_us + index as f64 * phase_us),
                 last_blocked_us: 0,
                 is_finished: false,
                 output: TaskOutput::default(),
@@ -99,6 +108,7 @@ pub fn start_clients(
 }
 
 struct PendingRequest<Request> {
+    connection_id: u32,
     request: Request,
     remaining_reply_count: usize,
     first_error: Option<Reply>,
@@ -107,6 +117,7 @@ struct PendingRequest<Request> {
 }
 
 struct Channel<Request> {
+    connection_id: u32,
     stream: TcpStream,
     unsent_bytes: Vec<u8>,
     input: ReplyBuffer,
@@ -121,7 +132,7 @@ struct Driver<'a, C: Client> {
     node: usize,
     channels: Vec<Channel<C::Request>>,
     next_channel_index: usize,
-    next_scheduled_us: f64,
+    schedule: Schedule,
     /// The last time at which no connection could take a request.
     last_blocked_us: u64,
     is_finished: bool,
@@ -135,7 +146,7 @@ impl<C: Client> Driver<'_, C> {
         // The schedule begins once the connections are open.
         let (start, start_cpu_time) = (Instant::now(), read_thread_cpu_time());
         if self.connect_channels() {
-            self.next_scheduled_us += start.elapsed().as_micros() as f64;
+            self.schedule.postpone_requests(start.elapsed());
         }
         loop {
             self.is_finished |= self.control.is_stopping();
@@ -178,6 +189,7 @@ impl<C: Client> Driver<'_, C> {
             let stream = connection.map(|connection| connection.into_stream());
             match stream.and_then(|stream| Ok(stream.set_nonblocking(true).map(|()| stream)?)) {
                 Ok(stream) => self.channels.push(Channel {
+                    connection_id: CONNECTION_COUNT.fetch_add(1, Relaxed) + 1,
                     stream,
                     unsent_bytes: Vec::new(),
                     input: ReplyBuffer::default(),
@@ -213,20 +225,17 @@ impl<C: Client> Driver<'_, C> {
     /// Returns the time until the next request can be sent, if no reply arrives first.
     fn encode_due_requests(&mut self) -> u64 {
         let now_us = get_time_us();
-        let interval_us = self.options.requests_per_second.map(|rate| 1e6 / rate);
-        if let Some(interval_us) = interval_us {
-            let excess_delay_us = now_us as f64 - self.next_scheduled_us - MAX_SCHEDULE_DELAY_US;
-            let skipped_count = (excess_delay_us / interval_us).floor();
-            if skipped_count > 0.0 {
-                self.next_scheduled_us += skipped_count * interval_us;
-                self.output.count_errors(
-                    "SKIPPED more than 3 s behind schedule",
-                    skipped_count as u64,
-                );
-            }
+        let rate_factor = self.control.get_rate_factor();
+        let interval_us = (self.options.requests_per_second).map(|rate| 1e6 / (rate * rate_factor));
+        while let Some(interval_us) = interval_us
+            && let Some(scheduled_us) = self.schedule.skip_late_request(now_us, interval_us)
+        {
+            self.output
+                .count_errors("SKIPPED too far behind schedule", 1);
+            self.client.handle_skipped_request(scheduled_us);
         }
         loop {
-            let scheduled_us = interval_us.map_or(now_us, |_| self.next_scheduled_us as u64);
+            let scheduled_us = interval_us.map_or(now_us, |_| self.schedule.get_next_us());
             if scheduled_us > now_us {
                 return scheduled_us - now_us;
             }
@@ -242,6 +251,7 @@ impl<C: Client> Driver<'_, C> {
                 return 0;
             };
             channel.pending_requests.push_back(PendingRequest {
+                connection_id: channel.connection_id,
                 request,
                 remaining_reply_count: command_count,
                 first_error: None,
@@ -255,7 +265,7 @@ impl<C: Client> Driver<'_, C> {
                 generator.blocked_request_count += u64::from(due_us > scheduled_us);
             }
             self.next_channel_index = index + 1;
-            self.next_scheduled_us += interval_us.unwrap_or(0.0);
+            self.schedule.advance_request(interval_us.unwrap_or(0.0));
         }
     }
 
@@ -365,6 +375,7 @@ impl<C: Client> Driver<'_, C> {
             .unwrap_or_else(|error| Some(EventKind::Malformed(format!("{error:#}"))));
         self.output.events.extend(kind.map(|kind| Event {
             node: self.node,
+            connection_id: pending.connection_id,
             scheduled_us: pending.scheduled_us,
             sent_us: pending.sent_us,
             received_us,

@@ -4,10 +4,12 @@ mod connection;
 pub mod driver;
 pub mod load;
 pub mod resp;
+pub mod schedule;
 
 pub use connection::{Connection, Info};
 
 use anyhow::{Result, bail};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -48,7 +50,12 @@ impl ConnectionOptions {
 
     /// Returns the given nodes, followed by the primary if it is not among them.
     pub fn discover_cluster(&self) -> Result<Arc<Cluster>> {
+        self.discover_with_routers(&[])
+    }
+
+    pub fn discover_with_routers(&self, router_addresses: &[String]) -> Result<Arc<Cluster>> {
         let mut cluster = self.create_cluster()?;
+        cluster.router_addresses = router_addresses.to_vec();
         cluster.connect_any_node()?;
         crate::wait_until("a primary", DISCOVERY_TIMEOUT, || {
             cluster.discover_primary()
@@ -57,9 +64,11 @@ impl ConnectionOptions {
     }
 }
 
-/// The nodes that a benchmark talks to. A node is named by its index in `addresses`.
+/// The nodes that a benchmark talks to. A node is named by its index in `addresses`, and the
+/// indexes after those name the routers.
 pub struct Cluster {
     pub addresses: Vec<String>,
+    pub router_addresses: Vec<String>,
     pub password: Option<String>,
     primary: AtomicUsize,
 }
@@ -68,9 +77,20 @@ impl Cluster {
     pub fn new(addresses: Vec<String>, password: Option<String>) -> Self {
         Self {
             addresses,
+            router_addresses: Vec::new(),
             password,
             primary: AtomicUsize::new(0),
         }
+    }
+
+    pub fn list_routers(&self) -> Range<usize> {
+        self.addresses.len()..self.addresses.len() + self.router_addresses.len()
+    }
+
+    /// Returns the address of a node or a router.
+    pub fn get_address(&self, index: usize) -> &str {
+        (self.addresses.get(index))
+            .unwrap_or_else(|| &self.router_addresses[index - self.addresses.len()])
     }
 
     /// Returns the node that was last known to be the primary.
@@ -95,7 +115,7 @@ impl Cluster {
     }
 
     pub fn connect_with_timeout(&self, node: usize, timeout: Duration) -> Result<Connection> {
-        Connection::open(&self.addresses[node], self.password.as_deref(), timeout)
+        Connection::open(self.get_address(node), self.password.as_deref(), timeout)
     }
 
     /// Returns `INFO` of a node that may be paused or unreachable.

@@ -38,6 +38,13 @@ impl Reply {
         Ok(std::str::from_utf8(self.get_bytes()?)?)
     }
 
+    /// Returns the value of `name` in a flat list of names and values.
+    pub fn find_entry(&self, name: &str) -> Result<&Reply> {
+        let is_name = |key: &Reply| key.get_bytes().is_ok_and(|key| key == name.as_bytes());
+        let pair = (self.get_elements()?.as_chunks().0.iter()).find(|[key, _]| is_name(key));
+        Ok(&pair.with_context(|| format!("the reply lacks {name}"))?[1])
+    }
+
     pub fn get_elements(&self) -> Result<&[Reply]> {
         match self {
             Self::Array(elements) => Ok(elements),

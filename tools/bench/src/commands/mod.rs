@@ -10,6 +10,7 @@ mod ranges;
 mod record;
 mod search;
 mod search_measurement;
+pub mod spike;
 pub mod time_to_serve;
 mod write;
 
@@ -32,6 +33,8 @@ pub enum BenchCommand {
     Churn(churn::ChurnOptions),
     /// Start a cluster, add replicas under load, and time them against a raw copy
     TimeToServe(Box<time_to_serve::TimeToServeOptions>),
+    /// Raise the load on long-lived connections, add replicas, and measure the time-to-relief
+    Spike(Box<spike::SpikeOptions>),
     /// Start voters and read replicas, inject faults under load, and check the history
     Faults(faults::FaultOptions),
     /// Run such a cluster for an hour with failovers and joining replicas, as one checked history
@@ -53,6 +56,7 @@ pub fn run_bench(command: BenchCommand) -> Result<()> {
         BenchCommand::Write(options) => write::run_write(options),
         BenchCommand::Churn(options) => churn::run_churn(options),
         BenchCommand::TimeToServe(options) => time_to_serve::run_time_to_serve(*options),
+        BenchCommand::Spike(options) => spike::run_spike(*options),
         BenchCommand::Faults(options) => faults::run_faults(options),
         BenchCommand::Soak(options) => faults::run_soak(options),
         BenchCommand::Record(options) => record::run_record(options),

@@ -16,6 +16,9 @@ use std::time::Duration;
 pub struct RecordOptions {
     #[command(flatten)]
     connection: ConnectionOptions,
+    /// Routers of that cluster, as HOST:PORT[,HOST:PORT…], which get the same load as a node
+    #[arg(long = "router", value_delimiter = ',')]
+    router_addresses: Vec<String>,
     #[command(flatten)]
     stress: StressOptions,
     /// Time under load; give every node of the cluster as --address
@@ -38,7 +41,8 @@ pub struct CheckFileOptions {
 }
 
 pub fn run_record(options: RecordOptions) -> Result<()> {
-    let mut recording = Recording::begin(&options.connection.discover_cluster()?, options.seed)?;
+    let cluster = (options.connection).discover_with_routers(&options.router_addresses)?;
+    let mut recording = Recording::begin(&cluster, options.seed)?;
     let load = StressLoad::start(&mut recording, options.stress)?;
     wait_with_progress("record", options.duration, || {
         format!("{} writes", load.get_acknowledged_count())

@@ -22,7 +22,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Instant;
 
-const FILE_MAGIC: &[u8] = b"vecgraft-history\x03";
+const FILE_MAGIC: &[u8] = b"vecgraft-history\x04";
 
 /// Marks a field that a document does not have.
 pub const ABSENT: u32 = u32::MAX;
@@ -37,10 +37,13 @@ pub fn get_time_us() -> u64 {
 pub struct History {
     pub spec: DatasetSpec,
     pub queries: Queries,
+    /// The first `node_count` are those of nodes, and the others those of routers.
     pub addresses: Vec<String>,
+    pub node_count: usize,
     /// The content of each key before the first event.
     pub initial_documents: Vec<Document>,
-    /// The writes of one key appear in the order in which they were sent.
+    /// The writes of one key, and the requests of one connection, appear in the order in which they
+    /// were sent.
     pub events: Vec<Event>,
 }
 
@@ -54,7 +57,7 @@ impl History {
     pub fn read_file(path: &Path) -> Result<Self> {
         let content = fs_err::read(path)?;
         let history = content.strip_prefix(FILE_MAGIC).map(postcard::from_bytes);
-        let describe_error = || format!("{} is not a history file of version 3", path.display());
+        let describe_error = || format!("{} is not a history file of version 4", path.display());
         history
             .with_context(describe_error)?
             .with_context(describe_error)
@@ -87,6 +90,8 @@ pub struct Content {
 pub struct Event {
     /// Index in `History::addresses`.
     pub node: usize,
+    /// 0 if the connection is not known.
+    pub connection_id: u32,
     /// When the request was due. Latency counts from here.
     pub scheduled_us: u64,
     pub sent_us: u64,
@@ -103,6 +108,7 @@ impl Event {
     pub fn create_since(node: usize, sent_us: u64, kind: EventKind) -> Self {
         Self {
             node,
+            connection_id: 0,
             scheduled_us: sent_us,
             sent_us,
             received_us: get_time_us(),
@@ -251,6 +257,8 @@ pub struct Usage {
     pub log_bytes: u64,
     /// Of the file system that holds the node's log.
     pub disk_available_bytes: u64,
+    /// Reads that the node has passed to others since its previous `Usage`.
+    pub forwarded_count: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

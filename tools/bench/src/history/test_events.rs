@@ -9,6 +9,7 @@ pub fn create_history(events: Vec<Event>) -> History {
         spec: DatasetSpec::create_catalog(1, 1),
         queries: Default::default(),
         addresses: vec!["a".into(), "b".into()],
+        node_count: 2,
         initial_documents: Vec::new(),
         events,
     }
@@ -17,6 +18,7 @@ pub fn create_history(events: Vec<Event>) -> History {
 pub fn create_event(node: usize, window_ms: Range<u64>, kind: EventKind) -> Event {
     Event {
         node,
+        connection_id: 0,
         scheduled_us: 1000 * window_ms.start,
         sent_us: 1000 * window_ms.start,
         received_us: 1000 * window_ms.end,

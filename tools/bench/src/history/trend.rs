@@ -31,6 +31,7 @@ pub struct Interval {
     /// Without the writes that were due around an election.
     pub steady_write_latency: Latencies,
     pub nodes: Vec<NodeInterval>,
+    pub routers: Vec<NodeInterval>,
 }
 
 #[derive(Clone, Default, Serialize)]
@@ -104,6 +105,7 @@ pub fn measure_trend<'a>(
         }
     }
     for interval in &mut intervals {
+        interval.routers = interval.nodes.split_off(history.node_count);
         interval.writes_per_second =
             interval.write_latency.get_count() as f64 * 1e6 / interval_us as f64;
     }
@@ -157,6 +159,7 @@ mod tests {
             let usage = Usage {
                 resident_bytes: second,
                 log_bytes: 7,
+                forwarded_count: 0,
                 disk_available_bytes: 1000 - second,
             };
             let time_ms = 1000 * second;

@@ -6,7 +6,7 @@
 //! Invariant: the kernel kills a node when the thread that started it ends.
 
 use anyhow::{Context, Result, ensure};
-use nix::sched::{CloneFlags, CpuSet, sched_setaffinity, setns};
+use nix::sched::{CloneFlags, CpuSet, sched_getaffinity, sched_setaffinity, setns};
 use nix::sys::signal::Signal;
 use nix::unistd::Pid;
 use std::ffi::OsString;
@@ -35,6 +35,27 @@ impl FromStr for CoreSet {
         }
         let text = text.to_owned();
         Ok(Self { text, cores })
+    }
+}
+
+impl CoreSet {
+    /// Returns the cores on which the calling thread may run.
+    pub fn list_own_cores() -> Result<Vec<usize>> {
+        let cores = sched_getaffinity(Pid::from_raw(0))?;
+        let is_allowed = |&core: &usize| cores.is_set(core).unwrap_or(false);
+        Ok((0..CpuSet::count()).filter(is_allowed).collect())
+    }
+
+    pub fn from_cores(cores: &[usize]) -> Result<Self> {
+        Vec::from_iter(cores.iter().map(usize::to_string))
+            .join(",")
+            .parse()
+    }
+
+    /// Confines the calling thread, and the threads that it starts later.
+    pub fn confine_current_thread(&self) -> Result<()> {
+        sched_setaffinity(Pid::from_raw(0), &self.cores)
+            .with_context(|| format!("cannot use the cores {}", self.text))
     }
 }
 
@@ -78,9 +99,8 @@ pub fn run_launcher(options: LaunchOptions) -> Result<()> {
     if let Some(path) = options.namespace {
         setns(fs_err::File::open(path)?, CloneFlags::CLONE_NEWNET)?;
     }
-    if let Some(CoreSet { text, cores }) = options.cores {
-        sched_setaffinity(Pid::from_raw(0), &cores)
-            .with_context(|| format!("cannot use the cores {text}"))?;
+    if let Some(cores) = options.cores {
+        cores.confine_current_thread()?;
     }
     let program = &options.command[0];
     let error = Command::new(program).args(&options.command[1..]).exec();

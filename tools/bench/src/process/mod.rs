@@ -20,11 +20,12 @@ use launcher::create_launch_command;
 use ports::choose_ports;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
-use std::process::{ExitStatus, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
 const NAMESPACE_PORT: u16 = 7000;
+const ROUTER_START_TIMEOUT: Duration = Duration::from_secs(30);
 const LOG_TAIL_LINE_COUNT: usize = 10;
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -61,7 +62,8 @@ pub struct NodeConfig {
     pub flags: String,
 }
 
-/// Nodes below `voter_count` are voters, and the others are read replicas.
+/// Nodes below `voter_count` are voters, and the others are read replicas. The routers have the
+/// indexes after the nodes.
 pub struct LocalCluster {
     pub cluster: Arc<Cluster>,
     pub voter_count: usize,
@@ -82,6 +84,17 @@ impl LocalCluster {
         voter_count: usize,
         node_count: usize,
     ) -> Result<Self> {
+        Self::create_with_routers(options, placement, voter_count, node_count, 0)
+    }
+
+    pub fn create_with_routers(
+        options: &LocalOptions,
+        placement: Placement,
+        voter_count: usize,
+        node_count: usize,
+        router_count: usize,
+    ) -> Result<Self> {
+        let process_count = node_count + router_count;
         let mut temporary_directory = None;
         let directory = match &options.directory {
             Some(directory) => directory.clone(),
@@ -94,19 +107,19 @@ impl LocalCluster {
         if temporary_directory.is_some() {
             remove_on_interrupt(directory.clone());
         }
-        let (network, cluster) = match placement {
+        let (network, mut cluster) = match placement {
             Placement::Loopback { first_port } => {
-                let ports = choose_ports(&directory, first_port, node_count)?;
+                let ports = choose_ports(&directory, first_port, process_count)?;
                 let addresses = ports.iter().map(|port| format!("127.0.0.1:{port}"));
                 (None, Cluster::new(addresses.collect(), None))
             }
             Placement::Namespaces {
                 link_mbit_per_second,
             } => {
-                let network = Network::create(node_count, link_mbit_per_second)?;
+                let network = Network::create(process_count, link_mbit_per_second)?;
                 let password = format!("{:032x}", rand::random::<u128>());
                 fs_err::write(directory.join("password"), &password)?;
-                let addresses = (0..node_count)
+                let addresses = (0..process_count)
                     .map(|node| format!("{}:{NAMESPACE_PORT}", Network::get_ip(node)));
                 (
                     Some(network),
@@ -114,6 +127,7 @@ impl LocalCluster {
                 )
             }
         };
+        cluster.router_addresses = cluster.addresses.split_off(node_count);
         Ok(Self {
             cluster: Arc::new(cluster),
             voter_count,
@@ -124,13 +138,13 @@ impl LocalCluster {
                 .clone()
                 .map_or_else(std::env::current_exe, Ok)?,
             server_flags: options.server_flags.clone(),
-            processes: (0..node_count).map(|_| None).collect(),
+            processes: (0..process_count).map(|_| None).collect(),
             temporary_directory,
         })
     }
 
     pub fn get_node_count(&self) -> usize {
-        self.processes.len()
+        self.cluster.addresses.len()
     }
 
     pub fn get_data_directory(&self, node: usize) -> PathBuf {
@@ -168,24 +182,9 @@ impl LocalCluster {
 
     /// The process ends when the calling thread does.
     pub fn start_node(&mut self, node: usize, config: &NodeConfig) -> Result<()> {
-        ensure!(!self.is_running(node), "node {node} is already running");
-        let namespace = (self.network.as_ref()).map(|network| network.get_namespace_path(node));
-        let mut command =
-            create_launch_command(&self.binary, namespace.as_deref(), config.cores.as_ref());
-        let addresses = &self.cluster.addresses;
-        let (ip, port) = addresses[node]
-            .rsplit_once(':')
-            .context("address must have a port")?;
-        command.args([
-            "server",
-            "--bind",
-            ip,
-            "--port",
-            port,
-            "--shards",
-            &config.shard_count.to_string(),
-        ]);
-        let voters = addresses[..self.voter_count].join(",");
+        let mut command = self.create_command(node, "server", config.cores.as_ref())?;
+        command.args(["--shards", &config.shard_count.to_string()]);
+        let voters = self.cluster.addresses[..self.voter_count].join(",");
         if node >= self.voter_count {
             command.args(["--replica-of", &voters]);
         } else if self.voter_count > 1 {
@@ -194,16 +193,51 @@ impl LocalCluster {
         if config.has_data_directory {
             command.arg("--data-dir").arg(self.get_data_directory(node));
         }
-        if self.network.is_some() {
-            command
-                .arg("--password-file")
-                .arg(self.directory.join("password"));
-        }
         command.args(
             self.server_flags
                 .split_whitespace()
                 .chain(config.flags.split_whitespace()),
         );
+        self.spawn_process(node, command)
+    }
+
+    /// Starts the router with the index `router`, and waits until it passes on a read.
+    pub fn start_router(&mut self, router: usize, cores: Option<&CoreSet>) -> Result<()> {
+        let mut command = self.create_command(router, "router", cores)?;
+        command.args([
+            "--cluster",
+            &self.cluster.addresses[..self.voter_count].join(","),
+        ]);
+        self.spawn_process(router, command)?;
+        self.wait_for("the router", ROUTER_START_TIMEOUT, |cluster| {
+            cluster
+                .connect_node(router)?
+                .call_command(&["DBSIZE"])
+                .map(drop)
+        })
+    }
+
+    fn create_command(
+        &self,
+        node: usize,
+        subcommand: &str,
+        cores: Option<&CoreSet>,
+    ) -> Result<Command> {
+        ensure!(!self.is_running(node), "node {node} is already running");
+        let namespace = (self.network.as_ref()).map(|network| network.get_namespace_path(node));
+        let mut command = create_launch_command(&self.binary, namespace.as_deref(), cores);
+        let address = self.cluster.get_address(node);
+        let (ip, port) = (address.rsplit_once(':')).context("address must have a port")?;
+        command.args([subcommand, "--bind", ip, "--port", port]);
+        if self.network.is_some() {
+            command
+                .arg("--password-file")
+                .arg(self.directory.join("password"));
+        }
+        Ok(command)
+    }
+
+    fn spawn_process(&mut self, node: usize, mut command: Command) -> Result<()> {
         // These would apply to every node alike, or make the nodes unreachable for this process.
         for name in [
             "DATA_DIR",
@@ -277,7 +311,7 @@ impl LocalCluster {
         let lines: Vec<&str> = log.lines().collect();
         anyhow::bail!(
             "node {node} at {} ended with {status}; {} ends with:\n{}",
-            self.cluster.addresses[node],
+            self.cluster.get_address(node),
             self.get_log_path(node).display(),
             lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
         )

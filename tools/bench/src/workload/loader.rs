@@ -1,12 +1,13 @@
 //! Bulk loading through pipelined `HSET`s.
 
-use super::schema::{create_index, encode_put, store_spec};
+use super::schema::{create_index, encode_put, fetch_spec, store_spec};
 use crate::client::Cluster;
 use crate::client::driver::{Client, DriverOptions, Target, start_clients};
 use crate::client::resp::Reply;
 use crate::create_progress_bar;
-use crate::dataset::Dataset;
+use crate::dataset::{Dataset, DatasetSpec};
 use crate::history::EventKind;
+use crate::process::LocalCluster;
 use anyhow::{Result, bail, ensure};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -36,6 +37,26 @@ impl Default for LoadOptions {
             first_row: 0,
         }
     }
+}
+
+/// Loads `spec` into a serving cluster, unless it holds a dataset already.
+pub fn load_unless_present(
+    local: &mut LocalCluster,
+    spec: &DatasetSpec,
+    options: LoadOptions,
+) -> Result<()> {
+    let cluster = Arc::clone(&local.cluster);
+    if fetch_spec(&mut cluster.connect_node(cluster.get_primary())?)?.is_none() {
+        let dataset = Arc::new(Dataset::open(spec.clone())?);
+        let result = load_dataset(&cluster, &dataset, options, None, false);
+        local.ensure_no_exit()?;
+        let (row_count, seconds) = (dataset.spec.row_count, result?.as_secs_f64());
+        eprintln!(
+            "Loaded {row_count} vectors in {seconds:.1} s ({:.0}/s).",
+            f64::from(row_count) / seconds
+        );
+    }
+    Ok(())
 }
 
 /// Creates the index and writes every row of `dataset` under its own index as key. Returns the
@@ -107,6 +128,7 @@ where
         connection_count: 1,
         pipeline_depth: options.pipeline_depth,
         requests_per_second: None,
+        schedule: Default::default(),
         timeout: TIMEOUT,
     };
     let row_count = row_count.saturating_sub(options.first_row);

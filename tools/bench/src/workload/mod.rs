@@ -8,7 +8,9 @@ mod probes;
 mod reader;
 pub mod schema;
 mod searcher;
+mod session;
 pub mod stress;
+pub mod timed_searches;
 mod writer;
 
 pub use searcher::SearchOptions;
@@ -50,6 +52,7 @@ pub struct SharedState {
     /// Exclusive upper bound of the keys that were ever written.
     key_count: AtomicU32,
     delete_count: AtomicU64,
+    searcher_count: AtomicU64,
     /// The key and position of a write that was just acknowledged.
     latest_write: Mutex<(u32, u64)>,
 }
@@ -57,6 +60,10 @@ pub struct SharedState {
 impl SharedState {
     fn allocate_row(&self) -> u32 {
         self.next_row.fetch_add(1, Relaxed)
+    }
+
+    fn allocate_searcher_index(&self) -> u64 {
+        self.searcher_count.fetch_add(1, Relaxed)
     }
 }
 
@@ -150,6 +157,7 @@ impl Recording {
             next_row: next_row.into(),
             key_count: (initial_documents.len() as u32).into(),
             delete_count: 0.into(),
+            searcher_count: 0.into(),
             latest_write: Mutex::default(),
         };
         Ok(Self {
@@ -269,6 +277,7 @@ impl Recording {
             requests_per_second: pacing
                 .requests_per_second
                 .map(|rate| rate / thread_count as f64),
+            schedule: Default::default(),
             timeout: self.timeout,
         }
     }
@@ -332,7 +341,8 @@ impl Recording {
         History {
             spec: self.shared.dataset.spec.clone(),
             queries: self.shared.queries.clone(),
-            addresses: self.cluster.addresses.clone(),
+            addresses: [&self.cluster.addresses[..], &self.cluster.router_addresses].concat(),
+            node_count: self.cluster.addresses.len(),
             initial_documents: self.initial_documents,
             events: self.events,
         }

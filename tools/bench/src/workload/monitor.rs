@@ -25,6 +25,7 @@ pub fn start_monitors(cluster: &Arc<Cluster>, nodes: impl Iterator<Item = usize>
             last_status: None,
             process_id: None,
             next_usage_us: 0,
+            forwarded_count: 0,
             output: TaskOutput::default(),
         };
         move |control: &TaskControl| {
@@ -52,6 +53,8 @@ struct Monitor {
     last_status: Option<Status>,
     process_id: Option<u64>,
     next_usage_us: u64,
+    /// Of the current process, at its last `Usage`.
+    forwarded_count: u64,
     output: TaskOutput,
 }
 
@@ -86,6 +89,7 @@ impl Monitor {
     fn record_new_process(&mut self, info: &Info, sent_us: u64) -> Result<()> {
         let process_id = info.get_integer("process_id")?;
         if self.process_id.replace(process_id) != Some(process_id) {
+            self.forwarded_count = 0;
             let max_age_seconds = info.get_integer("uptime_in_seconds")? + UPTIME_MARGIN_SECONDS;
             let earliest_us = sent_us.saturating_sub(max_age_seconds * 1_000_000);
             let event = Event::create_since(self.node, earliest_us, EventKind::Start);
@@ -97,7 +101,10 @@ impl Monitor {
     fn record_usage(&mut self, info: &Info) -> Result<()> {
         if info.is_serving() && get_time_us() >= self.next_usage_us {
             self.next_usage_us = get_time_us() + USAGE_INTERVAL_US;
+            let forwarded_count = info.get_integer("forwarded_search_count").unwrap_or(0);
+            let old_count = std::mem::replace(&mut self.forwarded_count, forwarded_count);
             let usage = Usage {
+                forwarded_count: forwarded_count.saturating_sub(old_count),
                 resident_bytes: info.get_integer("used_memory_rss")?,
                 log_bytes: info.get_integer("log_bytes")?,
                 disk_available_bytes: info.get_integer("disk_available_bytes")?,

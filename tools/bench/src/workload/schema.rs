@@ -127,15 +127,10 @@ pub struct VectorStatistics {
 }
 
 pub fn fetch_vector_statistics(connection: &mut Connection) -> Result<VectorStatistics> {
-    fn find_value<'a>(map: &'a Reply, name: &str) -> Result<&'a Reply> {
-        let mut pairs = map.get_elements()?.as_chunks().0.iter();
-        let pair = pairs.find(|[key, _]| key.get_text().is_ok_and(|key| key == name));
-        Ok(&pair.with_context(|| format!("FT.INFO lacks {name}"))?[1])
-    }
     let info = connection.call_command(&["FT.INFO", INDEX_NAME])?;
-    let fields = find_value(&info, "vector_fields")?.get_elements()?;
+    let fields = info.find_entry("vector_fields")?.get_elements()?;
     let field = fields.first().context("FT.INFO lists no vector field")?;
-    let get_count = |name| anyhow::Ok(find_value(field, name)?.get_integer()? as u64);
+    let get_count = |name| anyhow::Ok(field.find_entry(name)?.get_integer()? as u64);
     Ok(VectorStatistics {
         live_count: get_count("live_count")?,
         dead_count: get_count("dead_count")?,

@@ -1,14 +1,19 @@
-//! The load under which promises are checked: every kind of client on every node.
+//! The load under which promises are checked: every kind of client on every node and router.
 
 use super::idle_answers::record_idle_answers;
 use super::monitor::start_monitors;
 use super::probes::{remove_probes, start_probes};
-use super::writer::MAX_LIFETIME_MS;
+use super::reader::Reader;
+use super::searcher::{QueryOrder, Searcher};
+use super::session::Session;
+use super::writer::{MAX_LIFETIME_MS, Writer};
 use super::{Pacing, Recording, SearchOptions, WriteMix};
-use crate::client::driver::Target;
+use crate::client::driver::{DriverOptions, Target, start_clients};
+use crate::client::schedule::ScheduleOptions;
 use crate::dataset::filter::FilterKind;
 use crate::task::Task;
 use anyhow::Result;
+use rand::SeedableRng;
 use std::time::Duration;
 
 const PRIMARY_WRITER_COUNT: usize = 4;
@@ -16,6 +21,12 @@ const PRIMARY_WRITER_COUNT: usize = 4;
 /// does. It exposes a deposed primary that still acknowledges, and refused writes that take effect.
 const PINNED_WRITES_PER_SECOND: f64 = 50.0;
 const READS_PER_SECOND: f64 = 200.0;
+const SESSION_REQUESTS_PER_SECOND: f64 = 100.0;
+const SESSION_BURST_SIZE: u32 = 8;
+/// Several milliseconds of work for each of two event loops.
+const SEARCH_BURST_SIZE: u32 = 96;
+const BURST_CONNECTION_COUNT: usize = 24;
+const BURST_OFFSET: Duration = Duration::from_millis(30);
 const SEARCH_TRANSACTION_FRACTION: f64 = 0.05;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Lets a primary delete the last expiring keys, so that the audit can require their absence.
@@ -26,7 +37,7 @@ pub struct StressOptions {
     /// Writes per second: inserts, updates, deletes, transactions and expiring keys
     #[arg(long, default_value = "15000", value_parser = crate::parse_rate)]
     pub write_rate: f64,
-    /// Searches per second on each node; half of them have a filter if the dataset has fields
+    /// Searches per second on each node and router, and half as many again in bursts; half of them have a filter if the dataset has fields
     #[arg(long, default_value = "400", value_parser = crate::parse_rate)]
     pub search_rate: f64,
     /// Answers of each node, unfiltered and filtered, that are compared with exact search
@@ -46,12 +57,14 @@ impl StressLoad {
     pub fn start(recording: &mut Recording, options: StressOptions) -> Result<Self> {
         recording.timeout = REPLY_TIMEOUT;
         let node_count = recording.cluster.addresses.len();
+        let endpoint_count = recording.cluster.list_routers().end;
+        // Each node and router has a pinned writer and a session.
+        let writer_count = (PRIMARY_WRITER_COUNT + 2 * endpoint_count) as u32;
         let start_writers = |target, first_writer: usize, connection_count, rate| {
             let pacing = Pacing {
                 connection_count,
                 ..Pacing::for_writes(Some(rate))
             };
-            let writer_count = (PRIMARY_WRITER_COUNT + node_count) as u32;
             recording.start_writer_range(
                 target,
                 WriteMix::AllFeatures,
@@ -77,8 +90,11 @@ impl StressLoad {
             REPLY_TIMEOUT,
         )?;
         other_tasks.push(start_monitors(&recording.cluster, 0..node_count));
-        for node in 0..node_count {
+        for node in 0..endpoint_count {
+            let session_writer = (PRIMARY_WRITER_COUNT + endpoint_count + node) as u32;
             other_tasks.extend([
+                start_session(recording, node, search, session_writer, writer_count),
+                start_bursts(recording, node, search, options.search_rate),
                 start_writers(
                     Target::Node(node),
                     PRIMARY_WRITER_COUNT + node,
@@ -106,6 +122,56 @@ impl StressLoad {
 
     pub fn stop_clients(self, recording: &mut Recording) {
         recording.collect_tasks([self.writers].into_iter().chain(self.other_tasks));
+    }
+}
+
+fn start_session(
+    recording: &Recording,
+    node: usize,
+    search: SearchOptions,
+    writer_index: u32,
+    writer_count: u32,
+) -> Task {
+    let (shared, documents) = (&recording.shared, &recording.initial_documents);
+    let mix = WriteMix::AllFeatures;
+    let session = Session {
+        writer: Writer::new(shared.clone(), documents, mix, writer_index, writer_count),
+        reader: Reader {
+            shared: shared.clone(),
+            rng: SeedableRng::seed_from_u64(shared.seed ^ u64::from(writer_index)),
+            waits_for_write: false,
+        },
+        searcher: Searcher::new(shared.clone(), search, QueryOrder::Endless(0..)),
+    };
+    let options = create_burst_options(node, 1, SESSION_BURST_SIZE, SESSION_REQUESTS_PER_SECOND);
+    start_clients(&recording.cluster, options, vec![session])
+}
+
+/// Starts searches that arrive together, so that a queue forms and the node forwards some.
+fn start_bursts(recording: &Recording, node: usize, search: SearchOptions, rate: f64) -> Task {
+    // Nodes whose bursts coincided would find no idle node.
+    std::thread::sleep(BURST_OFFSET);
+    let searcher = Searcher::new(recording.shared.clone(), search, QueryOrder::Endless(0..));
+    let options = create_burst_options(node, BURST_CONNECTION_COUNT, SEARCH_BURST_SIZE, rate / 2.0);
+    start_clients(&recording.cluster, options, vec![searcher])
+}
+
+fn create_burst_options(
+    node: usize,
+    connection_count: usize,
+    burst_size: u32,
+    rate: f64,
+) -> DriverOptions {
+    DriverOptions {
+        target: Target::Node(node),
+        connection_count,
+        pipeline_depth: burst_size as usize / connection_count,
+        requests_per_second: Some(rate),
+        schedule: ScheduleOptions {
+            burst_size,
+            ..ScheduleOptions::default()
+        },
+        timeout: REPLY_TIMEOUT,
     }
 }
 

@@ -30,6 +30,9 @@ pub struct CampaignOptions {
     voter_count: usize,
     #[arg(long = "read-replicas", default_value = "2", value_parser = crate::parse_positive_count)]
     read_replica_count: usize,
+    /// Routers, each of which gets the same load as a node
+    #[arg(long = "routers", default_value_t = 0)]
+    pub router_count: usize,
     /// Gives the read replicas no data directory; the faults of disks then fail on them
     #[arg(long)]
     diskless_read_replicas: bool,
@@ -68,8 +71,13 @@ impl<'a> Campaign<'a> {
             Placement::Loopback { first_port: None }
         };
         let node_count = options.voter_count + options.read_replica_count;
-        let local =
-            LocalCluster::create(&options.local, placement, options.voter_count, node_count)?;
+        let local = LocalCluster::create_with_routers(
+            &options.local,
+            placement,
+            options.voter_count,
+            node_count,
+            options.router_count,
+        )?;
         let rng = SeedableRng::seed_from_u64(options.seed);
         let mut injector = Injector::new(local, rng, options.recovery_timeout);
         injector.has_diskless_read_replicas = options.diskless_read_replicas;
@@ -84,6 +92,7 @@ impl<'a> Campaign<'a> {
     ) -> Result<()> {
         let result = self
             .start_cluster()
+            .and_then(|()| self.start_routers())
             .and_then(|()| check_histories(&mut self));
         result.with_context(|| {
             let local = &mut self.injector.local;
@@ -125,6 +134,11 @@ impl<'a> Campaign<'a> {
         );
         injector.local.ensure_no_exit()?;
         result.and_then(|_| injector.wait_for_recovery())
+    }
+
+    fn start_routers(&mut self) -> Result<()> {
+        let local = &mut self.injector.local;
+        (local.cluster.list_routers()).try_for_each(|router| local.start_router(router, None))
     }
 
     /// Keeps the load running during `inject_faults`, audits all nodes, and prints one summary line.

@@ -267,7 +267,7 @@ impl Injector {
         }
         if !std::mem::take(&mut self.cut_links).is_empty() {
             self.log_action("heal the network");
-            self.list_nodes()
+            (0..self.local.cluster.list_routers().end)
                 .try_for_each(|node| self.apply_links(node))?;
         }
         Ok(())

@@ -59,6 +59,8 @@ pub enum Scenario {
     ForcedFailover,
     /// A read replica leaves, and an empty one joins
     ReplaceReadReplica,
+    /// Drop what the primary and a read replica send to the routers, which then get no replies
+    CutRouter,
 }
 
 impl Scenario {
@@ -72,6 +74,7 @@ impl Scenario {
                 | OneWayFollower
                 | CutOneLink
                 | RandomPartitions
+                | CutRouter
         )
     }
 
@@ -125,6 +128,12 @@ impl Scenario {
             Self::RelayedSync => lose_node_during_relayed_sync(injector, roles),
             Self::ForcedFailover => fail_over_by_force(injector, roles),
             Self::ReplaceReadReplica => lose_node(injector, read_replica, Injector::destroy_node),
+            Self::CutRouter => {
+                let routers = Vec::from_iter(injector.local.cluster.list_routers());
+                injector.cut_links(&[primary, read_replica], &routers)?;
+                injector.sleep_ms(500..2500);
+                Ok(())
+            }
         }
     }
 }

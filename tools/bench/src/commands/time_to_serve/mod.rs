@@ -9,13 +9,12 @@ pub use options::{ShardPair, TimeToServeOptions};
 pub use results::{ReplicaResult, TrialResult};
 
 use crate::check::{CheckOptions, check_history};
-use crate::dataset::Dataset;
 use crate::history::get_time_us;
 use crate::process::{LocalCluster, NodeConfig, Placement, Signal, remove_directory};
 use crate::raw_copy::measure_raw_copy;
 use crate::summary::{print_summary, wait_with_progress};
 use crate::warm_memory::WarmMemory;
-use crate::workload::loader::load_dataset;
+use crate::workload::loader::load_unless_present;
 use crate::workload::monitor::start_monitors;
 use crate::workload::{Pacing, Recording, SearchOptions, WriteMix, schema};
 use anyhow::{Result, ensure};
@@ -93,18 +92,8 @@ fn start_voters(
             local.start_node(node, &config)?;
         }
     }
-    let primary = local.wait_until_serving(options.timeout)?;
-    if schema::fetch_spec(&mut local.cluster.connect_node(primary)?)?.is_none() {
-        let dataset = Arc::new(Dataset::open(options.spec.clone())?);
-        let result = load_dataset(&local.cluster, &dataset, options.load, None, false);
-        local.ensure_no_exit()?;
-        let (row_count, seconds) = (dataset.spec.row_count, result?.as_secs_f64());
-        eprintln!(
-            "Loaded {row_count} vectors in {seconds:.1} s ({:.0}/s).",
-            f64::from(row_count) / seconds
-        );
-    }
-    Ok(())
+    local.wait_until_serving(options.timeout)?;
+    load_unless_present(local, &options.spec, options.load)
 }
 
 fn run_trial(

@@ -188,6 +188,7 @@ mod tests {
     fn split_the_searches_at_the_time_of_completion() {
         let create_answer = |sent_us: u64, latency_us: u64| Event {
             node: 1,
+            connection_id: 0,
             scheduled_us: sent_us,
             sent_us,
             received_us: sent_us + latency_us,

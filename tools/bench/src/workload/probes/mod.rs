@@ -112,6 +112,7 @@ impl Starter<'_> {
             connection_count: 1,
             pipeline_depth,
             requests_per_second: Some(rate),
+            schedule: Default::default(),
             timeout: self.timeout,
         };
         let writer = ProbeWriter {
@@ -121,7 +122,7 @@ impl Starter<'_> {
         };
         let options = create_options(Target::Primary, WRITE_PIPELINE_DEPTH, W::WRITES_PER_SECOND);
         let mut tasks = vec![start_clients(self.cluster, options, vec![writer])];
-        for node in 0..self.cluster.addresses.len() {
+        for node in 0..self.cluster.list_routers().end {
             let reader = ProbeReader {
                 workload: Arc::clone(&workload),
                 rng: SmallRng::seed_from_u64(self.seed ^ node as u64),
