@@ -44,12 +44,21 @@ def test_refuse_a_stream_from_a_node_with_another_address(cluster: Cluster) -> N
 def test_announce_a_specific_address_for_a_wildcard_bind(
     cluster: Cluster, password_file: Path
 ) -> None:
-    primary = cluster.start_primary(bind="0.0.0.0", password_file=password_file)
-    host, port = primary.execute("SENTINEL", "GET-MASTER-ADDR-BY-NAME", "vecgraft")
+    flags = {"cluster_name": "shop", "password_file": password_file}
+    primary = cluster.start_primary(**flags)
+    replica = cluster.start_replica(primary, bind="0.0.0.0", **flags).wait_until_serving()
+    [[host, port, _]] = wait_until(lambda: primary.execute("ROLE")[2], "the replica's address")
     assert host != b"0.0.0.0"
-    assert int(port) == primary.port
-    replica = cluster.start_replica(primary, bind="0.0.0.0", password_file=password_file)
-    assert replica.wait_until_serving().get_info()["master_host"] == host.decode()
+    assert int(port) == replica.port
+
+
+def test_refuse_a_primary_with_a_wildcard_bind_and_no_advertised_address(
+    cluster: Cluster, password_file: Path
+) -> None:
+    node = cluster.create_node(cluster_name="shop", password_file=password_file)
+    assert node.spawn(bind="0.0.0.0").wait_for_exit() != 0
+    assert "needs --advertise" in node.read_log()
+    assert node.start(advertise=node.address).execute("PING") == b"PONG"
 
 
 def test_refuse_to_advertise_a_wildcard(cluster: Cluster) -> None:

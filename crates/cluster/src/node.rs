@@ -110,6 +110,24 @@ impl Node {
         self.context.format_log_rank()
     }
 
+    pub fn get_cluster_name(&self) -> Option<&str> {
+        self.context.config.transport.get_cluster_name()
+    }
+
+    /// Returns the random id of the cluster whose data this node holds, or else is about to fetch.
+    pub fn get_cluster_id(&self) -> Option<u64> {
+        let lifecycle = self.context.local.get_lifecycle();
+        let local_id =
+            (lifecycle.get_local_history()).and_then(|(lineage, _)| lineage.get_cluster_id());
+        local_id.or_else(|| {
+            self.context
+                .topology
+                .get_primary()?
+                .lineage
+                .get_cluster_id()
+        })
+    }
+
     pub fn get_applied_index(&self) -> vecgraft_model::LogIndex {
         self.context.local.get_cursor().log_index
     }
@@ -174,6 +192,7 @@ async fn serve_peer(context: &Arc<Context>, socket: std::net::TcpStream) -> Resu
         Service::Consensus => context.get_consensus().accept_peer(peer),
         Service::Transfer => context.get_transfer().accept_peer(peer),
         Service::Reads => holders::accept_peer(context, peer),
+        Service::Forwarding => {}
         Service::Stream => stream::send_stream(context, transport.accept(peer).await?).await?,
         Service::Topology => topology::answer_polls(context, transport.accept(peer).await?).await?,
     }

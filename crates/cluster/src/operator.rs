@@ -107,11 +107,12 @@ impl Node {
         self.wait_for_vectors("BACKUP").await?;
         let store = self.get_serving_store()?.clone();
         let log = self.context.log.clone();
+        let cluster_name = self.get_cluster_name().map(String::from);
         self.run_blocking(move || {
             let write_files = || {
                 let position = vecgraft_persistence::write_backup(&store, &log, &directory)?;
                 let copy = Log::open(directory.join(LOG_DIRECTORY), LogOptions::default())?;
-                mark_backup(&directory, Some(&copy))?;
+                mark_backup(&directory, Some(&copy), cluster_name)?;
                 Ok::<_, NodeError>(position)
             };
             let position = write_files()

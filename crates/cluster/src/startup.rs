@@ -41,7 +41,7 @@ impl Node {
             }
         };
         if is_unmarked_backup(&directory)? {
-            mark_backup(&directory, None)?;
+            mark_backup(&directory, None, None)?;
         }
         // This takes the directory lock, so it comes before any other change.
         let checkpoints = config.data_directory.as_deref().map(Checkpoints::open);
@@ -188,6 +188,7 @@ async fn watch_role(context: Arc<Context>) {
 
 fn get_consensus_config(config: &NodeConfig) -> ConsensusConfig {
     ConsensusConfig {
+        cluster_name: config.transport.get_cluster_name().map(Into::into),
         address: config.address.clone(),
         voters: match config.is_lone_primary() {
             true => vec![config.address.clone()],

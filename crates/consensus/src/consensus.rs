@@ -334,7 +334,7 @@ mod tests {
                 directory: Some(directory.path().into()),
                 seed_addresses: Vec::new(),
                 requires_durable: false,
-                unmarked_checkpoint: None,
+                ..ConsensusConfig::default()
             };
             let transport = Arc::new(Transport::new(None, None));
             let environment = Environment {

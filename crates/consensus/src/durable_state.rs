@@ -11,15 +11,14 @@ use crate::cluster_clock::ClusterClock;
 use crate::entry::Header;
 use crate::known_commit::KnownCommit;
 use crate::membership::{Addresses, list_addresses};
+use crate::released_state::ReleasedState;
 use crate::storage::DirectoryId;
 use crc_fast::crc32_iscsi;
 use serde::{Deserialize, Serialize};
 use std::io;
 use vecgraft_model::{LogIndex, NodeAddress};
 
-const STATE_VERSION: u8 = 2;
-/// The encoded defaults of the fields that version 2 has appended to version 1.
-const VERSION_2_DEFAULTS: [u8; 12] = [0; 12];
+const STATE_VERSION: u8 = 3;
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct DurableState {
@@ -65,6 +64,10 @@ pub struct DurableState {
     /// `None` in a state of version 1, and until a start could read the manifest.
     pub adopted_checkpoint_id: Option<u64>,
     pub clock: ClusterClock,
+    /// `--cluster-name` of the latest start.
+    pub cluster_name: Option<String>,
+    /// The name of the cluster that wrote the backup on which this directory began.
+    pub backup_cluster_name: Option<String>,
 }
 
 impl DurableState {
@@ -81,9 +84,9 @@ impl DurableState {
             .filter(|(content, checksum)| crc32_iscsi(content).to_le_bytes() == **checksum);
         match checked.map(|(content, _)| content) {
             None => Ok(None),
-            Some([1..=STATE_VERSION, body @ ..]) => {
-                let body = [body, &VERSION_2_DEFAULTS].concat();
-                Ok(Some(postcard::from_bytes(&body).map_err(io::Error::other)?))
+            Some([1 | 2, body @ ..]) => Ok(Some(ReleasedState::decode(body)?.into())),
+            Some([STATE_VERSION, body @ ..]) => {
+                Ok(Some(postcard::from_bytes(body).map_err(io::Error::other)?))
             }
             Some(content) => Err(io::Error::other(format!(
                 "the state file has version {:?}, expected 1 to {STATE_VERSION}",
@@ -153,6 +156,34 @@ impl DurableState {
             && !self.is_voter
         {
             self.superseded_voters.extend(previous.voters);
+        }
+    }
+}
+
+impl From<ReleasedState> for DurableState {
+    fn from(state: ReleasedState) -> Self {
+        Self {
+            address: state.address,
+            configured_voters: state.configured_voters,
+            is_voter: state.is_voter,
+            announced_voters: state.announced_voters,
+            promised_term: state.promised_term,
+            min_forced_at_unix_ms: state.min_forced_at_unix_ms,
+            restored_until: state.restored_until,
+            pending_forced_at_unix_ms: state.pending_forced_at_unix_ms,
+            superseded_voters: state.superseded_voters,
+            known_commit: state.known_commit,
+            witnessed_cluster_id: state.witnessed_cluster_id,
+            is_backup: state.is_backup,
+            pending_cluster_id: state.pending_cluster_id,
+            is_fenced: state.is_fenced,
+            seed_addresses: state.seed_addresses,
+            directory_id: state.directory_id,
+            is_log_committed: state.is_log_committed,
+            seen_voters: state.seen_voters,
+            adopted_checkpoint_id: state.adopted_checkpoint_id,
+            clock: state.clock,
+            ..Self::default()
         }
     }
 }

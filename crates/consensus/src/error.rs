@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 use thiserror::Error;
 use vecgraft_model::NodeAddress;
+use vecgraft_transport::describe_cluster_name;
 
 #[derive(Debug, Error)]
 pub enum StartError {
@@ -12,6 +13,16 @@ pub enum StartError {
     InvalidVoters {
         address: NodeAddress,
         voters: Vec<NodeAddress>,
+    },
+    #[error(
+        "{directory} belongs to the cluster {expected}, but this node has {}: give --cluster-name \
+         {expected}, or another --data-dir",
+        describe_cluster_name(actual.as_deref())
+    )]
+    ClusterNameMismatch {
+        directory: PathBuf,
+        expected: String,
+        actual: Option<String>,
     },
     #[error("a voter needs a data directory: voters is {voters:?}")]
     MissingDirectory { voters: Vec<NodeAddress> },

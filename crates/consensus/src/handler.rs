@@ -177,7 +177,7 @@ pub(crate) mod tests {
             directory: None,
             seed_addresses: Vec::new(),
             requires_durable: false,
-            unmarked_checkpoint: None,
+            ..ConsensusConfig::default()
         };
         let transport = Arc::new(Transport::new(None, None));
         let consensus = Consensus::start(config, log, transport, Arc::new(IdleHost));

@@ -17,15 +17,20 @@ use vecgraft_log::Log;
 
 /// Gives the backup in `directory` a state that says what it is, unless it has a state. With the
 /// backup's `log`, a later start also detects that another log has taken its place. Blocks.
-pub fn mark_backup(directory: &Path, log: Option<&Log>) -> io::Result<()> {
+pub fn mark_backup(
+    directory: &Path,
+    log: Option<&Log>,
+    cluster_name: Option<String>,
+) -> io::Result<()> {
     if read_state_file(directory)?.is_some() {
         return Ok(());
     }
     let last_header = log.map(read_last_header).transpose()?.flatten();
-    write_state_file(
-        directory,
-        &create_backup_state(last_header.as_ref()).encode(),
-    )
+    let state = DurableState {
+        backup_cluster_name: cluster_name,
+        ..create_backup_state(last_header.as_ref())
+    };
+    write_state_file(directory, &state.encode())
 }
 
 pub fn create_backup_state(last_header: Option<&Header>) -> DurableState {
@@ -67,6 +72,7 @@ pub fn resolve_start(
     let checkpoint_id = (config.unmarked_checkpoint).map_or(Some(0), |checkpoint| checkpoint.id);
     let initial = DurableState {
         adopted_checkpoint_id: checkpoint_id,
+        cluster_name: config.cluster_name.clone(),
         address: config.address.clone(),
         is_voter: !configured_voters.is_empty(),
         seen_voters: configured_voters.clone(),
@@ -105,7 +111,20 @@ pub fn resolve_start(
         return Ok(DurableState {
             is_backup: true,
             restored_until,
+            backup_cluster_name: state.backup_cluster_name,
             ..initial
+        });
+    }
+    let has_joined = state.known_commit.is_some()
+        || last_header.is_some_and(|header| !state.is_restored(header));
+    let stored_name = std::mem::replace(&mut state.cluster_name, config.cluster_name.clone());
+    if let Some(expected) = stored_name.filter(|name| Some(name) != config.cluster_name.as_ref())
+        && has_joined
+    {
+        return Err(StartError::ClusterNameMismatch {
+            directory,
+            expected,
+            actual: state.cluster_name,
         });
     }
     // Version 1 lacks them.
@@ -302,7 +321,7 @@ mod tests {
             seed_addresses: vec!["seed".into()],
             directory: Some("absent".into()),
             requires_durable: false,
-            unmarked_checkpoint: None,
+            ..ConsensusConfig::default()
         };
         let log_id = create_log_id(1, 1, 1);
         let membership = create_membership([(1, "old".to_owned())].into(), [1].into());
@@ -334,7 +353,7 @@ mod tests {
             seed_addresses: Vec::new(),
             directory: Some("absent".into()),
             requires_durable: false,
-            unmarked_checkpoint: None,
+            ..ConsensusConfig::default()
         };
         let nodes = [(1, "old".to_owned()), (2, "other".to_owned())];
         let membership = create_membership(nodes.into(), [1, 2].into());

@@ -52,6 +52,7 @@ mod raft_clock;
 mod raft_network;
 mod raft_storage;
 mod rejoin;
+mod released_state;
 mod round_trips;
 mod runtime;
 mod session;

@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 use vecgraft_model::{LogIndex, NodeAddress};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct ConsensusConfig {
+    /// The name that the transport compares.
+    pub cluster_name: Option<String>,
     /// The address at which other nodes reach this one.
     pub address: NodeAddress,
     /// Empty for a read replica, and only `address` for a lone primary. It matters only until the

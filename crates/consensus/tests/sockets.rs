@@ -59,7 +59,7 @@ impl Node {
             directory: Some(directory.to_owned()),
             seed_addresses: Vec::new(),
             requires_durable: false,
-            unmarked_checkpoint: None,
+            ..ConsensusConfig::default()
         };
         let log = Log::open(directory.join("log"), LogOptions::default()).unwrap();
         let transport = Arc::new(Transport::new(Some(b"password"), None));

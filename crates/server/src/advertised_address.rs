@@ -35,6 +35,25 @@ pub fn resolve_advertised_address(
     Ok(SocketAddr::new(ip, bound_address.port()).to_string())
 }
 
+/// Fails if another host can reach a process that has no `cluster_name`.
+pub fn require_cluster_name(
+    cluster_name: Option<&str>,
+    bound_ip: IpAddr,
+    advertised_address: &str,
+) -> anyhow::Result<()> {
+    let host = split_address(advertised_address).0;
+    let is_loopback = |ip: IpAddr| ip.to_canonical().is_loopback();
+    let advertises_loopback =
+        host.eq_ignore_ascii_case("localhost") || host.parse().is_ok_and(is_loopback);
+    ensure!(
+        cluster_name.is_some() || (is_loopback(bound_ip) && advertises_loopback),
+        "--cluster-name is required unless --bind ({bound_ip}) and --advertise \
+         ({advertised_address}) are both loopback addresses: give all nodes of this cluster one \
+         name that no other cluster has"
+    );
+    Ok(())
+}
+
 /// Returns the interface of the first default route in the text of `/proc/net/route`, which lists
 /// equal destinations by ascending metric.
 fn find_default_interface(routes: &str) -> Option<&str> {

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::path::PathBuf;
+use vecgraft_transport::parse_cluster_name;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, clap::ValueEnum)]
 pub enum VectorStorage {
@@ -51,6 +52,10 @@ pub struct ServerOptions {
     /// Address at which clients and other nodes reach this node [default: the bound address]
     #[arg(long, env = "VECGRAFT_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_address)]
     pub advertise: Option<String>,
+
+    /// Name that all nodes of this cluster share, and no other cluster has; optional only on loopback addresses
+    #[arg(long, env = "VECGRAFT_CLUSTER_NAME", value_name = "NAME", value_parser = parse_cluster_name)]
+    pub cluster_name: Option<String>,
 
     /// Directory for the log and checkpoints; optional only on a read replica
     #[arg(

@@ -1,6 +1,6 @@
 //! Checks the flags against each other and the machine, and resolves their defaults.
 
-use crate::advertised_address::resolve_advertised_address;
+use crate::advertised_address::{require_cluster_name, resolve_advertised_address};
 use crate::machine;
 use crate::memory_limits::MemoryLimits;
 use crate::options::{Durability, Failpoint, ServerOptions, VectorStorage};
@@ -71,7 +71,16 @@ impl Settings {
         options: &ServerOptions,
         bound_address: SocketAddr,
     ) -> anyhow::Result<NodeConfig> {
+        ensure!(
+            !options.bind.is_unspecified()
+                || options.advertise.is_some()
+                || !options.replica_of.is_empty(),
+            "a voter or a lone primary with --bind {} needs --advertise HOST:PORT, with an address \
+             that is the same at each start",
+            options.bind
+        );
         let address = resolve_advertised_address(options.advertise.as_deref(), bound_address)?;
+        require_cluster_name(options.cluster_name.as_deref(), options.bind, &address)?;
         ensure!(
             options.voters.is_empty() || options.voters.contains(&address),
             "--voters {} does not list this node's address {address}: add it, or set --advertise",
@@ -86,8 +95,9 @@ impl Settings {
             tracing::warn!("--vector-storage remote writes no checkpoint, and ignores --data-dir");
         }
         let password = self.password.as_ref().map(Password::get_bytes);
-        let transport =
-            Transport::new(password, self.tls.clone()).with_advertised_address(address.clone());
+        let transport = Transport::new(password, self.tls.clone())
+            .with_cluster_name(options.cluster_name.clone())
+            .with_advertised_address(address.clone());
         Ok(NodeConfig {
             address,
             data_directory: options.data_dir.clone().filter(|_| !is_remote),

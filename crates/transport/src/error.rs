@@ -1,5 +1,6 @@
 //! Failures of a connection between nodes.
 
+use crate::describe_cluster_name;
 use std::io;
 use std::path::PathBuf;
 
@@ -23,6 +24,15 @@ pub enum TransportError {
     TlsMismatch,
     #[error("the peer has another password: give all nodes the same --password-file")]
     PasswordMismatch,
+    #[error(
+        "the peer belongs to another cluster: it has {}, and this node has {}",
+        describe_cluster_name(actual.as_deref()),
+        describe_cluster_name(expected.as_deref())
+    )]
+    ClusterNameMismatch {
+        expected: Option<String>,
+        actual: Option<String>,
+    },
     #[error(
         "the node at {expected} advertises the address {actual}: check its --advertise and the \
          DNS records"

@@ -5,12 +5,14 @@
 //! TLS handshake, if used
 //! both:                nonce: [u8; 16]
 //! dialer, acceptor:    HMAC-SHA256(password, side | dialer nonce | acceptor nonce)
-//! acceptor:            message with its advertised address
+//! acceptor:            message with its cluster name and its advertised address
+//! dialer:              message with its cluster name
 //! ```
 //!
 //! The preamble is plain text, so a socket can move to its service's threads before TLS starts.
 //! The acceptor sends its proof only after it has verified the dialer's.
 
+use crate::cluster_name::check_cluster_name;
 use crate::connection::Socket;
 use crate::handshake_limit::{HandshakeLimit, HandshakePermit};
 use crate::tls::describe_handshake_error;
@@ -49,14 +51,16 @@ pub enum Service {
     Stream = 3,
     Topology = 4,
     Reads = 5,
+    Forwarding = 6,
 }
 
-const SERVICES: [Service; 5] = [
+const SERVICES: [Service; 6] = [
     Service::Consensus,
     Service::Transfer,
     Service::Stream,
     Service::Topology,
     Service::Reads,
+    Service::Forwarding,
 ];
 
 #[derive(Clone, Copy, Debug)]
@@ -101,6 +105,7 @@ impl IncomingPeer {
 pub struct Transport {
     password_key: hmac::Key,
     tls: Option<TlsConfig>,
+    cluster_name: Option<String>,
     advertised_address: Option<String>,
     handshake_limit: HandshakeLimit,
 }
@@ -111,9 +116,20 @@ impl Transport {
         Self {
             password_key,
             tls,
+            cluster_name: None,
             advertised_address: None,
             handshake_limit: HandshakeLimit::new(MAX_HANDSHAKE_COUNT),
         }
+    }
+
+    /// Makes each connection fail on both sides unless the peer has the same `cluster_name`.
+    pub fn with_cluster_name(mut self, cluster_name: Option<String>) -> Self {
+        self.cluster_name = cluster_name;
+        self
+    }
+
+    pub fn get_cluster_name(&self) -> Option<&str> {
+        self.cluster_name.as_deref()
     }
 
     /// Makes [`Self::connect`] on other nodes fail unless they dial this node as `address`.
@@ -176,7 +192,9 @@ impl Transport {
             let proof_time = Instant::now();
             let mut connection = self.exchange_proofs(socket, true).await?;
             connection.round_trip = preamble_duration.min(proof_time.elapsed());
-            let advertised_address = connection.receive().await?;
+            connection.send(&self.cluster_name).await?;
+            let (peer_name, advertised_address): (Option<String>, _) = connection.receive().await?;
+            check_cluster_name(self.get_cluster_name(), peer_name.as_deref())?;
             Ok((connection, advertised_address))
         })
         .await
@@ -215,14 +233,18 @@ impl Transport {
         };
         let authenticate = async |socket| {
             let mut connection = self.exchange_proofs(socket, false).await?;
-            connection.send(&self.advertised_address).await?;
+            (connection.send(&(&self.cluster_name, &self.advertised_address))).await?;
             Ok(connection)
         };
         let handshake = async {
             let socket = self.limit_authentication(start_encryption).await?;
             limit_handshake(authenticate(socket)).await
         };
-        peer.permit.run_unless_evicted(handshake).await
+        let mut connection = peer.permit.run_unless_evicted(handshake).await?;
+        drop(peer.permit);
+        let peer_name: Option<String> = limit_handshake(connection.receive()).await?;
+        check_cluster_name(self.get_cluster_name(), peer_name.as_deref())?;
+        Ok(connection)
     }
 
     /// With TLS, `step` has two round trips.
@@ -338,9 +360,14 @@ mod tests {
     type ConnectResult = Result<PeerConnection, TransportError>;
 
     async fn connect_pair(passwords: [Option<&[u8]>; 2]) -> (ConnectResult, ConnectResult) {
+        connect_transports(passwords.map(|password| Transport::new(password, None))).await
+    }
+
+    async fn connect_transports(
+        [dialer, acceptor]: [Transport; 2],
+    ) -> (ConnectResult, ConnectResult) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let [dialer, acceptor] = passwords.map(|password| Transport::new(password, None));
         tokio::join!(dialer.connect(&address, Service::Stream), async {
             let socket = listener.accept().await.unwrap().0.into_std().unwrap();
             let peer = acceptor.read_preamble(socket).await.unwrap();
@@ -387,6 +414,27 @@ mod tests {
                 Err(TransportError::TooManyHandshakes { .. })
             ));
             connections.push((dialer.unwrap(), acceptor.unwrap()));
+        }
+    }
+
+    #[tokio::test]
+    async fn connect_only_nodes_with_equal_cluster_names() {
+        let names = [None, Some("blue"), Some("green")];
+        for pair in names
+            .into_iter()
+            .flat_map(|left| names.map(|right| [left, right]))
+        {
+            let create_transport = |name: Option<&str>| {
+                Transport::new(None, None).with_cluster_name(name.map(Into::into))
+            };
+            let (dialer, acceptor) = connect_transports(pair.map(create_transport)).await;
+            for result in [dialer, acceptor] {
+                match result {
+                    Ok(_) => assert_eq!(pair[0], pair[1]),
+                    Err(TransportError::ClusterNameMismatch { .. }) => assert_ne!(pair[0], pair[1]),
+                    Err(error) => panic!("names {pair:?}: {error}"),
+                }
+            }
         }
     }
 

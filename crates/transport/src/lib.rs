@@ -3,6 +3,7 @@
 //! This crate knows nothing of what the messages mean.
 
 mod attachment;
+mod cluster_name;
 mod connection;
 mod error;
 mod handshake;
@@ -12,6 +13,7 @@ mod socket_control;
 mod tls;
 
 pub use attachment::HasAttachments;
+pub use cluster_name::{check_cluster_name, describe_cluster_name, parse_cluster_name};
 pub use connection::{Framed, PeerConnection, PeerReader, PeerWriter};
 pub use error::TransportError;
 pub use handshake::{IncomingPeer, PEER_MARKER, Service, Transport, split_address};

@@ -188,7 +188,7 @@ impl World {
             directory: Some("simulated".into()),
             seed_addresses: Vec::new(),
             requires_durable: self.settings.requires_durable,
-            unmarked_checkpoint: None,
+            ..ConsensusConfig::default()
         };
         if let Some(change_config) = self.faults.lock().config_changes.get(&node) {
             change_config(&mut config);
