@@ -5,6 +5,7 @@ use crate::entry::{Entry, RaftTypes, SessionId, Vote};
 use crate::message::{AppendOutcome, Fitness, RaftRequest, Readiness, Request, Response};
 use crate::network::{CallResult, Channel, Network, describe_failure};
 use crate::raft_clock::scale_call_timeout;
+use crate::raft_storage::PURGED_TERM;
 use futures_util::future::{BoxFuture, ready};
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt};
@@ -155,7 +156,12 @@ impl RaftClient {
             0 => CALL_TIMEOUT,
             _ => CALL_TIMEOUT + SYNC_TIMEOUT + TIMEOUT_PER_BYTE * byte_count as u32,
         };
-        let call = if entries.first().is_some_and(|entry| entry.header.is_empty()) {
+        // openraft pipelines the next request with the marker as its `prev_log_id`. The follower would
+        // take that for a conflict, and truncate an entry that is committed.
+        let follows_marker =
+            (request.prev_log_id).is_some_and(|id| id.leader_id.term == PURGED_TERM);
+        let call = if follows_marker || entries.first().is_some_and(|entry| entry.header.is_empty())
+        {
             Box::pin(ready(Err("the entries were purged".to_owned())))
         } else {
             let request = RaftRequest::Append {
@@ -284,6 +290,32 @@ impl RaftNetworkV2<RaftTypes> for RaftClient {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::entry::create_log_id;
+
+    struct UnusedChannel;
+
+    impl Channel for UnusedChannel {
+        fn call(&self, _: Request, _: Duration) -> BoxFuture<'static, CallResult> {
+            panic!("expected no request");
+        }
+    }
+
+    #[tokio::test]
+    async fn send_no_append_that_follows_the_marker_of_a_purged_entry() {
+        let client = RaftClient {
+            session_id: 1,
+            channel: Arc::new(UnusedChannel),
+            control_channel: Arc::new(UnusedChannel),
+            reports: Reports::default(),
+        };
+        let request = AppendEntriesRequest {
+            vote: Vote::new_committed(1, 2),
+            prev_log_id: Some(create_log_id(PURGED_TERM, 0, 5)),
+            entries: Vec::new(),
+            leader_commit: Some(create_log_id(1, 2, 9)),
+        };
+        assert!(client.send_append(request).await.is_err());
+    }
 
     fn create_report(term: u64, synced_index: LogIndex, readiness: Readiness) -> Report {
         let fitness = Fitness {

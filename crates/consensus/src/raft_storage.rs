@@ -29,6 +29,8 @@ use vecgraft_model::LogIndex;
 /// Bytes in one read and one replication message, unless a single entry is larger.
 const MAX_BATCH_BYTES: usize = 4 << 20;
 const MAX_PENDING_SYNC_COUNT: usize = 4096;
+/// The term of the marker that stands for a purged entry. No message may contain it.
+pub const PURGED_TERM: u64 = u64::MAX;
 
 pub type Raft = openraft::Raft<RaftTypes, StateMachine>;
 
@@ -184,7 +186,7 @@ impl RaftLogReader<RaftTypes> for LogReader {
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
         let result = self.read_batch(start..end).await;
         if result.is_err() && start < self.log.get_bounds().first_index {
-            return Ok(vec![Entry::new_blank(create_log_id(u64::MAX, 0, start))]);
+            return Ok(vec![Entry::new_blank(create_log_id(PURGED_TERM, 0, start))]);
         }
         result
     }

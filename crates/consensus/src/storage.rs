@@ -165,22 +165,49 @@ pub fn read_state_file(directory: &Path) -> io::Result<Option<Vec<u8>>> {
     }
 }
 
+/// Never writes to the file that is the state. The previous state's file becomes the spare for the
+/// next write, which therefore needs no new block: a node must start on a full disk to purge its log.
 pub fn write_state_file(directory: &Path, bytes: &[u8]) -> io::Result<()> {
     let path = directory.join(STATE_FILE_NAME);
-    let temporary_path = path.with_extension("tmp");
-    fs_err::create_dir_all(directory)?;
-    let write_bytes = |mut file: fs_err::File| {
-        file.write_all(bytes)?;
-        file.set_len(bytes.len() as u64)?;
-        file.sync_all()
+    let (spare_path, previous_path) = (path.with_extension("tmp"), path.with_extension("old"));
+    let ignore_absence = |result: io::Result<()>| match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
     };
-    match fs_err::File::create(&temporary_path).and_then(write_bytes) {
-        // A node must start before it can purge its log. The old file has a block already, and its
-        // checksum shows a torn write as damage, from which a start recovers.
-        Err(error) if error.kind() == io::ErrorKind::StorageFull && path.exists() => {
-            write_bytes(fs_err::OpenOptions::new().write(true).open(path)?)?;
+    fs_err::create_dir_all(directory)?;
+    ignore_absence(fs_err::remove_file(&previous_path))?;
+    let mut spare = (fs_err::OpenOptions::new().write(true).create(true)).open(&spare_path)?;
+    spare.write_all(bytes)?;
+    spare.set_len(bytes.len() as u64)?;
+    spare.sync_all()?;
+    // After a failure, the next write creates another spare.
+    drop(fs_err::hard_link(&path, &previous_path));
+    fs_err::rename(&spare_path, &path)?;
+    // The previous file may be reused only once no crash can make it the state again.
+    fs_err::File::open(directory)?.sync_all()?;
+    ignore_absence(fs_err::rename(previous_path, spare_path))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::MetadataExt;
+
+    #[test]
+    fn alternate_between_two_files_and_never_overwrite_the_current_state() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(STATE_FILE_NAME);
+        let contents = ["first", "a longer second", "third", "fourth"];
+        write_state_file(directory.path(), contents[0].as_bytes()).unwrap();
+        // An open file keeps its inode number from being reused.
+        let mut files = Vec::new();
+        for pair in contents.windows(2) {
+            files.push(std::fs::File::open(&path).unwrap());
+            write_state_file(directory.path(), pair[1].as_bytes()).unwrap();
+            assert_eq!(io::read_to_string(files.last().unwrap()).unwrap(), pair[0]);
+            assert_eq!(std::fs::read_to_string(&path).unwrap(), pair[1]);
         }
-        result => result.and_then(|()| fs_err::rename(temporary_path, path))?,
+        let get_inode = |index: usize| files[index].metadata().unwrap().ino();
+        assert_eq!(get_inode(0), get_inode(2));
     }
-    fs_err::File::open(directory)?.sync_all()
 }

@@ -9,6 +9,7 @@ use crate::handler::handle_request;
 use crate::message::{AppendOutcome, Fitness, RaftRequest, Readiness, Request, Response};
 use crate::network::{CallResult, Channel, Network};
 use crate::peer_state::PeerState;
+use crate::raft_storage::PURGED_TERM;
 use futures_util::future::{BoxFuture, try_join};
 use futures_util::{FutureExt, StreamExt, stream};
 use std::pin::pin;
@@ -101,6 +102,21 @@ impl Network for Endpoint {
 
 impl Channel for SimulatedChannel {
     fn call(&self, request: Request, timeout: Duration) -> BoxFuture<'static, CallResult> {
+        if let Request::Raft {
+            request:
+                RaftRequest::Append {
+                    previous_log_id: Some(log_id),
+                    ..
+                },
+            ..
+        } = &request
+        {
+            let index = log_id.index;
+            assert!(
+                log_id.leader_id.term != PURGED_TERM,
+                "safety: an append follows the marker of the purged entry {index}"
+            );
+        }
         if let Some(response) = self.plant_defect(&request) {
             return async { Ok(response) }.boxed();
         }
