@@ -1,6 +1,6 @@
 //! Errors that clients see. `Display` gives the RESP error line, prefix included.
 
-#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum CommandError {
     /// Bad input or an unsupported feature. Nothing changed.
     #[error("ERR {0}")]
