@@ -9,6 +9,7 @@ pub mod schedule;
 pub use connection::{Connection, Info};
 
 use anyhow::{Result, bail};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -71,6 +72,8 @@ pub struct Cluster {
     pub router_addresses: Vec<String>,
     pub password: Option<String>,
     primary: AtomicUsize,
+    /// For each address from a redirect, the `cluster_id` of the node that has named it.
+    expected_cluster_ids: BTreeMap<String, String>,
 }
 
 impl Cluster {
@@ -80,6 +83,7 @@ impl Cluster {
             router_addresses: Vec::new(),
             password,
             primary: AtomicUsize::new(0),
+            expected_cluster_ids: BTreeMap::new(),
         }
     }
 
@@ -115,7 +119,18 @@ impl Cluster {
     }
 
     pub fn connect_with_timeout(&self, node: usize, timeout: Duration) -> Result<Connection> {
-        Connection::open(self.get_address(node), self.password.as_deref(), timeout)
+        let address = self.get_address(node);
+        let mut connection = Connection::open(address, self.password.as_deref(), timeout)?;
+        if let Some(expected_id) = self.expected_cluster_ids.get(address) {
+            let info = connection.fetch_info()?;
+            let actual_id = info.get_text("cluster_id");
+            anyhow::ensure!(
+                actual_id == expected_id,
+                "from this host, the primary's address leads to another cluster: cluster_id is \
+                 {actual_id:?}, expected {expected_id:?}; name the primary in --address"
+            );
+        }
+        Ok(connection)
     }
 
     /// Returns `INFO` of a node that may be paused or unreachable.
@@ -165,11 +180,22 @@ impl Cluster {
 
     fn discover_primary(&mut self) -> Result<usize> {
         self.find_primary().inspect_err(|_| {
-            let connect = |node| self.connect_with_timeout(node, PROBE_TIMEOUT).ok();
-            let fetch_address = |node| connect(node)?.fetch_primary_address().ok();
-            let address = (0..self.addresses.len()).find_map(fetch_address);
-            self.addresses
-                .extend(address.filter(|address| !self.addresses.contains(address)));
+            let fetch_redirect = |node| {
+                let mut connection = self.connect_with_timeout(node, PROBE_TIMEOUT).ok()?;
+                let address = connection.fetch_primary_address().ok()?;
+                Some((address, connection.fetch_info().ok()?))
+            };
+            let Some((address, info)) = (0..self.addresses.len()).find_map(fetch_redirect) else {
+                return;
+            };
+            let is_new = !self.addresses.contains(&address);
+            // A node that has just started reports its `cluster_id` only in a later round.
+            if is_new || self.expected_cluster_ids.contains_key(&address) {
+                let cluster_id = info.get_text("cluster_id").to_owned();
+                self.expected_cluster_ids
+                    .insert(address.clone(), cluster_id);
+            }
+            self.addresses.extend(is_new.then_some(address));
         })
     }
 }

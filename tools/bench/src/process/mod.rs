@@ -26,6 +26,7 @@ use std::time::Duration;
 
 const NAMESPACE_PORT: u16 = 7000;
 const ROUTER_START_TIMEOUT: Duration = Duration::from_secs(30);
+const NAMESPACE_CLUSTER_NAME: &str = "bench";
 const LOG_TAIL_LINE_COUNT: usize = 10;
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -72,6 +73,8 @@ pub struct LocalCluster {
     binary: PathBuf,
     server_flags: String,
     processes: Vec<Option<ChildProcess>>,
+    /// False once the cluster exists, so that no later loss of disks creates another.
+    needs_init: bool,
     /// Declared after `processes`, so that it is removed after they have ended.
     temporary_directory: Option<tempfile::TempDir>,
 }
@@ -139,6 +142,7 @@ impl LocalCluster {
                 .map_or_else(std::env::current_exe, Ok)?,
             server_flags: options.server_flags.clone(),
             processes: (0..process_count).map(|_| None).collect(),
+            needs_init: true,
             temporary_directory,
         })
     }
@@ -240,6 +244,7 @@ impl LocalCluster {
     fn spawn_process(&mut self, node: usize, mut command: Command) -> Result<()> {
         // These would apply to every node alike, or make the nodes unreachable for this process.
         for name in [
+            "CLUSTER_NAME",
             "DATA_DIR",
             "VOTERS",
             "REPLICA_OF",
@@ -250,6 +255,10 @@ impl LocalCluster {
             command.env_remove(format!("VECGRAFT_{name}"));
         }
         fs_err::create_dir_all(self.get_scratch_directory(node))?;
+        if self.network.is_some() {
+            // A `--binary` of a release without the flag ignores the variable.
+            command.env("VECGRAFT_CLUSTER_NAME", NAMESPACE_CLUSTER_NAME);
+        }
         command.env("TMPDIR", self.get_scratch_directory(node));
         let log = fs_err::OpenOptions::new()
             .create(true)
@@ -317,17 +326,25 @@ impl LocalCluster {
         )
     }
 
-    /// Like `wait_until`, but fails at once if a node ends.
+    /// Like `wait_until`, but fails at once if a node ends. The first call creates the cluster, so
+    /// `poll` must succeed only once it exists.
     pub fn wait_for<T>(
         &mut self,
         description: &str,
         timeout: Duration,
         mut poll: impl FnMut(&Cluster) -> Result<T>,
     ) -> Result<T> {
-        wait_until(description, timeout, || match self.ensure_no_exit() {
-            Ok(()) => poll(&self.cluster).map(Ok),
+        let result = wait_until(description, timeout, || match self.ensure_no_exit() {
+            Ok(()) => {
+                // Voters on existing directories refuse the command.
+                let send_init = || self.cluster.connect_node(0)?.call_command(&["INIT"]);
+                self.needs_init = self.needs_init && send_init().is_err();
+                poll(&self.cluster).map(Ok)
+            }
             Err(error) => Ok(Err(error)),
-        })?
+        });
+        self.needs_init = false;
+        result?
     }
 
     /// Waits until every running node serves and one is the primary, which it returns.
