@@ -113,6 +113,11 @@ impl Task {
         self.control.rate_factor.store(factor.to_bits(), Relaxed);
     }
 
+    /// While `is_warming_up`, latencies are left out.
+    pub fn set_warming_up(&self, is_warming_up: bool) {
+        self.control.is_warming_up.store(is_warming_up, Relaxed);
+    }
+
     pub fn is_finished(&self) -> bool {
         self.threads.iter().all(JoinHandle::is_finished)
     }
@@ -147,9 +152,9 @@ impl Drop for Task {
 /// Lets `task` run for a short warm-up and then for `duration`, and returns its successes per
 /// second during `duration`. Latencies from the warm-up are left out.
 pub fn measure_rate(label: &str, task: &Task, duration: Duration) -> f64 {
-    task.control.is_warming_up.store(true, Relaxed);
+    task.set_warming_up(true);
     std::thread::sleep(MAX_WARM_UP.min(duration / 4));
-    task.control.is_warming_up.store(false, Relaxed);
+    task.set_warming_up(false);
     let (start, start_count) = (Instant::now(), task.get_success_count());
     let get_rate =
         || (task.get_success_count() - start_count) as f64 / start.elapsed().as_secs_f64();

@@ -131,16 +131,19 @@ impl Replay<'_> {
         known.map_or(0, |(position, _)| position)
     }
 
-    /// Returns the values that `change` writes to the `row` and `price` registers.
-    pub fn get_values(&self, change: Change) -> (Option<u32>, u32) {
+    /// Returns the values that `change` writes to the `row`, `price` and `stock` registers.
+    pub fn get_values(&self, change: Change) -> [Option<u32>; 3] {
         let dataset = &self.checker.dataset;
         match change {
             Change::Put { row } | Change::PutExpiring { row, .. } if dataset.spec.has_fields => {
-                (Some(row), dataset.get_price(row))
+                [Some(row), Some(dataset.get_price(row)), None]
             }
-            Change::Put { row } | Change::PutExpiring { row, .. } => (Some(row), ABSENT),
-            Change::SetPrice { price } => (None, price),
-            Change::Delete => (Some(ABSENT), ABSENT),
+            Change::Put { row } | Change::PutExpiring { row, .. } => {
+                [Some(row), Some(ABSENT), None]
+            }
+            Change::SetPrice { price } => [None, Some(price), None],
+            Change::SetPriceAndStock { price, stock } => [None, Some(price), Some(stock)],
+            Change::Delete => [Some(ABSENT); 3],
         }
     }
 
@@ -170,7 +173,7 @@ impl Replay<'_> {
                 .iter()
                 .filter(|step| step.position == 0 || step.position > lower_bound);
             let later_rows: Vec<u32> = later_writes
-                .filter_map(|step| self.get_values(self.get_effect(step)?.change).0)
+                .filter_map(|step| self.get_values(self.get_effect(step)?.change)[0])
                 .collect();
             let is_outdated = |step: &&Step| {
                 step.position >= applied_position

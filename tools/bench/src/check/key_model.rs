@@ -1,4 +1,4 @@
-//! The possible states of one key, which is two registers: `row` and `price`.
+//! The possible states of one key, which is three registers: `row`, `price` and `stock`.
 
 use super::Promise;
 use super::answers::is_score_of_row;
@@ -14,6 +14,7 @@ pub struct KeyModel<'a> {
     key: u32,
     row: Register,
     price: Register,
+    stock: Register,
     last_write: Option<&'a Event>,
     /// Audits from this time on must find the key expired.
     overdue_us: u64,
@@ -34,6 +35,7 @@ impl<'a> KeyModel<'a> {
             key,
             row: Register::new(document.row),
             price: Register::new(document.price),
+            stock: Register::new(document.stock),
             last_write: None,
             overdue_us: u64::MAX,
             overdue_position: u64::MAX,
@@ -78,11 +80,10 @@ impl<'a> KeyModel<'a> {
             earliest_us,
             event_index: step.event_index,
         };
-        let (row, price) = self.replay.get_values(change);
-        self.row
-            .pending_values
-            .extend(row.map(create_pending_value));
-        self.price.pending_values.push(create_pending_value(price));
+        let registers = [&mut self.row, &mut self.price, &mut self.stock];
+        for (register, value) in registers.into_iter().zip(self.replay.get_values(change)) {
+            (register.pending_values).extend(value.map(create_pending_value));
+        }
         self.uncertain_position = self.uncertain_position.min(lower_bound + 1);
     }
 
@@ -90,7 +91,10 @@ impl<'a> KeyModel<'a> {
         let event = self.replay.get_event(step);
         // With fields, every document has a price, but `SetPrice` can create one without a row.
         let is_about_price = self.replay.checker.dataset.spec.has_fields
-            && matches!(effect.change, Change::SetPrice { .. } | Change::Delete);
+            && matches!(
+                effect.change,
+                Change::SetPrice { .. } | Change::SetPriceAndStock { .. } | Change::Delete
+            );
         let register = if is_about_price {
             &self.price
         } else {
@@ -102,11 +106,15 @@ impl<'a> KeyModel<'a> {
             self.report_mismatch(step, &format!("existed = {}", effect.existed));
         }
         self.end_version(step.position);
-        let (row, price) = self.replay.get_values(effect.change);
-        if let Some(row) = row {
-            (self.row.value, self.row.position) = (row, step.position);
+        let registers = [&mut self.row, &mut self.price, &mut self.stock];
+        for (register, value) in registers
+            .into_iter()
+            .zip(self.replay.get_values(effect.change))
+        {
+            if let Some(value) = value {
+                (register.value, register.position) = (value, step.position);
+            }
         }
-        (self.price.value, self.price.position) = (price, step.position);
         self.last_write = Some(event);
     }
 
@@ -147,7 +155,10 @@ impl<'a> KeyModel<'a> {
             let price_result = self
                 .price
                 .observe_value(position, time_us, |price| price == document.price);
-            if row_result.is_err() || price_result.is_err() {
+            let stock_result = self
+                .stock
+                .observe_value(position, time_us, |stock| stock == document.stock);
+            if row_result.is_err() || price_result.is_err() || stock_result.is_err() {
                 self.report_mismatch(step, &format!("{document:?}"));
             }
             if let Ok(Some(pending)) = row_result
@@ -164,21 +175,26 @@ impl<'a> KeyModel<'a> {
             }
         } else if let EventKind::Search(search) = &event.kind {
             let score = search.hits[step.element_index as usize].score;
+            let fields = search.indexed_fields.get(step.element_index as usize);
             let matches_row = |row| {
                 row != ABSENT
+                    && fields.is_none_or(|fields| fields.brand == checker.dataset.get_brand(row))
                     && search
                         .filter
                         .matches_taxonomy(checker.dataset.get_taxonomy(row))
                     && is_score_of_row(checker, search, score, row)
             };
-            let matches_price = |price| search.filter.matches_price(price);
+            let matches_price = |price| {
+                search.filter.matches_price(price)
+                    && fields.is_none_or(|fields| fields.price == price)
+            };
             if self
                 .row
                 .observe_value(position, time_us, matches_row)
                 .is_err()
                 || !self.price.allows_value(position, time_us, matches_price)
             {
-                self.report_mismatch(step, &format!("score {score}"));
+                self.report_mismatch(step, &format!("score {score} and fields {fields:?}"));
             }
         }
     }

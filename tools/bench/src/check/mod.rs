@@ -8,6 +8,8 @@ mod deadlines;
 mod documents;
 mod hit_counts;
 mod key_model;
+#[cfg(test)]
+mod marketplace_tests;
 mod positions;
 #[cfg(test)]
 mod probe_tests;
@@ -25,7 +27,7 @@ use crate::history::timeline::PositionTimeline;
 use crate::history::{Event, EventKind, History, Outcome};
 use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
-use recall::NodeRecall;
+use recall::{ClassRecall, NodeRecall};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -100,6 +102,9 @@ pub struct Report {
     pub overdue_read_count: u64,
     /// By node index.
     pub recalls: Vec<NodeRecall>,
+    /// Of all nodes together, in the marketplace workload.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub class_recalls: Vec<ClassRecall>,
     pub violations: BTreeMap<Promise, PromiseViolations>,
 }
 
@@ -253,7 +258,7 @@ pub fn check_history(history: &History, options: CheckOptions) -> Result<Report>
         });
         let versions = documents::check_documents(&checker, &known_positions, &deadlines);
         hit_counts::check_hit_counts(&checker, &versions);
-        report.recalls = recall::check_recall(&checker, &versions, options);
+        (report.recalls, report.class_recalls) = recall::check_recall(&checker, &versions, options);
     });
     report.violations = checker.violations.into_inner();
     Ok(report)

@@ -15,7 +15,7 @@ fn owns_position(event: &Event) -> bool {
         && effects.iter().any(|effect| match effect.change {
             Change::Put { .. } | Change::PutExpiring { .. } => true,
             Change::Delete => effect.existed,
-            Change::SetPrice { .. } => !effect.existed,
+            Change::SetPrice { .. } | Change::SetPriceAndStock { .. } => !effect.existed,
         })
 }
 

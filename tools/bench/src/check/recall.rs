@@ -2,6 +2,7 @@
 
 use super::{CheckOptions, Checker, Promise};
 use crate::dataset::filter::Filter;
+use crate::dataset::marketplace::QueryKind;
 use crate::dataset::truth::{Neighbor, Probe, Version, find_exact_neighbors};
 use crate::history::trend::RecallSample;
 use crate::history::{Event, EventKind, Hit, Search};
@@ -9,11 +10,14 @@ use serde::Serialize;
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// The K for which P5 holds.
+const PROMISED_NEIGHBOR_COUNT: u32 = 10;
 const MIN_RECALL: f64 = 0.95;
 const MAX_RECALL_DIFFERENCE: f64 = 0.01;
 /// From this sample size on, the limits apply without a margin for sampling error.
 const FULL_SAMPLE_COUNT: usize = 500;
 
+/// In the marketplace workload, it covers only the searches with `PROMISED_NEIGHBOR_COUNT`.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct NodeRecall {
     pub unfiltered: Option<f64>,
@@ -21,6 +25,16 @@ pub struct NodeRecall {
     pub sample_count: usize,
     #[serde(skip)]
     pub samples: Vec<RecallSample>,
+}
+
+/// The mean over distinct queries, whatever their frequencies.
+#[derive(Debug, Serialize)]
+pub struct ClassRecall {
+    #[serde(rename = "k")]
+    pub neighbor_count: u32,
+    pub kind: QueryKind,
+    pub recall: Option<f64>,
+    pub sample_count: usize,
 }
 
 /// Returns the fraction of `neighbors` that `hits` found. A hit that ties with the farthest
@@ -56,7 +70,7 @@ pub(super) fn check_recall(
     checker: &Checker,
     versions: &[Version],
     options: CheckOptions,
-) -> Vec<NodeRecall> {
+) -> (Vec<NodeRecall>, Vec<ClassRecall>) {
     let primary = find_primary(checker);
     let mut samples = select_samples(
         &checker.history.events,
@@ -64,6 +78,10 @@ pub(super) fn check_recall(
         options.recall_sample_count,
     );
     measure_samples(checker, versions, &mut samples);
+    let class_recalls = summarize_classes(checker, &samples);
+    if !checker.history.queries.classes.is_empty() {
+        samples.retain(|sample| sample.search.neighbor_count == PROMISED_NEIGHBOR_COUNT);
+    }
     let mut recalls = vec![NodeRecall::default(); checker.history.addresses.len()];
     for is_filtered in [false, true] {
         let list_samples = |node, group| -> Vec<&Sample> {
@@ -102,7 +120,30 @@ pub(super) fn check_recall(
             }
         }
     }
-    recalls
+    (recalls, class_recalls)
+}
+
+fn summarize_classes(checker: &Checker, samples: &[Sample]) -> Vec<ClassRecall> {
+    let mut groups: BTreeMap<(u32, QueryKind), Vec<&Sample>> = BTreeMap::new();
+    for sample in samples {
+        let window_node = sample.event.node;
+        if let Some(class) =
+            (checker.history.queries.classes).get(sample.search.query_index as usize)
+            && sample.group == (Group::Window { window_node })
+        {
+            groups
+                .entry((class.neighbor_count, class.kind))
+                .or_default()
+                .push(sample);
+        }
+    }
+    let summarize_group = |((neighbor_count, kind), samples): (_, Vec<&Sample>)| ClassRecall {
+        neighbor_count,
+        kind,
+        recall: compute_mean_recall(&samples),
+        sample_count: samples.len(),
+    };
+    groups.into_iter().map(summarize_group).collect()
 }
 
 /// Sorts `samples` by position and sets their recalls. An answer that is in several groups is

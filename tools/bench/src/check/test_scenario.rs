@@ -3,7 +3,7 @@
 use super::*;
 use crate::dataset::DatasetSpec;
 use crate::dataset::filter::Filter;
-use crate::history::{ABSENT, Change, Content, Document, Effect, Hit, Search};
+use crate::history::{ABSENT, Change, Content, Document, Effect, Hit, IndexedFields, Search};
 use crate::workload::schema::compute_row_hash;
 
 const KEY_COUNT: u32 = 200;
@@ -14,7 +14,7 @@ pub const ROUTER: usize = 2;
 /// A correct store with two nodes, whose answers are computed naively from `documents`.
 pub struct Scenario {
     pub history: History,
-    dataset: Dataset,
+    pub dataset: Dataset,
     pub documents: Vec<Document>,
     pub position: u64,
     pub time_us: u64,
@@ -25,12 +25,14 @@ impl Scenario {
     pub fn new() -> Self {
         let spec = DatasetSpec {
             has_fields: true,
+            payload_bytes: Some(64),
             ..DatasetSpec::create_catalog(KEY_COUNT, 8)
         };
         let dataset = Dataset::open(spec.clone()).unwrap();
         let create_document = |row| Document {
             row,
             price: dataset.get_price(row),
+            stock: ABSENT,
         };
         let documents: Vec<Document> = (0..KEY_COUNT).map(create_document).collect();
         let history = History {
@@ -83,8 +85,14 @@ impl Scenario {
                 Change::Put { row } | Change::PutExpiring { row, .. } => Document {
                     row,
                     price: self.dataset.get_price(row),
+                    ..*document
                 },
                 Change::SetPrice { price } => Document { price, ..*document },
+                Change::SetPriceAndStock { price, stock } => Document {
+                    price,
+                    stock,
+                    ..*document
+                },
                 Change::Delete => Document::ABSENT,
             };
             Effect {
@@ -158,10 +166,37 @@ impl Scenario {
 
     /// Returns the 10 nearest matching documents after the first `skipped_count`.
     pub fn create_search(&self, query_index: u32, filter: Filter, skipped_count: usize) -> Search {
+        self.find_neighbors(query_index, filter, 10, skipped_count)
+    }
+
+    /// Like `create_search`, with the K, filter and returned fields of the query's class.
+    pub fn create_marketplace_search(&self, query_index: u32, skipped_count: usize) -> Search {
+        let class = self.history.queries.classes[query_index as usize];
+        let filter = (self.dataset).create_filter(class.get_filter_kind(), query_index);
+        let mut search =
+            self.find_neighbors(query_index, filter, class.neighbor_count, skipped_count);
+        let select_fields = |content: Content| IndexedFields {
+            brand: self.dataset.get_brand(content.document.row),
+            price: content.document.price,
+        };
+        search.indexed_fields = search.contents.drain(..).map(select_fields).collect();
+        search
+    }
+
+    fn find_neighbors(
+        &self,
+        query_index: u32,
+        filter: Filter,
+        neighbor_count: u32,
+        skipped_count: usize,
+    ) -> Search {
         let query = self.history.queries.get_vector(query_index);
         let mut hits: Vec<Hit> = (0..)
             .zip(&self.documents)
             .filter(|(_, document)| document.row != ABSENT && filter.matches_price(document.price))
+            .filter(|(_, document)| {
+                filter.matches_taxonomy(self.dataset.get_taxonomy(document.row))
+            })
             .map(|(key, document)| Hit {
                 key,
                 score: self
@@ -172,15 +207,20 @@ impl Scenario {
             })
             .collect();
         hits.sort_by(|a, b| a.score.total_cmp(&b.score));
-        let hits: Vec<Hit> = hits.into_iter().skip(skipped_count).take(10).collect();
+        let hits: Vec<Hit> = hits
+            .into_iter()
+            .skip(skipped_count)
+            .take(neighbor_count as usize)
+            .collect();
         let contents = hits.iter().map(|hit| self.get_content(hit.key)).collect();
         Search {
             query_index,
             filter,
-            neighbor_count: 10,
+            neighbor_count,
             position: self.position,
             hits,
             contents,
+            indexed_fields: Vec::new(),
         }
     }
 

@@ -45,6 +45,11 @@ pub trait Client: Send + 'static {
     /// returns the event to record. `Err` is recorded as a malformed reply.
     fn handle_reply(&mut self, request: Self::Request, reply: &Reply) -> Result<Option<EventKind>>;
 
+    /// If false, `handle_reply` gets `Reply::Nil` in place of an array, which saves its parsing.
+    fn needs_array_reply(_request: &Self::Request) -> bool {
+        true
+    }
+
     /// Returns the event to record for a failed attempt to connect.
     fn handle_connect_error(&mut self, _message: &str) -> Option<EventKind> {
         None
@@ -156,8 +161,10 @@ impl<C: Client> Driver<'_, C> {
                     .iter()
                     .all(|channel| channel.pending_requests.is_empty())
             {
-                self.output.generator.max_thread_cpu_share =
-                    (read_thread_cpu_time() - start_cpu_time).div_duration_f64(start.elapsed());
+                let generator = &mut self.output.generator;
+                generator.cpu_time = read_thread_cpu_time() - start_cpu_time;
+                generator.max_thread_cpu_share =
+                    generator.cpu_time.div_duration_f64(start.elapsed());
                 return self.output;
             }
             let mut wait_us = MAX_WAIT_US;
@@ -264,6 +271,7 @@ impl<C: Client> Driver<'_, C> {
                 generator.send_delay.record_us(get_time_us() - due_us);
                 generator.blocked_request_count += u64::from(due_us > scheduled_us);
             }
+            self.output.generator.request_count += 1;
             self.next_channel_index = index + 1;
             self.schedule.advance_request(interval_us.unwrap_or(0.0));
         }
@@ -327,7 +335,12 @@ impl<C: Client> Driver<'_, C> {
         let received_us = get_time_us();
         loop {
             let channel = &mut self.channels[channel_index];
-            let Some(reply) = channel.input.pop_reply()? else {
+            let next_request = channel.pending_requests.front();
+            let reply = match next_request.is_none_or(|next| C::needs_array_reply(&next.request)) {
+                true => channel.input.pop_reply()?,
+                false => channel.input.pop_reply_without_array()?,
+            };
+            let Some(reply) = reply else {
                 return Ok(());
             };
             let Some(mut pending) = channel.pending_requests.pop_front() else {

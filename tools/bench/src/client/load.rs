@@ -20,12 +20,17 @@ pub struct GeneratorLoad {
     pub blocked_request_count: u64,
     /// CPU time divided by wall time, of the busiest thread.
     pub max_thread_cpu_share: f64,
+    /// Of all threads.
+    pub cpu_time: Duration,
+    pub request_count: u64,
 }
 
 impl GeneratorLoad {
     pub fn merge_from(&mut self, other: &Self) {
         self.send_delay.merge_from(&other.send_delay);
         self.blocked_request_count += other.blocked_request_count;
+        self.cpu_time += other.cpu_time;
+        self.request_count += other.request_count;
         self.max_thread_cpu_share = self.max_thread_cpu_share.max(other.max_thread_cpu_share);
     }
 
@@ -52,6 +57,7 @@ impl Serialize for GeneratorLoad {
         let summary = serde_json::json!({
             "is_limit": self.is_limit(),
             "max_thread_cpu_share": self.max_thread_cpu_share,
+            "cpu_us_per_request": self.cpu_time.as_secs_f64() * 1e6 / self.request_count as f64,
             "send_delay": self.send_delay,
             "blocked_request_count": self.blocked_request_count,
         });

@@ -123,6 +123,17 @@ impl ReplyBuffer {
         self.start += length;
         parse_reply(&Bytes::copy_from_slice(&input[..length]), &mut 0).map(Some)
     }
+
+    /// Like `pop_reply`, but returns `Reply::Nil` in place of an array.
+    pub fn pop_reply_without_array(&mut self) -> Result<Option<Reply>> {
+        let input = &self.bytes[self.start..self.end];
+        if !input.starts_with(b"*") {
+            return self.pop_reply();
+        }
+        let length = find_reply_end(input, 0, 0)?;
+        self.start += length.unwrap_or(0);
+        Ok(length.map(|_| Reply::Nil))
+    }
 }
 
 /// Returns the type byte of the line at `offset`, its content, and the offset after it.
@@ -132,6 +143,14 @@ fn split_line(input: &[u8], offset: usize) -> Option<(u8, &[u8], usize)> {
     Some((type_byte, &remainder[..length], offset + length + 3))
 }
 
+/// Several times as fast as `parse_number`. A reply of 100 hits has 1,000 lengths.
+fn parse_length(line: &[u8]) -> Result<usize> {
+    if !(1..=10).contains(&line.len()) || !line.iter().all(u8::is_ascii_digit) {
+        bail!("expected a length, got \"{}\"", line.escape_ascii());
+    }
+    Ok((line.iter()).fold(0, |length, digit| 10 * length + usize::from(digit - b'0')))
+}
+
 fn find_reply_end(input: &[u8], offset: usize, depth: usize) -> Result<Option<usize>> {
     let Some((type_byte, line, mut end)) = split_line(input, offset) else {
         return Ok(None);
@@ -139,9 +158,9 @@ fn find_reply_end(input: &[u8], offset: usize, depth: usize) -> Result<Option<us
     match type_byte {
         b'+' | b'-' | b':' => {}
         b'$' | b'*' if line == b"-1" => {}
-        b'$' => end += parse_number::<u32>(line)? as usize + 2,
+        b'$' => end += parse_length(line)? + 2,
         b'*' if depth < MAX_NESTING_DEPTH => {
-            for _ in 0..parse_number::<u32>(line)? {
+            for _ in 0..parse_length(line)? {
                 match find_reply_end(input, end, depth + 1)? {
                     Some(element_end) => end = element_end,
                     None => return Ok(None),
@@ -163,11 +182,11 @@ fn parse_reply(frame: &Bytes, offset: &mut usize) -> Result<Reply> {
         b':' => Reply::Integer(parse_number(line)?),
         _ if line == b"-1" => Reply::Nil,
         b'$' => {
-            *offset += parse_number::<usize>(line)? + 2;
+            *offset += parse_length(line)? + 2;
             Reply::String(frame.slice(end..*offset - 2))
         }
         _ => {
-            let element_count = parse_number(line)?;
+            let element_count = parse_length(line)?;
             let mut elements = Vec::with_capacity(element_count);
             for _ in 0..element_count {
                 elements.push(parse_reply(frame, offset)?);
@@ -197,6 +216,20 @@ mod tests {
             Reply::Error("ERR x".into()),
         ]);
         assert_eq!(buffer.pop_reply()?, Some(expected));
+        Ok(())
+    }
+
+    #[test]
+    fn skip_an_array_but_not_an_error() -> Result<()> {
+        let mut buffer = ReplyBuffer::default();
+        buffer.fill_from(&b"*2\r\n:1\r\n$1\r\n*\r\n-TIMEOUT x\r\n*1\r\n"[..])?;
+        for expected in [
+            Some(Reply::Nil),
+            Some(Reply::Error("TIMEOUT x".into())),
+            None,
+        ] {
+            assert_eq!(buffer.pop_reply_without_array()?, expected);
+        }
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use crate::history::ABSENT;
 use crate::process::measure_disk_bytes;
 use crate::summary::{create_progress_bar, print_summary};
 use crate::workload::schema::{VectorStatistics, fetch_vector_statistics};
-use crate::workload::{Pacing, Recording, SearchOptions, WriteMix};
+use crate::workload::{ChurnPattern, Pacing, Recording, SearchOptions};
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
@@ -82,12 +82,12 @@ pub fn run_churn(options: ChurnOptions) -> Result<()> {
     let cluster = options.connection.discover_cluster()?;
     let mut recording = Recording::begin(&cluster, options.seed)?;
     for turnover in 0..=options.turnover_count {
-        let mix = WriteMix::Turnover {
+        let pattern = ChurnPattern::Turnover {
             first_new_row: recording.get_next_row(),
         };
         let mut steps = Vec::new();
         for _ in 0..if turnover > 0 { options.step_count } else { 0 } {
-            let step = run_step(recording, mix, &options)?;
+            let step = run_step(recording, pattern, &options)?;
             eprintln!(
                 "turnover {turnover}, step {}: {}",
                 steps.len() + 1,
@@ -116,7 +116,7 @@ pub fn run_churn(options: ChurnOptions) -> Result<()> {
 
 fn run_step(
     mut recording: Recording,
-    mix: WriteMix,
+    pattern: ChurnPattern,
     options: &ChurnOptions,
 ) -> Result<StepSummary> {
     let cluster = Arc::clone(&recording.cluster);
@@ -128,7 +128,7 @@ fn run_step(
         |node| recording.start_searchers(node, SearchOptions::default(), search_pacing, None);
     let searchers: Vec<_> = (0..cluster.addresses.len()).map(start_searchers).collect();
     let start = Instant::now();
-    let writers = recording.start_writers(mix, Pacing::for_writes(options.rate));
+    let writers = recording.start_writers(pattern, Pacing::for_writes(options.rate));
     let progress = create_progress_bar("turnover step", delete_count);
     let mut connection = cluster.connect_node(cluster.get_primary())?;
     let mut max_dead_count = 0;

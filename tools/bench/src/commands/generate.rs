@@ -4,7 +4,7 @@ use crate::dataset::files::MatrixWriter;
 use crate::dataset::filter::FilterKind;
 use crate::dataset::truth::{create_probes, find_exact_neighbors, list_versions};
 use crate::dataset::{Dataset, DatasetSpec};
-use crate::history::{ABSENT, Document};
+use crate::history::Document;
 use crate::summary::{create_progress_bar, print_summary};
 use anyhow::Result;
 use rayon::prelude::*;
@@ -69,7 +69,10 @@ pub fn run_generate(options: GenerateOptions) -> Result<()> {
 
     let documents: Vec<Document> = rows
         .into_iter()
-        .map(|row| Document { row, price: ABSENT })
+        .map(|row| Document {
+            row,
+            ..Document::ABSENT
+        })
         .collect();
     let neighbor_count = options.neighbor_count.min(documents.len());
     let probes = create_probes(

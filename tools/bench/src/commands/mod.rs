@@ -27,7 +27,7 @@ pub enum BenchCommand {
     Search(search::SearchCommandOptions),
     /// Measure searches/s, latency and recall under filters of every kind and selectivity
     Filters(filters::FilterOptions),
-    /// Send 40% inserts, 30% updates and 30% deletes on Zipf-distributed keys
+    /// Send inserts, updates and deletes, or updates of small fields, on Zipf-distributed keys
     Write(write::WriteOptions),
     /// Replace all documents repeatedly, and report recall, speed and size after each turnover
     Churn(churn::ChurnOptions),

@@ -2,6 +2,7 @@
 
 use crate::check::{CheckOptions, check_history};
 use crate::client::ConnectionOptions;
+use crate::dataset::Workload;
 use crate::history::History;
 use crate::history::availability::{Availability, measure_availability};
 use crate::history::trend::measure_trend;
@@ -21,6 +22,9 @@ pub struct RecordOptions {
     router_addresses: Vec<String>,
     #[command(flatten)]
     stress: StressOptions,
+    /// Kind of searches; the marketplace needs a dataset with fields
+    #[arg(long, value_enum, default_value_t)]
+    workload: Workload,
     /// Time under load; give every node of the cluster as --address
     #[arg(long = "seconds", default_value = "60", value_parser = crate::parse_seconds)]
     duration: Duration,
@@ -42,7 +46,12 @@ pub struct CheckFileOptions {
 
 pub fn run_record(options: RecordOptions) -> Result<()> {
     let cluster = (options.connection).discover_with_routers(&options.router_addresses)?;
-    let mut recording = Recording::begin(&cluster, options.seed)?;
+    let mut recording = Recording::begin_workload(
+        &cluster,
+        options.workload,
+        options.stress.write_mix,
+        options.seed,
+    )?;
     let load = StressLoad::start(&mut recording, options.stress)?;
     wait_with_progress("record", options.duration, || {
         format!("{} writes", load.get_acknowledged_count())

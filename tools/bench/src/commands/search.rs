@@ -4,14 +4,17 @@
 use super::search_measurement::{compute_truth, find_ef_runtime, find_epsilon, measure_searches};
 use crate::check::{CheckOptions, check_history};
 use crate::client::ConnectionOptions;
+use crate::dataset::Workload;
 use crate::dataset::files::MatrixFile;
 use crate::dataset::filter::FilterKind;
 use crate::dataset::truth::Neighbor;
 use crate::summary::print_summary;
-use crate::workload::{Pacing, Recording, SearchOptions, WriteMix};
+use crate::task::Task;
+use crate::workload::steady_state::SteadyStateOptions;
+use crate::workload::{ChurnPattern, Pacing, Recording, SearchOptions, WriteMix};
 use anyhow::{Result, ensure};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The node that is searched: the first address.
 const NODE: usize = 0;
@@ -20,6 +23,9 @@ const NODE: usize = 0;
 pub struct SearchCommandOptions {
     #[command(flatten)]
     connection: ConnectionOptions,
+    /// Kind of searches; the marketplace needs a dataset with fields
+    #[arg(long, value_enum, default_value_t)]
+    workload: Workload,
     /// Connections to the first address [default: 256, or 16 to 256 according to --rate]
     #[arg(long = "connections", value_parser = crate::parse_positive_count)]
     connection_count: Option<usize>,
@@ -53,6 +59,10 @@ pub struct SearchCommandOptions {
     /// Sends this many writes per second to the primary during the measurement
     #[arg(long, value_parser = crate::parse_rate)]
     write_rate: Option<f64>,
+    #[arg(long, value_enum, default_value_t)]
+    write_mix: WriteMix,
+    #[command(flatten)]
+    steady_state: SteadyStateOptions,
     /// Queries on which recall is measured; 0 skips the exact search that this needs
     #[arg(long = "recall-queries", default_value_t = 2000)]
     recall_query_count: u32,
@@ -65,6 +75,21 @@ pub struct SearchCommandOptions {
 }
 
 pub fn run_search(options: SearchCommandOptions) -> Result<()> {
+    ensure!(
+        options.workload == Workload::Basic
+            || (
+                options.neighbor_count,
+                options.filter_kind,
+                options.target_recall
+            ) == (10, FilterKind::None, None),
+        "--workload marketplace defines each search: expected no --neighbors, --filter or --target-recall"
+    );
+    ensure!(
+        options.write_rate.is_some()
+            || options.write_mix == WriteMix::Churn
+                && options.steady_state.max_warm_up_duration.is_none(),
+        "--write-mix and --steady-state need --write-rate"
+    );
     let cluster = options.connection.discover_cluster()?;
     let epsilons = list_settings(&options.epsilons);
     let settings = list_settings(&options.ef_runtimes)
@@ -75,7 +100,12 @@ pub fn run_search(options: SearchCommandOptions) -> Result<()> {
     for (ef_runtime, epsilon) in settings {
         let recording = match unchanged_recording.take() {
             Some(recording) => recording,
-            None => Recording::begin(&cluster, options.seed)?,
+            None => Recording::begin_workload(
+                &cluster,
+                options.workload,
+                options.write_mix,
+                options.seed,
+            )?,
         };
         unchanged_recording = options.write_rate.is_none().then(|| recording.clone());
         let needs_fields = options.filter_kind != FilterKind::None;
@@ -137,8 +167,13 @@ fn measure_under_writes(
     options: &SearchCommandOptions,
 ) -> Result<()> {
     let start_writers =
-        |rate| recording.start_writers(WriteMix::Standard, Pacing::for_writes(Some(rate)));
+        |rate| recording.start_writers(ChurnPattern::Standard, Pacing::for_writes(Some(rate)));
     let writers = options.write_rate.map(start_writers);
+    let wait_for_steady_state =
+        |writers| recording.wait_for_steady_state(options.steady_state, writers);
+    let warm_up = writers.as_ref().map(wait_for_steady_state).transpose()?;
+    let count_writes = || writers.as_ref().map_or(0, Task::get_success_count);
+    let (start, start_write_count) = (Instant::now(), count_writes());
     let mut pacing = Pacing::for_unthrottled_searches(options.connection_count, options.rate);
     pacing.pipeline_depth = options.pipeline_depth.unwrap_or(pacing.pipeline_depth);
     let mut measurement = measure_searches(
@@ -149,6 +184,8 @@ fn measure_under_writes(
         options.duration,
         options.recall_query_count,
     )?;
+    let writes_per_second =
+        (count_writes() - start_write_count) as f64 / start.elapsed().as_secs_f64();
     let write_output = recording.collect_tasks(writers);
     measurement.generator.warn_if_limit("searches");
     write_output.generator.warn_if_limit("writes");
@@ -166,7 +203,12 @@ fn measure_under_writes(
     let mut summary = serde_json::to_value(measurement)?;
     summary["checked_answer_count"] = report.search_count.into();
     summary["violations"] = serde_json::to_value(&report.violations)?;
+    if options.workload == Workload::Marketplace {
+        summary["class_recalls"] = serde_json::to_value(&report.class_recalls)?;
+    }
     if options.write_rate.is_some() {
+        summary["warm_up"] = serde_json::to_value(warm_up)?;
+        summary["writes_per_second"] = writes_per_second.into();
         summary["write_latency"] = serde_json::to_value(write_output.latencies)?;
         summary["write_generator"] = serde_json::to_value(write_output.generator)?;
         summary["write_errors"] = serde_json::to_value(write_output.errors)?;

@@ -3,6 +3,7 @@
 //! A `truth` holds the exact neighbors of the first queries, and is valid until the next write.
 
 use crate::check::recall::compute_recall;
+use crate::client::Info;
 use crate::client::load::GeneratorLoad;
 use crate::dataset::truth::{Neighbor, create_probes, find_exact_neighbors, list_versions};
 use crate::history::{Event, EventKind};
@@ -19,6 +20,16 @@ const MAX_EF_RUNTIME: u32 = 8192;
 const RECORDED_ANSWER_COUNT: f64 = 50_000.0;
 /// Enough to estimate the rate of searches.
 const MIN_WARM_UP_QUERY_COUNT: u32 = 200;
+/// The `INFO` counters of the work of searches, without the prefix `search_`.
+const WORK_COUNTERS: [&str; 7] = [
+    "expansion_count",
+    "code_read_count",
+    "vector_read_count",
+    "code_traversal_count",
+    "vector_traversal_count",
+    "code_scan_count",
+    "vector_scan_count",
+];
 
 #[derive(serde::Serialize)]
 pub struct SearchMeasurement {
@@ -29,6 +40,21 @@ pub struct SearchMeasurement {
     pub latency: Latencies,
     pub errors: BTreeMap<String, ErrorCount>,
     pub generator: GeneratorLoad,
+    /// Those of `WORK_COUNTERS` that the node has, divided by the searches that it executed.
+    pub work_per_search: BTreeMap<&'static str, f64>,
+}
+
+fn compute_work_per_search(old_info: &Info, new_info: &Info) -> BTreeMap<&'static str, f64> {
+    let compute_increase = |name: &str| {
+        let [old, new] =
+            [old_info, new_info].map(|info| info.get_integer(&format!("search_{name}")).ok());
+        Some(new?.checked_sub(old?)? as f64)
+    };
+    let compute_entry = |name| Some((name, compute_increase(name)? / compute_increase("count")?));
+    WORK_COUNTERS
+        .into_iter()
+        .filter_map(compute_entry)
+        .collect()
 }
 
 /// Records the answer of `node` to each of the first `recall_query_count` queries, then times its
@@ -53,9 +79,11 @@ pub fn measure_searches(
         .unwrap_or(f64::from(query_count) / start.elapsed().as_secs_f64());
     search.recorded_fraction =
         (RECORDED_ANSWER_COUNT / (estimated_rate * duration.as_secs_f64())).min(1.0);
+    let old_info = recording.cluster.fetch_info(node).unwrap_or_default();
     let searchers = recording.start_searchers(node, search, pacing, None);
     let searches_per_second = measure_rate("search", &searchers, duration);
     let output = recording.collect_tasks([searchers]);
+    let new_info = recording.cluster.fetch_info(node).unwrap_or_default();
     Ok(SearchMeasurement {
         ef_runtime: search.ef_runtime,
         epsilon: search.epsilon,
@@ -64,6 +92,7 @@ pub fn measure_searches(
         latency: output.latencies,
         errors: output.errors,
         generator: output.generator,
+        work_per_search: compute_work_per_search(&old_info, &new_info),
     })
 }
 

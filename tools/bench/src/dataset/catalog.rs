@@ -34,6 +34,7 @@ pub enum Stream {
     Brands,
     /// Indexed by a request's sequence number.
     Traffic,
+    Payloads,
 }
 
 pub fn hash_row(seed: u64, stream: Stream, row: u32) -> u64 {

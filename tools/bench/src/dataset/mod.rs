@@ -4,6 +4,7 @@
 mod catalog;
 pub mod files;
 pub mod filter;
+pub mod marketplace;
 mod matrix;
 mod taxonomy;
 mod text;
@@ -16,6 +17,7 @@ use anyhow::{Result, ensure};
 use catalog::{Catalog, Stream, add_noise, draw_numeric, hash_row};
 use files::MatrixFile;
 use filter::{Filter, FilterKind};
+use marketplace::QueryClass;
 use matrix::{compute_dot_product, sum_terms};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -23,11 +25,23 @@ use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use taxonomy::TaxonomyTree;
 use text::Text;
-use words::{compute_zipf_rank, draw_words, format_title};
+use words::{compute_zipf_rank, create_prose, draw_words, format_title};
 
 /// Length of the noise that turns a file's row into a new vector, relative to the row's length.
 const FILE_NOISE_NORM: f32 = 0.2;
 const BRAND_COUNT: u32 = 10_000;
+/// Marketplace documents of at least this dimension have `MARKETPLACE_PAYLOAD_BYTES`.
+const MIN_PAYLOAD_DIMENSION: u32 = 768;
+const MARKETPLACE_PAYLOAD_BYTES: u32 = 1024;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Workload {
+    /// The other flags define the documents and the searches
+    #[default]
+    Basic,
+    /// Text with fields and payload; K is 10 or 100, 70% of the searches have a filter, and each returns two fields
+    Marketplace,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Distribution {
@@ -71,11 +85,21 @@ impl Metric {
 /// Defines a dataset completely. `bench load` stores it on the server for the other commands.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
 pub struct DatasetSpec {
+    /// Kind of documents and searches
+    #[arg(long, value_enum, default_value_t)]
+    #[serde(default)]
+    pub workload: Workload,
     /// Number of documents to load; with --base-file, at most the rows of the file
     #[arg(long = "rows", default_value = "1m", value_parser = crate::parse_count)]
     pub row_count: u32,
     /// Distribution of the generated vectors
-    #[arg(long, value_enum, default_value_t, conflicts_with = "base_file")]
+    #[arg(
+        long,
+        value_enum,
+        default_value_t,
+        conflicts_with = "base_file",
+        default_value_if("workload", "marketplace", "text")
+    )]
     pub distribution: Distribution,
     /// Dimension of the generated vectors
     #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u32).range(1..=4096))]
@@ -89,6 +113,9 @@ pub struct DatasetSpec {
     /// with --base-file, `cat` and `taxonomy` follow a clustering of its vectors
     #[arg(long = "fields")]
     pub has_fields: bool,
+    /// Size of the unindexed field `payload` [default: 1024 for the marketplace from 768 dimensions on, otherwise 0]
+    #[arg(long)]
+    pub payload_bytes: Option<u32>,
     /// Replaces every category's center once per this many vectors written after the load
     #[arg(long = "drift-rows", value_parser = crate::parse_count)]
     pub drift_row_count: Option<u32>,
@@ -104,12 +131,14 @@ impl DatasetSpec {
     /// Returns the spec of the `catalog` distribution with default settings.
     pub fn create_catalog(row_count: u32, dimension: u32) -> Self {
         Self {
+            workload: Workload::Basic,
             row_count,
             distribution: Distribution::Catalog,
             dimension,
             seed: 1,
             metric: Metric::L2,
             has_fields: false,
+            payload_bytes: None,
             drift_row_count: None,
             base_file: None,
             query_file: None,
@@ -184,6 +213,12 @@ impl Dataset {
                 }
             },
         };
+        if spec.workload == Workload::Marketplace {
+            spec.has_fields = true;
+            if spec.dimension >= MIN_PAYLOAD_DIMENSION {
+                spec.payload_bytes.get_or_insert(MARKETPLACE_PAYLOAD_BYTES);
+            }
+        }
         let file_taxonomies = match (&source, &spec.query_file) {
             (VectorSource::File(base_file), Some(path)) if spec.has_fields => {
                 let query_file = open_query_file(path, base_file.column_count)?;
@@ -263,14 +298,18 @@ impl Dataset {
         ))
     }
 
+    /// Returns an empty string if the documents have no payload.
+    pub fn create_payload(&self, row: u32) -> String {
+        let byte_count = self.spec.payload_bytes.unwrap_or(0) as usize;
+        create_prose(hash_row(self.spec.seed, Stream::Payloads, row), byte_count)
+    }
+
     /// Returns the index of the query that request `request_index` of an endless series sends.
-    pub fn select_query(&self, request_index: u64, query_count: u32) -> u32 {
-        match self.spec.distribution {
-            Distribution::Catalog => (request_index % u64::from(query_count)) as u32,
-            Distribution::Text => {
-                self.draw_zipf_rank(Stream::Traffic, request_index as u32, query_count)
-            }
+    pub fn select_query(&self, request_index: u64, queries: &Queries) -> u32 {
+        if self.spec.distribution == Distribution::Catalog && queries.classes.is_empty() {
+            return (request_index % u64::from(queries.get_count())) as u32;
         }
+        self.draw_zipf_rank(Stream::Traffic, request_index as u32, queries.get_count())
     }
 
     fn draw_zipf_rank(&self, stream: Stream, index: u32, rank_count: u32) -> u32 {
@@ -301,6 +340,7 @@ impl Dataset {
         Ok(Queries {
             dimension,
             elements,
+            classes: Vec::new(),
         })
     }
 
@@ -324,6 +364,8 @@ impl Dataset {
 pub struct Queries {
     dimension: usize,
     pub elements: Vec<f32>,
+    /// One for each query in the marketplace workload, otherwise none.
+    pub classes: Vec<QueryClass>,
 }
 
 impl Queries {

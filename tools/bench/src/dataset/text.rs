@@ -242,13 +242,14 @@ mod tests {
     fn repeat_few_words_and_queries_far_more_often_than_most() {
         let dataset = open_text(2);
         let (mut word_counts, mut query_counts) = (HashMap::new(), HashMap::new());
+        let queries = dataset.create_queries(20_000, 0).unwrap();
         for index in 0..5000 {
             let title = dataset.create_title(index);
             assert_eq!(title.split(' ').count(), 12);
             for word in title.split(' ') {
                 *word_counts.entry(word.to_owned()).or_insert(0) += 1;
             }
-            let query_index = dataset.select_query(index.into(), 20_000);
+            let query_index = dataset.select_query(index.into(), &queries);
             assert!(query_index < 20_000);
             *query_counts.entry(query_index).or_insert(0) += 1;
         }

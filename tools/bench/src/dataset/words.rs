@@ -39,6 +39,22 @@ pub fn compute_zipf_rank(uniform: f64, rank_count: u32) -> u32 {
     (f64::from(rank_count + 1).powf(uniform) as u32).min(rank_count) - 1
 }
 
+/// Returns the probability that `compute_zipf_rank` returns `rank`.
+pub fn compute_zipf_probability(rank: u32, rank_count: u32) -> f64 {
+    (f64::from(rank + 2) / f64::from(rank + 1)).ln() / f64::from(rank_count + 1).ln()
+}
+
+/// Returns `byte_count` bytes of words with Zipf frequencies, which compress about as prose does.
+pub fn create_prose(seed: u64, byte_count: usize) -> String {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let mut text = String::new();
+    while text.len() < byte_count {
+        append_word(&mut text, compute_zipf_rank(rng.random(), VOCABULARY_SIZE));
+    }
+    text.truncate(byte_count);
+    text
+}
+
 pub fn hash_values(seed: u64, values: &[u32]) -> u64 {
     xxh3_64_with_seed(bytemuck::cast_slice(values), seed)
 }
@@ -77,22 +93,24 @@ pub fn draw_words(seed: u64, stream: Stream, row: u32, category: u16) -> [Word; 
     })
 }
 
-/// Spells each word as two or three syllables, of which frequent words have the fewest.
 pub fn format_title(words: &[Word]) -> String {
-    let syllable_count = SYLLABLE_CONSONANTS.len() * SYLLABLE_VOWELS.len();
     let mut title = String::with_capacity(10 * words.len());
-    for word in words {
-        if !title.is_empty() {
-            title.push(' ');
-        }
-        // Every number from `syllable_count` on has two digits or more in that base.
-        let mut number = word.id as usize + syllable_count;
-        while number > 0 {
-            let syllable = number % syllable_count;
-            title.push(SYLLABLE_CONSONANTS[syllable / SYLLABLE_VOWELS.len()].into());
-            title.push(SYLLABLE_VOWELS[syllable % SYLLABLE_VOWELS.len()].into());
-            number /= syllable_count;
-        }
-    }
+    (words.iter()).for_each(|word| append_word(&mut title, word.id));
     title
+}
+
+/// Spells a word as two or three syllables, of which frequent words have the fewest.
+fn append_word(text: &mut String, word_id: u32) {
+    let syllable_count = SYLLABLE_CONSONANTS.len() * SYLLABLE_VOWELS.len();
+    if !text.is_empty() {
+        text.push(' ');
+    }
+    // Every number from `syllable_count` on has two digits or more in that base.
+    let mut number = word_id as usize + syllable_count;
+    while number > 0 {
+        let syllable = number % syllable_count;
+        text.push(SYLLABLE_CONSONANTS[syllable / SYLLABLE_VOWELS.len()].into());
+        text.push(SYLLABLE_VOWELS[syllable % SYLLABLE_VOWELS.len()].into());
+        number /= syllable_count;
+    }
 }

@@ -64,17 +64,20 @@ impl History {
     }
 }
 
-/// `row` determines the vector, `cat` and `taxonomy`. `price` can be written on its own.
+/// `row` determines the vector, `cat` and `taxonomy`. `price` and `stock` can be written without it.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub struct Document {
     pub row: u32,
     pub price: u32,
+    /// Not indexed. Only `Change::SetPriceAndStock` sets it.
+    pub stock: u32,
 }
 
 impl Document {
     pub const ABSENT: Self = Self {
         row: ABSENT,
         price: ABSENT,
+        stock: ABSENT,
     };
 }
 
@@ -82,7 +85,7 @@ impl Document {
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub struct Content {
     pub document: Document,
-    /// Hash of the bytes of `v`, `cat` and `taxonomy`.
+    /// Hash of the bytes of the fields that `row` determines.
     pub row_hash: u32,
 }
 
@@ -210,6 +213,10 @@ pub enum Change {
     SetPrice {
         price: u32,
     },
+    SetPriceAndStock {
+        price: u32,
+        stock: u32,
+    },
     Delete,
 }
 
@@ -231,8 +238,16 @@ pub struct Search {
     pub neighbor_count: u32,
     pub position: u64,
     pub hits: Vec<Hit>,
-    /// One for each hit, or none if the search returned only scores.
+    /// One for each hit, or none if the search did not return all fields.
     pub contents: Vec<Content>,
+    /// One for each hit of a marketplace search without `contents`, otherwise none.
+    pub indexed_fields: Vec<IndexedFields>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IndexedFields {
+    pub brand: u32,
+    pub price: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,8 +1,8 @@
 //! Reads every document of a node: as the initial state of a history, or as its final audit.
 
 use super::schema::{
-    CONTENT_FIELDS, compute_row_hash, encode_read, fetch_key_count, fetch_match_count, format_key,
-    parse_read,
+    CONTENT_FIELDS, DOCUMENT_FIELD_COUNT, compute_row_hash, encode_read, fetch_key_count,
+    fetch_match_count, format_key, parse_read,
 };
 use crate::client::{Cluster, Connection};
 use crate::create_progress_bar;
@@ -146,7 +146,7 @@ impl Audit<'_> {
         let field_count = if self.verifies_contents {
             CONTENT_FIELDS.len()
         } else {
-            2
+            DOCUMENT_FIELD_COUNT
         };
         let keys = first_key..first_key + BLOCK_KEY_COUNT;
         let mut request = Vec::new();

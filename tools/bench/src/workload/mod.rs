@@ -9,16 +9,17 @@ mod reader;
 pub mod schema;
 mod searcher;
 mod session;
+pub mod steady_state;
 pub mod stress;
 pub mod timed_searches;
 mod writer;
 
 pub use searcher::SearchOptions;
-pub use writer::WriteMix;
+pub use writer::{ChurnPattern, WriteMix};
 
 use crate::client::Cluster;
 use crate::client::driver::{DriverOptions, Target, start_clients};
-use crate::dataset::{Dataset, Queries};
+use crate::dataset::{Dataset, Queries, Workload};
 use crate::history::{ABSENT, Document, Event, History};
 use crate::task::{Task, TaskOutput};
 use anyhow::{Context, Result, ensure};
@@ -35,6 +36,8 @@ use writer::Writer;
 /// Distinct queries in a recording, unless a file has fewer.
 const QUERY_COUNT: u32 = 20_000;
 const WRITE_PIPELINE_DEPTH: usize = 2048;
+/// Each writer has one thread and one connection.
+const WRITES_PER_SECOND_PER_THREAD: f64 = 25_000.0;
 /// At a fixed rate, searches queue behind one another on a connection only above 6 ms of latency.
 const SEARCHES_PER_SECOND_PER_CONNECTION: f64 = 160.0;
 /// At a fixed rate each search costs its own wake-ups, so this uses about a third of a core.
@@ -47,6 +50,7 @@ const MAX_SEARCH_CONNECTION_COUNT: usize = 256;
 pub struct SharedState {
     pub dataset: Arc<Dataset>,
     pub queries: Queries,
+    write_mix: WriteMix,
     seed: u64,
     next_row: AtomicU32,
     /// Exclusive upper bound of the keys that were ever written.
@@ -78,8 +82,9 @@ pub struct Pacing {
 
 impl Pacing {
     pub fn for_writes(writes_per_second: Option<f64>) -> Self {
+        let thread_count = writes_per_second.unwrap_or(0.0) / WRITES_PER_SECOND_PER_THREAD;
         Self {
-            connection_count: 4,
+            connection_count: (thread_count.ceil() as usize).clamp(4, 32),
             pipeline_depth: WRITE_PIPELINE_DEPTH,
             requests_per_second: writes_per_second,
         }
@@ -126,13 +131,27 @@ pub struct Recording {
 }
 
 impl Recording {
+    /// Like `begin_workload`, for the basic workload with churn.
+    pub fn begin(cluster: &Arc<Cluster>, seed: u64) -> Result<Self> {
+        Self::begin_workload(cluster, Workload::Basic, WriteMix::Churn, seed)
+    }
+
     /// Reads the dataset's spec and every key from the primary. No other client may write to
     /// those keys until the recording is finished.
-    pub fn begin(cluster: &Arc<Cluster>, seed: u64) -> Result<Self> {
+    pub fn begin_workload(
+        cluster: &Arc<Cluster>,
+        workload: Workload,
+        write_mix: WriteMix,
+        seed: u64,
+    ) -> Result<Self> {
         let node = cluster.get_primary();
         let spec = schema::fetch_spec(&mut cluster.connect_node(node)?)?;
         let spec =
             spec.context("the cluster holds no complete dataset: run `vecgraft bench load` first")?;
+        ensure!(
+            spec.has_fields || (workload, write_mix) == (Workload::Basic, WriteMix::Churn),
+            "this --workload or --write-mix needs a dataset loaded with --workload marketplace or --fields"
+        );
         let dataset = Arc::new(Dataset::open(spec)?);
         let audit = Audit {
             cluster,
@@ -150,8 +169,13 @@ impl Recording {
             .fold(dataset.spec.row_count, |next_row, row| {
                 next_row.max(row + 1)
             });
+        let mut queries = dataset.create_queries(QUERY_COUNT, next_row)?;
+        if workload == Workload::Marketplace {
+            queries.convert_to_marketplace(dataset.spec.seed);
+        }
         let shared = SharedState {
-            queries: dataset.create_queries(QUERY_COUNT, next_row)?,
+            queries,
+            write_mix,
             dataset,
             seed: seed ^ u64::from(next_row) << 8,
             next_row: next_row.into(),
@@ -179,16 +203,16 @@ impl Recording {
     }
 
     /// Starts writers that follow the primary. Only one group of writers may run in a recording.
-    pub fn start_writers(&self, mix: WriteMix, pacing: Pacing) -> Task {
+    pub fn start_writers(&self, pattern: ChurnPattern, pacing: Pacing) -> Task {
         let writer_count = pacing.connection_count as u32;
-        self.start_writer_range(Target::Primary, mix, pacing, 0, writer_count)
+        self.start_writer_range(Target::Primary, pattern, pacing, 0, writer_count)
     }
 
     /// Starts `pacing.connection_count` of `writer_count` writers, which divide the keys.
     pub fn start_writer_range(
         &self,
         target: Target,
-        mix: WriteMix,
+        pattern: ChurnPattern,
         pacing: Pacing,
         first_writer: u32,
         writer_count: u32,
@@ -197,7 +221,7 @@ impl Recording {
             Writer::new(
                 Arc::clone(&self.shared),
                 &self.initial_documents,
-                mix,
+                pattern,
                 writer_index,
                 writer_count,
             )

@@ -14,19 +14,22 @@ const KEY_PREFIX: &str = "p:";
 /// Holds the `DatasetSpec` as JSON. It is written last, so it also marks a complete load.
 const SPEC_KEY: &str = "bench:dataset";
 
-/// The fields of a `Content`, in the order that `parse_content` takes. The first two are those of
-/// a `Document`.
-pub const CONTENT_FIELDS: [&[u8]; 7] = [
+/// The fields of a `Content`, in the order that `parse_content` takes. The first
+/// `DOCUMENT_FIELD_COUNT` are those of a `Document`.
+pub const CONTENT_FIELDS: [&[u8]; 9] = [
     b"row",
     b"price",
+    b"stock",
     b"v",
     b"cat",
     b"taxonomy",
     b"brand",
     b"title",
+    b"payload",
 ];
+pub const DOCUMENT_FIELD_COUNT: usize = 3;
 /// The fields that `format_row_fields` returns.
-const ROW_FIELDS: &[&[u8]] = CONTENT_FIELDS.split_at(3).1;
+const ROW_FIELDS: &[&[u8]] = CONTENT_FIELDS.split_at(DOCUMENT_FIELD_COUNT + 1).1;
 
 pub fn format_key(key: u32) -> String {
     format!("{KEY_PREFIX}{key}")
@@ -35,6 +38,11 @@ pub fn format_key(key: u32) -> String {
 pub fn parse_key(bytes: &[u8]) -> Result<u32> {
     let digits = bytes.strip_prefix(KEY_PREFIX.as_bytes());
     parse_number(digits.with_context(|| format!("unknown key \"{}\"", bytes.escape_ascii()))?)
+}
+
+pub fn parse_brand(bytes: &[u8]) -> Result<u32> {
+    let digits = bytes.strip_prefix(b"b");
+    parse_number(digits.with_context(|| format!("unknown brand \"{}\"", bytes.escape_ascii()))?)
 }
 
 pub fn create_index(
@@ -163,26 +171,39 @@ pub fn encode_put(
         b"row",
         row_text.as_bytes(),
     ]);
-    if !dataset.spec.has_fields {
-        return encode_command(output, &arguments);
-    }
     let values = format_row_fields(dataset, row);
-    let price = dataset.get_price(row).to_string();
     for (name, value) in ROW_FIELDS.iter().zip(&values) {
-        arguments.extend([name, value.as_bytes()]);
+        if !value.is_empty() {
+            arguments.extend([name, value.as_bytes()]);
+        }
     }
-    arguments.extend([b"price", price.as_bytes()]);
+    let price = dataset.get_price(row).to_string();
+    if dataset.spec.has_fields {
+        arguments.extend([b"price", price.as_bytes()]);
+    }
     encode_command(output, &arguments);
 }
 
-/// Returns the values of the fields that are written only together with the vector.
+/// Returns the values of the fields that are written only together with the vector. An empty value
+/// stands for an absent field.
 fn format_row_fields(dataset: &Dataset, row: u32) -> [String; ROW_FIELDS.len()] {
+    let payload = dataset.create_payload(row);
+    if !dataset.spec.has_fields {
+        return [
+            String::new(),
+            String::new(),
+            String::new(),
+            String::new(),
+            payload,
+        ];
+    }
     let taxonomy = dataset.get_taxonomy(row);
     [
         format!("c{}", find_category(taxonomy)),
         taxonomy.to_string(),
         format!("b{}", dataset.get_brand(row)),
         dataset.create_title(row),
+        payload,
     ]
 }
 
@@ -192,8 +213,7 @@ fn hash_fields<'a>(values: impl Iterator<Item = &'a [u8]>) -> u32 {
 
 /// Returns the `Content::row_hash` of an intact document. `vector` is empty for `ABSENT`.
 pub fn compute_row_hash(dataset: &Dataset, row: u32, vector: &[f32]) -> u32 {
-    let has_fields = dataset.spec.has_fields && row != ABSENT;
-    let values = if has_fields {
+    let values = if row != ABSENT {
         format_row_fields(dataset, row)
     } else {
         Default::default()
@@ -205,11 +225,12 @@ pub fn compute_row_hash(dataset: &Dataset, row: u32, vector: &[f32]) -> u32 {
 
 /// Takes the values of `CONTENT_FIELDS`.
 pub fn parse_content(values: [Option<&[u8]>; CONTENT_FIELDS.len()]) -> Result<Content> {
-    let [row, price, hashed_values @ ..] = values;
+    let [row, price, stock, hashed_values @ ..] = values;
     Ok(Content {
         document: Document {
             row: row.map_or(Ok(ABSENT), parse_number)?,
             price: price.map_or(Ok(ABSENT), parse_number)?,
+            stock: stock.map_or(Ok(ABSENT), parse_number)?,
         },
         row_hash: hash_fields(hashed_values.into_iter().map(Option::unwrap_or_default)),
     })
@@ -253,17 +274,14 @@ pub fn parse_read(reply: &Reply, field_count: usize) -> Result<(u64, Content)> {
 pub fn compute_raw_bytes(dataset: &Dataset, documents: &[Document]) -> usize {
     let count_digits = |number: u32| number.checked_ilog10().unwrap_or(0) as usize + 1;
     let compute_document_bytes = |(key, document): (usize, &Document)| {
-        let mut byte_count = 4 * dataset.get_dimension()
+        let numbers = [key as u32, document.row, document.price, document.stock];
+        let numbers = numbers.into_iter().filter(|&number| number != ABSENT);
+        let values = format_row_fields(dataset, document.row);
+        4 * dataset.get_dimension()
             + 128
             + KEY_PREFIX.len()
-            + count_digits(key as u32)
-            + count_digits(document.row);
-        if dataset.spec.has_fields {
-            let values = format_row_fields(dataset, document.row);
-            byte_count +=
-                values.iter().map(String::len).sum::<usize>() + count_digits(document.price);
-        }
-        byte_count
+            + numbers.map(count_digits).sum::<usize>()
+            + values.iter().map(String::len).sum::<usize>()
     };
     documents
         .par_iter()

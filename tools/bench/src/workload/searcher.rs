@@ -1,17 +1,18 @@
 //! KNN searches.
 
 use super::SharedState;
-use super::schema::{CONTENT_FIELDS, INDEX_NAME, parse_content, parse_key};
+use super::schema::{CONTENT_FIELDS, INDEX_NAME, parse_brand, parse_content, parse_key};
 use crate::client::driver::Client;
 use crate::client::resp::{Reply, encode_command, parse_number};
 use crate::dataset::filter::{Filter, FilterKind};
-use crate::history::{EventKind, Hit, Search};
+use crate::history::{EventKind, Hit, IndexedFields, Search};
 use anyhow::{Context, Result, bail, ensure};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::ops::{Range, RangeFrom};
 use std::sync::Arc;
 
+/// In the marketplace workload, a query's class replaces `neighbor_count` and `filter_kind`.
 #[derive(Clone, Copy, Debug)]
 pub struct SearchOptions {
     pub neighbor_count: u32,
@@ -57,8 +58,18 @@ pub struct Searcher {
     options: SearchOptions,
     order: QueryOrder,
     rng: SmallRng,
-    knn_clause: String,
-    limit_text: String,
+    /// The optional attributes of the KNN clause.
+    effort_attributes: String,
+}
+
+#[derive(Clone, Copy)]
+pub struct SearchRequest {
+    query_index: u32,
+    filter: Filter,
+    neighbor_count: u32,
+    returns_indexed_fields: bool,
+    is_transaction: bool,
+    is_recorded: bool,
 }
 
 impl Searcher {
@@ -74,13 +85,7 @@ impl Searcher {
         let epsilon = options.epsilon.map(|epsilon| format!(" EPSILON {epsilon}"));
         Self {
             rng: SmallRng::seed_from_u64(shared.seed ^ first_index),
-            knn_clause: format!(
-                "=>[KNN {} @v $q{}{} AS score]",
-                options.neighbor_count,
-                effort.unwrap_or_default(),
-                epsilon.unwrap_or_default()
-            ),
-            limit_text: options.neighbor_count.to_string(),
+            effort_attributes: effort.unwrap_or_default() + &epsilon.unwrap_or_default(),
             shared,
             options,
             order,
@@ -89,8 +94,7 @@ impl Searcher {
 
     fn parse_search(
         &self,
-        query_index: u32,
-        filter: Filter,
+        request: &SearchRequest,
         position: u64,
         reply: &Reply,
     ) -> Result<Search> {
@@ -105,9 +109,10 @@ impl Searcher {
             elements.len()
         );
         let mut search = Search {
-            query_index,
-            filter,
-            neighbor_count: self.options.neighbor_count,
+            query_index: request.query_index,
+            filter: request.filter,
+            neighbor_count: request.neighbor_count,
+            indexed_fields: Vec::new(),
             position,
             hits: Vec::with_capacity(elements.len() / 2),
             contents: Vec::with_capacity(
@@ -132,6 +137,12 @@ impl Searcher {
                 key: parse_key(key.get_bytes()?)?,
                 score: parse_number(find_value(b"score").context("hit has no score")?)?,
             });
+            if request.returns_indexed_fields {
+                search.indexed_fields.push(IndexedFields {
+                    brand: parse_brand(find_value(b"brand").context("hit has no brand")?)?,
+                    price: parse_number(find_value(b"price").context("hit has no price")?)?,
+                });
+            }
             if self.options.returns_contents {
                 search
                     .contents
@@ -143,8 +154,7 @@ impl Searcher {
 }
 
 impl Client for Searcher {
-    /// The query index, the filter, and whether the request is a transaction.
-    type Request = (u32, Filter, bool);
+    type Request = SearchRequest;
 
     fn encode_request(
         &mut self,
@@ -152,7 +162,7 @@ impl Client for Searcher {
         output: &mut Vec<u8>,
     ) -> Option<(Self::Request, usize)> {
         let queries = &self.shared.queries;
-        let select_query = |index| self.shared.dataset.select_query(index, queries.get_count());
+        let select_query = |index| self.shared.dataset.select_query(index, queries);
         let query_index = match &mut self.order {
             QueryOrder::Once(indexes) => (indexes.next()? % u64::from(queries.get_count())) as u32,
             QueryOrder::Endless(indexes) => select_query(indexes.next()?),
@@ -163,70 +173,67 @@ impl Client for Searcher {
                 *first_index + (scheduled_us as f64 / 1e6 * *searches_per_second) as u64,
             ),
         };
-        let filter = self
-            .shared
-            .dataset
-            .create_filter(self.options.filter_kind, query_index);
-        let query = format!("{filter}{}", self.knn_clause);
-        let vector = bytemuck::cast_slice(queries.get_vector(query_index));
-        let arguments: [&[u8]; 16] = [
-            b"WITHPOSITION",
-            b"FT.SEARCH",
-            INDEX_NAME.as_bytes(),
-            query.as_bytes(),
-            b"PARAMS",
-            b"2",
-            b"q",
-            vector,
-            b"LIMIT",
-            b"0",
-            self.limit_text.as_bytes(),
-            b"DIALECT",
-            b"2",
-            b"RETURN",
-            b"1",
-            b"score",
-        ];
-        // Without the final RETURN clause, a hit has all of its fields.
-        let argument_count = if self.options.returns_contents {
-            13
-        } else {
-            16
+        let (options, class) = (self.options, queries.classes.get(query_index as usize));
+        let filter_kind = class.map_or(options.filter_kind, |class| class.get_filter_kind());
+        let request = SearchRequest {
+            query_index,
+            filter: self.shared.dataset.create_filter(filter_kind, query_index),
+            neighbor_count: class.map_or(options.neighbor_count, |class| class.neighbor_count),
+            returns_indexed_fields: class.is_some() && !options.returns_contents,
+            is_transaction: self.rng.random_bool(options.transaction_fraction),
+            is_recorded: self.rng.random_bool(options.recorded_fraction),
         };
-        if !self.rng.random_bool(self.options.transaction_fraction) {
-            encode_command(output, &arguments[..argument_count]);
-            return Some(((query_index, filter, false), 1));
+        let limit = request.neighbor_count.to_string();
+        let (filter, attributes) = (request.filter, &self.effort_attributes);
+        let query = format!("{filter}=>[KNN {limit} @v $q{attributes} AS score]");
+        let vector = bytemuck::cast_slice(queries.get_vector(query_index));
+        let return_clause: &[&[u8]] = if options.returns_contents {
+            &[]
+        } else if request.returns_indexed_fields {
+            &[b"RETURN", b"3", b"score", b"brand", b"price"]
+        } else {
+            &[b"RETURN", b"1", b"score"]
+        };
+        let clauses: [&[&[u8]]; 4] = [
+            &["WITHPOSITION", "FT.SEARCH", INDEX_NAME, &query].map(str::as_bytes),
+            &[b"PARAMS", b"2", b"q", vector],
+            &[b"LIMIT", b"0", limit.as_bytes(), b"DIALECT", b"2"],
+            return_clause,
+        ];
+        let arguments = clauses.concat();
+        if !request.is_transaction {
+            encode_command(output, &arguments);
+            return Some((request, 1));
         }
-        let search = &arguments[1..argument_count];
+        let search = &arguments[1..];
         let commands: [&[&[u8]]; 4] = [&[b"MULTI"], search, search, &[b"WITHPOSITION", b"EXEC"]];
         commands
             .iter()
             .for_each(|command| encode_command(output, command));
-        Some(((query_index, filter, true), commands.len()))
+        Some((request, commands.len()))
     }
 
-    fn handle_reply(
-        &mut self,
-        (query_index, filter, is_transaction): Self::Request,
-        reply: &Reply,
-    ) -> Result<Option<EventKind>> {
+    fn handle_reply(&mut self, request: Self::Request, reply: &Reply) -> Result<Option<EventKind>> {
         if let Some(message) = reply.find_error() {
             return Ok(Some(EventKind::SearchFailure(message.to_owned())));
         }
-        let is_recorded = self.rng.random_bool(self.options.recorded_fraction);
         let parse_event = || {
             let (position, mut reply) = reply.split_position()?;
-            if is_transaction {
+            if request.is_transaction {
                 let [first_reply, second_reply] = reply.get_elements()? else {
                     bail!("expected two replies, got {reply:?}");
                 };
-                self.parse_search(query_index, filter, position, first_reply)?;
+                self.parse_search(&request, position, first_reply)?;
                 reply = second_reply;
             }
-            self.parse_search(query_index, filter, position, reply)
+            self.parse_search(&request, position, reply)
                 .map(|search| EventKind::Search(search.into()))
         };
-        is_recorded.then(parse_event).transpose()
+        request.is_recorded.then(parse_event).transpose()
+    }
+
+    fn needs_array_reply(request: &Self::Request) -> bool {
+        request.is_recorded || request.is_transaction
     }
 
     fn handle_connect_error(&mut self, message: &str) -> Option<EventKind> {

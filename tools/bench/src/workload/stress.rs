@@ -7,7 +7,7 @@ use super::reader::Reader;
 use super::searcher::{QueryOrder, Searcher};
 use super::session::Session;
 use super::writer::{MAX_LIFETIME_MS, Writer};
-use super::{Pacing, Recording, SearchOptions, WriteMix};
+use super::{ChurnPattern, Pacing, Recording, SearchOptions, WriteMix};
 use crate::client::driver::{DriverOptions, Target, start_clients};
 use crate::client::schedule::ScheduleOptions;
 use crate::dataset::filter::FilterKind;
@@ -34,8 +34,10 @@ const AUDIT_DELAY: Duration = Duration::from_millis(MAX_LIFETIME_MS as u64 + 210
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct StressOptions {
-    /// Writes per second: inserts, updates, deletes, transactions and expiring keys
-    #[arg(long, default_value = "15000", value_parser = crate::parse_rate)]
+    #[arg(long, value_enum, default_value_t)]
+    pub write_mix: WriteMix,
+    /// Writes per second, including transactions and expiring keys; 50000 by default for the price mix
+    #[arg(long, default_value = "15000", default_value_if("write_mix", "price", "50000"), value_parser = crate::parse_rate)]
     pub write_rate: f64,
     /// Searches per second on each node and router, and half as many again in bursts; half of them have a filter if the dataset has fields
     #[arg(long, default_value = "400", value_parser = crate::parse_rate)]
@@ -67,7 +69,7 @@ impl StressLoad {
             };
             recording.start_writer_range(
                 target,
-                WriteMix::AllFeatures,
+                ChurnPattern::AllFeatures,
                 pacing,
                 first_writer as u32,
                 writer_count,
@@ -79,7 +81,7 @@ impl StressLoad {
             } else {
                 FilterKind::None
             },
-            returns_contents: true,
+            returns_contents: recording.shared.queries.classes.is_empty(),
             transaction_fraction: SEARCH_TRANSACTION_FRACTION,
             ..SearchOptions::default()
         };
@@ -133,9 +135,19 @@ fn start_session(
     writer_count: u32,
 ) -> Task {
     let (shared, documents) = (&recording.shared, &recording.initial_documents);
-    let mix = WriteMix::AllFeatures;
+    let pattern = ChurnPattern::AllFeatures;
+    let search = SearchOptions {
+        returns_contents: true,
+        ..search
+    };
     let session = Session {
-        writer: Writer::new(shared.clone(), documents, mix, writer_index, writer_count),
+        writer: Writer::new(
+            shared.clone(),
+            documents,
+            pattern,
+            writer_index,
+            writer_count,
+        ),
         reader: Reader {
             shared: shared.clone(),
             rng: SeedableRng::seed_from_u64(shared.seed ^ u64::from(writer_index)),

@@ -113,6 +113,10 @@ impl Client for TimedSearcher {
         self.searcher.handle_reply(request, reply)
     }
 
+    fn needs_array_reply((request, _): &Self::Request) -> bool {
+        Searcher::needs_array_reply(request)
+    }
+
     fn handle_skipped_request(&mut self, scheduled_us: u64) {
         self.record_outcome(scheduled_us, None);
     }

@@ -24,9 +24,23 @@ const KEY_REUSE_DELAY: usize = 1000;
 pub const MAX_LIFETIME_MS: u32 = 2000;
 /// Part of the error of a write that exceeds a limit.
 const LIMIT_ERROR_TEXT: &str = "expected at most";
+/// Exclusive upper bound of `stock`.
+const STOCK_LIMIT: u32 = 1000;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
 pub enum WriteMix {
+    /// 40% inserts, 30% updates and 30% deletes
+    #[default]
+    Churn,
+    /// 90% updates of one or two small fields, and 10% churn
+    Price,
+    /// Only updates of one or two small fields
+    Fields,
+}
+
+/// The writes that `WriteMix` leaves to churn.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ChurnPattern {
     /// 40% inserts, 30% updates and 30% deletes.
     Standard,
     /// 30% updates; the rest deletes each key in turn and inserts another, so the count is level.
@@ -39,7 +53,7 @@ pub enum WriteMix {
 
 pub struct Writer {
     shared: Arc<SharedState>,
-    mix: WriteMix,
+    pattern: ChurnPattern,
     rng: SmallRng,
     /// By popularity, hottest first.
     live_keys: Vec<u32>,
@@ -59,7 +73,7 @@ impl Writer {
     pub fn new(
         shared: Arc<SharedState>,
         documents: &[Document],
-        mix: WriteMix,
+        pattern: ChurnPattern,
         writer_index: u32,
         writer_count: u32,
     ) -> Self {
@@ -68,18 +82,18 @@ impl Writer {
         let (deleted_keys, mut live_keys): (Vec<u32>, Vec<u32>) =
             keys.partition(|&key| documents[key as usize] == Document::ABSENT);
         live_keys.shuffle(&mut rng);
-        if let WriteMix::Turnover { first_new_row } = mix {
+        if let ChurnPattern::Turnover { first_new_row } = pattern {
             live_keys.sort_by_cached_key(|&key| documents[key as usize].row < first_new_row);
         }
         Self {
-            mix,
+            pattern,
             rng,
             rank_distribution: Zipf::new(live_keys.len().max(1) as f64, ZIPF_EXPONENT)
                 .expect("parameters must be positive"),
             next_new_key: writer_index
                 + (live_keys.len() + deleted_keys.len()) as u32 * writer_count,
-            max_key_count: match mix {
-                WriteMix::AllFeatures => {
+            max_key_count: match pattern {
+                ChurnPattern::AllFeatures => {
                     (shared.dataset.spec.row_count / writer_count) as usize / 2 * 3
                 }
                 _ => usize::MAX,
@@ -94,7 +108,15 @@ impl Writer {
     }
 
     fn draw_effects(&mut self) -> Vec<(u32, Change)> {
-        if self.mix != WriteMix::AllFeatures || self.live_keys.is_empty() {
+        let is_field_update = match self.shared.write_mix {
+            WriteMix::Churn => false,
+            WriteMix::Price => self.rng.random_ratio(9, 10),
+            WriteMix::Fields => true,
+        };
+        if is_field_update && !self.live_keys.is_empty() {
+            return vec![self.draw_field_update()];
+        }
+        if self.pattern != ChurnPattern::AllFeatures || self.live_keys.is_empty() {
             return vec![self.draw_effect()];
         }
         match self.rng.random_range(0..100) {
@@ -123,6 +145,16 @@ impl Writer {
         }
     }
 
+    fn draw_field_update(&mut self) -> (u32, Change) {
+        let (rank, price) = (self.draw_rank(), self.rng.random_range(0..NUMERIC_LIMIT));
+        let stock = self.rng.random_range(0..STOCK_LIMIT);
+        let change = match self.rng.random() {
+            true => Change::SetPrice { price },
+            false => Change::SetPriceAndStock { price, stock },
+        };
+        (self.live_keys[rank], change)
+    }
+
     fn draw_effect(&mut self) -> (u32, Change) {
         let percentile = if self.live_keys.is_empty() {
             100
@@ -134,7 +166,7 @@ impl Writer {
                 let rank = self.draw_rank();
                 self.live_keys[rank]
             }
-            30..100 if matches!(self.mix, WriteMix::Turnover { .. }) => {
+            30..100 if matches!(self.pattern, ChurnPattern::Turnover { .. }) => {
                 // The coldest keys go first, so that the hot ones stay hot for most of a turnover.
                 let rank = self.live_keys.len() - 1 - self.turnover_step / 2 % self.live_keys.len();
                 self.turnover_step += 1;
@@ -145,7 +177,7 @@ impl Writer {
                 self.live_keys[rank]
             }
             30..65 if percentile < 60 || self.live_keys.len() > self.max_key_count => {
-                let is_uniform = self.mix == WriteMix::AllFeatures && self.rng.random();
+                let is_uniform = self.pattern == ChurnPattern::AllFeatures && self.rng.random();
                 let rank = if is_uniform {
                     self.rng.random_range(0..self.live_keys.len())
                 } else {
@@ -216,6 +248,11 @@ impl Writer {
                     ]
                     .concat(),
                 );
+            }
+            Change::SetPriceAndStock { price, stock } => {
+                let [price, stock] = [price, stock].map(|number| number.to_string());
+                let arguments = ["HSET", &key_text, "price", &price, "stock", &stock];
+                encode_command(output, &[prefix, &arguments.map(str::as_bytes)].concat());
             }
             Change::Delete => encode_command(output, &[prefix, &[b"DEL", key_bytes]].concat()),
         }
@@ -298,7 +335,13 @@ impl Client for Writer {
             "{changes:?} got the replies {replies:?}"
         );
         for (effect, reply) in effects.iter_mut().zip(replies) {
-            effect.existed = (reply.get_integer()? == 0) != (effect.change == Change::Delete);
+            let count = reply.get_integer()?;
+            effect.existed = match effect.change {
+                Change::Delete => count != 0,
+                // An existing document may lack `stock`.
+                Change::SetPriceAndStock { .. } => count < 2,
+                _ => count == 0,
+            };
         }
         *self.shared.latest_write.lock() = (effects[0].key, position);
         let outcome = Outcome::Acknowledged { position };

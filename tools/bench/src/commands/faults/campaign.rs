@@ -5,16 +5,16 @@
 
 use super::injector::Injector;
 use crate::commands::record::{combine_results, report_history};
-use crate::dataset::{Dataset, DatasetSpec};
+use crate::dataset::{DatasetSpec, Distribution, Workload};
 use crate::history::availability::Availability;
 use crate::process::{LocalCluster, LocalOptions, Placement, list_files};
 use crate::workload::Recording;
-use crate::workload::loader::{LoadOptions, load_dataset};
+use crate::workload::loader::{LoadOptions, load_unless_present};
 use crate::workload::stress::{StressLoad, StressOptions, record_final_state};
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use rand::SeedableRng;
-use std::sync::Arc;
+use std::path::PathBuf;
 use std::time::Duration;
 
 #[derive(Debug, clap::Args)]
@@ -46,6 +46,15 @@ pub struct CampaignOptions {
     /// Dimension of the vectors
     #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u32).range(1..=4096))]
     dimension: u32,
+    /// Kind of documents and searches
+    #[arg(long, value_enum, default_value_t)]
+    workload: Workload,
+    /// Reads the vectors from a .fbin or .npy file; later writes are its rows plus noise
+    #[arg(long, requires = "query_file")]
+    base_file: Option<PathBuf>,
+    /// Reads the queries from a .fbin or .npy file
+    #[arg(long)]
+    query_file: Option<PathBuf>,
     #[command(flatten)]
     stress: StressOptions,
     #[command(flatten)]
@@ -123,17 +132,17 @@ impl<'a> Campaign<'a> {
         let spec = DatasetSpec {
             seed: options.seed,
             has_fields: true,
+            workload: options.workload,
+            distribution: match options.workload {
+                Workload::Basic => Distribution::Catalog,
+                Workload::Marketplace => Distribution::Text,
+            },
+            base_file: options.base_file.clone(),
+            query_file: options.query_file.clone(),
             ..DatasetSpec::create_catalog(options.row_count, options.dimension)
         };
-        let result = load_dataset(
-            &injector.local.cluster,
-            &Arc::new(Dataset::open(spec)?),
-            LoadOptions::default(),
-            None,
-            false,
-        );
-        injector.local.ensure_no_exit()?;
-        result.and_then(|_| injector.wait_for_recovery())
+        load_unless_present(&mut injector.local, &spec, LoadOptions::default())?;
+        injector.wait_for_recovery()
     }
 
     fn start_routers(&mut self) -> Result<()> {
@@ -147,7 +156,12 @@ impl<'a> Campaign<'a> {
         inject_faults: impl FnOnce(&mut Injector) -> Result<()>,
     ) -> Result<Availability> {
         let (injector, options) = (&mut self.injector, self.options);
-        let mut recording = Recording::begin(&injector.local.cluster, options.seed)?;
+        let mut recording = Recording::begin_workload(
+            &injector.local.cluster,
+            options.workload,
+            options.stress.write_mix,
+            options.seed,
+        )?;
         let load = StressLoad::start(&mut recording, options.stress)?;
         let result = inject_faults(injector);
         load.stop_clients(&mut recording);

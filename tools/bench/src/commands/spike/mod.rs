@@ -16,7 +16,7 @@ use crate::dataset::filter::FilterKind;
 use crate::history::{Event, EventKind};
 use crate::summary::{Latencies, print_summary};
 use crate::task::{ErrorCount, Task};
-use crate::workload::{Pacing, Recording, WriteMix};
+use crate::workload::{ChurnPattern, Pacing, Recording};
 use anyhow::{Result, ensure};
 use events::EventResult;
 use fleet::Fleet;
@@ -69,7 +69,12 @@ pub fn run_spike(options: SpikeOptions) -> Result<()> {
 
 pub fn measure_spike(options: &SpikeOptions) -> Result<SpikeResult> {
     let fleet = Fleet::open(options)?;
-    let recording = Recording::begin(&fleet.cluster, options.seed)?;
+    let recording = Recording::begin_workload(
+        &fleet.cluster,
+        options.spec.workload,
+        options.write_mix,
+        options.seed,
+    )?;
     ensure!(
         recording.shared.dataset.spec.has_fields || options.filter_kind == FilterKind::None,
         "--filter needs a dataset with --fields"
@@ -142,9 +147,9 @@ impl Run<'_> {
         let router = self.fleet.cluster.list_routers().next();
         let target = router.map_or(Target::Primary, Target::Node);
         let pacing = Pacing::for_writes(Some(self.options.write_rate.into()));
-        let (mix, writer_count) = (WriteMix::Standard, pacing.connection_count as u32);
+        let (pattern, writer_count) = (ChurnPattern::Standard, pacing.connection_count as u32);
         (self.options.write_rate > 0)
-            .then(|| (self.recording).start_writer_range(target, mix, pacing, 0, writer_count))
+            .then(|| (self.recording).start_writer_range(target, pattern, pacing, 0, writer_count))
     }
 
     /// Returns an `INFO` field of each node that answers.

@@ -3,6 +3,8 @@
 use crate::dataset::DatasetSpec;
 use crate::dataset::filter::FilterKind;
 use crate::process::LocalOptions;
+use crate::workload::WriteMix;
+use crate::workload::steady_state::SteadyStateOptions;
 use serde::Serialize;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -71,6 +73,10 @@ pub struct SpikeOptions {
     /// Writes per second; 0 for none
     #[arg(long, default_value_t = 500)]
     pub write_rate: u32,
+    #[arg(long, value_enum, default_value_t)]
+    pub write_mix: WriteMix,
+    #[command(flatten)]
+    pub steady_state: SteadyStateOptions,
     /// As for `bench search`
     #[arg(long = "filter", default_value = "none")]
     pub filter_kind: FilterKind,

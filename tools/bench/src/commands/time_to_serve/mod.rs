@@ -16,7 +16,7 @@ use crate::summary::{print_summary, wait_with_progress};
 use crate::warm_memory::WarmMemory;
 use crate::workload::loader::load_unless_present;
 use crate::workload::monitor::start_monitors;
-use crate::workload::{Pacing, Recording, SearchOptions, WriteMix, schema};
+use crate::workload::{ChurnPattern, Pacing, Recording, SearchOptions, schema};
 use anyhow::{Result, ensure};
 use replicas::{FREE_AHEAD_BYTES, start_replicas, wait_for_replicas, wait_for_vectors};
 use results::{Generators, Phases, ResourceUse};
@@ -106,7 +106,12 @@ fn run_trial(
         cluster.get_primary(),
         options.voter_count..local.get_node_count(),
     );
-    let mut recording = Recording::begin(&cluster, options.seed)?;
+    let mut recording = Recording::begin_workload(
+        &cluster,
+        options.spec.workload,
+        options.write_mix,
+        options.seed,
+    )?;
     let raw_bytes =
         schema::compute_raw_bytes(&recording.shared.dataset, &recording.initial_documents);
     let raw_copy_time = measure_fastest_raw_copy(local, options, raw_bytes)?;
@@ -123,9 +128,10 @@ fn run_trial(
     let mut replica_memory = WarmMemory::touch_bytes(node_bytes * options.replica_count)?;
     let search_pacing = Pacing::for_unthrottled_searches(None, Some(options.search_rate));
     let writers = recording.start_writers(
-        WriteMix::Standard,
+        ChurnPattern::Standard,
         Pacing::for_writes(Some(options.write_rate)),
     );
+    let warm_up = recording.wait_for_steady_state(options.steady_state, &writers)?;
     let mut searchers =
         vec![recording.start_searchers(primary, SearchOptions::default(), search_pacing, None)];
     let mut observers = vec![start_monitors(&cluster, 0..local.get_node_count())];
@@ -229,7 +235,7 @@ fn run_trial(
         primary_use,
         write_output.errors,
     );
-    Ok(TrialResult::new(
+    let result = TrialResult::new(
         pair,
         (raw_bytes, raw_copy_time),
         primary_result,
@@ -237,7 +243,8 @@ fn run_trial(
         results::SearchTimeline::new(&history.events, &phases),
         generators,
         check,
-    ))
+    );
+    Ok(TrialResult { warm_up, ..result })
 }
 
 /// Copies from the primary to the first replica, or three times over loopback.

@@ -2,7 +2,9 @@
 
 use crate::dataset::DatasetSpec;
 use crate::process::{CoreSet, LocalOptions};
+use crate::workload::WriteMix;
 use crate::workload::loader::LoadOptions;
+use crate::workload::steady_state::SteadyStateOptions;
 use anyhow::{Context, Result};
 use std::str::FromStr;
 use std::time::Duration;
@@ -54,7 +56,12 @@ pub struct TimeToServeOptions {
     /// Caps the link of the first replica lower than the others
     #[arg(long = "slow-replica-mbit", requires = "link_mbit_per_second")]
     pub slow_replica_mbit_per_second: Option<u32>,
-    #[arg(long, default_value = "15000", value_parser = crate::parse_rate)]
+    #[arg(long, value_enum, default_value_t)]
+    pub write_mix: WriteMix,
+    #[command(flatten)]
+    pub steady_state: SteadyStateOptions,
+    /// Writes per second; 50000 by default for the price mix
+    #[arg(long, default_value = "15000", default_value_if("write_mix", "price", "50000"), value_parser = crate::parse_rate)]
     pub write_rate: f64,
     /// Searches per second on each node
     #[arg(long, default_value = "2000", value_parser = crate::parse_rate)]

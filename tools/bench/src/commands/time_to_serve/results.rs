@@ -15,6 +15,7 @@ use crate::process::ChildProcess;
 use crate::summary::Latencies;
 use crate::task::ErrorCount;
 use crate::workload::Pacing;
+use crate::workload::steady_state::WarmUp;
 use anyhow::Result;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -306,6 +307,7 @@ pub struct TrialResult {
     pub replicas: Vec<ReplicaResult>,
     pub search_timeline: SearchTimeline,
     pub generator: Generators,
+    pub warm_up: Option<WarmUp>,
     pub raw_bytes: usize,
     /// The fastest of the copies made before the trial.
     pub raw_copy_seconds: f64,
@@ -345,6 +347,7 @@ impl TrialResult {
             replicas,
             search_timeline,
             generator,
+            warm_up: None,
             raw_bytes,
             raw_copy_seconds,
             time_to_serve_seconds,

@@ -199,6 +199,7 @@ mod tests {
                 position: 0,
                 hits: Vec::new(),
                 contents: Vec::new(),
+                indexed_fields: Vec::new(),
             })),
         };
         let slow = (1_000_000..3_000_000)
