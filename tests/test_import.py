@@ -82,3 +82,21 @@ def test_refuse_a_16_bit_index_that_is_not_named(primary, tmp_path):
     assert "the index 'half' covers" in run_vecgraft(command, tmp_path).stderr
     assert primary.execute("DBSIZE") == 0
     assert run_vecgraft(f"{command} --prefix other:", tmp_path).returncode == 0
+
+
+def test_replace_stored_vectors_only_with_an_explicit_first_id(primary, tmp_path):
+    matrix = np.ones((3000, 4), "<f4")
+    first_path = write_matrix(tmp_path / "part0.fbin", matrix)
+    matrix[2500] = 2
+    second_path = write_matrix(tmp_path / "part1.fbin", matrix)
+    for _ in range(2):
+        result = run_vecgraft(f"import {first_path} --address {primary.address}", tmp_path)
+        assert result.returncode == 0, result.stderr
+    expected_digest = primary.get_digest()
+    command = f"import {second_path} --address {primary.address}"
+    result = run_vecgraft(command, tmp_path)
+    assert result.returncode == 1
+    assert '"doc:2500" holds another vector' in result.stderr
+    assert primary.get_digest() == expected_digest
+    assert run_vecgraft(f"{command} --first-id 0", tmp_path).returncode == 0
+    assert primary.execute("HGET", "doc:2500", "v") == matrix[2500].tobytes()

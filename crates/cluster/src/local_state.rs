@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use vecgraft_consensus::Role;
 use vecgraft_lifecycle::ClusterView;
 use vecgraft_model::{Cursor, NodeAddress, SyncProgress};
@@ -64,6 +64,8 @@ pub(crate) struct LocalState {
     pub follower_disk_shortage: Mutex<Option<String>>,
     /// Set once the node shuts down, so that a first checkpoint runs at full speed.
     pub is_stopping: AtomicBool,
+    /// Why the process must end although its data is intact.
+    pub fatal_error: SetOnce<String>,
 }
 
 impl Context {
@@ -109,6 +111,7 @@ impl LocalState {
             spare_disk_bytes: AtomicU64::new(u64::MAX),
             is_disk_low: AtomicBool::default(),
             follower_disk_shortage: Mutex::default(),
+            fatal_error: SetOnce::new(),
             is_stopping: AtomicBool::default(),
         }
     }

@@ -21,6 +21,11 @@ pub struct Node {
 }
 
 impl Node {
+    /// Returns why the process must end although its data is intact.
+    pub async fn wait_for_fatal_error(&self) -> &str {
+        self.context.local.fatal_error.wait().await
+    }
+
     /// Returns the store if this node may serve reads, or else `LOADING`. Takes no lock.
     #[inline]
     pub fn get_serving_store(&self) -> Result<StoreGuard, CommandError> {

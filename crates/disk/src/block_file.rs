@@ -36,14 +36,17 @@ impl BlockFile {
         let buffered = options.read(true).write(true).open(path)?;
         // Read-ahead would fetch unrelated bytes with every small read.
         let _ = rustix::fs::fadvise(&buffered, 0, None, Advice::Random);
-        let direct = options
-            .custom_flags(OFlags::DIRECT.bits() as i32)
-            .open(path);
+        options.custom_flags(OFlags::DIRECT.bits() as i32);
+        let direct = match options.open(path) {
+            // `open(2)` reports a file system without direct I/O as `EINVAL`.
+            Err(error) if error.kind() == Errno::INVAL.kind() => None,
+            result => Some(result?),
+        };
         Ok(Self {
             sector_bytes: find_sector_bytes(&buffered).unwrap_or(BLOCK_BYTES),
             tmpfs_limit: (rustix::fs::fstatfs(&buffered).ok().as_ref()).and_then(get_tmpfs_limit),
             buffered,
-            direct: direct.ok(),
+            direct,
         })
     }
 

@@ -15,7 +15,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use vecgraft_disk::{is_id_name, sync_directory};
 use vecgraft_model::{Cursor, LogIndex, TableId};
-use vecgraft_store::{ChunkId, Manifest};
+use vecgraft_store::{ChunkId, Manifest, SnapshotError};
 
 const MAGIC: &[u8; 8] = b"VGCHKPNT";
 const FORMAT_VERSION: u32 = 2;
@@ -149,7 +149,15 @@ impl CheckpointManifest {
         }
         postcard::from_bytes(&[body, &[0]].concat())
             .map(Some)
-            .map_err(|error| describe_damage(error.to_string()))
+            .map_err(|error| {
+                // postcard discards the error of the embedded snapshot manifest.
+                let snapshot = postcard::from_bytes(body)
+                    .map(|(_id, bytes): (u64, _)| Manifest::decode(bytes));
+                match snapshot {
+                    Ok(Err(error @ SnapshotError::UnsupportedVersion { .. })) => error.into(),
+                    _ => describe_damage(error.to_string()),
+                }
+            })
     }
 
     /// Makes the manifest and the names of all files durable, without changing the checkpoint.

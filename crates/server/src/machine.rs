@@ -53,18 +53,20 @@ fn parse_field(text: &str, name: &str) -> Option<u64> {
     value.split_whitespace().next()?.parse().ok()
 }
 
-/// `cgroups` is the content of `/proc/self/cgroup`. A limit on any ancestor applies too.
+/// `cgroups` is the content of `/proc/self/cgroup`. A limit on any ancestor applies too. Above
+/// `memory.high`, the kernel stalls a process whose memory it cannot reclaim.
 fn find_cgroup_memory_limit(mount_directory: &Path, cgroups: &str) -> Option<(u64, PathBuf)> {
     let find_limit = |line: &str| {
         let (controllers, path) = line.split_once(':')?.1.split_once(':')?;
-        let (directory, file_name) = match controllers {
-            "" => (mount_directory.to_owned(), "memory.max"),
-            "memory" => (mount_directory.join("memory"), "memory.limit_in_bytes"),
+        let (directory, file_names): (_, &[_]) = match controllers {
+            "" => (mount_directory.to_owned(), &["memory.max", "memory.high"]),
+            "memory" => (mount_directory.join("memory"), &["memory.limit_in_bytes"]),
             _ => return None,
         };
         Path::new(path.trim_start_matches('/'))
             .ancestors()
-            .filter_map(|group| {
+            .flat_map(|group| file_names.iter().map(move |file_name| (group, file_name)))
+            .filter_map(|(group, file_name)| {
                 let group_directory = directory.join(group);
                 let text = std::fs::read_to_string(group_directory.join(file_name)).ok()?;
                 Some((text.trim().parse::<u64>().ok()?, group_directory))
@@ -83,6 +85,8 @@ mod tests {
         let mount = tempfile::tempdir().unwrap();
         for (path, content) in [
             ("pod/container/memory.max", "max\n"),
+            ("pod/container/memory.high", "max\n"),
+            ("pod/throttled/memory.high", "2048\n"),
             ("pod/memory.max", "4096\n"),
             ("memory/memory.limit_in_bytes", "1024\n"),
         ] {
@@ -98,6 +102,10 @@ mod tests {
         assert_eq!(
             find_limit("4:memory:/not/mounted\n0::/\n"),
             Some((1024, mount.path().join("memory")))
+        );
+        assert_eq!(
+            find_limit("0::/pod/throttled\n"),
+            Some((2048, mount.path().join("pod/throttled")))
         );
         assert_eq!(find_limit("0::/\n"), None);
     }

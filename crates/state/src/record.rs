@@ -151,6 +151,16 @@ impl<'a> Record<'a> {
         output
     }
 
+    /// Fails if a later release has written the encoded record, which is then intact.
+    pub fn check_format_version(bytes: &[u8]) -> Result<(), String> {
+        match bytes.first() {
+            Some(&version) if version > FORMAT_VERSION => Err(format!(
+                "the record has format version {version}: this release reads versions 1 to {FORMAT_VERSION}"
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns whether an encoded record has a catalog.
     pub(crate) fn has_catalog(bytes: &[u8]) -> bool {
         bytes.get(1).is_some_and(|flags| flags & HAS_CATALOG != 0)

@@ -18,9 +18,9 @@ pub struct ImportOptions {
     /// Each key is this prefix followed by a number
     #[arg(long, env = "VECGRAFT_PREFIX", default_value = "doc:")]
     prefix: String,
-    /// Number in the key of the first row
-    #[arg(long, env = "VECGRAFT_FIRST_ID", default_value_t = 0)]
-    first_id: u64,
+    /// Number in the key of the first row. Only with this flag are stored vectors replaced [default: 0]
+    #[arg(long, env = "VECGRAFT_FIRST_ID")]
+    first_id: Option<u64>,
     /// Hash field that receives the vector, as FLOAT32
     #[arg(long, env = "VECGRAFT_FIELD", default_value = "v")]
     field: String,
@@ -41,23 +41,21 @@ pub struct ImportOptions {
 pub fn run_import(options: ImportOptions) -> Result<()> {
     let matrix = MatrixFile::open(&options.file)?;
     let (row_count, dimension) = (matrix.row_count, matrix.column_count);
+    let first_id = options.first_id.unwrap_or(0);
     ensure!(
-        options.first_id.checked_add(row_count.into()).is_some(),
-        "--first-id {} is too high for {row_count} rows",
-        options.first_id
+        first_id.checked_add(row_count.into()).is_some(),
+        "--first-id {first_id} is too high for {row_count} rows"
     );
     let cluster = options.connection.discover_cluster()?;
     let mut connection = cluster.connect_node(cluster.get_primary())?;
+    if options.first_id.is_none() {
+        check_stored_vectors(&mut connection, &matrix, &options)?;
+    }
     if let Some(index_name) = &options.index {
         prepare_index(&mut connection, index_name, &matrix, &options)?;
     }
     check_element_types(&mut connection, &options)?;
-    let ImportOptions {
-        prefix,
-        first_id,
-        field,
-        ..
-    } = options;
+    let ImportOptions { prefix, field, .. } = options;
     let first_key = format!("{prefix}{first_id}");
     let duration = write_rows(
         &cluster,
@@ -93,6 +91,44 @@ pub fn run_import(options: ImportOptions) -> Result<()> {
         "Imported {row_count} vectors of {dimension} dimensions from key {first_key} on, in {:.1} s.",
         duration.as_secs_f64()
     );
+    Ok(())
+}
+
+/// Fails if an import from key number 0 on would replace another vector. Repeating one replaces none.
+fn check_stored_vectors(
+    connection: &mut Connection,
+    matrix: &MatrixFile,
+    options: &ImportOptions,
+) -> Result<()> {
+    const PIPELINE_LENGTH: usize = 1024;
+    if connection.call_command(&["DBSIZE"])?.get_integer()? == 0 {
+        return Ok(());
+    }
+    for first_row in (0..matrix.row_count).step_by(PIPELINE_LENGTH) {
+        let rows = (first_row..matrix.row_count).take(PIPELINE_LENGTH);
+        let keys = Vec::from_iter(rows.map(|row| format!("{}{row}", options.prefix)));
+        let (mut commands, mut elements) = (Vec::new(), Vec::new());
+        for key in &keys {
+            encode_command(
+                &mut commands,
+                &[b"HGET", key.as_bytes(), options.field.as_bytes()],
+            );
+        }
+        connection.send_bytes(&commands)?;
+        matrix.append_rows(first_row, keys.len(), &mut elements)?;
+        for (key, vector) in keys.iter().zip(elements.chunks(matrix.column_count)) {
+            match connection.receive_reply()? {
+                Reply::Nil => {}
+                Reply::Error(message) => bail!("cannot read the key {key:?}: {message}"),
+                stored => ensure!(
+                    stored.get_bytes()? == bytemuck::cast_slice::<f32, u8>(vector),
+                    "the key {key:?} holds another vector, so nothing was imported: to add this file, \
+                     pass the number of rows imported so far as --first-id, or another --prefix; to \
+                     replace the stored vectors, pass --first-id 0"
+                ),
+            }
+        }
+    }
     Ok(())
 }
 
@@ -168,7 +204,7 @@ fn check_index(info: &Reply, matrix: &MatrixFile, options: &ImportOptions) -> Re
     };
     // An index's prefix may extend into the number of a key.
     let mut keys = (0..u64::from(matrix.row_count))
-        .map(|row| format!("{}{}", options.prefix, options.first_id + row));
+        .map(|row| format!("{}{}", options.prefix, options.first_id.unwrap_or(0) + row));
     if !is_covered(&options.prefix)
         && let Some(key) = keys.find(|key| !is_covered(key))
     {

@@ -19,7 +19,7 @@ use vecgraft_disk::is_read_failure;
 use vecgraft_lifecycle::{Action, Progress, State};
 use vecgraft_log::{LogBounds, LogEntry, LogError};
 use vecgraft_model::{LogIndex, SyncMode};
-use vecgraft_store::{ApplyError, LoadedStore, Store};
+use vecgraft_store::{ApplyError, LoadedStore, Record, Store};
 
 const APPLY_BATCH_BYTES: usize = 4 << 20;
 /// How often an idle applier looks for damage and disk failures that other threads have found.
@@ -186,13 +186,15 @@ impl Applier {
         Ok(entries)
     }
 
+    /// The entries end before a record of a later release, which stops the node.
     fn read_log(&self, applied_index: LogIndex, max_bytes: usize) -> Outcome<Vec<LogEntry>> {
         let log = &self.context.log;
         let commit_index = log.get_bounds().commit_index;
         if commit_index <= applied_index {
             return Ok(Vec::new());
         }
-        log.read(applied_index + 1, commit_index, max_bytes)
+        let mut entries = log
+            .read(applied_index + 1, commit_index, max_bytes)
             .map_err(|error| {
                 let reason = format!("cannot read the log: {error}");
                 match error {
@@ -200,7 +202,21 @@ impl Applier {
                     LogError::Unreadable { .. } => Event::ReadFailed(reason),
                     _ => Event::DataDamaged(reason),
                 }
-            })
+            })?;
+        let unsupported = (entries.iter()).find_map(|entry| {
+            Some((
+                entry.index,
+                Record::check_format_version(&entry.record).err()?,
+            ))
+        });
+        if let Some((log_index, reason)) = unsupported {
+            let _ = self.context.local.fatal_error.set(format!(
+                "cannot apply log entry {log_index}: {reason}; the data is intact, so start a later release on it"
+            ));
+            entries.retain(|entry| entry.index < log_index);
+            std::thread::sleep(IDLE_INTERVAL);
+        }
+        Ok(entries)
     }
 }
 
