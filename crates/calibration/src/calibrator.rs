@@ -104,7 +104,7 @@ impl Default for Calibrator {
             tables: BTreeMap::new(),
             random: SmallRng::seed_from_u64(0),
             scratch: SearchScratch::default(),
-            context: SearchContext::default(),
+            context: SearchContext::create_internal(),
         }
     }
 }

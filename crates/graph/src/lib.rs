@@ -36,7 +36,9 @@ pub use plan::{
 };
 pub use rows::SlotState;
 pub use search::filtered::NodeFilter;
-pub use search::{Neighbor, Ranking, SearchCosts, SearchQuery, SearchScratch};
+pub use search::{
+    Neighbor, Ranking, SearchCosts, SearchMethod, SearchQuery, SearchScratch, SearchWork,
+};
 pub use snapshot::{CapturedHeader, CodeSection};
 pub use source::VectorSource;
 pub use training::TrainingOutcome;

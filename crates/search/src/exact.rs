@@ -4,7 +4,7 @@ use crate::plan::VectorClause;
 use crate::source::measure_vectors;
 use crate::{Interruption, Search, SearchContext};
 use std::ops::Range;
-use vecgraft_graph::Neighbor;
+use vecgraft_graph::{Neighbor, SearchMethod};
 use vecgraft_state::Store;
 use vecgraft_state::cancellation::check_cancellation;
 use vecgraft_state::pin::UndoReader;
@@ -73,6 +73,10 @@ impl<'a> NearestCollector<'a> {
 }
 
 impl SearchContext {
+    pub(crate) fn record_vector_scan(&mut self) {
+        (self.graph_scratch.work).record_method(SearchMethod::VectorScan);
+    }
+
     pub(crate) fn set_exact_query(&mut self, clause: &VectorClause) {
         let options = &clause.table.options;
         self.exact_query
@@ -88,6 +92,7 @@ impl SearchContext {
         mut visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
         check_cancellation()?;
+        self.graph_scratch.work.vector_count += self.node_ids.len();
         let (query, buffer) = (&self.exact_query, &mut self.vector_buffer);
         let (node_ids, distances) = (&self.node_ids, &mut self.distances);
         distances.resize(node_ids.len(), 0.0);
@@ -116,6 +121,7 @@ impl Search<'_> {
         mut visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
         self.context.set_exact_query(clause);
+        self.context.record_vector_scan();
         for slots in clause.table.split_slots(SCAN_BATCH_SLOT_COUNT) {
             self.list_live_nodes(clause, slots);
             (self.context).measure_nodes(self.store, self.undo, clause, &mut visit)?;

@@ -149,9 +149,12 @@ impl Search<'_> {
                 Some(found) => {
                     (found.iter()).for_each(|&neighbor| collector.add_neighbor(neighbor))
                 }
-                None => context.measure_nodes(self.store, self.undo, clause, |neighbor| {
-                    collector.add_neighbor(neighbor)
-                })?,
+                None => {
+                    context.record_vector_scan();
+                    context.measure_nodes(self.store, self.undo, clause, |neighbor| {
+                        collector.add_neighbor(neighbor)
+                    })?
+                }
             }
             if segment_indexes.is_empty() {
                 collector.discard_far_neighbors();

@@ -23,8 +23,10 @@ mod selection;
 mod source;
 mod unsorted;
 mod view;
+mod work_totals;
 
 pub use pinned_read::{ExecuteReads, PinnedSource};
+pub use work_totals::{WorkTotal, list_work_totals};
 
 use plan::{SearchPlan, VectorClause};
 use range::RangeMatches;
@@ -56,6 +58,8 @@ pub struct SearchContext {
     pub scans_matches: bool,
     /// The estimate by which the last filtered `KNN` search chose between a traversal and a scan.
     pub estimated_match_count: Option<f64>,
+    /// Whether the searches are left out of `list_work_totals`.
+    is_internal: bool,
     graph_scratch: SearchScratch,
     exact_query: ExactQuery,
     vector_buffer: AlignedBuffer,
@@ -155,6 +159,10 @@ fn search_at_pin(
         };
         let result = search.run_attempt(response);
         context.release_large_buffers();
+        let work = context.graph_scratch.take_work();
+        if !context.is_internal {
+            work_totals::add_work(work, result.is_ok());
+        }
         if pinned_index.is_some_and(PinnedIndex::is_lost) {
             return Err(ReadError::PinLost);
         }
@@ -204,6 +212,14 @@ impl<'a> Search<'a> {
 }
 
 impl SearchContext {
+    /// Returns a context for searches that no client has sent.
+    pub fn create_internal() -> Self {
+        Self {
+            is_internal: true,
+            ..Self::default()
+        }
+    }
+
     fn release_large_buffers(&mut self) {
         let lengths = [
             self.node_ids.capacity(),

@@ -154,6 +154,8 @@ impl Search<'_> {
                     pinned,
                     scratch,
                 );
+            } else {
+                context.record_vector_scan();
             }
             context.measure_nodes(self.store, self.undo, clause, &mut visit)?;
         }

@@ -6,7 +6,7 @@ mod tests;
 
 pub use vecgraft_calibration::*;
 pub use vecgraft_planner::*;
-pub use vecgraft_search::{ExecuteReads, SearchContext};
+pub use vecgraft_search::{ExecuteReads, SearchContext, list_work_totals};
 pub use vecgraft_snapshot::*;
 pub use vecgraft_state::cancellation::CancellationGuard;
 pub use vecgraft_state::effort::Calibration;

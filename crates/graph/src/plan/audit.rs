@@ -15,7 +15,7 @@ use crate::header::LinkCheck;
 use crate::rows::mix_bits;
 use crate::search::beam::BeamLimits;
 use crate::search::hubs::{HubProbe, HubSearch};
-use crate::search::probe::{CodeProbe, ExactProbe, Probe};
+use crate::search::probe::{ExactProbe, Probe};
 use crate::search::traversal::Traversal;
 use crate::source::collect_vectors;
 use crate::{Graph, SearchScratch, VectorSource};
@@ -153,7 +153,7 @@ impl Graph {
         let (rows, limits) = (self.read_rows(None), BeamLimits::from_width(width));
         self.prepare_query(view, vector, self.config.metric, scratch);
         let SearchScratch {
-            code_query: query,
+            code,
             exact: scratch,
             traversal,
             hub_search,
@@ -176,7 +176,7 @@ impl Graph {
         };
         let mut is_resolved = false;
         if let Some(codes) = &view.codes {
-            let mut probe = CodeProbe { rows, codes, query };
+            let mut probe = code.create_probe(rows, codes);
             if self.search_target(traversal, &mut probe, Some(view), limits, target)
                 || is_answered(traversal, &mut exact_probe)
             {

@@ -8,7 +8,7 @@ use crate::SearchScratch;
 use crate::search::RowReader;
 use crate::search::beam::BeamLimits;
 use crate::search::hubs::{HubProbe, HubSearch};
-use crate::search::probe::{CodeProbe, ExactProbe};
+use crate::search::probe::ExactProbe;
 use crate::search::traversal::Traversal;
 use vecgraft_distance::CodeQuery;
 
@@ -101,7 +101,7 @@ impl CandidateFinder {
 
         graph.prepare_query(view, vector, config.link_measure, &mut self.search);
         let SearchScratch {
-            code_query,
+            code,
             exact,
             traversal,
             filtered,
@@ -124,11 +124,7 @@ impl CandidateFinder {
         let points = [entry_points, long_points];
         let lifted_radius;
         if let Some(codes) = &view.codes {
-            let mut probe = CodeProbe {
-                rows,
-                codes,
-                query: code_query,
-            };
+            let mut probe = code.create_probe(rows, codes);
             lifted_radius = traverse_from_entry_points(
                 (traversal, hub_search),
                 &mut probe,
@@ -141,7 +137,7 @@ impl CandidateFinder {
                 CodeQuery::compute_noise_floor(batch.get_code(codes, node), config.link_measure);
             let stored_count = (traversal.beam.get_candidates())
                 .partition_point(|candidate| candidate.get_distance() <= noise_floor);
-            if (self.scan).estimate_distances(batch, code_query, noise_floor, stored_count) {
+            if (self.scan).estimate_distances(batch, &code.query, noise_floor, stored_count) {
                 (extent.is_exact, extent.unresolved_count) = (false, stored_count);
             } else {
                 traversal.traverse_links(&mut exact_probe, rows, limits, None);
@@ -207,7 +203,7 @@ impl CandidateFinder {
         self.scan
             .select_points(batch.list_earlier_points(node, true));
         if let Some(codes) = batch.view.codes.as_ref().filter(|_| !extent.is_exact) {
-            let (code, query) = (batch.get_code(codes, node), &mut search.code_query);
+            let (code, query) = (batch.get_code(codes, node), &mut search.code.query);
             query.set_code(code, config.link_measure);
             let noise_floor = CodeQuery::compute_noise_floor(code, config.link_measure);
             if !(self.scan).estimate_distances(batch, query, noise_floor, extent.unresolved_count) {

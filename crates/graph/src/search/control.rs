@@ -7,7 +7,7 @@
 
 use super::beam::Candidate;
 use super::hubs::find_median;
-use super::probe::{CodeProbe, ExactProbe, Probe};
+use super::probe::{CodeProbe, CodeScratch, ExactProbe, Probe};
 use super::{Neighbor, SearchQuery};
 use crate::graph::{NORM_SAMPLE_COUNT, View};
 use crate::rows::mix_bits;
@@ -141,7 +141,7 @@ fn compute_variance(values: impl ExactSizeIterator<Item = f32> + Clone) -> f64 {
 /// although the query ignores the elements that separate them, and so decide their links.
 pub(super) fn detect_ignored_long_points(
     probe: &mut ExactProbe<'_>,
-    code_query: &CodeQuery,
+    code: &CodeScratch,
     results: &[Neighbor],
     view: &View,
     distances: &mut Vec<f32>,
@@ -173,8 +173,8 @@ pub(super) fn detect_ignored_long_points(
     let (long_sample, other_nodes) = partition_by_norm(sample);
     let is_reached = view.codes.is_none() || result_norms.iter().copied().any(is_long);
     if !is_reached && let Some(codes) = &view.codes {
-        let (rows, query, mut control) = (probe.rows, code_query, ControlSample::default());
-        control.predict_distances(&mut CodeProbe { rows, codes, query }, &long_nodes);
+        let mut control = ControlSample::default();
+        control.predict_distances(&mut code.create_probe(probe.rows, codes), &long_nodes);
         control.list_control_nodes(last_result.distance);
         if control.indexes.is_empty() {
             return false;

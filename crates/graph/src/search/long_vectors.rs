@@ -42,7 +42,7 @@ impl Probe for LongProbe<'_, '_> {
 
 #[derive(Default)]
 pub struct LongVectorSearch {
-    traversal: Traversal,
+    pub traversal: Traversal,
     nodes: Vec<u32>,
 }
 

@@ -18,19 +18,22 @@ mod row_reader;
 mod scan;
 pub(crate) mod traversal;
 mod unfiltered;
+mod work;
 
 pub use ranking::Ranking;
 pub(crate) use row_reader::RowReader;
+pub use work::{SearchMethod, SearchWork};
 
 use crate::graph::View;
 use crate::{Graph, PinnedGraph, VectorSource};
 use filtered::FilteredTraversal;
 use hubs::HubSearch;
 use long_vectors::LongVectorSearch;
-use probe::{CodeProbe, ExactProbe, ExactScratch};
+use probe::{CodeScratch, ExactProbe, ExactScratch};
 use scan::Scan;
+use std::mem::take;
 use traversal::Traversal;
-use vecgraft_distance::{CodeQuery, EncodeScratch, Measure};
+use vecgraft_distance::{EncodeScratch, Measure};
 use vecgraft_model::NodeId;
 
 /// How far the whole `slack` can widen a traversal, as a multiple of `effort`.
@@ -108,7 +111,7 @@ pub struct SearchCosts {
 #[derive(Default)]
 pub struct SearchScratch {
     pub(crate) encoding: EncodeScratch,
-    pub(crate) code_query: CodeQuery,
+    pub(crate) code: CodeScratch,
     pub(crate) exact: ExactScratch,
     pub(crate) traversal: Traversal,
     pub(crate) filtered: FilteredTraversal,
@@ -120,9 +123,24 @@ pub struct SearchScratch {
     ranking: Ranking,
     sample_distances: Vec<f32>,
     is_exact: bool,
+    /// The part of the next `take_work` that the other fields do not count. A caller adds its own.
+    pub work: SearchWork,
 }
 
 impl SearchScratch {
+    /// Returns the work of all searches since the last call.
+    pub fn take_work(&mut self) -> SearchWork {
+        let mut work = take(&mut self.work);
+        work.expansion_count += take(&mut self.traversal.expansion_count)
+            + take(&mut self.hub_search.traversal.expansion_count)
+            + take(&mut self.long_vectors.traversal.expansion_count)
+            + take(&mut self.filtered.expansion_count)
+            + take(&mut self.lifted.expansion_count);
+        work.code_count += self.code.read_count.take();
+        work.vector_count += take(&mut self.exact.listed_count);
+        work
+    }
+
     pub fn get_costs(&self) -> SearchCosts {
         SearchCosts {
             distance_count: self.traversal.distance_count
@@ -170,11 +188,7 @@ impl Graph {
         }
         if let Some(codes) = &view.codes {
             let (sample, control) = (view.get_sampled_points(), &mut scratch.ranking.control);
-            let probe = &mut CodeProbe {
-                rows,
-                codes,
-                query: &scratch.code_query,
-            };
+            let probe = &mut scratch.code.create_probe(rows, codes);
             let exact_probe = &mut ExactProbe {
                 rows,
                 vectors,
@@ -182,8 +196,7 @@ impl Graph {
             };
             control.predict_distances(probe, sample);
             if !control.detect_blindness(exact_probe, sample) {
-                scratch.code_query.visit_lowered_query(|query| {
-                    let probe = &mut CodeProbe { rows, codes, query };
+                scratch.code.visit_lowered_probe(rows, codes, |probe| {
                     (scratch.scan).scan_nodes(probe, rows, nodes, MAX_MEASURED_COUNT);
                 });
                 let nodes =
@@ -236,6 +249,7 @@ impl Graph {
     ) {
         let rows = self.read_rows(query.pinned);
         scratch.is_exact = true;
+        scratch.work.record_method(SearchMethod::VectorScan);
         let (scan, ranking) = (&mut scratch.scan, &mut scratch.ranking);
         let probe = &mut ExactProbe {
             rows,
@@ -243,11 +257,7 @@ impl Graph {
             scratch: &mut scratch.exact,
         };
         if let Some(codes) = &view.codes {
-            let code_probe = CodeProbe {
-                rows,
-                codes,
-                query: &scratch.code_query,
-            };
+            let code_probe = scratch.code.create_probe(rows, codes);
             let last_result = ranking.neighbors.get(query.result_count - 1);
             let radius = last_result.map_or(f32::INFINITY, |neighbor| neighbor.distance);
             // A result is a candidate even if its lower bound is wrong.
@@ -276,17 +286,14 @@ impl Graph {
         let Some(codes) = &view.codes else {
             return false;
         };
+        scratch.work.record_method(SearchMethod::CodeScan);
         let (scan, ranking) = (&mut scratch.scan, &mut scratch.ranking);
         let width = (query.result_count.saturating_mul(SCAN_WIDTH_PER_RESULT))
             .saturating_add(MIN_SCAN_WIDTH);
-        scratch.code_query.visit_lowered_query(|query| {
-            scan.scan_nodes(&mut CodeProbe { rows, codes, query }, rows, nodes, width);
+        scratch.code.visit_lowered_probe(rows, codes, |probe| {
+            scan.scan_nodes(probe, rows, nodes, width);
         });
-        let probe = &mut CodeProbe {
-            rows,
-            codes,
-            query: &scratch.code_query,
-        };
+        let probe = &mut scratch.code.create_probe(rows, codes);
         let unlisted_bound = scan.estimate_candidates(probe);
         ranking.select_candidates(&scan.candidates, query.result_count, MAX_MARGIN, probe);
         ranking.unlisted_bound = unlisted_bound.filter(|_| scan.candidates.len() == width);
@@ -327,7 +334,7 @@ impl Graph {
                 vector,
                 measure,
                 &mut scratch.encoding,
-                &mut scratch.code_query,
+                &mut scratch.code.query,
             );
         }
     }

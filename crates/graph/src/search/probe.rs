@@ -5,6 +5,7 @@ use crate::codes::CodeTable;
 use crate::graph::SAMPLED_POINT_COUNT;
 use crate::rows::FREE;
 use crate::search::RowReader;
+use std::cell::Cell;
 use std::iter::once;
 use vecgraft_distance::{CodeQuery, DistancePredictions, ExactQuery, Measure};
 use vecgraft_model::NodeId;
@@ -42,11 +43,49 @@ fn to_node_limit(capacity: usize) -> u32 {
     u32::try_from(capacity).unwrap_or(u32::MAX)
 }
 
+/// The counterpart of [`ExactScratch`].
+#[derive(Default)]
+pub struct CodeScratch {
+    pub query: CodeQuery,
+    /// Codes measured since the owner last took this count.
+    pub read_count: Cell<usize>,
+}
+
+impl CodeScratch {
+    pub fn create_probe<'a>(&'a self, rows: RowReader<'a>, codes: &'a CodeTable) -> CodeProbe<'a> {
+        CodeProbe {
+            rows,
+            codes,
+            query: &self.query,
+            read_count: &self.read_count,
+        }
+    }
+
+    /// Calls `visit` with a probe for [`CodeQuery::visit_lowered_query`].
+    pub fn visit_lowered_probe(
+        &mut self,
+        rows: RowReader<'_>,
+        codes: &CodeTable,
+        visit: impl FnOnce(&mut CodeProbe<'_>),
+    ) {
+        let read_count = &self.read_count;
+        (self.query).visit_lowered_query(|query| {
+            visit(&mut CodeProbe {
+                rows,
+                codes,
+                query,
+                read_count,
+            })
+        });
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct CodeProbe<'a> {
     pub rows: RowReader<'a>,
     pub codes: &'a CodeTable,
     pub query: &'a CodeQuery,
+    read_count: &'a Cell<usize>,
 }
 
 impl CodeProbe<'_> {
@@ -118,6 +157,7 @@ impl Probe for CodeProbe<'_> {
 
     #[inline(always)]
     fn measure_nodes(&mut self, nodes: &[u32], distances: &mut Vec<f32>) {
+        self.read_count.update(|count| count + nodes.len());
         (self.rows).estimate_distances(self.codes, self.query, nodes, distances);
     }
 }
@@ -130,6 +170,8 @@ pub struct ExactScratch {
     buffer: Vec<u8>,
     /// Vectors read since the owner last reset it.
     pub read_count: usize,
+    /// Vectors read for any purpose since the owner last took this count.
+    pub listed_count: usize,
 }
 
 impl ExactScratch {
@@ -148,6 +190,7 @@ impl ExactScratch {
                 self.indexes.push(index);
             }
         }
+        self.listed_count += self.nodes.len();
         distances.clear();
         distances.resize(nodes.len(), f32::INFINITY);
     }
@@ -235,6 +278,7 @@ impl Probe for ExactProbe<'_> {
             indexes,
             buffer,
             read_count,
+            ..
         } = self.scratch;
         *read_count += used_nodes.len();
         self.vectors

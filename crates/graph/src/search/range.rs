@@ -1,8 +1,8 @@
 //! Narrows a scan for all nodes within a radius to those that their codes cannot exclude.
 
-use super::SearchScratch;
 use super::probe::CodeProbe;
 use super::scan::{CHUNK_NODE_COUNT, measure_in_blocks};
+use super::{SearchMethod, SearchScratch};
 use crate::{Graph, PinnedGraph};
 use vecgraft_distance::DistancePredictions;
 use vecgraft_model::NodeId;
@@ -21,11 +21,8 @@ impl Graph {
         let view = self.read_view(pinned);
         self.prepare_query(&view, vector, self.config.metric, scratch);
         if let Some(codes) = &view.codes {
-            let probe = CodeProbe {
-                rows: self.read_rows(pinned),
-                codes,
-                query: &scratch.code_query,
-            };
+            scratch.work.record_method(SearchMethod::CodeScan);
+            let probe = scratch.code.create_probe(self.read_rows(pinned), codes);
             let all_nodes = std::mem::take(nodes).into_iter().map(|node| node.0);
             nodes.extend(list_range_candidates(probe, all_nodes, radius).map(NodeId));
         }

@@ -56,6 +56,8 @@ pub struct Traversal {
     pub expanded_nodes: Vec<u32>,
     /// Nodes measured since the owner last reset it.
     pub distance_count: usize,
+    /// Nodes expanded since the owner last took this count.
+    pub expansion_count: usize,
     visited_cells: Vec<u32>,
     seeds: Vec<u32>,
     distances: Vec<f32>,
@@ -206,6 +208,7 @@ impl Traversal {
                     .or_else(|| self.dead_frontier.take_next_node(&self.beam))
             {
                 self.expanded_nodes.push(node);
+                self.expansion_count += 1;
             }
             if is_idle && self.expanded_nodes.len() == followed_count {
                 return;

@@ -6,9 +6,11 @@
 use super::beam::{BeamLimits, Candidate};
 use super::control::{check_coverage, detect_ignored_long_points};
 use super::hubs::{HubProbe, HubSearch, LiftedProbe};
-use super::probe::{CodeProbe, ExactProbe, Probe};
+use super::probe::{ExactProbe, Probe};
 use super::traversal::Traversal;
-use super::{MAX_SLACK_WIDENING, Neighbor, Ranking, RowReader, SearchQuery, SearchScratch};
+use super::{
+    MAX_SLACK_WIDENING, Neighbor, Ranking, RowReader, SearchMethod, SearchQuery, SearchScratch,
+};
 use crate::graph::View;
 use crate::{Graph, VectorSource};
 use vecgraft_model::NodeId;
@@ -155,7 +157,7 @@ impl<'a> BeamSearch<'a> {
         };
         let (results, distances) = (&scratch.ranking.neighbors, &mut scratch.sample_distances);
         if step == NextStep::Finish
-            && detect_ignored_long_points(probe, &scratch.code_query, results, self.view, distances)
+            && detect_ignored_long_points(probe, &scratch.code, results, self.view, distances)
         {
             step = NextStep::ScanAllNodes;
         }
@@ -176,11 +178,8 @@ impl<'a> BeamSearch<'a> {
         let Some(codes) = &view.codes else {
             return NextStep::TraverseVectors;
         };
-        let probe = &mut CodeProbe {
-            rows: self.rows,
-            codes,
-            query: &scratch.code_query,
-        };
+        scratch.work.record_method(SearchMethod::CodeTraversal);
+        let probe = &mut scratch.code.create_probe(self.rows, codes);
         (scratch.traversal).seed_from_entry_points(probe, view.get_sampled_points());
         if let Some(seed) = scratch.traversal.beam.get_candidates().first() {
             self.limits.least_distance =
@@ -251,6 +250,7 @@ impl<'a> BeamSearch<'a> {
         scratch: &mut SearchScratch,
     ) -> NextStep {
         scratch.is_exact = true;
+        scratch.work.record_method(SearchMethod::VectorTraversal);
         let (view, traversal) = (self.view, &mut scratch.traversal);
         let probe = &mut ExactProbe {
             rows: self.rows,

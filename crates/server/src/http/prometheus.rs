@@ -48,6 +48,13 @@ pub(super) fn format_metrics(server: &Server) -> String {
     write_replication_metrics(&mut text, server);
     write_resource_metrics(&mut text, server);
     write_latency_histograms(&mut text, server);
+    for total in vecgraft_store::list_work_totals() {
+        text.write_scalar(
+            &format!("{}s_total", total.name),
+            total.description,
+            total.count,
+        );
+    }
     write_index_metrics(&mut text, &list_indexes(server));
     text.0
 }

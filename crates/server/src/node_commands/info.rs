@@ -118,6 +118,9 @@ fn write_stats_section(text: &mut InfoText, server: &Server, status: &NodeStatus
         );
     }
     text.write_field("searches_per_second", status.searches_per_second);
+    for total in vecgraft_store::list_work_totals() {
+        text.write_field(&format!("{}_count", total.name), total.count);
+    }
 }
 
 fn write_replication_section(text: &mut InfoText, server: &Server, status: &NodeStatus) {

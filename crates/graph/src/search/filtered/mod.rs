@@ -12,8 +12,8 @@ pub use traversal::FilteredTraversal;
 
 use super::control::{check_coverage, detect_ignored_long_points};
 use super::hubs::{HubProbe, Hubs};
-use super::probe::{CodeProbe, ExactProbe, Probe};
-use super::{Neighbor, SearchQuery, SearchScratch};
+use super::probe::{ExactProbe, Probe};
+use super::{Neighbor, SearchMethod, SearchQuery, SearchScratch};
 use crate::config::MAX_ROW_WIDTH;
 use crate::{Graph, VectorSource};
 use traversal::{Budget, Task};
@@ -189,7 +189,7 @@ impl Graph {
         }
         self.prepare_query(&view, query.vector, self.config.metric, scratch);
         let SearchScratch {
-            code_query,
+            code,
             exact,
             filtered,
             hub_search,
@@ -198,6 +198,7 @@ impl Graph {
             ranking,
             sample_distances,
             traversal,
+            work,
             ..
         } = scratch;
         let mut exact_probe = ExactProbe {
@@ -218,11 +219,8 @@ impl Graph {
         filtered.least_distance = 0.0;
         let mut search_nodes = || {
             if let Some(codes) = &view.codes {
-                let mut probe = CodeProbe {
-                    rows,
-                    codes,
-                    query: code_query,
-                };
+                work.record_method(SearchMethod::CodeTraversal);
+                let mut probe = code.create_probe(rows, codes);
                 filtered.start_from(&mut probe, &view.entry_points);
                 if let Some(seed) = filtered.frontier.find_nearest() {
                     filtered.least_distance =
@@ -277,6 +275,7 @@ impl Graph {
                 }
             }
             *is_exact = true;
+            work.record_method(SearchMethod::VectorTraversal);
             (task.accepted_width, task.expands_rejected_nodes) = (accepted_width, true);
             filtered.start_from(&mut exact_probe, &view.entry_points);
             if let (None, Some(seed)) = (&view.codes, filtered.frontier.find_nearest()) {
@@ -307,7 +306,7 @@ impl Graph {
         let is_finished = search_nodes()
             && !detect_ignored_long_points(
                 &mut exact_probe,
-                code_query,
+                code,
                 &ranking.neighbors,
                 &view,
                 sample_distances,

@@ -41,6 +41,8 @@ const MAX_RETAINED_NODE_COUNT: usize = 1 << 13;
 pub struct FilteredTraversal {
     /// The accepted live nodes, nearest first.
     pub candidates: Vec<Candidate>,
+    /// Nodes expanded since the owner last took this count.
+    pub expansion_count: usize,
     pub(super) frontier: Frontier,
     measured: NodeCache,
     /// The nodes that were taken from the frontier. `measured` may admit a node twice.
@@ -278,6 +280,7 @@ impl FilteredTraversal {
             self.filter_step(task, |candidate| is_below(routing_bound, candidate));
             self.list_new_neighbors(task.rows, probe.get_node_limit());
             task.distance_count += self.nodes.len();
+            self.expansion_count += self.expanded_nodes.len();
             let max_distance = bound.filter(|_| !task.expands_rejected_nodes);
             self.measure_new_nodes(probe, max_distance.unwrap_or(f32::INFINITY));
         }

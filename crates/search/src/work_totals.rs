@@ -1,0 +1,56 @@
+//! The work of all vector searches that this process has run for clients.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use vecgraft_graph::SearchWork;
+
+/// The name and the description of each counter. Those of the methods come first, in the order of
+/// `SearchMethod`.
+const COUNTERS: [(&str, &str); 7] = [
+    (
+        "search_code_traversal",
+        "Searches that followed links by code.",
+    ),
+    (
+        "search_vector_traversal",
+        "Searches that followed links by full vector.",
+    ),
+    ("search_code_scan", "Searches that scanned codes."),
+    ("search_vector_scan", "Searches that scanned full vectors."),
+    (
+        "search_expansion",
+        "Graph nodes whose links searches have followed.",
+    ),
+    ("search_code_read", "Codes that searches have measured."),
+    (
+        "search_vector_read",
+        "Full vectors that searches have measured.",
+    ),
+];
+const METHOD_COUNT: usize = 4;
+
+static TOTALS: [AtomicU64; COUNTERS.len()] = [const { AtomicU64::new(0) }; COUNTERS.len()];
+
+pub struct WorkTotal {
+    pub name: &'static str,
+    pub description: &'static str,
+    pub count: u64,
+}
+
+/// A search counts under the method of the attempt that answers it, with the reads of all attempts.
+pub(crate) fn add_work(work: SearchWork, is_answered: bool) {
+    if let Some(method) = work.method.filter(|_| is_answered) {
+        TOTALS[method as usize].fetch_add(1, Relaxed);
+    }
+    let counts = [work.expansion_count, work.code_count, work.vector_count];
+    for (total, count) in TOTALS[METHOD_COUNT..].iter().zip(counts) {
+        total.fetch_add(count as u64, Relaxed);
+    }
+}
+
+pub fn list_work_totals() -> impl Iterator<Item = WorkTotal> {
+    (COUNTERS.into_iter().zip(&TOTALS)).map(|((name, description), total)| WorkTotal {
+        name,
+        description,
+        count: total.load(Relaxed),
+    })
+}
