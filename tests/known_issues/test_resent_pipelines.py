@@ -1,6 +1,5 @@
 """Pipelines that a stock client resends after some of their writes were applied."""
 
-import socket
 import time
 from threading import Timer
 
@@ -64,34 +63,3 @@ def test_apply_a_write_once_whose_commit_outlasts_the_timeout_of_its_client(
             assert client.hincrby("counter", "n", 1) == 1
     finally:
         timer.join()
-
-
-@pytest.mark.xfail(reason="a delayed request and its close look like a half-close", strict=False)
-def test_keep_a_write_that_overtook_a_delayed_one_of_its_client(cluster: Cluster) -> None:
-    primary = cluster.start_primary()
-    request = encode_request("HSET", "order", "state", "reserved")
-    with RawClient(primary.port) as client:
-        client.send_bytes(request[:-1])
-        primary.execute("HSET", "order", "state", "sold")
-        # The network delivers the rest after the client's timeout.
-        client.send_bytes(request[-1:])
-        client.socket.shutdown(socket.SHUT_WR)
-        client.read_until_closed()
-    assert primary.execute("HGET", "order", "state") == b"sold"
-
-
-@pytest.mark.xfail(reason="a half-closed socket sends nothing when it is closed", strict=False)
-def test_keep_the_later_write_of_client_that_half_closed_before_its_timeout(
-    cluster: Cluster,
-) -> None:
-    primary = cluster.start_primary()
-    primary.execute("HSET", "large", "f", bytes(MIB))
-    with RawClient(primary.port) as client:
-        client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-        client.send_bytes(b"HGET large f\n" * 100 + b"HSET order state reserved\n")
-        client.socket.shutdown(socket.SHUT_WR)
-        time.sleep(0.3)
-        primary.execute("HSET", "order", "state", "sold")
-        # A proxy discards the replies to a client that has given up.
-        client.read_until_closed()
-    assert primary.execute("HGET", "order", "state") == b"sold"

@@ -1,15 +1,18 @@
 """A write that has timed out overwrites no later one, and a half-closed client gets its replies."""
 
 import contextlib
+import select
 import socket
 import ssl
+import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, Node, wait_until
+from harness import Cluster, Node, require_program, wait_until
 from harness.certificate import create_certificate
 from harness.raw_client import RawClient, encode_request
 
@@ -34,6 +37,13 @@ def start_tls_primary(
     primary.client_options = {"ssl": True, "ssl_ca_certs": str(flags["tls_cert_file"])}
     cluster.wait_for_primary([primary.start()])
     return primary, ssl.create_default_context(cafile=flags["tls_cert_file"])
+
+
+def send_with_fin(client: RawClient, requests: bytes) -> None:
+    """Sends the end of `requests` and the FIN in one segment."""
+    client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    client.send_bytes(requests)
+    client.socket.shutdown(socket.SHUT_WR)
 
 
 def wait_for_close(primary: Node) -> None:
@@ -96,22 +106,82 @@ def test_refuse_only_the_overtaken_write_of_a_pipeline(primary: Node) -> None:
     assert count == 1
 
 
-def test_apply_an_overtaken_write_of_client_that_half_closed_at_once(primary: Node) -> None:
+def test_keep_the_later_write_of_client_that_half_closed_before_its_timeout(primary: Node) -> None:
     store_large_value(primary)
+    with RawClient(primary.port) as client:
+        send_with_fin(client, READS + OLD_WRITE)
+        client.read_reply()
+        primary.execute("HSET", "order", "state", "new")
+        # A proxy discards the replies to a client that has timed out.
+        client.read_until_closed()
+    assert primary.execute("HGET", "order", "state") == b"new"
 
-    def is_applied() -> bool:
+
+@pytest.mark.parametrize("delayed_bytes", [1, len(OLD_WRITE)])
+def test_keep_a_write_that_overtook_a_delayed_one_of_its_client(
+    primary: Node, delayed_bytes: int
+) -> None:
+    with RawClient(primary.port) as client:
+        client.execute("PING")
+        client.send_bytes(OLD_WRITE[:-delayed_bytes])
+        primary.execute("HSET", "order", "state", "new")
+        # The network delivers the rest after the client's timeout.
+        primary.pause()
+        send_with_fin(client, OLD_WRITE[-delayed_bytes:])
+        primary.resume()
+        assert client.read_reply().message.startswith("ERR not applied")
+    assert primary.execute("HGET", "order", "state") == b"new"
+
+
+def test_keep_a_later_write_that_many_others_follow(primary: Node) -> None:
+    store_large_value(primary)
+    with RawClient(primary.port) as client:
+        send_with_fin(client, READS + OLD_WRITE)
+        client.read_reply()
+        primary.execute("HSET", "order", "state", "new")
+        for first_key in range(0, 100_000, 10_000):
+            primary.execute("DEL", *range(first_key, first_key + 10_000))
+        client.read_until_closed()
+    assert primary.execute("HGET", "order", "state") == b"new"
+
+
+def test_apply_concurrent_half_closed_imports_of_different_keys(primary: Node) -> None:
+    def import_keys(prefix: bytes) -> bytes:
         with RawClient(primary.port) as client:
-            client.execute("PING")
-            time.sleep(CLIENT_TIMEOUT_S)
-            client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-            client.send_bytes(READS + OLD_WRITE)
-            client.socket.shutdown(socket.SHUT_WR)
-            time.sleep(CLIENT_TIMEOUT_S)
-            primary.execute("HSET", "order", "state", "new")
-            return client.read_until_closed().endswith(b":0\r\n")
+            send_with_fin(client, b"".join(b"HSET %b%d f 1\n" % (prefix, n) for n in range(80_000)))
+            return client.read_until_closed()
 
-    # A starved node reads the pipeline late, and must then refuse the write.
-    wait_until(is_applied, "a write that the node has read in time")
+    with ThreadPoolExecutor(2) as executor:
+        replies = b"".join(executor.map(import_keys, [b"a", b"b"]))
+    assert replies.count(b":1\r\n") == 160_000
+
+
+def test_keep_the_later_write_of_client_that_closes_directly_after_the_check(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    library_path, block_path = tmp_path / "preempted_check.so", tmp_path / "block"
+    source_path = Path(__file__).with_name("preempted_check.c")
+    command = [require_program("cc"), "-shared", "-fPIC", "-o", str(library_path), str(source_path)]
+    subprocess.run(command, check=True)
+    primary = cluster.create_node(threads=8)
+    primary.environment |= {"LD_PRELOAD": str(library_path), "BLOCK_PATH": str(block_path)}
+    cluster.wait_for_primary([primary.start()])
+    with RawClient(primary.port) as later_client:
+        with socket.create_connection(("127.0.0.1", primary.port), 30, ("127.0.0.2", 0)) as client:
+            client.sendall(b"PING\n")
+            client.recv(100)
+            later_client.execute("HSET", "order", "state", "first")
+            block_path.touch()
+            client.sendall(OLD_WRITE)
+            wait_until(lambda: block_path.stat().st_size, "the check for a close")
+        later_client.send_bytes(encode_request("HSET", "order", "state", "new"))
+        # Without the lock, the later write would be acknowledged within this time.
+        select.select([later_client.socket], [], [], CLIENT_TIMEOUT_S)
+        block_path.unlink()
+        later_client.read_reply()
+    wait_for_close(primary)
+    assert primary.execute("HSETNX", "order", "state", "absent") == 0
+    assert primary.execute("HGET", "order", "state") == b"new"
 
 
 @pytest.mark.parametrize(
@@ -268,34 +338,43 @@ def test_refuse_an_overtaken_write_that_a_proxy_held_during_the_tls_handshake(
 
 
 def test_apply_sequential_half_closed_writes_directly_after_a_pause(primary: Node) -> None:
-    def send_increment() -> object:
+    def send_increment(key: int) -> object:
         with RawClient(primary.port) as client:
-            client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-            client.send_bytes(INCREMENT)
-            client.socket.shutdown(socket.SHUT_WR)
+            send_with_fin(client, encode_request("HINCRBY", key, "n", 1))
             return client.read_reply()
 
-    def are_all_applied() -> bool:
+    primary.pause()
+    time.sleep(CLIENT_TIMEOUT_S)
+    primary.resume()
+    with ThreadPoolExecutor(8) as executor:
+        replies = executor.map(lambda key: [send_increment(key) for _ in range(50)], range(8))
+    assert list(replies) == [[*range(1, 51)]] * 8
+
+
+def test_refuse_an_overtaken_write_that_is_read_together_with_the_tls_alert(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    """A stalled event loop finds the request, and an alert that has only just arrived."""
+    primary, context = start_tls_primary(cluster, tmp_path)
+    connection = socket.create_connection(("127.0.0.1", primary.port), 30)
+    with context.wrap_socket(connection, server_hostname="127.0.0.1") as client:
+        client.sendall(b"PING\n")
+        client.recv(100)
+        primary.execute("HSET", "order", "state", "new")
         primary.pause()
-        time.sleep(CLIENT_TIMEOUT_S)
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        client.sendall(OLD_WRITE)
+        client.setblocking(False)
+        with contextlib.suppress(ssl.SSLWantReadError):
+            client.unwrap()
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
         primary.resume()
-        return all(isinstance(send_increment(), int) for _ in range(20))
-
-    # A starved node reads a request late, and must then refuse the write.
-    wait_until(are_all_applied, "writes that the node has read in time")
-
-
-def test_apply_the_first_write_of_an_idle_connection_that_closes_at_once(primary: Node) -> None:
-    with RawClient(primary.port) as client:
-        primary.execute("HINCRBY", "counter", "n", 1)
-        time.sleep(CLIENT_TIMEOUT_S)
-        client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-        client.send_bytes(INCREMENT)
-        client.socket.shutdown(socket.SHUT_WR)
-        assert client.read_reply() == 2
+        client.settimeout(30)
+        while socket.socket.recv(client, MIB):
+            pass
+    assert primary.execute("HGET", "order", "state") == b"new"
 
 
-@pytest.mark.xfail(reason="a late handshake looks like an idle or distant client", strict=False)
 def test_refuse_an_overtaken_write_whose_tls_handshake_the_proxy_delayed(
     cluster: Cluster, tmp_path: Path
 ) -> None:

@@ -14,6 +14,8 @@ pub enum Reply {
     Error(CommandError),
     Search(Box<SearchResponse>),
     IndexInfo(Box<IndexInfo>),
+    /// A reply that another node has encoded in the connection's RESP version. It is never an error.
+    Encoded(Bytes),
 }
 
 impl Reply {
@@ -24,7 +26,7 @@ impl Reply {
         size_of::<Self>()
             + match self {
                 Self::Nil | Self::Status(_) | Self::Integer(_) | Self::Error(_) => 0,
-                Self::Bulk(bytes) => bytes.len(),
+                Self::Bulk(bytes) | Self::Encoded(bytes) => bytes.len(),
                 Self::Array(replies) => replies.iter().map(Self::count_bytes).sum(),
                 Self::Map(pairs) => (pairs.iter())
                     .map(|(key, value)| key.count_bytes() + value.count_bytes())

@@ -55,6 +55,7 @@ pub struct RequestParser {
     offset: usize,
     declared_bytes: usize,
     ranges: Vec<Range<usize>>,
+    encoded_request: Bytes,
 }
 
 impl RequestParser {
@@ -78,6 +79,11 @@ impl RequestParser {
             (self.offset, self.declared_bytes) = (0, 0);
         }
         Ok(true)
+    }
+
+    /// Returns the bytes from which the last request was parsed.
+    pub fn take_encoded_request(&mut self) -> Bytes {
+        std::mem::take(&mut self.encoded_request)
     }
 
     /// Returns the memory that describes the request in progress.
@@ -141,7 +147,7 @@ impl RequestParser {
         let request = input.split_to(self.offset).freeze();
         arguments.extend(self.ranges.drain(..).map(|range| request.slice(range)));
         self.ranges.shrink_to(RETAINED_ARGUMENT_COUNT);
-        self.argument_count = None;
+        (self.argument_count, self.encoded_request) = (None, request);
         Ok(true)
     }
 
@@ -165,7 +171,7 @@ impl RequestParser {
         }
         split_inline(&input[..self.offset], arguments)?;
         check_argument_count(arguments.len() as u64, limits)?;
-        input.advance(self.offset + 1);
+        self.encoded_request = input.split_to(self.offset + 1).freeze();
         Ok(true)
     }
 }

@@ -7,11 +7,14 @@
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use vecgraft_store::{get_spare_memory_bytes, measure_free_memory};
+use vecgraft_transport::TcpStatistics;
 
 /// A request or reply of this size is charged before it is allocated.
 pub const LARGE_BUFFER_BYTES: usize = 256 << 10;
@@ -49,6 +52,8 @@ pub struct Client {
     owed_bytes: AtomicUsize,
     /// Set while the connection waits for the rest of a large request or transaction.
     input_wait_time: Mutex<Option<Instant>>,
+    /// Set by `Registration::share_socket`, until the input has ended.
+    socket: Mutex<Option<OwnedFd>>,
 }
 
 impl Client {
@@ -80,6 +85,18 @@ impl Client {
     /// Returns whether the connection must drop its buffers and close.
     pub fn is_evicted(&self) -> bool {
         self.is_evicted.load(Relaxed)
+    }
+
+    /// Asks the kernel whether the client has closed at least its sending side. It needs
+    /// `Registration::share_socket`, and works on any thread.
+    #[allow(dead_code)]
+    pub fn has_input_ended(&self) -> bool {
+        let statistics = self
+            .socket
+            .lock()
+            .as_ref()
+            .map(TcpStatistics::read_from_socket);
+        !matches!(statistics, Some(Ok(statistics)) if statistics.is_established)
     }
 
     fn evict(&self) {
@@ -177,6 +194,7 @@ impl ClientRegistry {
             buffer_bytes: AtomicUsize::new(0),
             owed_bytes: AtomicUsize::new(0),
             input_wait_time: Mutex::default(),
+            socket: Mutex::default(),
         });
         members.clients.insert(client.id, client.clone());
         Some(Registration {
@@ -184,6 +202,7 @@ impl ClientRegistry {
             registry: self.clone(),
             read_ahead_bytes: 0,
             is_waiting_for_input: false,
+            may_share_socket: true,
         })
     }
 
@@ -277,6 +296,7 @@ pub struct Registration {
     registry: Arc<ClientRegistry>,
     read_ahead_bytes: usize,
     is_waiting_for_input: bool,
+    may_share_socket: bool,
 }
 
 impl Registration {
@@ -299,6 +319,18 @@ impl Registration {
         {
             self.client.evict();
         }
+    }
+
+    /// Gives `Client::has_input_ended` a descriptor of `socket`, unless it has had one.
+    pub fn share_socket(&mut self, socket: &impl AsFd) -> io::Result<()> {
+        if std::mem::take(&mut self.may_share_socket) {
+            *self.client.socket.lock() = Some(socket.as_fd().try_clone_to_owned()?);
+        }
+        Ok(())
+    }
+
+    pub fn record_end_of_input(&mut self) {
+        (*self.client.socket.lock(), self.may_share_socket) = (None, false);
     }
 
     pub fn set_read_ahead_bytes(&mut self, new_bytes: usize) {
@@ -398,6 +430,7 @@ impl Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
+        self.record_end_of_input();
         self.set_read_ahead_bytes(0);
         self.set_buffer_bytes(0);
         let mut members = self.registry.members.lock();

@@ -5,6 +5,7 @@
 //! submit writes to the `Node`. This crate knows nothing of how data is stored or replicated.
 
 mod advertised_address;
+mod backend;
 mod balancer;
 mod clients;
 mod connection;
@@ -19,12 +20,15 @@ mod metrics;
 mod node_commands;
 mod options;
 mod password;
-mod pause_detector;
-mod recent_writes;
+mod reads;
+mod reply_shape;
+#[allow(dead_code)]
+mod requester;
 mod sentinel;
 mod server;
 mod settings;
 mod write_gate;
+mod write_order;
 
 pub use lifecycle::run_server;
 pub use log_output::print_final_line;

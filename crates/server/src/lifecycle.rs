@@ -9,6 +9,7 @@ use crate::metrics::CommandKind;
 use crate::options::LogFormat;
 use crate::server::Server;
 use crate::settings::Settings;
+use crate::write_order::{AcceptOrder, RecentWrites};
 use crate::{ServerOptions, balancer, http, sentinel};
 use anyhow::Context;
 use std::io::IsTerminal;
@@ -100,8 +101,8 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
         sentinel_events: Default::default(),
         demotion: Default::default(),
         write_gate: Default::default(),
-        pause_detector: Default::default(),
-        recent_writes: Default::default(),
+        accept_order: AcceptOrder::new(&listener)?,
+        recent_writes: RecentWrites::new(Instant::now(), settings.max_client_memory_bytes).into(),
         pool_permits: Arc::new(Semaphore::new(settings.pool_thread_count)),
         control_runtime: tokio::runtime::Handle::current(),
         shutdown: Default::default(),
@@ -111,7 +112,6 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
     tokio::spawn(balancer::balance_connections(server.clone()));
     tokio::spawn(sentinel::publish_events(server.clone()));
     tokio::spawn(watch_resident_memory(server.clone()));
-    tokio::spawn(crate::pause_detector::detect_pauses(server.clone()));
     tokio::spawn(report_searches(server.clone()));
     if let Some(http_listener) = http_listener {
         tracing::info!(address = %http_listener.local_addr()?, "listening for HTTP");

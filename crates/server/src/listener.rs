@@ -6,10 +6,12 @@ use crate::connection::{AUTHENTICATION_TIMEOUT, start_connection};
 use crate::server::Server;
 use anyhow::Context;
 use socket2::{SockRef, TcpKeepalive};
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{self, Poll};
 use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -51,8 +53,14 @@ pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
 
 /// Accepts one connection, retrying after errors such as a lack of file descriptors.
 pub async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    retry_accept(|context| listener.poll_accept(context)).await
+}
+
+async fn retry_accept<T>(
+    mut poll_accept: impl FnMut(&mut task::Context) -> Poll<io::Result<T>>,
+) -> T {
     loop {
-        match listener.accept().await {
+        match poll_fn(&mut poll_accept).await {
             Ok(accepted) => return accepted,
             Err(error) => tracing::warn!(%error, "cannot accept a connection"),
         }
@@ -64,11 +72,16 @@ pub async fn accept_connections(server: Arc<Server>, listener: TcpListener) {
     let client_permits = Arc::new(Semaphore::new(server.settings.max_client_count));
     let overflow_permits = Arc::new(Semaphore::new(MAX_OVERFLOW_COUNT));
     loop {
-        let (socket, address) = accept_socket(&listener).await;
+        let (socket, address, establishment_bound) =
+            retry_accept(|context| server.accept_order.poll_accept(&listener, context)).await;
         let server = server.clone();
         match client_permits.clone().try_acquire_owned() {
             Ok(permit) => drop(tokio::spawn(route_connection(
-                server, socket, address, permit,
+                server,
+                socket,
+                address,
+                establishment_bound,
+                permit,
             ))),
             Err(_) => {
                 let permit = overflow_permits.clone().acquire_owned().await;
@@ -86,6 +99,7 @@ async fn route_connection(
     server: Arc<Server>,
     socket: TcpStream,
     address: SocketAddr,
+    establishment_bound: Instant,
     permit: OwnedSemaphorePermit,
 ) -> io::Result<()> {
     let connect_time = Instant::now();
@@ -104,7 +118,14 @@ async fn route_connection(
         (true, false) => refuse_connection(socket, "this node does not use TLS").await?,
         _ => {
             SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-            start_connection(server, socket.into_std()?, address, connect_time, permit);
+            start_connection(
+                server,
+                socket.into_std()?,
+                address,
+                connect_time,
+                establishment_bound,
+                permit,
+            );
         }
     }
     Ok(())

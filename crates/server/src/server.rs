@@ -4,11 +4,10 @@ use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
 use crate::machine;
 use crate::metrics::{CommandKind, HistogramSnapshot};
-use crate::pause_detector::PauseDetector;
-use crate::recent_writes::RecentWrites;
 use crate::sentinel::{Demotion, SentinelEvents};
 use crate::settings::{BLOCKING_READS_PER_CORE, Settings};
 use crate::write_gate::WriteGate;
+use crate::write_order::{AcceptOrder, RecentWrites};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Instant;
@@ -29,7 +28,7 @@ pub struct Server {
     pub sentinel_events: SentinelEvents,
     pub demotion: Demotion,
     pub write_gate: Arc<WriteGate>,
-    pub pause_detector: PauseDetector,
+    pub accept_order: AcceptOrder,
     /// Held while a write is submitted, so that it has the order of the log.
     pub recent_writes: Mutex<RecentWrites>,
     /// Its blocking threads are the pool for expensive reads.

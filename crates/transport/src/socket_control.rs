@@ -14,11 +14,9 @@ const TCP_ESTABLISHED: u8 = 1;
 #[repr(C)]
 struct TcpInfo {
     state: u8,
-    _before_last_data_sent: [u32; 10],
-    last_data_sent_ms: u32,
-    _last_ack_sent_ms: u32,
-    last_data_recv_ms: u32,
-    _before_rtt: [u32; 3],
+    _before_unacked: [u32; 5],
+    unacked: u32,
+    _before_rtt: [u32; 10],
     rtt_us: u32,
     _before_bytes_acked: [u32; 12],
     bytes_acked: u64,
@@ -35,10 +33,8 @@ pub struct TcpStatistics {
     pub unsent_bytes: u32,
     /// False once the peer has closed at least its sending side, or has reset the connection.
     pub is_established: bool,
-    /// Time since data last arrived.
-    pub last_data_age: Duration,
-    /// Time since data was last sent or, if none was, since the connection was established.
-    pub last_send_age: Duration,
+    /// Of a listening socket: the established connections that wait for `accept`.
+    pub accept_queue_length: u32,
 }
 
 impl TcpStatistics {
@@ -62,8 +58,7 @@ impl TcpStatistics {
             unsent_bytes: info.notsent_bytes,
             acknowledged_bytes: info.bytes_acked,
             is_established: info.state == TCP_ESTABLISHED,
-            last_data_age: Duration::from_millis(info.last_data_recv_ms.into()),
-            last_send_age: Duration::from_millis(info.last_data_sent_ms.into()),
+            accept_queue_length: info.unacked,
         })
     }
 }

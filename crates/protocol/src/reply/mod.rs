@@ -47,6 +47,7 @@ impl<'a> ReplyWriter<'a> {
                     self.write_reply(value);
                 }
             }
+            Reply::Encoded(bytes) => self.output.extend_from_slice(bytes),
             Reply::Error(error) => self.write_error(error),
             Reply::Search(response) => self.write_search_response(response),
             Reply::IndexInfo(info) => {

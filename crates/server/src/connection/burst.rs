@@ -6,7 +6,6 @@
 
 use super::CloseReason;
 use super::channel::Channel;
-use super::write_order::PipelineTimes;
 use crate::write_gate::WritePermit;
 use futures_util::FutureExt;
 use std::future::poll_fn;
@@ -128,9 +127,6 @@ impl Channel {
     /// The connection must have no pending writes.
     pub fn end_burst(&mut self) {
         (self.burst, self.pipeline) = Default::default();
-        if self.input.is_empty() && self.read_ahead.is_empty() {
-            self.pipeline_times = PipelineTimes::default();
-        }
         self.replies.has_applied_write = false;
     }
 

@@ -5,15 +5,18 @@
 //! send a whole pipeline before they read. The connection's charge to the client budget is updated
 //! after each request and before each wait.
 
+use super::arrival_times::ArrivalTimes;
 use super::burst::{Burst, PipelineState};
+use super::machine::LateWriteCheck;
 use super::read_ahead::ReadAhead;
 use super::reply_queue::{MIN_WAITING_RESULT_BYTES, ReplyQueue};
 use super::reservation::ReservationWait;
 use super::socket::{self, Socket};
-use super::write_order::{ConnectionTimes, PipelineTimes};
 use super::{AUTHENTICATION_TIMEOUT, CloseReason};
 use crate::clients::{Client, LARGE_BUFFER_BYTES, Registration};
 use crate::metrics::CommandKind;
+use crate::reply_shape::ReplyShape;
+use crate::requester::{Requester, WaitReason};
 use crate::server::Server;
 use bytes::BytesMut;
 use futures_util::FutureExt;
@@ -26,7 +29,8 @@ use std::time::Duration;
 use tokio::io::{AsyncWrite, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
-use vecgraft_protocol::{RequestCounter, RequestLimits};
+use vecgraft_model::{CommandError, Position, SearchResponse, TransactionResult};
+use vecgraft_protocol::{RequestCounter, RequestLimits, RespVersion};
 use vecgraft_store::{ExpectedInput, has_process_capacity};
 
 /// Holds several requests with a vector each, and is small enough for every idle client.
@@ -67,12 +71,19 @@ pub struct Channel {
     pub(super) read_ahead: ReadAhead,
     pub(super) burst: Option<Burst>,
     pub(super) pipeline: PipelineState,
-    pub(super) pipeline_times: PipelineTimes,
-    pub(super) connection_times: ConnectionTimes,
+    pub(super) late_writes: LateWriteCheck,
+    /// A write was submitted after this connection last marked the accept queue.
+    pub(super) has_unmarked_write: bool,
     /// Follows the input that is discarded. An eviction can begin inside a discarded request.
     pub(super) request_counter: RequestCounter,
     pub(super) socket: Socket,
-    registration: Registration,
+    pub(super) registration: Registration,
+    /// Reads that the backend has been given and has not answered.
+    pub unanswered_read_count: usize,
+    arrival_times: ArrivalTimes,
+    /// When the current read began to run.
+    execution_start: Option<Instant>,
+    is_queued: bool,
     /// Memory that the connection holds outside the channel's buffers.
     external_bytes: usize,
     /// The reservation of a large request that has not arrived completely.
@@ -94,7 +105,7 @@ impl Channel {
         server: Arc<Server>,
         socket: Socket,
         registration: Registration,
-        connection_times: ConnectionTimes,
+        late_writes: LateWriteCheck,
     ) -> Self {
         let password = server.settings.password.as_ref();
         Self {
@@ -103,11 +114,15 @@ impl Channel {
             loop_index: registration.client.get_loop_index(),
             authentication_timer: password.map(|_| Box::pin(sleep(AUTHENTICATION_TIMEOUT))),
             output_timer: None,
+            unanswered_read_count: 0,
+            arrival_times: ArrivalTimes::new(std::time::Instant::now()),
+            execution_start: None,
+            is_queued: false,
             read_ahead: ReadAhead::default(),
             burst: None,
             pipeline: PipelineState::default(),
-            pipeline_times: PipelineTimes::default(),
-            connection_times,
+            late_writes,
+            has_unmarked_write: false,
             request_counter: RequestCounter::default(),
             external_bytes: 0,
             reserved_input_bytes: 0,
@@ -287,7 +302,12 @@ impl Channel {
     /// Waits until the queues have room for the reply to one more request.
     pub async fn wait_for_reply_capacity(&mut self) -> Result<(), CloseReason> {
         self.update_charge()?;
-        self.wait_until(Self::has_reply_capacity).await
+        if !self.has_reply_capacity() {
+            self.wait_until(Self::has_reply_capacity).await?;
+            self.arrival_times
+                .record_output_wait_end(std::time::Instant::now());
+        }
+        Ok(())
     }
 
     fn is_within_bounds(&self) -> bool {
@@ -395,7 +415,8 @@ impl Channel {
         while self.is_authenticated() {
             let clients = &self.server.clients;
             let is_due = (self.read_ahead.poll_minimum_rate(context) && !clients.is_budget_low())
-                || (may_write && clients.is_budget_ample());
+                || ((may_write || (self.is_queued && self.get_backlog_bytes() < 16 << 20))
+                    && clients.is_budget_ample());
             if !((is_due && !has_last_input) || is_output_stalled || self.is_draining)
                 || !matches!(self.poll_read_ahead_chunk(context)?, Poll::Ready(1..))
             {
@@ -410,14 +431,40 @@ impl Channel {
         &mut self,
         context: &mut Context,
     ) -> Poll<Result<usize, CloseReason>> {
-        let byte_count = ready!(self.read_ahead.poll_chunk(&mut self.socket, context))?;
-        if byte_count == 0 {
-            self.pipeline_times.record_end_of_input();
-        }
+        let read_time = std::time::Instant::now();
+        let result = self.read_ahead.poll_chunk(&mut self.socket, context)?;
+        let byte_count = ready!(self.record_read(result, true, read_time));
         if self.is_draining {
             self.read_ahead.discard_chunks();
         }
         Poll::Ready(self.update_charge().map(|()| byte_count))
+    }
+
+    fn record_read(
+        &mut self,
+        result: Poll<usize>,
+        has_buffered_input: bool,
+        read_time: std::time::Instant,
+    ) -> Poll<usize> {
+        match result {
+            Poll::Ready(byte_count) => {
+                self.late_writes.record_input(byte_count, read_time);
+                match byte_count {
+                    0 => self.registration.record_end_of_input(),
+                    _ => self.arrival_times.record_input(
+                        byte_count,
+                        self.get_backlog_bytes(),
+                        read_time,
+                    ),
+                }
+            }
+            // A task without cooperative budget gets `Pending` although input is left.
+            Poll::Pending if !tokio::task::coop::has_budget_remaining() => {}
+            Poll::Pending => self
+                .late_writes
+                .record_empty_socket(has_buffered_input, read_time),
+        }
+        result
     }
 
     pub(super) fn poll_until<T>(
@@ -431,7 +478,9 @@ impl Channel {
                 .as_mut()
                 .is_some_and(|timer| timer.poll_unpin(context).is_ready())
             {
-                return Poll::Ready(Err(CloseReason::AuthenticationTimeout));
+                return Poll::Ready(Err(CloseReason::AuthenticationTimeout(
+                    AUTHENTICATION_TIMEOUT,
+                )));
             }
             self.poll_output(context)?;
             poll_goal(self, context)
@@ -439,6 +488,9 @@ impl Channel {
     }
 
     fn poll_output(&mut self, context: &mut Context) -> Result<(), CloseReason> {
+        if std::mem::take(&mut self.has_unmarked_write) {
+            self.server.accept_order.mark_queue()?;
+        }
         let event_loop = &self.server.event_loops[self.loop_index];
         let latencies = &event_loop.latencies[CommandKind::Write as usize];
         let mut has_waited = false;
@@ -514,18 +566,13 @@ impl Channel {
         let result = match self.read_ahead.move_chunk(&mut self.input) {
             Some(byte_count) => Poll::Ready(byte_count),
             None => {
-                if !self.pipeline_times.has_started()
-                    && self.get_tcp_stream().poll_read_ready(context)?.is_ready()
-                {
-                    self.record_pipeline_start()?;
-                }
+                let read_time = std::time::Instant::now();
                 let socket = Pin::new(&mut self.socket);
                 let result = tokio_util::io::poll_read_buf(socket, context, &mut self.input)?;
                 if let Poll::Ready(byte_count) = result {
                     self.read_ahead.count_received_bytes(byte_count);
-                    self.record_input()?;
                 }
-                result
+                self.record_read(result, !self.input.is_empty(), read_time)
             }
         };
         let is_unfinished = self.reserved_input_bytes + self.external_bytes >= LARGE_BUFFER_BYTES;
@@ -577,5 +624,111 @@ impl Channel {
             true => Err(self.describe_eviction()),
             false => Ok(()),
         }
+    }
+}
+
+impl Channel {
+    pub fn encode_result(
+        &mut self,
+        shape: &ReplyShape,
+        result: Result<TransactionResult, CommandError>,
+    ) {
+        let accepts_writes = self.server.is_accepting_writes();
+        if let (Err(error), false) = (&result, accepts_writes) {
+            self.pipeline.record_refusal(error);
+        }
+        self.replies.write_result(shape, result, accepts_writes);
+    }
+}
+
+/// How often a running read looks for the end of its client's input.
+const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a read can outlast its client's input while it delays no other read.
+const HALF_CLOSED_READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Requester for Channel {
+    fn get_loop_index(&self) -> usize {
+        self.loop_index
+    }
+
+    fn get_resp_version(&self) -> RespVersion {
+        self.replies.version
+    }
+
+    fn get_arrival_time(&self) -> std::time::Instant {
+        self.arrival_times
+            .get_arrival_time(self.get_backlog_bytes())
+    }
+
+    fn get_newest_arrival_time(&self) -> std::time::Instant {
+        self.arrival_times.get_newest_time()
+    }
+
+    fn get_backlog_bytes(&self) -> usize {
+        self.input.len() + self.read_ahead.get_input_bytes()
+    }
+
+    fn get_written_position(&self) -> Position {
+        self.replies.get_last_write_position()
+    }
+
+    async fn wait_for<T: Send>(
+        &mut self,
+        reason: WaitReason,
+        future: impl Future<Output = T> + Send,
+    ) -> Result<T, CloseReason> {
+        let mut future = pin!(future);
+        if let Poll::Ready(output) = futures_util::poll!(&mut future) {
+            return Ok(output);
+        }
+        self.pipeline.has_waited_for_data |= reason == WaitReason::Data;
+        let max_time = match reason {
+            WaitReason::Data | WaitReason::Other => return Channel::wait_for(self, future).await,
+            WaitReason::Queue | WaitReason::Blocked => {
+                self.is_queued = reason == WaitReason::Queue;
+                let result = self.wait_while_open(future).await;
+                self.is_queued = false;
+                return result;
+            }
+            WaitReason::Execution { is_contended: true } => CANCELLATION_POLL_INTERVAL,
+            WaitReason::Execution {
+                is_contended: false,
+            } => HALF_CLOSED_READ_TIMEOUT,
+        };
+        let start_time = *self.execution_start.get_or_insert_with(Instant::now);
+        loop {
+            if start_time.elapsed() >= max_time && self.is_input_closed()? {
+                return Err(CloseReason::EndOfInput);
+            }
+            if let Ok(output) =
+                Channel::wait_for(self, timeout(CANCELLATION_POLL_INTERVAL, &mut future)).await?
+            {
+                return Ok(output);
+            }
+        }
+    }
+
+    fn try_reserve_reply(&mut self, byte_count: usize) -> bool {
+        Channel::try_reserve_reply(self, byte_count)
+    }
+
+    async fn reserve_reply(&mut self, byte_count: usize) -> Result<bool, CloseReason> {
+        Channel::reserve_reply(self, byte_count).await
+    }
+
+    fn write_result(
+        &mut self,
+        shape: &ReplyShape,
+        result: Result<TransactionResult, CommandError>,
+    ) {
+        self.unanswered_read_count -= 1;
+        self.execution_start = None;
+        self.encode_result(shape, result);
+    }
+
+    fn write_search_response(&mut self, shape: &ReplyShape, response: &SearchResponse) {
+        self.unanswered_read_count -= 1;
+        self.execution_start = None;
+        shape.write_search_response(&mut self.replies.get_writer(), response);
     }
 }

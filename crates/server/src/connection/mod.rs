@@ -3,10 +3,12 @@
 //! Invariants: writes are submitted without waiting for their results. Any other command that looks
 //! at the node first waits for the connection's earlier writes, and so sees them.
 
+mod arrival_times;
 mod burst;
 mod channel;
 mod data;
 mod eviction;
+mod machine;
 mod output_buffer;
 mod read_ahead;
 mod reply_queue;
@@ -14,15 +16,18 @@ mod reservation;
 mod session;
 mod socket;
 mod subscriptions;
-mod suspended_search;
 mod transaction;
 mod write_order;
 
+use crate::backend::BackendSession;
 use crate::clients::Registration;
-use crate::node_commands::{NodeReply, execute_node_command, may_hand_over};
+use crate::node_commands::{NodeReply, may_hand_over};
+use crate::reply_shape::ReplyShape;
+use crate::requester::CloseReason;
 use crate::server::Server;
 use bytes::Bytes;
 use channel::Channel;
+use machine::LateWriteCheck;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -30,13 +35,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use subscriptions::Subscriptions;
 use tokio::sync::OwnedSemaphorePermit;
-use transaction::{QueuedTransaction, ReplyShape};
-use vecgraft_model::{CommandError, DataCommand, Reply, TransactionResult};
+use transaction::QueuedTransaction;
+use vecgraft_model::{CommandError, DataCommand, Reply};
 use vecgraft_protocol::{
     Command, CommandParser, NodeCommand, ProtocolError, Request, RequestLimits, RequestParser,
     SessionCommand,
 };
-use write_order::ConnectionTimes;
 
 pub use socket::secure_socket;
 
@@ -51,30 +55,10 @@ const DRAIN_LINGER_TIME: Duration = Duration::from_millis(100);
 /// Capacity kept between requests, so that one huge request does not pin its memory.
 const RETAINED_ARGUMENT_COUNT: usize = 256;
 
-#[derive(Debug, thiserror::Error)]
-pub enum CloseReason {
-    #[error("the client closed the connection")]
-    EndOfInput,
-    #[error("QUIT, CLIENT KILL, demotion or shutdown")]
-    CloseRequested,
-    #[error("ERR Protocol error: {0}")]
-    Protocol(#[from] ProtocolError),
-    /// A web page could otherwise send commands to a loopback port in the body of a request.
-    #[error("ERR this port speaks RESP, not HTTP; see --http-port")]
-    HttpRequest,
-    #[error("OOM the buffers of all clients exceed --max-client-memory {0}")]
-    ClientMemoryLimit(usize),
-    #[error("the client did not authenticate within {AUTHENTICATION_TIMEOUT:?}")]
-    AuthenticationTimeout,
-    #[error("the client read no reply for {0:?}")]
-    OutputTimeout(Duration),
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
-
 struct Connection {
     server: Arc<Server>,
     channel: Channel,
+    backend: BackendSession,
     request_parser: RequestParser,
     command_parser: CommandParser,
     arguments: Vec<Bytes>,
@@ -93,6 +77,7 @@ pub fn start_connection(
     stream: std::net::TcpStream,
     address: SocketAddr,
     connect_time: Instant,
+    establishment_bound: Instant,
     permit: OwnedSemaphorePermit,
 ) {
     let Some(registration) = server.clients.register_client(address, connect_time) else {
@@ -102,7 +87,7 @@ pub fn start_connection(
         .runtime
         .clone();
     runtime.spawn(async move {
-        match Connection::open(server, stream, registration, permit).await {
+        match Connection::open(server, stream, registration, establishment_bound, permit).await {
             Ok(connection) => connection.run().await,
             Err(error) => tracing::debug!(%address, %error, "client handshake failed"),
         }
@@ -114,13 +99,17 @@ impl Connection {
         server: Arc<Server>,
         stream: std::net::TcpStream,
         registration: Registration,
+        establishment_bound: Instant,
         permit: OwnedSemaphorePermit,
     ) -> io::Result<Self> {
-        let handshake = ConnectionTimes::measure_handshake(&server, stream.try_into()?);
-        let (socket, times) = tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??;
+        let late_writes =
+            LateWriteCheck::new(registration.client.id, establishment_bound, Instant::now());
+        let handshake = secure_socket(stream.try_into()?, server.settings.tls.as_ref());
+        let socket = tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??;
         Ok(Self {
-            channel: Channel::new(server.clone(), socket, registration, times),
+            channel: Channel::new(server.clone(), socket, registration, late_writes),
             server,
+            backend: BackendSession::default(),
             request_parser: RequestParser::default(),
             command_parser: CommandParser::default(),
             arguments: Vec::new(),
@@ -165,7 +154,8 @@ impl Connection {
         }
         let linger_time = match reason {
             CloseReason::ClientMemoryLimit(_) => {
-                let unanswered_count = usize::from(is_request_unanswered);
+                let unanswered_count =
+                    usize::from(is_request_unanswered) + channel.unanswered_read_count;
                 match channel.refuse_pipeline(&reason, unanswered_count).await {
                     Ok(()) | Err(CloseReason::Protocol(_)) => ERROR_LINGER_TIME,
                     Err(error) => {
@@ -178,7 +168,7 @@ impl Connection {
                 channel.replies.get_writer().write_error(&reason);
                 ERROR_LINGER_TIME
             }
-            CloseReason::AuthenticationTimeout
+            CloseReason::AuthenticationTimeout(_)
             | CloseReason::OutputTimeout(_)
             | CloseReason::Io(_) => return,
         };
@@ -192,6 +182,9 @@ impl Connection {
         loop {
             self.wait_for_input().await?;
             while let Err(reason) = self.execute_buffered_requests().await {
+                if matches!(reason, CloseReason::Protocol(_)) {
+                    self.flush_reads().await?;
+                }
                 Box::pin(self.refuse_oversized_request(reason)).await?;
             }
             let loop_index = self.channel.get_client().get_loop_index();
@@ -219,7 +212,7 @@ impl Connection {
         let mut slice_start = Instant::now();
         let is_large = self.channel.input.len() >= burst::MIN_PIECE_BYTES;
         let mut request_count = 0;
-        while self.parse_request()? {
+        while !self.channel.must_close() && self.parse_request()? {
             self.channel.release_request_buffer();
             request_count += 1;
             self.is_request_unanswered = true;
@@ -232,6 +225,10 @@ impl Connection {
                 self.channel.yield_to_other_connections().await?;
                 slice_start = Instant::now();
             }
+        }
+        self.flush_reads().await?;
+        if self.channel.must_close() {
+            return Err(CloseReason::CloseRequested);
         }
         let ends_inside_request = !self.channel.input.is_empty();
         if (request_count > 1 && is_large) || (request_count > 0 && ends_inside_request) {
@@ -260,7 +257,10 @@ impl Connection {
             };
         self.request_parser = RequestParser::default();
         match self.transaction {
-            Some(_) => self.execute_in_transaction(Err(error)).await?,
+            Some(_) => {
+                self.execute_in_transaction(Err(error), Bytes::new())
+                    .await?
+            }
             None => self.write_reply(&Reply::Error(error)),
         }
         self.channel.discard_request().await
@@ -288,9 +288,6 @@ impl Connection {
     }
 
     fn parse_request(&mut self) -> Result<bool, CloseReason> {
-        if self.channel.must_close() {
-            return Err(CloseReason::CloseRequested);
-        }
         let limits = match self.channel.is_authenticated() {
             true => RequestLimits::AUTHENTICATED,
             false => RequestLimits::UNAUTHENTICATED,
@@ -304,6 +301,16 @@ impl Connection {
 
     async fn execute_request(&mut self) -> Result<(), CloseReason> {
         let request = self.command_parser.parse_command(&self.arguments);
+        let encoded = self.request_parser.take_encoded_request();
+        if !matches!(
+            request,
+            Ok(Request {
+                command: Command::Data(DataCommand::Read(_)),
+                ..
+            })
+        ) {
+            self.flush_reads().await?;
+        }
         if request.is_err() && is_http_request(&self.arguments) {
             return Err(CloseReason::HttpRequest);
         }
@@ -319,7 +326,7 @@ impl Connection {
             return Ok(());
         }
         if self.transaction.is_some() {
-            return self.execute_in_transaction(request).await;
+            return self.execute_in_transaction(request, encoded).await;
         }
         match request {
             Ok(Request {
@@ -328,12 +335,12 @@ impl Connection {
             }) => match command {
                 Command::Data(command) => {
                     return self
-                        .execute_data_command(command, byte_count, min_position)
+                        .execute_data_command(command, encoded, byte_count, min_position)
                         .await;
                 }
                 Command::Session(command) => return self.execute_session_command(command).await,
                 Command::Node(command) => {
-                    return Box::pin(self.execute_node_command(command)).await;
+                    return Box::pin(self.execute_node_command(command, encoded)).await;
                 }
                 Command::Multi => {
                     self.transaction = Some(QueuedTransaction::default());
@@ -372,46 +379,29 @@ impl Connection {
         )
     }
 
-    async fn execute_node_command(&mut self, command: NodeCommand) -> Result<(), CloseReason> {
+    async fn execute_node_command(
+        &mut self,
+        command: NodeCommand,
+        encoded: Bytes,
+    ) -> Result<(), CloseReason> {
         self.channel.finish_writes().await?;
         if may_hand_over(&command) {
             self.channel.end_burst();
         }
-        let written_position = self.channel.replies.get_last_write_position();
         let client_id = self.channel.get_client().id;
-        let is_abandonable = matches!(command, NodeCommand::Wait { .. });
         let is_shutdown = matches!(command, NodeCommand::Shutdown);
-        let execution =
-            execute_node_command(self.server.clone(), client_id, command, written_position);
-        let reply = match is_abandonable {
-            true => self.channel.wait_while_open(execution).await?,
-            // A task of its own, so that a broken connection cannot interrupt a failover halfway.
-            false => self
-                .channel
-                .wait_for(tokio::spawn(execution))
-                .await?
-                .map_err(io::Error::from)?,
-        };
+        let reply = self
+            .backend
+            .execute_node_command(&self.server, &mut self.channel, client_id, command, encoded)
+            .await?;
         match reply {
             // Redis clients take any reply to `SHUTDOWN` for a failure.
             Ok(_) if is_shutdown => return Err(CloseReason::CloseRequested),
             Ok(NodeReply::Value(reply)) => self.write_reply(&reply),
             Ok(NodeReply::Text(text)) => self.channel.replies.get_writer().write_verbatim(&text),
-            Err(error) => self.write_result(&ReplyShape::PLAIN, Err(error)),
+            Err(error) => self.channel.encode_result(&ReplyShape::PLAIN, Err(error)),
         }
         Ok(())
-    }
-
-    fn write_result(
-        &mut self,
-        shape: &ReplyShape,
-        result: Result<TransactionResult, CommandError>,
-    ) {
-        let accepts_writes = self.server.node.is_accepting_writes();
-        if let (Err(error), false) = (&result, accepts_writes) {
-            self.channel.pipeline.record_refusal(error);
-        }
-        (self.channel.replies).write_result(shape, result, accepts_writes);
     }
 
     fn write_reply(&mut self, reply: &Reply) {

@@ -89,6 +89,13 @@ impl ReadAhead {
         self.chunks = VecDeque::new();
     }
 
+    /// Every chunk but the last is full.
+    pub fn get_input_bytes(&self) -> usize {
+        (self.chunks.back()).map_or(0, |chunk| {
+            self.get_memory_bytes() - CHUNK_BYTES + chunk.len()
+        })
+    }
+
     pub fn is_empty(&self) -> bool {
         self.chunks.is_empty()
     }

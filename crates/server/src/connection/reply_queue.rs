@@ -1,15 +1,15 @@
 //! A connection's replies, in request order, some of which wait for their writes to commit.
 
 use super::output_buffer::OutputBuffer;
-use super::reservation::{MAX_WRITE_REPLY_BYTES, count_reply_bytes, discard_large_replies};
-use super::transaction::ReplyShape;
+use super::reservation::{MAX_WRITE_REPLY_BYTES, discard_large_replies};
+use crate::backend::PendingWrite;
 use crate::clients::LARGE_BUFFER_BYTES;
+use crate::reply_shape::{ReplyShape, count_reply_bytes};
 use futures_util::FutureExt;
 use std::collections::VecDeque;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 use tokio::task::unconstrained;
-use vecgraft_cluster::PendingWrite;
 use vecgraft_model::{CommandError, Position, TransactionResult};
 use vecgraft_protocol::{ReplyWriter, RespVersion};
 

@@ -5,6 +5,7 @@
 //! stalled or larger connections, or fails.
 
 use crate::clients::Registration;
+use crate::reply_shape::describe_unfitting_reply;
 use futures_util::FutureExt;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -77,16 +78,6 @@ impl ReservationWait {
         context.waker().wake_by_ref();
         Poll::Pending
     }
-}
-
-pub fn count_reply_bytes(result: &TransactionResult) -> usize {
-    result.replies.iter().map(Reply::count_bytes).sum()
-}
-
-pub fn describe_unfitting_reply(reply_bytes: usize) -> String {
-    format!(
-        "a reply of {reply_bytes} bytes and the buffers of all clients exceed --max-client-memory"
-    )
 }
 
 /// Replaces the large replies of a committed transaction by errors, and keeps those of its writes.

@@ -3,7 +3,7 @@
 use super::{CloseReason, Connection};
 use crate::node_commands::{REDIS_VERSION, list_modules};
 use std::time::Duration;
-use vecgraft_model::{NodeRole, Reply};
+use vecgraft_model::Reply;
 use vecgraft_protocol::{Credentials, RespVersion, SessionCommand, build_map, build_text};
 
 /// Slows down guessing, which a pipeline would otherwise do at the speed of the parser.
@@ -146,7 +146,7 @@ impl Connection {
             self.channel.get_client().labels.lock().name = name;
         }
         self.channel.replies.version = version;
-        let is_primary = self.server.node.get_status().role == NodeRole::Primary;
+        let is_primary = self.server.is_primary();
         self.write_reply(&build_map([
             ("server", build_text("vecgraft")),
             ("version", build_text(REDIS_VERSION)),

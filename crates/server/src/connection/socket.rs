@@ -1,11 +1,12 @@
 //! A client's socket, with or without TLS.
 
+use super::machine::SocketStatus;
 use std::io;
 use std::os::fd::AsFd;
 use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
-use vecgraft_transport::TlsConfig;
+use vecgraft_transport::{TcpStatistics, TlsConfig};
 
 pub type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
@@ -24,12 +25,26 @@ pub(super) fn get_tcp_stream(socket: &mut Socket) -> &mut TcpStream {
     }
 }
 
-/// Returns whether the alert that ends a TLS stream has been read, even if requests precede it.
-pub(super) fn has_tls_ended(socket: &mut Socket) -> bool {
-    let Either::Right(tls_stream) = socket else {
-        return false;
+/// Asks the kernel, not the event loop, whose readiness can be stale.
+pub(super) fn read_socket_status(
+    socket: &mut Socket,
+    may_read_ahead: bool,
+) -> io::Result<SocketStatus> {
+    let stream = get_tcp_stream(socket);
+    let unread_bytes = rustix::io::ioctl_fionread(&*stream)? as usize;
+    let statistics = TcpStatistics::read_from_socket(stream)?;
+    let has_read_alert = match socket {
+        Either::Left(_) => false,
+        Either::Right(tls_stream) => (tls_stream.get_mut().1.process_new_packets())
+            .is_ok_and(|state| state.peer_has_closed()),
     };
-    (tls_stream.get_mut().1.process_new_packets()).is_ok_and(|state| state.peer_has_closed())
+    Ok(SocketStatus {
+        has_ended: has_read_alert || !statistics.is_established,
+        unread_bytes,
+        uses_tls: matches!(socket, Either::Right(_)),
+        round_trip_time: statistics.round_trip_time,
+        may_read_ahead,
+    })
 }
 
 /// Moves the socket from its previous event loop's epoll instance to the current one's.

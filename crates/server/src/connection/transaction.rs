@@ -1,96 +1,20 @@
-//! `MULTI` and `EXEC`, and the mapping from a transaction's result to its reply.
+//! `MULTI` and `EXEC`.
 
 use super::session::create_stateless_reply;
 use super::{CloseReason, Connection};
+use crate::reply_shape::{ReplyShape, ReplySlot};
+use crate::requester::{EncodedCommands, ReadRequest};
 use bytes::Bytes;
-use vecgraft_model::{
-    CommandError, DataCommand, Position, ReadCommand, Reply, Transaction, TransactionResult,
-};
-use vecgraft_protocol::{Command, ReplyWriter, Request, RequestLimits, SessionCommand};
+use vecgraft_model::{CommandError, DataCommand, Position, ReadCommand, Reply, Transaction};
+use vecgraft_protocol::{Command, Request, RequestLimits, SessionCommand};
 
 /// Bounds the time for which one transaction occupies the pipeline.
 const MAX_COMMAND_COUNT: usize = 100_000;
 
-/// An element of the reply to `EXEC`.
-pub enum ReplySlot {
-    /// The next reply of the transaction's result.
-    Data {
-        reports_position: bool,
-    },
-    Constant(Reply),
-}
-
-pub enum ReplyShape {
-    Single {
-        reports_position: bool,
-    },
-    Exec {
-        reports_position: bool,
-        slots: Vec<ReplySlot>,
-    },
-}
-
-impl ReplyShape {
-    pub const PLAIN: Self = Self::Single {
-        reports_position: false,
-    };
-
-    /// `may_resend` tells whether the client may get an error that makes it resend its pipeline.
-    pub fn write_result(
-        &self,
-        writer: &mut ReplyWriter,
-        result: Result<TransactionResult, CommandError>,
-        may_resend: bool,
-    ) {
-        let TransactionResult { position, replies } = match result {
-            Ok(result) => result,
-            Err(error) if may_resend => return writer.write_error(error),
-            Err(error) => return writer.write_error(error.prevent_resend()),
-        };
-        // Inside the reply to `EXEC`, redis-py would return such an error as a value.
-        let may_resend = may_resend && matches!(self, Self::Single { .. });
-        let mut replies = replies.into_iter();
-        let mut write_next_reply = |writer: &mut ReplyWriter, reports_position: bool| {
-            let reply = replies
-                .next()
-                .expect("a result has one reply for each command");
-            match reply {
-                Reply::Error(error) if may_resend => writer.write_error(error),
-                Reply::Error(error) => writer.write_error(error.prevent_resend()),
-                reply => {
-                    if reports_position {
-                        writer.write_position_prefix(position);
-                    }
-                    writer.write_reply(&reply);
-                }
-            }
-        };
-        match self {
-            Self::Single { reports_position } => write_next_reply(writer, *reports_position),
-            Self::Exec {
-                reports_position,
-                slots,
-            } => {
-                if *reports_position {
-                    writer.write_position_prefix(position);
-                }
-                writer.write_array_header(slots.len());
-                for slot in slots {
-                    match slot {
-                        ReplySlot::Data { reports_position } => {
-                            write_next_reply(writer, *reports_position)
-                        }
-                        ReplySlot::Constant(reply) => writer.write_reply(reply),
-                    }
-                }
-            }
-        }
-    }
-}
-
 #[derive(Default)]
 pub struct QueuedTransaction {
     commands: Transaction,
+    encoded: EncodedCommands,
     slots: Vec<ReplySlot>,
     min_position: Option<Position>,
     request_bytes: usize,
@@ -118,6 +42,7 @@ impl QueuedTransaction {
             command,
             min_position,
         }: Request,
+        encoded: Bytes,
     ) -> Result<(), CommandError> {
         let RequestLimits {
             max_request_bytes,
@@ -142,6 +67,7 @@ impl QueuedTransaction {
                     self.argument_count += request.filter.count_terms();
                 }
                 self.commands.push(command);
+                self.encoded.push(encoded);
                 Some(ReplySlot::Data {
                     reports_position: min_position.is_some(),
                 })
@@ -163,6 +89,7 @@ impl Connection {
     pub(super) async fn execute_in_transaction(
         &mut self,
         request: Result<Request, CommandError>,
+        encoded: Bytes,
     ) -> Result<(), CloseReason> {
         let mut transaction = self
             .transaction
@@ -192,16 +119,18 @@ impl Connection {
                 command: Command::Multi,
                 ..
             }) => self.write_invalid("MULTI calls can not be nested"),
-            request => match request.and_then(|request| transaction.queue_request(request)) {
-                Ok(()) => self.write_reply(&Reply::Status("QUEUED")),
-                Err(error) => {
-                    transaction = QueuedTransaction {
-                        is_aborted: true,
-                        ..Default::default()
-                    };
-                    self.write_reply(&Reply::Error(error));
+            request => {
+                match request.and_then(|request| transaction.queue_request(request, encoded)) {
+                    Ok(()) => self.write_reply(&Reply::Status("QUEUED")),
+                    Err(error) => {
+                        transaction = QueuedTransaction {
+                            is_aborted: true,
+                            ..Default::default()
+                        };
+                        self.write_reply(&Reply::Error(error));
+                    }
                 }
-            },
+            }
         }
         self.transaction = Some(transaction);
         Ok(())
@@ -214,33 +143,39 @@ impl Connection {
     ) -> Result<(), CloseReason> {
         let byte_count = transaction.get_byte_count();
         let QueuedTransaction {
-            commands, slots, ..
+            commands,
+            encoded,
+            slots,
+            ..
         } = transaction;
         if transaction.is_aborted {
             let message = "EXECABORT Transaction discarded because of previous errors.";
             self.channel.replies.get_writer().write_error(message);
             return Ok(());
         }
-        if !self
-            .wait_for_position(transaction.min_position.max(min_position))
-            .await?
-        {
-            return Ok(());
-        }
         let shape = ReplyShape::Exec {
             reports_position: min_position.is_some(),
             slots,
         };
+        let min_position = transaction.min_position.max(min_position);
         if commands
             .iter()
             .any(|command| matches!(command, DataCommand::Write(_)))
         {
-            return self.submit_writes(commands, byte_count, shape).await;
+            return self
+                .submit_writes(commands, encoded, byte_count, min_position, shape)
+                .await;
         }
         let reads = commands.into_iter().filter_map(|command| match command {
             DataCommand::Read(read) => Some(read),
             DataCommand::Write(_) => None,
         });
-        Box::pin(self.execute_reads(reads.collect(), shape)).await
+        Box::pin(self.execute_reads(ReadRequest {
+            reads: reads.collect(),
+            encoded,
+            min_position,
+            shape,
+        }))
+        .await
     }
 }

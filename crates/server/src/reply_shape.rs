@@ -1,0 +1,108 @@
+//! Maps the result of a request to its reply.
+
+use vecgraft_model::{CommandError, Reply, SearchResponse, TransactionResult};
+use vecgraft_protocol::ReplyWriter;
+
+/// An element of the reply to `EXEC`.
+pub enum ReplySlot {
+    /// The next reply of the transaction's result.
+    Data {
+        reports_position: bool,
+    },
+    Constant(Reply),
+}
+
+pub enum ReplyShape {
+    Single {
+        reports_position: bool,
+    },
+    Exec {
+        reports_position: bool,
+        slots: Vec<ReplySlot>,
+    },
+}
+
+impl Default for ReplyShape {
+    fn default() -> Self {
+        Self::PLAIN
+    }
+}
+
+impl ReplyShape {
+    pub const PLAIN: Self = Self::Single {
+        reports_position: false,
+    };
+
+    /// The shape must be `Single`.
+    pub fn write_search_response(&self, writer: &mut ReplyWriter, response: &SearchResponse) {
+        let Self::Single { reports_position } = self else {
+            panic!("the reply to EXEC needs write_result");
+        };
+        if *reports_position {
+            writer.write_position_prefix(response.position);
+        }
+        writer.write_search_response(response);
+    }
+
+    /// `may_resend` tells whether the client may get an error that makes it resend its pipeline.
+    pub fn write_result(
+        &self,
+        writer: &mut ReplyWriter,
+        result: Result<TransactionResult, CommandError>,
+        may_resend: bool,
+    ) {
+        let TransactionResult { position, replies } = match result {
+            Ok(result) => result,
+            Err(error) if may_resend => return writer.write_error(error),
+            Err(error) => return writer.write_error(error.prevent_resend()),
+        };
+        // Inside the reply to `EXEC`, redis-py would return such an error as a value.
+        let may_resend = may_resend && matches!(self, Self::Single { .. });
+        let mut replies = replies.into_iter();
+        let mut write_next_reply = |writer: &mut ReplyWriter, reports_position: bool| {
+            let reply = replies
+                .next()
+                .expect("a result has one reply for each command");
+            match reply {
+                Reply::Error(error) if may_resend => writer.write_error(error),
+                Reply::Error(error) => writer.write_error(error.prevent_resend()),
+                reply => {
+                    if reports_position {
+                        writer.write_position_prefix(position);
+                    }
+                    writer.write_reply(&reply);
+                }
+            }
+        };
+        match self {
+            Self::Single { reports_position } => write_next_reply(writer, *reports_position),
+            Self::Exec {
+                reports_position,
+                slots,
+            } => {
+                if *reports_position {
+                    writer.write_position_prefix(position);
+                }
+                writer.write_array_header(slots.len());
+                for slot in slots {
+                    match slot {
+                        ReplySlot::Data { reports_position } => {
+                            write_next_reply(writer, *reports_position)
+                        }
+                        ReplySlot::Constant(reply) => writer.write_reply(reply),
+                    }
+                }
+            }
+        }
+    }
+}
+
+pub fn count_reply_bytes(result: &TransactionResult) -> usize {
+    result.replies.iter().map(Reply::count_bytes).sum()
+}
+
+pub fn describe_unfitting_reply(reply_bytes: usize) -> String {
+    format!(
+        "a reply of {reply_bytes} bytes and the buffers of all clients exceed --max-client-memory"
+    )
+}
