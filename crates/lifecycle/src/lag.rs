@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 use vecgraft_model::LogIndex;
 
-/// How often a node asks the primary for its commit index.
+/// How often a node asks the primary for its commit index. A read replica of a large cluster asks less often.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Beyond this count, a new sample replaces the newest one.
 const MAX_SAMPLE_COUNT: usize = 16_384;
@@ -20,6 +20,7 @@ struct Sample {
 pub struct LagTracker {
     /// Ordered by time, and never empty.
     samples: VecDeque<Sample>,
+    pub poll_interval: Duration,
 }
 
 impl LagTracker {
@@ -29,6 +30,7 @@ impl LagTracker {
                 time: start_time,
                 commit_index: 0,
             }]),
+            poll_interval: POLL_INTERVAL,
         }
     }
 
@@ -50,19 +52,20 @@ impl LagTracker {
 
     /// Returns the least log index for which `get_lag` is at most `MAX_LAG`.
     pub fn find_recent_index(&self, now: Instant) -> Option<LogIndex> {
-        let is_old = |sample: &Sample| now.duration_since(sample.time) > MAX_LAG + POLL_INTERVAL;
+        let is_old =
+            |sample: &Sample| now.duration_since(sample.time) > MAX_LAG + self.poll_interval;
         let sample = self.samples.get(self.samples.partition_point(is_old))?;
         Some(sample.commit_index)
     }
 
     /// Returns the age of the oldest write that a state at `log_index` may lack. The result is low
-    /// by at most `POLL_INTERVAL`.
+    /// by at most `poll_interval`.
     pub fn get_lag(&self, now: Instant, log_index: LogIndex) -> Duration {
         let is_reached = |sample: &&Sample| sample.commit_index <= log_index;
         let reached_count = self.samples.iter().take_while(is_reached).count();
         let last_reached = &self.samples[reached_count.saturating_sub(1)];
         now.duration_since(last_reached.time)
-            .saturating_sub(POLL_INTERVAL)
+            .saturating_sub(self.poll_interval)
     }
 
     /// Returns the part of `get_lag` that the distance to the primary cannot explain. A sample is

@@ -51,6 +51,17 @@ impl<Stream> Framed<Stream> {
         }
     }
 
+    /// Frees the buffers of a large message. Call it between messages on a connection that lasts.
+    pub fn shrink_buffers(&mut self) {
+        const RETAINED_BYTES: usize = 4 << 20;
+        if self.output.capacity() > RETAINED_BYTES {
+            self.output = Vec::new();
+        }
+        if self.input.len() < RETAINED_BYTES && self.input.try_reclaim(RETAINED_BYTES) {
+            self.input = BytesMut::from(&self.input[..]);
+        }
+    }
+
     pub fn watch_progress(&self) -> ReadProgress {
         self.progress.clone()
     }

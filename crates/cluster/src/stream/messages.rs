@@ -1,8 +1,9 @@
 //! Messages of `Service::Stream`: one request, then replies until the connection closes.
 
-use crate::topology::TreeSlot;
+use crate::topology::{NodeList, TreeSlot};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use std::time::Duration;
 use vecgraft_log::LogEntry;
 use vecgraft_model::LogIndex;
@@ -36,6 +37,8 @@ pub(super) enum StreamReply {
     NotReady,
     /// The sender is still reading the next entries from its disk.
     Reading,
+    /// The latest list of a large cluster's nodes.
+    Nodes(Arc<NodeList>),
 }
 
 pub(super) fn hash_entry(entry: &LogEntry) -> u128 {

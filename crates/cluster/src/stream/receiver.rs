@@ -6,7 +6,7 @@
 use super::messages::{StreamReply, StreamRequest, hash_entry};
 use crate::context::Context;
 use crate::local_data::may_truncate_after;
-use crate::topology::Assignment;
+use crate::topology::{Assignment, record_streamed_list};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -100,6 +100,10 @@ impl Stream {
     pub async fn receive_batch(&mut self, context: &Context) -> Result<(), StreamEnd> {
         match self.receive_reply().await? {
             StreamReply::Entries(entries) => append_committed(context, entries),
+            StreamReply::Nodes(list) => {
+                record_streamed_list(context, list);
+                Ok(())
+            }
             _ => Err(StreamEnd::UnexpectedReply),
         }
     }

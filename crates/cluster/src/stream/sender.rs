@@ -75,9 +75,18 @@ async fn send_entries(
         // The receiver gives up an opening stream for any new assignment, and the entry can be large.
         send_reply(&mut connection, StreamReply::Entries(Vec::new())).await?;
     }
+    let mut node_lists = context.topology.streamed_list.subscribe();
+    node_lists.mark_changed();
     loop {
         let new_entries = bounds.wait_for(|bounds| bounds.commit_index >= next_index);
-        let has_entries = timeout(HEARTBEAT_INTERVAL, new_entries).await.is_ok();
+        let (has_entries, has_list) = tokio::select! {
+            result = timeout(HEARTBEAT_INTERVAL, new_entries) => (result.is_ok(), false),
+            _ = node_lists.changed() => (false, true),
+        };
+        if let Some(list) = has_list.then(|| node_lists.borrow().clone()).flatten() {
+            send_reply(&mut connection, StreamReply::Nodes(list)).await?;
+            continue;
+        }
         let commit_index = log.get_bounds().commit_index;
         let entries = match has_entries {
             false => Ok(Vec::new()),

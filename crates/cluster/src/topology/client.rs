@@ -4,7 +4,9 @@
 //! lost writes that the node holds.
 
 use super::get_cluster_id;
-use super::messages::{Claim, LogReport, Poll, PollReply, Redirect, Report};
+use super::messages::{Claim, LogReport, NodeList, Poll, PollReply, Redirect, Report};
+use super::node_list::{MAX_STREAMED_LIST_AGE, NODE_LIST_INTERVAL, record_list};
+use super::traffic_limits::{MAX_SMALL_NODE_COUNT, get_replica_poll_interval};
 use crate::context::Context;
 use crate::local_state::Event;
 use crate::stream::get_resume_index;
@@ -13,10 +15,10 @@ use futures_util::stream::FuturesUnordered;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::time::{MissedTickBehavior, sleep};
+use tokio::time::{sleep, sleep_until};
 use vecgraft_consensus::Role;
 use vecgraft_lifecycle::{POLL_INTERVAL, PrimaryView, State};
-use vecgraft_model::{HistoryRelation, NodeAddress, NodeRole, NodeStatus, Position};
+use vecgraft_model::{HistoryRelation, NodeAddress, NodeRole, Position};
 use vecgraft_transport::{PeerConnection, Service, TransportError};
 
 /// Beyond the round trip.
@@ -24,12 +26,6 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(1200);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// For read replicas, which become the primary only by `FAILOVER FORCE`.
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const NODE_LIST_INTERVAL: Duration = Duration::from_millis(200);
-/// The primary's traffic for the lists grows with the square of the node count. So a read replica
-/// adds one `NODE_LIST_INTERVAL` for each this many nodes, up to `MAX_NODE_LIST_INTERVAL`.
-const NODE_COUNT_PER_INTERVAL: usize = 16;
-/// Half the time after which the directory drops a status.
-const MAX_NODE_LIST_INTERVAL: Duration = Duration::from_millis(1500);
 
 #[derive(Debug, thiserror::Error)]
 enum PollError {
@@ -65,7 +61,8 @@ enum PollError {
 struct PrimaryLink {
     connection: PeerConnection,
     view: Option<PrimaryView>,
-    nodes: Option<Vec<NodeStatus>>,
+    nodes: Option<Arc<NodeList>>,
+    node_count: usize,
     voters: Vec<NodeAddress>,
     /// The shortest time that the handshake or a poll took for one.
     round_trip: Duration,
@@ -228,6 +225,7 @@ async fn probe_node(
         connection,
         view: None,
         nodes: None,
+        node_count: 0,
         voters: Vec::new(),
         leader_address: leader_address.map(Into::into),
     };
@@ -248,40 +246,39 @@ async fn poll_primary(
 ) -> PollError {
     let topology = &context.topology;
     *topology.problem.lock() = None;
-    let mut ticks = tokio::time::interval(POLL_INTERVAL);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut node_list_time = Instant::now();
-    let mut accepts_writes = false;
-    let mut node_list_interval = NODE_LIST_INTERVAL;
+    let (mut poll_time, mut accepts_writes) = (Instant::now(), false);
     loop {
-        if let Some(nodes) = link.nodes.take() {
-            node_list_time = Instant::now();
-            accepts_writes = nodes.iter().any(|node| node.role == NodeRole::Primary);
-            node_list_interval = match context.get_role() {
-                Role::Observer => (NODE_LIST_INTERVAL
-                    * (1 + nodes.len() / NODE_COUNT_PER_INTERVAL) as u32)
-                    .min(MAX_NODE_LIST_INTERVAL),
-                _ => NODE_LIST_INTERVAL,
-            };
+        if let Some(list) = link.nodes.take() {
+            accepts_writes = list.nodes.iter().any(|node| node.role == NodeRole::Primary);
             candidates.extend(link.voters.iter().cloned());
-            let mut directory = topology.directory.lock();
-            directory.replace_statuses(nodes, node_list_time);
-            directory.voters.clone_from(&link.voters);
+            topology.directory.lock().voters.clone_from(&link.voters);
+            record_list(context, list, Instant::now());
         }
+        let (poll_interval, list_interval) =
+            match context.get_role() == Role::Observer && link.node_count > MAX_SMALL_NODE_COUNT {
+                true => (
+                    get_replica_poll_interval(link.node_count),
+                    MAX_STREAMED_LIST_AGE,
+                ),
+                false => (POLL_INTERVAL, NODE_LIST_INTERVAL),
+            };
+        topology.lag.lock().poll_interval = poll_interval;
         topology
             .primary
             .send_replace(link.view.clone().map(Arc::new));
         context.handle_event(Event::Tick);
         tokio::select! {
-            _ = ticks.tick() => {}
+            () = sleep_until(poll_time.into()) => {}
             () = topology.upstream.poll_request.notified() => {}
         }
+        poll_time = Instant::now() + poll_interval;
+        let list_time = topology.directory.lock().list_time;
         let store = context.local.get_serving_store().map(|store| store.clone());
         let poll = Poll {
             report: Some(build_report(context, link.round_trip)),
             // Sentinel clients wait for the list in which a new primary accepts writes.
             needs_nodes: !accepts_writes
-                || node_list_time.elapsed() + link.round_trip >= node_list_interval,
+                || list_time.is_none_or(|time| time.elapsed() + link.round_trip >= list_interval),
             position: context.local.get_cursor().position,
             query_samples: store.map_or_else(Vec::new, |store| store.take_query_samples()),
             ..Poll::default()
@@ -412,7 +409,7 @@ impl PrimaryLink {
         *context.topology.round_trip.lock() = self.round_trip + relay_delay;
         context.topology.upstream.set_assignment(reply.assignment);
         self.view = Some(view);
-        self.nodes = reply.nodes;
+        (self.nodes, self.node_count) = (reply.nodes, reply.node_count);
         self.voters = reply.voters;
         Ok(())
     }

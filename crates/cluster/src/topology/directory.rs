@@ -26,12 +26,25 @@ impl Entry {
     fn get_age(&self, now: Instant) -> Duration {
         now.duration_since(self.receive_time) + Duration::from_millis(self.status.age_ms)
     }
+
+    fn is_recent(&self, now: Instant) -> bool {
+        !self.has_failed && self.status.is_reachable() && self.get_age(now) < STATUS_LIFETIME
+    }
+
+    fn copy_status(&self, now: Instant) -> NodeStatus {
+        NodeStatus {
+            age_ms: self.get_age(now).as_millis() as u64,
+            ..self.status.clone()
+        }
+    }
 }
 
 pub(super) struct Directory {
     entries: BTreeMap<NodeAddress, Entry>,
     /// As the primary named them last, or else as any node did.
     pub voters: Vec<NodeAddress>,
+    /// When the last complete list was current.
+    pub list_time: Option<Instant>,
     start_time: Instant,
 }
 
@@ -40,12 +53,18 @@ impl Directory {
         Self {
             entries: BTreeMap::new(),
             voters: Vec::new(),
+            list_time: None,
             start_time,
         }
     }
 
     pub fn replace_statuses(&mut self, statuses: Vec<NodeStatus>, now: Instant) {
         self.entries.clear();
+        self.list_time = Some(now);
+        self.merge_statuses(statuses, now);
+    }
+
+    pub fn merge_statuses(&mut self, statuses: Vec<NodeStatus>, now: Instant) {
         for status in statuses {
             self.insert_status(status, now, false);
         }
@@ -74,31 +93,25 @@ impl Directory {
         }
     }
 
-    pub fn count_nodes(&self) -> u32 {
-        self.entries.len() as u32
-    }
-
     pub fn list_addresses(&self) -> Vec<NodeAddress> {
         self.entries.keys().cloned().collect()
     }
 
     pub fn list_recent_statuses(&self, now: Instant) -> Vec<NodeStatus> {
-        let is_recent = |entry: &&Entry| {
-            !entry.has_failed && entry.status.is_reachable() && entry.get_age(now) < STATUS_LIFETIME
-        };
-        let get_status = |entry: &Entry| NodeStatus {
-            age_ms: entry.get_age(now).as_millis() as u64,
-            ..entry.status.clone()
-        };
-        let entries = self.entries.values();
-        entries.filter(is_recent).map(get_status).collect()
+        let entries = self.entries.values().filter(|entry| entry.is_recent(now));
+        entries.map(|entry| entry.copy_status(now)).collect()
     }
 
     /// Lists the nodes that a new primary knows from before, and that have yet to report to it.
     pub fn list_inherited_statuses(&self, now: Instant) -> Vec<NodeStatus> {
-        let mut statuses = self.list_recent_statuses(now);
-        statuses.retain(|status| !self.entries[&status.address].is_registered);
-        statuses
+        let entries =
+            (self.entries.values()).filter(|entry| !entry.is_registered && entry.is_recent(now));
+        entries.map(|entry| entry.copy_status(now)).collect()
+    }
+
+    pub fn count_inherited_nodes(&self, now: Instant) -> usize {
+        let is_inherited = |entry: &&Entry| !entry.is_registered && entry.is_recent(now);
+        self.entries.values().filter(is_inherited).count()
     }
 
     /// Returns the row of a voter without a recent status. It keeps the last reported sizes and

@@ -1,6 +1,7 @@
 //! Messages of `Service::Topology`: polls and their replies, alternating.
 
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use std::time::Duration;
 use vecgraft_consensus::PeerState;
 use vecgraft_model::{Lineage, LogIndex, NodeAddress, NodeStatus, Position};
@@ -75,6 +76,15 @@ pub(crate) struct TreeSlot {
     pub sibling_addresses: Vec<NodeAddress>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NodeList {
+    pub leadership_nonce: Option<u64>,
+    pub cluster_unix_ms: u64,
+    /// Otherwise it has the voters and a few serving read replicas.
+    pub is_complete: bool,
+    pub nodes: Vec<NodeStatus>,
+}
+
 /// Names the nodes that may be the primary: `status.primary_address` and `voters`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Redirect {
@@ -103,7 +113,9 @@ pub(super) struct PrimaryReply {
     /// Absent unless the poll has a `LogReport`.
     pub assignment: Option<Assignment>,
     pub voters: Vec<NodeAddress>,
-    pub nodes: Option<Vec<NodeStatus>>,
+    /// The length that a complete list of nodes has.
+    pub node_count: usize,
+    pub nodes: Option<Arc<NodeList>>,
     /// Absent unless the poll has `needs_peer_state`.
     pub peer_state: Option<PeerState>,
 }

@@ -5,18 +5,20 @@
 
 mod client;
 mod directory;
-mod list_schedule;
 mod messages;
+mod node_list;
 mod positions;
 mod registry;
 mod server;
+mod traffic_limits;
 mod tree;
 #[cfg(test)]
 mod tree_tests;
 mod upstream;
 
 pub(crate) use client::run_client;
-pub(crate) use messages::{Assignment, TreeSlot};
+pub(crate) use messages::{Assignment, NodeList, TreeSlot};
+pub(crate) use node_list::record_streamed_list;
 pub(crate) use positions::find_max_position;
 pub(crate) use server::answer_polls;
 pub(crate) use tree::FAN_OUT;
@@ -24,7 +26,6 @@ pub(crate) use tree::FAN_OUT;
 use crate::context::Context;
 use crate::stream::StreamSlots;
 use directory::Directory;
-use list_schedule::ListSchedule;
 use parking_lot::Mutex;
 use registry::Registry;
 use std::collections::BTreeMap;
@@ -32,6 +33,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
+use traffic_limits::ListBudget;
 use upstream::UpstreamAssignment;
 use vecgraft_lifecycle::{LagTracker, PrimaryView};
 use vecgraft_model::{Lineage, LogIndex, NodeAddress, NodeRole, NodeStatus, Position};
@@ -59,7 +61,9 @@ pub(crate) struct Topology {
     pub downstream: StreamSlots,
     directory: Mutex<Directory>,
     registry: Mutex<Registry>,
-    list_schedule: Mutex<ListSchedule>,
+    list_budget: Mutex<ListBudget>,
+    /// The latest complete list of a large cluster.
+    pub streamed_list: watch::Sender<Option<Arc<NodeList>>>,
     lag: Mutex<LagTracker>,
     /// The shortest time that a poll took on the latest connection to a primary, plus the round trips of
     /// the relays above this node.
@@ -80,7 +84,8 @@ impl Topology {
             upstream: UpstreamAssignment::default(),
             downstream: StreamSlots::default(),
             registry: Mutex::default(),
-            list_schedule: Mutex::default(),
+            list_budget: Mutex::default(),
+            streamed_list: watch::Sender::default(),
             lag: Mutex::new(LagTracker::new(Instant::now())),
             round_trip: Mutex::default(),
             problem: Mutex::default(),

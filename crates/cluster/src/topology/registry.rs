@@ -1,13 +1,14 @@
 //! The primary's list of running nodes, and the stream tree that it builds from their reports.
 
 use super::messages::{Assignment, Report};
+use super::traffic_limits::get_replica_poll_interval;
 use super::tree::StreamTree;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use vecgraft_model::{LogIndex, NodeAddress, NodeStatus};
 
 /// A node whose next poll is this late is dropped.
-const REPORT_LIFETIME: Duration = Duration::from_millis(1000);
+const REPORT_LIFETIME: Duration = Duration::from_millis(950);
 
 struct Member {
     status: NodeStatus,
@@ -40,7 +41,10 @@ impl Registry {
         let member = Member {
             status: report.status,
             report_time: now,
-            expiry_time: now + REPORT_LIFETIME + report.round_trip,
+            expiry_time: now
+                + get_replica_poll_interval(self.count_nodes())
+                + REPORT_LIFETIME
+                + report.round_trip,
         };
         self.members.insert(member.status.address.clone(), member);
         upstream.map(|upstream| Assignment {
@@ -48,6 +52,11 @@ impl Registry {
             slot,
             relay_delay,
         })
+    }
+
+    /// Includes the primary.
+    pub fn count_nodes(&self) -> usize {
+        self.members.len() + 1
     }
 
     pub fn has_member(&self, address: &str, now: Instant) -> bool {

@@ -1,6 +1,7 @@
 //! Answers the polls of one other node.
 
 use super::messages::{Poll, PollReply, PrimaryReply, Redirect};
+use super::node_list::{renew_streamed_list, select_list};
 use super::{copy_history, get_cluster_id};
 use crate::NodeError;
 use crate::context::Context;
@@ -24,7 +25,6 @@ struct PeerRecord<'a> {
     confirmed_index: Option<LogIndex>,
     /// A confirmation that has outlasted a poll, with the latest nonce at its start.
     pending_confirmation: Option<(Option<u64>, BoxFuture<'a, Option<LogIndex>>)>,
-    list_reservation: Option<Instant>,
 }
 
 pub(crate) async fn answer_polls(
@@ -130,13 +130,13 @@ async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: 
         topology.directory.lock().add_status(status, Instant::now());
         assignment
     });
-    let node_count = topology.directory.lock().count_nodes();
-    let is_list_due = poll.needs_nodes
-        && (topology.list_schedule.lock()).admit_request(
-            &mut peer.list_reservation,
-            node_count,
-            Instant::now(),
-        );
+    let inherited_count = topology
+        .directory
+        .lock()
+        .count_inherited_nodes(Instant::now());
+    let node_count = inherited_count + topology.registry.lock().count_nodes();
+    renew_streamed_list(context, nonce, node_count);
+    let is_voter = (peer.peer_address.as_ref()).is_some_and(|address| voters.contains(address));
     let address = context.config.address.clone();
     PollReply::Primary(Box::new(PrimaryReply {
         lineage: is_new_leadership.then_some(lineage),
@@ -147,7 +147,8 @@ async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: 
         confirmed_index: peer.confirmed_index,
         assignment,
         voters,
-        nodes: is_list_due.then(|| context.list_nodes()),
+        node_count,
+        nodes: (poll.needs_nodes).then(|| select_list(context, nonce, is_voter)),
         address,
         peer_state,
     }))

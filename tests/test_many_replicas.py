@@ -1,0 +1,28 @@
+"""More replicas than a donor admits, and than the primary sends the list of nodes to."""
+
+import json
+
+from harness import Cluster, Node, wait_until
+
+REPLICA_COUNT = 18
+
+
+def list_serving_addresses(node: Node) -> set[str]:
+    rows = json.loads(node.execute("NODES"))
+    return {row["address"] for row in rows if row["state"] == "serving"}
+
+
+def wait_for_node_lists(nodes: list[Node]) -> None:
+    expected = {node.address for node in nodes}
+    for node in nodes:
+        wait_until(lambda node=node: list_serving_addresses(node) == expected, "all nodes")  # type: ignore[misc]
+
+
+def test_list_all_nodes_on_each_node_of_a_large_cluster(cluster: Cluster) -> None:
+    voters = cluster.start_voters()
+    replicas = [cluster.start_replica(*voters, threads=1) for _ in range(REPLICA_COUNT)]
+    wait_for_node_lists([*voters, *(replica.wait_until_serving() for replica in replicas)])
+    primary = cluster.wait_for_primary()
+    primary.kill()
+    replicas.pop(0).kill()
+    wait_for_node_lists([*(voter for voter in voters if voter != primary), *replicas])
