@@ -3,11 +3,12 @@
 
 recall: searches/s against recall, from lines with `recall` and `searches_per_second`.
 spike: total searches/s over time, from the last summary of `vecgraft bench time-to-serve`.
-relief: searches/s and p99 over time, from the last summary of `vecgraft bench spike`.
+relief: searches/s, their p99 and the writes' p99 (dashed) over time, from `vecgraft bench spike`.
 """
 
 import argparse
 import json
+import math
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +18,7 @@ from matplotlib.axes import Axes
 Summaries = list[dict[str, Any]]
 
 NORMAL_P99_MS = 10
-DEADLINE_MS = 1000
+FAILURE_LATENCY_MS = 1000
 
 
 def draw_recall(axes: Axes, label: str, summaries: Summaries) -> None:
@@ -47,14 +48,19 @@ def draw_relief(axes: Axes, label: str, summaries: Summaries) -> None:
         rate_axes.stairs(offered_loads, edges, baseline=None, label="Offered", color="gray")
         latency_axes.axhline(NORMAL_P99_MS, color="gray", linestyle=":")
     loads = [interval["answered_per_second"] / capacity for interval in intervals]
-    rate_axes.stairs(loads, edges, baseline=None, label=label, linewidth=1.5)
+    curve = rate_axes.stairs(loads, edges, baseline=None, label=label, linewidth=1.5)
     rate_axes.set(ylabel="Answers / first capacity")
-    latencies_ms = [interval["p99_ms"] or DEADLINE_MS for interval in intervals]
-    latency_axes.stairs(latencies_ms, edges, baseline=None, linewidth=1.5)
+    for name, line_style in [("timeline", "-"), ("write_timeline", "--")]:
+        latencies_ms = [
+            interval["p99_ms"] or (FAILURE_LATENCY_MS if interval["failed_count"] else math.nan)
+            for interval in summary[name]["intervals"]
+        ]
+        color = curve.get_edgecolor()
+        latency_axes.stairs(latencies_ms, edges, baseline=None, color=color, linestyle=line_style)
     event = {"spike": "the replicas started", "overload": "the overload ended"}
     latency_axes.set(
-        xlabel=f"Seconds since {event.get(summary['case'], 'the fault')}",
-        ylabel=f"p99 in ms (failed: {DEADLINE_MS})",
+        xlabel=f"Seconds since {event.get(summary['case'], 'the baseline ended')}",
+        ylabel=f"p99 in ms (failed: {FAILURE_LATENCY_MS})",
         yscale="log",
     )
     latency_axes.grid(alpha=0.3)

@@ -56,3 +56,21 @@ def test_search_embeddings_from_files_with_payload(primary: Node, tmp_path: Path
     summary = run_bench(f"search {address} --return-fields --rate 100 --seconds 0.2", tmp_path)
     assert summary["checked_answer_count"] >= 1000
     assert_all_classes(summary["class_recalls"])
+
+
+SPIKE = (
+    "spike --rows 2k --dimension 32 --added-sizes 1 --router-sizes 1 --connections 4 "
+    "--write-rate 50 --phase-seconds 0.5 --seconds 1.2"
+)
+
+
+def test_add_a_replica_and_kill_another_at_the_peak(tmp_path: Path) -> None:
+    summary = run_bench(f"{SPIKE} --capacity 200 --fault kill --costly-clients 3", tmp_path)
+    assert summary["time_to_serve_seconds"] > 0
+    assert summary["search_counts"][2] is None
+    # Direct clients of the killed replica have no other address.
+    assert summary["errors"]["CONNECTION"]["count"] > 0
+    assert summary["failed_search_count"] >= 200
+    assert summary["time_to_relief_seconds"] is None
+    assert len(summary["timeline"]["intervals"]) == len(summary["write_timeline"]["intervals"])
+    assert summary["check"]["search_count"] > 0

@@ -55,6 +55,8 @@ pub struct TaskOutput {
     /// By the first word of the message.
     pub errors: BTreeMap<String, ErrorCount>,
     pub generator: GeneratorLoad,
+    /// Connections that ended before their client did.
+    pub lost_connection_count: u64,
 }
 
 impl TaskOutput {
@@ -78,6 +80,7 @@ impl TaskOutput {
         self.events.append_buffer(other.events);
         self.latencies.merge_from(&other.latencies);
         self.generator.merge_from(&other.generator);
+        self.lost_connection_count += other.lost_connection_count;
         for error in other.errors.values() {
             self.count_errors(&error.first_message, error.count);
         }

@@ -154,7 +154,9 @@ impl<C: Client> Driver<'_, C> {
             self.schedule.postpone_requests(start.elapsed());
         }
         loop {
-            self.is_finished |= self.control.is_stopping();
+            if !self.is_finished && self.control.is_stopping() {
+                self.finish_schedule();
+            }
             if self.is_finished
                 && self
                     .channels
@@ -179,6 +181,25 @@ impl<C: Client> Driver<'_, C> {
                 self.last_blocked_us = get_time_us();
             }
         }
+    }
+
+    /// Sends the requests that are due if a connection has room, and skips the others, so that a
+    /// client that is blocked until the end does not omit them.
+    fn finish_schedule(&mut self) {
+        if let Some(interval_us) = self.get_interval_us() {
+            let end_us = get_time_us();
+            self.encode_due_requests();
+            while self.schedule.get_next_us() < end_us {
+                (self.client).handle_skipped_request(self.schedule.get_next_us());
+                self.schedule.advance_request(interval_us);
+            }
+        }
+        self.is_finished = true;
+    }
+
+    /// Returns `None` in a closed loop.
+    fn get_interval_us(&self) -> Option<f64> {
+        (self.options.requests_per_second).map(|rate| 1e6 / (rate * self.control.get_rate_factor()))
     }
 
     fn connect_channels(&mut self) -> bool {
@@ -232,8 +253,7 @@ impl<C: Client> Driver<'_, C> {
     /// Returns the time until the next request can be sent, if no reply arrives first.
     fn encode_due_requests(&mut self) -> u64 {
         let now_us = get_time_us();
-        let rate_factor = self.control.get_rate_factor();
-        let interval_us = (self.options.requests_per_second).map(|rate| 1e6 / (rate * rate_factor));
+        let interval_us = self.get_interval_us();
         while let Some(interval_us) = interval_us
             && let Some(scheduled_us) = self.schedule.skip_late_request(now_us, interval_us)
         {
@@ -361,6 +381,7 @@ impl<C: Client> Driver<'_, C> {
 
     fn close_channels(&mut self, reason: &str) {
         let reply = Reply::Error(format!("{CONNECTION_ERROR} {reason}"));
+        self.output.lost_connection_count += self.channels.len() as u64;
         for channel in std::mem::take(&mut self.channels) {
             for pending in channel.pending_requests {
                 self.complete_request(pending, &reply, get_time_us());

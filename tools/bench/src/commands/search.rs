@@ -114,13 +114,12 @@ pub fn run_search(options: SearchCommandOptions) -> Result<()> {
             "--filter needs a dataset loaded with --fields"
         );
         let mut search = SearchOptions {
-            transaction_fraction: 0.0,
             neighbor_count: options.neighbor_count,
             ef_runtime,
             epsilon,
             filter_kind: options.filter_kind,
             returns_contents: options.return_fields,
-            recorded_fraction: 1.0,
+            ..SearchOptions::default()
         };
         if let Some(target_recall) = options.target_recall {
             ensure!(

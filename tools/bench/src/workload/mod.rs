@@ -1,6 +1,7 @@
 //! The clients of a benchmark, and the recording that collects their events into a history.
 
 pub mod audit;
+pub mod costly_reader;
 mod idle_answers;
 pub mod loader;
 pub mod monitor;

@@ -18,6 +18,7 @@ pub struct SearchOptions {
     pub neighbor_count: u32,
     pub ef_runtime: Option<u32>,
     pub epsilon: Option<f64>,
+    pub timeout_ms: Option<u32>,
     pub filter_kind: FilterKind,
     /// Returns every field of each hit, not only its score.
     pub returns_contents: bool,
@@ -33,6 +34,7 @@ impl Default for SearchOptions {
             neighbor_count: 10,
             ef_runtime: None,
             epsilon: None,
+            timeout_ms: None,
             filter_kind: FilterKind::None,
             returns_contents: false,
             recorded_fraction: 1.0,
@@ -200,7 +202,11 @@ impl Client for Searcher {
             &[b"LIMIT", b"0", limit.as_bytes(), b"DIALECT", b"2"],
             return_clause,
         ];
-        let arguments = clauses.concat();
+        let mut arguments = clauses.concat();
+        let timeout = options.timeout_ms.map(|timeout_ms| timeout_ms.to_string());
+        if let Some(timeout) = &timeout {
+            arguments.extend([b"TIMEOUT", timeout.as_bytes()]);
+        }
         if !request.is_transaction {
             encode_command(output, &arguments);
             return Some((request, 1));

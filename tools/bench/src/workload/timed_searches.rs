@@ -16,22 +16,19 @@ const BLOCK_OUTCOME_COUNT: usize = 4096;
 const QUERY_INDEX_STRIDE: u64 = 1_000_003;
 
 #[derive(Clone, Copy, Debug)]
-pub struct SearchOutcome {
+pub struct RequestOutcome {
     pub scheduled_us: u64,
-    /// From the scheduled time. `None` after an error, or if the search was skipped.
+    /// From the scheduled time. `None` after an error, or if the request was skipped.
     pub latency_us: Option<u32>,
 }
 
 /// The outcomes of all searchers that have ended.
 #[derive(Clone, Default)]
-pub struct OutcomeLog(Arc<Mutex<Vec<Vec<SearchOutcome>>>>);
+pub struct OutcomeLog(Arc<Mutex<Vec<Vec<RequestOutcome>>>>);
 
 impl OutcomeLog {
-    /// Returns them in the order of their scheduled times.
-    pub fn take_outcomes(&self) -> Vec<SearchOutcome> {
-        let mut outcomes = std::mem::take(&mut *self.0.lock()).concat();
-        outcomes.sort_unstable_by_key(|outcome| outcome.scheduled_us);
-        outcomes
+    pub fn take_outcomes(&self) -> Vec<RequestOutcome> {
+        std::mem::take(&mut *self.0.lock()).concat()
     }
 }
 
@@ -60,13 +57,13 @@ impl Recording {
 
 struct TimedSearcher {
     searcher: Searcher,
-    outcomes: Vec<SearchOutcome>,
+    outcomes: Vec<RequestOutcome>,
     log: OutcomeLog,
 }
 
 impl TimedSearcher {
     fn record_outcome(&mut self, scheduled_us: u64, latency_us: Option<u32>) {
-        self.outcomes.push(SearchOutcome {
+        self.outcomes.push(RequestOutcome {
             scheduled_us,
             latency_us,
         });

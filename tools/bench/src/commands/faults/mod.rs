@@ -62,7 +62,7 @@ fn draw_scenarios(options: &FaultOptions, rng: &mut Xoshiro256PlusPlus) -> Resul
     };
     kinds.retain(|kind| !options.excluded_scenarios.contains(kind));
     kinds.retain(|kind| !(options.no_partitions && kind.needs_partitions()));
-    kinds.retain(|&kind| kind != Scenario::CutRouter || options.campaign.router_count > 0);
+    kinds.retain(|kind| !kind.needs_router() || options.campaign.router_count > 0);
     ensure!(
         !kinds.is_empty(),
         "--only, --except, --routers and --no-partitions leave no kind of fault"

@@ -61,9 +61,17 @@ pub enum Scenario {
     ReplaceReadReplica,
     /// Drop what the primary and a read replica send to the routers, which then get no replies
     CutRouter,
+    /// The first router gets SIGKILL
+    KillRouter,
+    /// The first router gets SIGSTOP, while the primary hands over
+    PauseRouter,
 }
 
 impl Scenario {
+    pub fn needs_router(self) -> bool {
+        matches!(self, Self::CutRouter | Self::KillRouter | Self::PauseRouter)
+    }
+
     pub fn needs_partitions(self) -> bool {
         use Scenario::*;
         matches!(
@@ -128,6 +136,19 @@ impl Scenario {
             Self::RelayedSync => lose_node_during_relayed_sync(injector, roles),
             Self::ForcedFailover => fail_over_by_force(injector, roles),
             Self::ReplaceReadReplica => lose_node(injector, read_replica, Injector::destroy_node),
+            Self::KillRouter => {
+                let router = injector.local.cluster.list_routers().start;
+                injector.kill_node(router)?;
+                injector.sleep_ms(0..1000);
+                injector.local.start_router(router, None)
+            }
+            Self::PauseRouter => {
+                let router = injector.local.cluster.list_routers().start;
+                injector.pause_node(router)?;
+                Self::PlannedFailover.inject_fault(injector)?;
+                injector.sleep_ms(500..6000);
+                injector.resume_node(router)
+            }
             Self::CutRouter => {
                 let routers = Vec::from_iter(injector.local.cluster.list_routers());
                 injector.cut_links(&[primary, read_replica], &routers)?;

@@ -3,9 +3,10 @@
 use super::fleet::Fleet;
 use super::options::{ClientKind, SpikeOptions};
 use super::timeline::Outcomes;
-use crate::client::driver::{DriverOptions, Target};
+use crate::client::driver::{DriverOptions, Target, start_clients};
 use crate::client::schedule::ScheduleOptions;
 use crate::task::{Task, TaskOutput};
+use crate::workload::costly_reader::CostlyReader;
 use crate::workload::timed_searches::OutcomeLog;
 use crate::workload::{Recording, SearchOptions};
 use anyhow::{Context, Result, ensure};
@@ -61,6 +62,26 @@ fn discover_replicas(fleet: &Fleet) -> Result<Vec<usize>> {
     Ok(nodes)
 }
 
+/// Divides `client_count` closed loops among `endpoints`.
+pub fn start_costly_readers(
+    recording: &Recording,
+    endpoints: &[Endpoint],
+    client_count: usize,
+) -> Vec<Task> {
+    let start_task = |(offset, endpoint): (usize, &Endpoint)| {
+        let options = DriverOptions {
+            target: Target::Node(endpoint.index),
+            connection_count: (client_count - offset).div_ceil(endpoints.len()),
+            pipeline_depth: 1,
+            requests_per_second: None,
+            schedule: ScheduleOptions::default(),
+            timeout: recording.timeout,
+        };
+        start_clients(&recording.cluster, options, vec![CostlyReader])
+    };
+    (0..client_count).zip(endpoints).map(start_task).collect()
+}
+
 impl Clients {
     /// Sends `rate` searches a second to all `endpoints` together, or else runs a closed loop.
     pub fn start(
@@ -73,6 +94,7 @@ impl Clients {
         let search_options = SearchOptions {
             filter_kind: options.filter_kind,
             ef_runtime: options.ef_runtime,
+            timeout_ms: options.send_timeout.then_some(options.deadline_ms),
             recorded_fraction: rate.map_or(CLOSED_LOOP_RECORDED_FRACTION, |rate| {
                 (RECORDED_PER_SECOND / rate).min(1.0)
             }),
@@ -112,8 +134,12 @@ impl Clients {
     }
 
     /// Waits for the searches in flight, and moves the recorded answers into `recording`.
-    pub fn stop(self, recording: &mut Recording) -> (Outcomes, TaskOutput) {
+    pub fn stop_and_join(
+        self,
+        options: &SpikeOptions,
+        recording: &mut Recording,
+    ) -> (Outcomes, TaskOutput) {
         let output = recording.collect_tasks(self.tasks);
-        (Outcomes(self.log.take_outcomes()), output)
+        (Outcomes::new(self.log.take_outcomes(), options), output)
     }
 }

@@ -1,26 +1,30 @@
 //! The cases with a timeline: an open loop, during which the load changes or a node fails.
 
 use super::Run;
-use super::clients::{Clients, list_endpoints};
+use super::clients::{Clients, list_endpoints, start_costly_readers};
 use super::options::Case;
-use super::timeline::{Period, Timeline};
+use super::timeline::{Outcomes, Period, Timeline};
 use crate::client::load::GeneratorLoad;
-use crate::history::get_time_us;
-use crate::task::ErrorCount;
+use crate::history::{Event, EventKind, get_time_us};
+use crate::summary::Latencies;
+use crate::task::{ErrorCount, Task};
+use crate::workload::timed_searches::RequestOutcome;
 use anyhow::Result;
 use serde::Serialize;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::thread::sleep;
 
-/// The part of the baseline that is left out, while the connections open.
-const WARM_UP_DIVISOR: u64 = 4;
+/// A write that is sent this long after `SIGKILL` cannot have been in flight to that process.
+const KILL_DELAY_US: u64 = 100_000;
 
-/// The event is the start of the added replicas, the end of an overload, or a fault. On other
+/// The event is the start of the added replicas, the end of an overload, or else the end of the baseline. On other
 /// machines a fault has no known time, so the first interval with abnormal latency stands for it.
 #[derive(Serialize)]
 pub struct EventResult {
     pub peak_load: f64,
-    /// From the event until p99 is at most 10 ms. `None` if it never is for a whole second.
+    /// From the event until no search fails and p99 is at most --relief-p99-ms. `None` if that never
+    /// holds for a whole second.
     pub time_to_relief_seconds: Option<f64>,
     /// From the event until the last added replica serves.
     pub time_to_serve_seconds: Option<f64>,
@@ -29,19 +33,55 @@ pub struct EventResult {
     pub goodput_to_capacity: Option<f64>,
     /// Of the first nodes, from the rise of an overload to its end, for each search that they answered.
     pub peak_cpu_us_per_answer: Option<f64>,
-    pub baseline: Period,
-    /// From the rise of the load to the event.
-    pub peak: Option<Period>,
-    pub after_event: Period,
-    pub after_relief: Option<Period>,
+    /// The highest p99 of a later phase, divided by that of the baseline.
+    pub search_p99_to_baseline: Option<f64>,
+    pub write_p99_to_baseline: Option<f64>,
+    /// Searches that got an error or no reply, or that found no free connection.
+    pub failed_search_count: usize,
+    /// Connections of searching clients that had to be opened again.
+    pub lost_connection_count: u64,
+    /// Writes that failed although they were sent well after the fault.
+    pub late_write_failure_count: Option<usize>,
+    pub searches: Phases,
+    pub writes: Phases,
+    pub costly_read_latency: Latencies,
+    pub costly_read_errors: BTreeMap<String, ErrorCount>,
     /// What each node itself executed, from its `INFO`.
     pub search_counts: Vec<Option<u64>>,
     pub forwarded_counts: Vec<Option<u64>>,
     pub errors: BTreeMap<String, ErrorCount>,
     pub generator: GeneratorLoad,
     pub timeline: Timeline,
-    #[serde(skip)]
-    pub event_us: u64,
+    pub write_timeline: Timeline,
+}
+
+#[derive(Serialize)]
+pub struct Phases {
+    pub baseline: Period,
+    /// From the rise of the load to the event.
+    pub peak: Option<Period>,
+    pub after_event: Period,
+    pub after_relief: Option<Period>,
+}
+
+impl Phases {
+    fn compute_p99_to_baseline(&self) -> Option<f64> {
+        let peak = self.peak.as_ref().unwrap_or(&self.after_event);
+        Some(peak.p99_ms?.max(self.after_event.p99_ms?) / self.baseline.p99_ms?)
+    }
+}
+
+/// What happened after the baseline.
+struct Sequence {
+    period_us: Range<u64>,
+    event_us: u64,
+    fault_us: Option<u64>,
+    /// When the last added replica served.
+    serving_us: Option<u64>,
+    /// Of the first nodes, during an overload.
+    peak_cpu_us: Option<f64>,
+    /// Keeps a fault in force until the clients have stopped.
+    fault_task: Option<Task>,
 }
 
 impl Run<'_> {
@@ -59,71 +99,131 @@ impl Run<'_> {
         let rate = Some(capacity * peak_load);
         let clients = Clients::start(options, &self.fleet, &self.recording, &endpoints, rate);
         clients.set_rate_factor(base_factor);
-        let start_us = get_time_us() + options.phase_duration.as_micros() as u64 / WARM_UP_DIVISOR;
+        sleep(options.get_warm_up_duration());
+        let start_us = get_time_us();
         sleep(options.phase_duration);
-        let rise_us = get_time_us();
-        clients.set_rate_factor(1.0);
-        let (mut event_us, mut serving_us, mut peak_cpu_us) = (rise_us, None, None);
-        match options.case {
-            Case::Spike => {
-                if self.fleet.local.is_some() {
-                    sleep(options.phase_duration);
-                }
-                let sync_us = self.fleet.add_replicas(options.timeout)?;
-                (event_us, serving_us) = (sync_us.start, Some(sync_us.end));
-                sleep(options.duration);
-            }
-            Case::Overload => {
-                let old_seconds = self.fleet.read_node_cpu_seconds();
-                sleep(options.duration);
-                let cpu_seconds = self.fleet.read_node_cpu_seconds().zip(old_seconds);
-                peak_cpu_us = cpu_seconds.map(|(new, old)| (new - old) * 1e6);
-                clients.set_rate_factor(base_factor);
-                event_us = get_time_us();
-                sleep(options.phase_duration);
-            }
-            case => self.fleet.inject_fault(case, options.duration)?,
-        }
-        let end_us = get_time_us();
-        let (outcomes, output) = clients.stop(&mut self.recording);
+        let costly_readers =
+            start_costly_readers(&self.recording, &endpoints, options.costly_client_count);
+        let sequence = self.run_sequence(&clients, base_factor)?;
+        costly_readers.iter().for_each(Task::request_stop);
+        let (outcomes, output) = clients.stop_and_join(options, &mut self.recording);
         output.generator.warn_if_limit("searches");
-        if !changes_load && self.fleet.local.is_none() {
+        let costly_output = self.recording.collect_tasks(costly_readers);
+        self.recording.collect_tasks(sequence.fault_task);
+        self.stop_writers();
+
+        let Range {
+            start: rise_us,
+            end: end_us,
+        } = sequence.period_us;
+        let mut event_us = sequence.event_us;
+        if options.case == Case::Fault && self.fleet.local.is_none() {
             event_us = outcomes
                 .find_disturbance_us(rise_us..end_us)
                 .unwrap_or(rise_us);
         }
-
         let relief_us = outcomes.find_recovery_us(event_us..end_us);
+        let events = &self.recording.events;
+        let write_outcomes = Outcomes::new(
+            events.iter().filter_map(get_write_outcome).collect(),
+            options,
+        );
+        let [searches, writes] = [&outcomes, &write_outcomes].map(|outcomes| Phases {
+            baseline: outcomes.summarize_period(start_us..rise_us),
+            peak: changes_load.then(|| outcomes.summarize_period(rise_us..event_us)),
+            after_event: outcomes.summarize_period(event_us..end_us),
+            after_relief: relief_us.map(|time_us| outcomes.summarize_period(time_us..end_us)),
+        });
         let measure_seconds = |from_us: u64, to_us: u64| (to_us as f64 - from_us as f64) / 1e6;
-        let peak = changes_load.then(|| outcomes.summarize_period(rise_us..event_us));
+        let peak_rate = searches.peak.as_ref().map(|peak| peak.answered_per_second);
         let [search_counts, forwarded_counts] = [0, 1].map(|index| {
             let counts = self.read_counters(counter_names[index]).into_iter();
-            let subtract =
+            let subtract_counts =
                 |(new, old): (Option<u64>, &Option<u64>)| new?.checked_sub(old.unwrap_or(0));
-            counts.zip(&old_counts[index]).map(subtract).collect()
+            counts
+                .zip(&old_counts[index])
+                .map(subtract_counts)
+                .collect()
         });
         Ok(EventResult {
             peak_load,
             time_to_relief_seconds: relief_us.map(|time_us| measure_seconds(event_us, time_us)),
-            time_to_serve_seconds: serving_us.map(|time_us| measure_seconds(event_us, time_us)),
-            relief_after_serving_seconds: (serving_us.zip(relief_us))
+            time_to_serve_seconds: sequence
+                .serving_us
+                .map(|time_us| measure_seconds(event_us, time_us)),
+            relief_after_serving_seconds: (sequence.serving_us.zip(relief_us))
                 .map(|(serving_us, relief_us)| measure_seconds(serving_us, relief_us)),
-            goodput_to_capacity: peak
-                .as_ref()
-                .map(|peak| peak.answered_per_second / capacity),
-            peak_cpu_us_per_answer: peak_cpu_us.zip(peak.as_ref()).map(|(cpu_us, peak)| {
-                cpu_us / (peak.answered_per_second * measure_seconds(rise_us, event_us))
-            }),
-            baseline: outcomes.summarize_period(start_us..rise_us),
-            peak,
-            after_event: outcomes.summarize_period(event_us..end_us),
-            after_relief: relief_us.map(|time_us| outcomes.summarize_period(time_us..end_us)),
+            goodput_to_capacity: peak_rate.map(|rate| rate / capacity),
+            peak_cpu_us_per_answer: (sequence.peak_cpu_us.zip(peak_rate))
+                .map(|(cpu_us, rate)| cpu_us / (rate * measure_seconds(rise_us, event_us))),
+            search_p99_to_baseline: searches.compute_p99_to_baseline(),
+            write_p99_to_baseline: writes.compute_p99_to_baseline(),
+            failed_search_count: outcomes.summarize_period(start_us..end_us).failed_count,
+            lost_connection_count: output.lost_connection_count,
+            late_write_failure_count: sequence
+                .fault_us
+                .map(|time_us| count_late_failures(events, time_us)),
+            searches,
+            writes,
+            costly_read_latency: costly_output.latencies,
+            costly_read_errors: costly_output.errors,
             search_counts,
             forwarded_counts,
             errors: output.errors,
             generator: output.generator,
             timeline: outcomes.create_timeline(start_us..end_us, event_us),
-            event_us,
+            write_timeline: write_outcomes.create_timeline(start_us..end_us, event_us),
         })
     }
+
+    fn run_sequence(&mut self, clients: &Clients, base_factor: f64) -> Result<Sequence> {
+        let (options, rise_us) = (self.options, get_time_us());
+        clients.set_rate_factor(1.0);
+        if options.case == Case::Spike && self.fleet.local.is_some() {
+            sleep(options.phase_duration);
+        }
+        let (fault_us, fault_task) = match options.fault {
+            Some(fault) => (Some(get_time_us()), self.fleet.inject_fault(fault)?),
+            None => (None, None),
+        };
+        let (mut event_us, mut serving_us, mut peak_cpu_us) = (rise_us, None, None);
+        if options.case == Case::Spike {
+            let sync_us = self
+                .fleet
+                .add_replicas(&options.added_flags, options.timeout)?;
+            (event_us, serving_us) = (sync_us.start, Some(sync_us.end));
+        }
+        let old_seconds = self.fleet.read_node_cpu_seconds();
+        sleep(options.duration);
+        if options.case == Case::Overload {
+            let cpu_seconds = self.fleet.read_node_cpu_seconds().zip(old_seconds);
+            peak_cpu_us = cpu_seconds.map(|(new, old)| (new - old) * 1e6);
+            clients.set_rate_factor(base_factor);
+            event_us = get_time_us();
+            sleep(options.phase_duration);
+        }
+        Ok(Sequence {
+            period_us: rise_us..get_time_us(),
+            event_us,
+            fault_us,
+            serving_us,
+            peak_cpu_us,
+            fault_task,
+        })
+    }
+}
+
+fn get_write_outcome(event: &Event) -> Option<RequestOutcome> {
+    matches!(event.kind, EventKind::Write { .. }).then(|| RequestOutcome {
+        scheduled_us: event.scheduled_us,
+        latency_us: (event.get_position()).map(|_| (event.received_us - event.scheduled_us) as u32),
+    })
+}
+
+fn count_late_failures(events: &[Event], fault_us: u64) -> usize {
+    let later_events = events
+        .iter()
+        .filter(|event| event.sent_us > fault_us + KILL_DELAY_US);
+    let writes = later_events.filter_map(get_write_outcome);
+    writes.filter(|write| write.latency_us.is_none()).count()
 }

@@ -1,13 +1,14 @@
 //! The nodes and routers of a run: processes on cores of their own, or given addresses.
 
-use super::options::{Case, SpikeOptions};
+use super::options::{Case, Fault, SpikeOptions};
 use crate::client::{Cluster, ConnectionOptions};
-use crate::dataset::Dataset;
 use crate::history::get_time_us;
 use crate::process::{CoreSet, LocalCluster, NodeConfig, Placement, Signal};
-use crate::workload::loader::{LoadOptions, load_dataset};
-use crate::workload::schema;
+use crate::task::{Task, TaskControl, TaskOutput};
+use crate::workload::loader::{LoadOptions, load_unless_present};
 use anyhow::{Context, Result, ensure};
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -89,22 +90,22 @@ impl Fleet {
     fn start_processes(options: &SpikeOptions) -> Result<Self> {
         let sizes = &options.sizes;
         let voter_sizes = match &sizes.voter_sizes[..] {
-            [] if options.case == Case::KillPrimary => &[1, 1, 1][..],
+            [] if options.fault == Some(Fault::KillPrimary) => &[1, 1, 1][..],
             [] => &[1],
             voter_sizes => voter_sizes,
         };
-        let select_sizes = |is_used, sizes: &[usize]| if is_used { sizes.to_vec() } else { vec![] };
-        let added_sizes = select_sizes(options.case == Case::Spike, &sizes.added_sizes);
-        let router_sizes = select_sizes(options.needs_router(), &sizes.router_sizes);
+        let added_sizes = match options.case {
+            Case::Spike => &sizes.added_sizes[..],
+            Case::Holders => &sizes.added_sizes[..1],
+            _ => &[],
+        };
+        let router_sizes = match options.needs_router() {
+            true => &sizes.router_sizes[..],
+            false => &[],
+        };
         let replicas = voter_sizes.len()..voter_sizes.len() + sizes.replica_sizes.len();
         let node_count = replicas.end + added_sizes.len();
-        let process_sizes = [
-            voter_sizes,
-            &sizes.replica_sizes,
-            &added_sizes,
-            &router_sizes,
-        ]
-        .concat();
+        let process_sizes = [voter_sizes, &sizes.replica_sizes, added_sizes, router_sizes].concat();
 
         let all_cores = CoreSet::list_own_cores()?;
         let mut cores = all_cores.iter().copied().cycle();
@@ -119,8 +120,8 @@ impl Fleet {
             );
         }
         let client_cores = all_cores[if has_own_cores { used_count } else { 0 }..].to_vec();
-        let placement = match options.case {
-            Case::CutOff => Placement::Namespaces {
+        let placement = match options.fault {
+            Some(Fault::CutOff) => Placement::Namespaces {
                 link_mbit_per_second: None,
             },
             _ => Placement::Loopback { first_port: None },
@@ -157,34 +158,18 @@ impl Fleet {
             local.start_node(node, &create_config(&self.all_cores, true)?)?;
         }
         let primary = local.wait_until_serving(options.timeout)?;
-        if schema::fetch_spec(&mut local.cluster.connect_node(primary)?)?.is_none() {
-            let dataset = Arc::new(Dataset::open(options.spec.clone())?);
-            load_dataset(
-                &local.cluster,
-                &dataset,
-                LoadOptions::default(),
-                None,
-                false,
-            )?;
-            local
-                .cluster
-                .connect_node(primary)?
-                .call_command(&["SAVE"])?;
-        }
+        load_unless_present(local, &options.spec, LoadOptions::default())?;
+        let mut connection = local
+            .cluster
+            .connect_with_timeout(primary, options.timeout)?;
+        connection.call_command(&["SAVE"])?;
         local.stop_nodes(voters.clone(), Signal::SIGKILL)?;
         for &node in &self.first_nodes {
             let config = create_config(&self.core_lists[node], voters.contains(&node))?;
             local.start_node(node, &config)?;
         }
         local.wait_until_serving(options.timeout)?;
-        local.wait_for("all vectors on all nodes", options.timeout, |cluster| {
-            self.first_nodes.iter().try_for_each(|&node| {
-                let info = cluster.fetch_info(node)?;
-                let percent = info.get_integer("local_vector_percent").unwrap_or(100);
-                ensure!(percent == 100, "node {node} has {percent}%");
-                Ok(())
-            })
-        })?;
+        wait_for_vectors(local, 0..self.added_replicas.start, options.timeout)?;
         for router in local.cluster.list_routers() {
             local.start_router(
                 router,
@@ -196,12 +181,16 @@ impl Fleet {
 
     /// Starts the added replicas, or waits for that. Returns the time at which the first one began,
     /// and the time at which all served.
-    pub fn add_replicas(&mut self, timeout: Duration) -> Result<Range<u64>> {
+    pub fn add_replicas(&mut self, flags: &str, timeout: Duration) -> Result<Range<u64>> {
         let (start, mut start_us) = (Instant::now(), None);
         if let Some(local) = &mut self.local {
             start_us = Some(get_time_us());
             for node in self.added_replicas.clone() {
-                local.start_node(node, &create_config(&self.core_lists[node], false)?)?;
+                let config = NodeConfig {
+                    flags: flags.to_owned(),
+                    ..create_config(&self.core_lists[node], false)?
+                };
+                local.start_node(node, &config)?;
             }
         }
         let mut pending_nodes = Vec::from_iter(self.added_replicas.clone());
@@ -222,39 +211,32 @@ impl Fleet {
         Ok(start_us.context("no replica was added")?..get_time_us())
     }
 
-    /// Injects the fault of `case`, unless the nodes are not local, and returns after `duration`.
-    pub fn inject_fault(&mut self, case: Case, duration: Duration) -> Result<()> {
-        let start = Instant::now();
+    /// `Fault::Slow` lasts until the returned task is stopped, and the others until the end of the run.
+    pub fn inject_fault(&mut self, fault: Fault) -> Result<Option<Task>> {
         let replica = *self.replicas.last().context("no node is a read replica")?;
-        if let Some(local) = &mut self.local {
-            match case {
-                Case::Kill => local.stop_nodes([replica], Signal::SIGKILL)?,
-                Case::Terminate => local.stop_nodes([replica], Signal::SIGTERM)?,
-                Case::KillPrimary => {
-                    local.stop_nodes([self.cluster.get_primary()], Signal::SIGKILL)?;
-                }
-                Case::Pause => local.get_process(replica)?.send_signal(Signal::SIGSTOP)?,
-                Case::CutOff => {
-                    let network = local.network.as_ref().context("no network was created")?;
-                    network.set_reachable_nodes(replica, |_| false)?;
-                    for node in (0..self.core_lists.len()).filter(|&node| node != replica) {
-                        network.set_reachable_nodes(node, |other| other != replica)?;
-                    }
-                }
-                Case::Slow => {
-                    let signals = [Signal::SIGCONT, Signal::SIGSTOP];
-                    let steps = signals.into_iter().zip(SLOW_CYCLE).cycle();
-                    for (signal, step_duration) in steps.take_while(|_| start.elapsed() < duration)
-                    {
-                        local.get_process(replica)?.send_signal(signal)?;
-                        std::thread::sleep(step_duration);
-                    }
-                }
-                Case::Spike | Case::Overload | Case::Throughput | Case::Cost => {}
+        let process_count = self.core_lists.len();
+        let local = self.get_local()?;
+        match fault {
+            Fault::Kill => local.stop_nodes([replica], Signal::SIGKILL)?,
+            Fault::Terminate => local.stop_nodes([replica], Signal::SIGTERM)?,
+            Fault::KillPrimary => {
+                local.stop_nodes([local.cluster.get_primary()], Signal::SIGKILL)?
             }
+            Fault::Pause => local.get_process(replica)?.send_signal(Signal::SIGSTOP)?,
+            Fault::CutOff => {
+                let network = local.network.as_ref().context("no network was created")?;
+                network.set_reachable_nodes(replica, |_| false)?;
+                for node in (0..process_count).filter(|&node| node != replica) {
+                    network.set_reachable_nodes(node, |other| other != replica)?;
+                }
+            }
+            Fault::Slow => return Ok(Some(slow_process(local.get_process(replica)?.get_pid()))),
         }
-        std::thread::sleep(duration.saturating_sub(start.elapsed()));
-        Ok(())
+        Ok(None)
+    }
+
+    pub fn get_local(&mut self) -> Result<&mut LocalCluster> {
+        (self.local.as_mut()).context("this --case starts its own nodes: expected no --address")
     }
 
     pub fn ensure_no_exit(&mut self) -> Result<()> {
@@ -287,4 +269,38 @@ fn create_config(cores: &[usize], has_data_directory: bool) -> Result<NodeConfig
         cores: Some(CoreSet::from_cores(cores)?),
         flags: String::new(),
     })
+}
+
+pub fn wait_for_vectors(
+    local: &mut LocalCluster,
+    nodes: Range<usize>,
+    timeout: Duration,
+) -> Result<()> {
+    local.wait_for("all vectors to be local", timeout, |cluster| {
+        nodes.clone().try_for_each(|node| {
+            let percent = cluster
+                .fetch_info(node)?
+                .get_integer("local_vector_percent")?;
+            ensure!(percent == 100, "node {node} has {percent}%");
+            Ok(())
+        })
+    })
+}
+
+fn slow_process(process_id: u32) -> Task {
+    let process_id = Pid::from_raw(process_id as i32);
+    Task::spawn([move |control: &TaskControl| {
+        let steps = [Signal::SIGCONT, Signal::SIGSTOP]
+            .into_iter()
+            .zip(SLOW_CYCLE);
+        for (signal, duration) in steps.cycle() {
+            if control.is_stopping() || kill(process_id, signal).is_err() {
+                break;
+            }
+            std::thread::sleep(duration);
+        }
+        // It fails only if the process has ended.
+        let _ = kill(process_id, Signal::SIGCONT);
+        TaskOutput::default()
+    }])
 }

@@ -1,10 +1,11 @@
 //! The flags of `bench spike`.
 
-use crate::dataset::DatasetSpec;
 use crate::dataset::filter::FilterKind;
+use crate::dataset::{DatasetSpec, Workload};
 use crate::process::LocalOptions;
 use crate::workload::WriteMix;
 use crate::workload::steady_state::SteadyStateOptions;
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -16,6 +17,21 @@ pub enum Case {
     Spike,
     /// The load rises to --load and falls again, and no replica is added
     Overload,
+    /// --fault occurs at a constant --load
+    Fault,
+    /// --costly-clients begin to sort all documents by a tag, at a constant --load
+    CostlyReads,
+    /// An added replica without vectors and then with them, while the first nodes are saturated
+    Holders,
+    /// A closed loop, compared with the sum of the nodes' rates
+    Throughput,
+    /// CPU time and latency of direct, forwarded and routed searches
+    Cost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
     /// The last replica gets SIGKILL
     Kill,
     /// The last replica gets SIGTERM
@@ -26,12 +42,8 @@ pub enum Case {
     CutOff,
     /// The last replica runs for 1 ms in every 10
     Slow,
-    /// The primary gets SIGKILL while writes go through a router
+    /// The primary gets SIGKILL
     KillPrimary,
-    /// A closed loop, compared with the sum of the nodes' rates
-    Throughput,
-    /// CPU time and latency of direct, forwarded and routed searches
-    Cost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
@@ -51,6 +63,37 @@ pub struct SpikeOptions {
     pub case: Case,
     #[arg(long = "clients", value_enum, default_value = "direct")]
     pub client_kind: ClientKind,
+    /// Occurs at the peak: before the replicas of a spike start, or else after the baseline
+    #[arg(long, value_enum, conflicts_with = "addresses")]
+    pub fault: Option<Fault>,
+    /// Clients with one costly read each in flight after the baseline [default: 32 for costly-reads, otherwise 0]
+    #[arg(
+        long = "costly-clients",
+        default_value = "0",
+        default_value_if("case", "costly-reads", "32"),
+        hide_default_value = true
+    )]
+    pub costly_client_count: usize,
+    /// A later answer does not count as answered
+    #[arg(long, default_value = "250", value_parser = crate::parse_count)]
+    pub deadline_ms: u32,
+    /// Sends --deadline-ms as the TIMEOUT of each search
+    #[arg(long)]
+    pub send_timeout: bool,
+    /// The highest p99 that counts as relief
+    #[arg(long, default_value = "10", value_parser = crate::parse_count)]
+    pub relief_p99_ms: u32,
+    /// Further flags for the added replicas, such as "--vector-storage remote"
+    #[arg(
+        long,
+        default_value = "",
+        hide_default_value = true,
+        allow_hyphen_values = true
+    )]
+    pub added_flags: String,
+    /// Answers of each node and router, unfiltered and filtered, that are compared with exact search
+    #[arg(long = "recall-queries", default_value = "2000", value_parser = crate::parse_positive_count)]
+    pub recall_sample_count: usize,
     /// Peak load, as a multiple of the first nodes' capacity [default: 2 for spike, 3 for overload,
     /// otherwise 0.7]
     #[arg(long, value_parser = parse_load)]
@@ -136,6 +179,27 @@ pub struct RemoteOptions {
 }
 
 impl SpikeOptions {
+    pub fn validate_flags(&self) -> Result<()> {
+        ensure!(
+            self.case != Case::Fault || self.fault.is_some() || !self.remote.addresses.is_empty(),
+            "--case fault needs --fault or --address"
+        );
+        ensure!(
+            !matches!(self.case, Case::Holders | Case::Throughput | Case::Cost)
+                || self.fault.is_none() && self.costly_client_count == 0,
+            "--fault and --costly-clients need --case spike, overload, fault or costly-reads"
+        );
+        ensure!(
+            self.spec.workload == Workload::Basic || self.filter_kind == FilterKind::None,
+            "--workload marketplace defines each search: expected no --filter"
+        );
+        ensure!(
+            self.write_rate > 0 || self.steady_state.max_warm_up_duration.is_none(),
+            "--steady-state needs a positive --write-rate"
+        );
+        Ok(())
+    }
+
     pub fn get_peak_load(&self) -> f64 {
         self.load.unwrap_or(match self.case {
             Case::Spike => 2.0,
@@ -144,9 +208,13 @@ impl SpikeOptions {
         })
     }
 
+    /// Returns the time before a measurement in which the connections open and the load spreads.
+    pub fn get_warm_up_duration(&self) -> Duration {
+        self.phase_duration / 4
+    }
+
     pub fn needs_router(&self) -> bool {
-        self.client_kind == ClientKind::Router
-            || matches!(self.case, Case::KillPrimary | Case::Cost)
+        self.client_kind == ClientKind::Router || self.case == Case::Cost
     }
 }
 

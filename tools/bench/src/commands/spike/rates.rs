@@ -10,8 +10,6 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::{Value, json};
 
-/// The part of a measurement that precedes it, for the connections to open and the load to spread.
-const WARM_UP_DIVISOR: u32 = 4;
 /// The ways of sending are measured alternately, this many times each.
 const ROUND_COUNT: usize = 3;
 
@@ -46,10 +44,10 @@ impl Run<'_> {
         Ok(nodes)
     }
 
-    fn measure_closed_loop(&mut self, endpoints: &[Endpoint]) -> ClosedLoop {
+    pub(super) fn measure_closed_loop(&mut self, endpoints: &[Endpoint]) -> ClosedLoop {
         let duration = self.options.phase_duration;
         let clients = Clients::start(self.options, &self.fleet, &self.recording, endpoints, None);
-        std::thread::sleep(duration / WARM_UP_DIVISOR);
+        std::thread::sleep(self.options.get_warm_up_duration());
         let old_counts = Vec::from_iter(clients.tasks.iter().map(Task::get_success_count));
         let old_cpu_seconds = self.fleet.read_node_cpu_seconds();
         std::thread::sleep(duration);
@@ -63,7 +61,7 @@ impl Run<'_> {
             .zip(old_counts)
             .map(compute_rate)
             .collect();
-        let (_, output) = clients.stop(&mut self.recording);
+        let (_, output) = clients.stop_and_join(self.options, &mut self.recording);
         output.generator.warn_if_limit("closed loop");
         let searches_per_second = rates.iter().sum();
         ClosedLoop {
@@ -153,11 +151,11 @@ impl Run<'_> {
                 forwarded_count,
             )
         };
-        std::thread::sleep(duration / WARM_UP_DIVISOR);
+        std::thread::sleep(self.options.get_warm_up_duration());
         let (start_us, old_seconds, old_count) = read_counters();
         std::thread::sleep(duration);
         let (end_us, new_seconds, new_count) = read_counters();
-        let (outcomes, _) = clients.stop(&mut self.recording);
+        let (outcomes, _) = clients.stop_and_join(self.options, &mut self.recording);
         let period = outcomes.summarize_period(start_us..end_us);
         let search_count = period.answered_per_second * (end_us - start_us) as f64 / 1e6;
         let cpu_us = old_seconds.zip(new_seconds).map(|(old, new)| {

@@ -1,20 +1,23 @@
-//! Rates and latencies over time. A search counts at the time for which it was scheduled, and a
+//! Rates and latencies over time. A request counts at the time for which it was scheduled, and a
 //! failed one is slower than any answer.
 
-use crate::workload::timed_searches::SearchOutcome;
+use super::options::SpikeOptions;
+use crate::workload::timed_searches::RequestOutcome;
 use serde::Serialize;
 use std::ops::Range;
 
 pub const INTERVAL_US: u64 = 100_000;
-/// The p99 up to which latency is normal.
-const MAX_NORMAL_LATENCY_US: u32 = 10_000;
 /// Latency has recovered once it is normal for this long.
 const RECOVERY_WINDOW_US: u64 = 1_000_000;
-/// The server's default. A later answer is of no use to the client.
-const DEADLINE_US: u32 = 1_000_000;
 
-/// Sorted by scheduled time.
-pub struct Outcomes(pub Vec<SearchOutcome>);
+pub struct Outcomes {
+    /// Sorted by scheduled time.
+    requests: Vec<RequestOutcome>,
+    /// A later answer is of no use to the client.
+    deadline_ms: f64,
+    /// The p99 up to which latency is normal.
+    max_normal_p99_ms: f64,
+}
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Period {
@@ -22,10 +25,10 @@ pub struct Period {
     /// Within the deadline.
     pub answered_per_second: f64,
     pub failed_count: usize,
-    /// `None` if the search at that rank failed.
+    /// `None` if the request at that rank failed.
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
-    /// Of the searches that were answered.
+    /// Of the requests that were answered.
     pub max_ms: Option<f64>,
 }
 
@@ -37,16 +40,24 @@ pub struct Timeline {
     pub intervals: Vec<Period>,
 }
 
-impl Period {
-    fn is_normal(&self) -> bool {
-        (self.p99_ms).is_some_and(|p99_ms| p99_ms * 1e3 <= f64::from(MAX_NORMAL_LATENCY_US))
-    }
-}
-
 impl Outcomes {
+    pub fn new(mut requests: Vec<RequestOutcome>, options: &SpikeOptions) -> Self {
+        requests.sort_unstable_by_key(|outcome| outcome.scheduled_us);
+        Self {
+            requests,
+            deadline_ms: options.deadline_ms.into(),
+            max_normal_p99_ms: options.relief_p99_ms.into(),
+        }
+    }
+
+    fn is_normal(&self, period_us: Range<u64>) -> bool {
+        let period = self.summarize_period(period_us);
+        period.failed_count == 0 && period.p99_ms.is_some_and(|ms| ms <= self.max_normal_p99_ms)
+    }
+
     pub fn summarize_period(&self, period_us: Range<u64>) -> Period {
-        let find_index = |time_us| (self.0).partition_point(|o| o.scheduled_us < time_us);
-        let outcomes = &self.0[find_index(period_us.start)..find_index(period_us.end)];
+        let find_index = |time_us| self.requests.partition_point(|o| o.scheduled_us < time_us);
+        let outcomes = &self.requests[find_index(period_us.start)..find_index(period_us.end)];
         let mut latencies_us = Vec::from_iter(outcomes.iter().filter_map(|o| o.latency_us));
         latencies_us.sort_unstable();
         let to_ms = |latency_us: &u32| f64::from(*latency_us) / 1e3;
@@ -55,7 +66,8 @@ impl Outcomes {
             latencies_us.get(rank.checked_sub(1)?).map(to_ms)
         };
         let seconds = (period_us.end - period_us.start) as f64 / 1e6;
-        let timely_count = latencies_us.partition_point(|&latency_us| latency_us <= DEADLINE_US);
+        let timely_count =
+            latencies_us.partition_point(|latency_us| to_ms(latency_us) <= self.deadline_ms);
         Period {
             offered_per_second: outcomes.len() as f64 / seconds,
             answered_per_second: timely_count as f64 / seconds,
@@ -72,18 +84,16 @@ impl Outcomes {
         let last_start_us = period_us.end.checked_sub(RECOVERY_WINDOW_US)?;
         let mut starts_us = (period_us.start..=last_start_us).step_by(INTERVAL_US as usize);
         starts_us.find(|&start_us| {
-            [INTERVAL_US, RECOVERY_WINDOW_US].iter().all(|length_us| {
-                self.summarize_period(start_us..start_us + length_us)
-                    .is_normal()
-            })
+            [INTERVAL_US, RECOVERY_WINDOW_US]
+                .iter()
+                .all(|length_us| self.is_normal(start_us..start_us + length_us))
         })
     }
 
     /// Returns the start of the first interval in `period_us` that is not normal.
     pub fn find_disturbance_us(&self, period_us: Range<u64>) -> Option<u64> {
         let mut intervals = split_period(period_us);
-        let interval =
-            intervals.find(|interval| !self.summarize_period(interval.clone()).is_normal());
+        let interval = intervals.find(|interval| !self.is_normal(interval.clone()));
         interval.map(|interval| interval.start)
     }
 
@@ -113,15 +123,18 @@ mod tests {
 
     #[test]
     fn find_recovery_only_after_failures_and_slow_answers_have_ended() {
-        let create_outcome = |time_ms: u64| SearchOutcome {
+        let create_outcome = |time_ms: u64| RequestOutcome {
             scheduled_us: time_ms * 1000,
             latency_us: match time_ms {
                 500..1000 if time_ms.is_multiple_of(10) => None,
-                1500..1700 => Some(2 * DEADLINE_US),
-                _ => Some(MAX_NORMAL_LATENCY_US),
+                1500..1700 => Some(2_000_000),
+                _ => Some(10_000),
             },
         };
-        let outcomes = Outcomes((0..3000).map(create_outcome).collect());
+        let outcomes = Outcomes::new(
+            (0..3000).map(create_outcome).collect(),
+            &clap::Parser::parse_from(["spike"]),
+        );
         assert_eq!(outcomes.find_disturbance_us(0..3_000_000), Some(500_000));
         assert_eq!(outcomes.find_recovery_us(0..3_000_000), Some(1_700_000));
         assert_eq!(outcomes.find_recovery_us(0..2_500_000), None);

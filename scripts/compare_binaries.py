@@ -1,0 +1,256 @@
+#!/usr/bin/env python3
+"""Prints the headline figures of the marketplace workload for each server binary, as a table.
+
+Each binary loads its own data once. The binaries then take turns, and each turn begins with a copy
+of that data. The primary gets half of the cores, a replica three eighths, and the clients the rest.
+With the defaults, two binaries take about ten minutes on 32 cores.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import shutil
+import socket
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+Figures = dict[str, float | None]
+
+SECTIONS = ["search", "write", "sync", "spike"]
+CORES = sorted(os.sched_getaffinity(0))
+PRIMARY_CORES = CORES[: len(CORES) // 2]
+REPLICA_CORES = CORES[len(CORES) // 2 : len(CORES) * 7 // 8]
+
+
+def format_cores(cores: list[int]) -> str:
+    return ",".join(map(str, cores))
+
+
+def call_command(port: int, command: bytes) -> bytes:
+    """Returns the first line of the reply."""
+    with socket.create_connection(("127.0.0.1", port)) as connection:
+        connection.sendall(command + b"\r\n")
+        return connection.makefile("rb").readline()
+
+
+@dataclass
+class Subject:
+    """One server binary and its directories."""
+
+    binary: Path
+    directory: Path
+    options: argparse.Namespace
+
+    def run_bench(self, cores: list[int], flags: str, *arguments: str | Path) -> Any:
+        """`flags` are separated by spaces. Exits if an answer was wrong."""
+        command = ["taskset", "-c", format_cores(cores), self.options.bench, "bench"]
+        command += [*flags.split(), "--workload", "marketplace", *arguments]
+        output = subprocess.check_output(command, text=True)
+        with self.options.output.open("a") as file:
+            line = {"binary": str(self.binary), "flags": flags} | json.loads(output)
+            print(json.dumps(line), file=file)
+        return line
+
+    def run_with_own_nodes(self, cores: list[int], flags: str) -> Any:
+        directory = self.directory / "run"
+        return self.run_bench(cores, flags, "--binary", self.binary, "--data-dir", directory)
+
+    @contextlib.contextmanager
+    def start_primary(self, data_directory: Path) -> Iterator[int]:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            port = listener.getsockname()[1]
+        command = ["taskset", "-c", format_cores(PRIMARY_CORES), str(self.binary), "server"]
+        command += ["--port", str(port), "--data-dir", str(data_directory)]
+        log_path = self.directory / "primary.log"
+        with log_path.open("w") as log, subprocess.Popen(command, stderr=log) as process:
+            try:
+                while process.poll() is None:
+                    with contextlib.suppress(ConnectionError):
+                        if call_command(port, b"DBSIZE").startswith(b":"):
+                            break
+                    time.sleep(0.05)
+                else:
+                    sys.exit(f"{self.binary} has ended:\n{log_path.read_text()}")
+                yield port
+            finally:
+                process.kill()
+
+    def run_client(self, port: int, flags: str, *arguments: str | Path) -> Any:
+        cores = CORES[len(PRIMARY_CORES) :]
+        return self.run_bench(cores, f"{flags} --address 127.0.0.1:{port}", *arguments)
+
+    def load_data(self) -> Figures:
+        options = self.options
+        if (self.directory / "loaded").exists():
+            return {}
+        self.directory.mkdir(parents=True)
+        files = ["--base-file", options.base_file, "--query-file", options.query_file]
+        with self.start_primary(self.directory / "loading") as port:
+            flags = f"load --rows {options.rows} --dimension {options.dimension}"
+            summary = self.run_client(port, flags, *(files if options.base_file else []))
+            call_command(port, b"SAVE")
+        (self.directory / "loading").rename(self.directory / "loaded")
+        return {"Bulk load, documents/s": summary["writes_per_second"]}
+
+    def measure_round(self) -> Figures:
+        sections, data_directory = self.options.sections, self.directory / "run" / "node-0"
+        shutil.rmtree(data_directory.parent, ignore_errors=True)
+        shutil.copytree(self.directory / "loaded", data_directory)
+        figures: Figures = {}
+        if "spike" in sections:
+            figures |= self.measure_spike()
+        if "sync" in sections:
+            figures |= self.measure_sync()
+        with self.start_primary(data_directory) as port:
+            if "search" in sections:
+                figures |= self.measure_searches(port)
+            if "write" in sections:
+                figures |= self.measure_writes(port)
+        shutil.rmtree(data_directory.parent)
+        return figures
+
+    def measure_searches(self, port: int) -> Figures:
+        options = self.options
+        flags = f"search --seconds {options.seconds} --write-rate {options.write_rate}"
+        warm_up = f"--steady-state {options.warm_up_seconds} --recall-queries 0"
+        paced = self.run_client(port, f"{flags} --rate {options.search_rate} {warm_up}")
+        saturated = self.run_client(port, flags)
+        figures = {
+            "Searches/s, saturated under churn": saturated["searches_per_second"],
+            "Churn writes/s meanwhile": saturated["writes_per_second"],
+            f"Search p50 at {options.search_rate}/s under churn, ms": paced["latency"]["p50_ms"],
+            f"Search p99 at {options.search_rate}/s under churn, ms": paced["latency"]["p99_ms"],
+            "Failed searches meanwhile": sum(error["count"] for error in paced["errors"].values()),
+            f"Write p99 meanwhile, at {options.write_rate}/s, ms": paced["write_latency"]["p99_ms"],
+        }
+        for k in (10, 100):
+            recalls = [entry["recall"] for entry in saturated["class_recalls"] if entry["k"] == k]
+            figures[f"Recall@{k} of the worst kind of search"] = min(recalls)
+        return figures
+
+    def measure_writes(self, port: int) -> Figures:
+        flags = f"write --seconds {self.options.seconds} --write-mix"
+        price_rate = self.options.price_rate
+        price = self.run_client(port, f"{flags} price --rate {price_rate}")
+        fields = self.run_client(port, f"{flags} fields --closed-loop")
+        churn = self.run_client(port, f"{flags} churn --closed-loop")
+        return {
+            f"Price writes/s of {price_rate}": price["writes_per_second"],
+            "Their p99, ms": price["latency"]["p99_ms"],
+            "Highest field-only writes/s": fields["writes_per_second"],
+            "Highest churn writes/s": churn["writes_per_second"],
+        }
+
+    def measure_sync(self) -> Figures:
+        options = self.options
+        flags = (
+            f"time-to-serve --baseline-seconds 2 --hold-seconds {options.seconds} "
+            f"--write-rate {options.write_rate} --search-rate {options.search_rate} "
+            f"--voter-cores {format_cores(PRIMARY_CORES)} --recall-queries 400 "
+            f"--replica-cores {format_cores(REPLICA_CORES)}"
+        )
+        flags += f" --link-mbit {options.link_mbit}" if options.link_mbit else ""
+        trial = self.run_with_own_nodes(CORES[len(PRIMARY_CORES + REPLICA_CORES) :], flags)
+        [replica] = trial["replicas"]
+        seconds = replica["time_to_serve_seconds"]
+        return {
+            "A new replica's first answer, s": seconds,
+            "The same to the raw copy time": seconds and seconds / trial["raw_copy_seconds"],
+            "It holds lag and rate (1 or 0)": int(replica["holds"]),
+            "Its search p99, ms": replica["search_latency"]["p99_ms"],
+            "All its data local, to the raw copy time": trial["all_vectors_ratio_to_raw_copy"],
+            "Write p99 during its sync, ms": trial["primary"]["write_latency"]["sync"]["p99_ms"],
+        }
+
+    def measure_spike(self) -> Figures:
+        size = max(1, len(CORES) // 8)
+        spike = self.run_with_own_nodes(
+            CORES,
+            f"spike --clients sentinel --voter-sizes {size} --replica-sizes {size} "
+            f"--added-sizes {2 * size},{3 * size} --base-load 0.3 --phase-seconds 2 "
+            f"--seconds {self.options.seconds} --recall-queries 400",
+        )
+        return {
+            "Spike to 2 times the capacity: time-to-serve, s": spike["time_to_serve_seconds"],
+            "Its time-to-relief, s": spike["time_to_relief_seconds"],
+        }
+
+
+def format_number(value: float) -> str:
+    return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def format_cell(values: list[float | None]) -> str:
+    """Returns the median and the range."""
+    numbers = [value for value in values if value is not None]
+    if not numbers:
+        return "none"
+    text = format_number(statistics.median(numbers))
+    if min(numbers) < max(numbers):
+        text += f" ({format_number(min(numbers))} to {format_number(max(numbers))})"
+    return text + (f", none in {values.count(None)}" if None in values else "")
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add_argument = parser.add_argument
+    add_argument("binaries", nargs="+", type=Path, help="server binaries, of 0.3.0 or later")
+    bench = Path(__file__).parents[1] / "target/release/vecgraft"
+    add_argument("--bench", type=Path, default=bench, help="binary that generates the load")
+    add_argument("--sections", nargs="+", choices=SECTIONS, default=SECTIONS, help="measurements")
+    add_argument("--rounds", type=int, default=3, help="turns of each binary")
+    add_argument("--seconds", type=float, default=5, help="length of each measurement")
+    add_argument("--warm-up-seconds", default=600, help="limit for reaching the steady state")
+    add_argument("--rows", default="500k", help="number of documents")
+    add_argument("--dimension", default=768, help="of the generated vectors")
+    add_argument("--base-file", type=Path, help="vectors in place of generated ones")
+    add_argument("--query-file", type=Path, help="queries for --base-file")
+    add_argument("--search-rate", default=2000, help="searches/s for latencies")
+    add_argument("--write-rate", default=15000, help="churn writes/s")
+    add_argument("--price-rate", default=50000, help="price writes/s")
+    add_argument("--link-mbit", type=int, help="caps the sync's link, which needs root")
+    add_argument("--data-dir", type=Path, help="keeps the loaded data for later runs")
+    add_argument("--output", type=Path, default=os.devnull, help="appends all summaries here")
+    options = parser.parse_args()
+    if len(CORES) < 4:
+        parser.error(f"{len(CORES)} cores are available: expected at least 4")
+    if bool(options.base_file) != bool(options.query_file):
+        parser.error("--base-file and --query-file need each other")
+    for binary in [options.bench, *options.binaries]:
+        if not shutil.which(binary.absolute()):
+            parser.error(f"{binary} is not an executable file")
+    options.bench = options.bench.absolute()
+    return options
+
+
+def main() -> None:
+    options = parse_options()
+    with tempfile.TemporaryDirectory(prefix="vecgraft-") as directory:
+        subjects = [
+            Subject(binary.absolute(), Path(options.data_dir or directory, str(index)), options)
+            for index, binary in enumerate(options.binaries)
+        ]
+        results = [[subject.load_data()] for subject in subjects]
+        for round_index in range(options.rounds):
+            for subject, rounds in zip(subjects, results, strict=True):
+                print(f"Round {round_index + 1} of {subject.binary}", file=sys.stderr)
+                rounds.append(subject.measure_round())
+    print("| Median (range) |", " | ".join(map(str, options.binaries)), "|")
+    print("|---" * (len(subjects) + 1) + "|")
+    for name in results[0][0] | results[0][-1]:
+        columns = [[figures[name] for figures in rounds if name in figures] for rounds in results]
+        print(f"| {name} |", " | ".join(map(format_cell, columns)), "|")
+
+
+if __name__ == "__main__":
+    main()
