@@ -13,7 +13,9 @@ use roaring::RoaringBitmap;
 use std::ops::ControlFlow;
 use vecgraft_filter::{FilterIndex, IndexReader};
 use vecgraft_model::{NodeId, TableId};
-use vecgraft_state::cancellation::check_cancellation;
+use vecgraft_state::cancellation::{
+    check_cancellation, describe_cancellation, is_cancelled, is_scheduling_due,
+};
 use vecgraft_state::catalog::{IndexEntry, IndexId};
 use vecgraft_state::document::Document;
 use vecgraft_state::keyspace::{DocumentId, ShardLayout, SlotAddress};
@@ -155,13 +157,18 @@ impl IndexReader for PartitionReader<'_> {
 
     #[inline]
     fn yield_lock(&mut self) {
+        if is_scheduling_due() {
+            return self.run_unlocked(|| {});
+        }
         RwLockReadGuard::bump(&mut self.state);
-        self.is_cancelled = check_cancellation().is_err();
+        self.is_cancelled = is_cancelled();
     }
 
     fn run_unlocked(&mut self, task: impl FnOnce()) {
-        RwLockReadGuard::unlocked(&mut self.state, task);
-        self.is_cancelled = check_cancellation().is_err();
+        self.is_cancelled = RwLockReadGuard::unlocked(&mut self.state, || {
+            task();
+            check_cancellation().is_err()
+        });
     }
 }
 
@@ -194,7 +201,9 @@ impl MatchScan {
                 return Ok(ControlFlow::Break(()));
             }
             reader.yield_lock();
-            check_cancellation()?;
+            if reader.is_cancelled {
+                return Err(describe_cancellation().into());
+            }
         }
         // An index that was dropped meanwhile reads as empty.
         plan.find_index(&reader.state)?;

@@ -1,7 +1,9 @@
-//! Lets another thread end a read between two of its bounded steps.
+//! Ends or pauses a read between two of its bounded steps.
 //!
-//! The flag belongs to the reading thread, so that every kind of read has it without passing it on.
+//! The flag and the scheduler belong to the reading thread, so that every kind of read has them without
+//! passing them on.
 
+use std::any::Any;
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -9,6 +11,31 @@ use vecgraft_model::CommandError;
 
 thread_local! {
     static IS_CANCELLED: RefCell<Option<Arc<AtomicBool>>> = const { RefCell::new(None) };
+    static SCHEDULER: RefCell<Option<Box<dyn ReadScheduler>>> = const { RefCell::new(None) };
+}
+
+/// Decides when the read on its thread runs.
+pub trait ReadScheduler: Any {
+    /// Returns whether the read should release its locks for [`Self::schedule_read`].
+    fn is_due(&self) -> bool;
+
+    /// Blocks until the read may continue. Returns false to cancel it.
+    fn schedule_read(&mut self) -> bool;
+}
+
+/// Runs `read` under `scheduler`. Call it inside [`CancellationGuard::wrap_read`].
+pub fn run_scheduled<Scheduler: ReadScheduler, Output>(
+    scheduler: Scheduler,
+    read: impl FnOnce() -> Output,
+) -> (Scheduler, Output) {
+    SCHEDULER.set(Some(Box::new(scheduler)));
+    let output = read();
+    let scheduler =
+        (SCHEDULER.take()).and_then(|scheduler| (scheduler as Box<dyn Any>).downcast().ok());
+    (
+        *scheduler.expect("run_scheduled must not be nested"),
+        output,
+    )
 }
 
 /// Cancels its reads when it is dropped.
@@ -37,11 +64,45 @@ impl Drop for CancellationGuard {
     }
 }
 
-/// Fails if the read on this thread was cancelled.
+#[inline]
+pub fn is_cancelled() -> bool {
+    IS_CANCELLED.with_borrow(|flag| flag.as_ref().is_some_and(|flag| flag.load(Relaxed)))
+}
+
+/// Returns whether the read on this thread should release its locks and call [`check_cancellation`].
+#[inline]
+pub fn is_scheduling_due() -> bool {
+    SCHEDULER.with_borrow(|scheduler| {
+        scheduler
+            .as_ref()
+            .is_some_and(|scheduler| scheduler.is_due())
+    })
+}
+
+/// Fails if the read on this thread was cancelled. It can block while cheaper reads run, so the caller
+/// must hold no lock that another thread needs.
 #[inline]
 pub fn check_cancellation() -> Result<(), CommandError> {
-    match IS_CANCELLED.with_borrow(|flag| flag.as_ref().is_some_and(|flag| flag.load(Relaxed))) {
-        true => Err(CommandError::Timeout("the read was cancelled".to_owned())),
+    if is_scheduling_due() {
+        call_scheduler();
+    }
+    match is_cancelled() {
+        true => Err(describe_cancellation()),
         false => Ok(()),
+    }
+}
+
+pub fn describe_cancellation() -> CommandError {
+    CommandError::Timeout("the read was cancelled".to_owned())
+}
+
+#[cold]
+fn call_scheduler() {
+    if !SCHEDULER.with_borrow_mut(|scheduler| {
+        scheduler
+            .as_mut()
+            .is_none_or(|scheduler| scheduler.schedule_read())
+    }) {
+        IS_CANCELLED.with_borrow(|flag| flag.iter().for_each(|flag| flag.store(true, Relaxed)));
     }
 }

@@ -9,6 +9,8 @@ use vecgraft_model::CommandError;
 
 /// A reply is charged in multiples of this size, so a small one touches no shared memory.
 const STEP_BYTES: usize = 1 << 20;
+/// The budget is contended once more than its size divided by this is charged.
+const CONTENDED_BUDGET_DIVISOR: usize = 8;
 
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -19,6 +21,11 @@ static EXPECTED_INPUT_BYTES: AtomicUsize = AtomicUsize::new(0);
 pub fn has_process_capacity(byte_count: usize) -> bool {
     let charged_bytes = USED_BYTES.load(Relaxed) + EXPECTED_INPUT_BYTES.load(Relaxed);
     (charged_bytes + byte_count) as u64 + get_spare_memory_bytes() / 4 <= measure_free_memory()
+}
+
+/// Returns whether reads hold so much that one that waits should not keep its share.
+pub fn is_reply_budget_contended() -> bool {
+    USED_BYTES.load(Relaxed) > LIMIT_BYTES.load(Relaxed) / CONTENDED_BUDGET_DIVISOR
 }
 
 /// The part of an admitted request that has not arrived, until it is dropped.

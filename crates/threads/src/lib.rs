@@ -8,6 +8,8 @@ mod priority;
 #[rustfmt::skip]
 pub mod roles;
 
+pub use priority::LongTimeSlice;
+
 use priority::Priority;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::cell::Cell;
@@ -158,6 +160,12 @@ pub fn start_global_pool() -> io::Result<()> {
 
 pub fn get_core_count() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Returns the CPU time that the calling thread has used.
+pub fn read_thread_cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Frees a large value on another thread, or on this one if no thread can be started.

@@ -10,6 +10,7 @@ use vecgraft_distance::ExactQuery;
 use vecgraft_graph::VectorSource;
 use vecgraft_model::NodeId;
 use vecgraft_state::Store;
+use vecgraft_state::cancellation::check_cancellation;
 use vecgraft_state::holders::AbsentVectors;
 use vecgraft_state::pin::{ReadError, UndoReader};
 use vecgraft_vectors::AlignedBuffer;
@@ -145,6 +146,7 @@ impl<'a> ClauseSource<'a> {
         nodes: &[NodeId],
         mut visit: impl FnMut(usize, f32),
     ) -> Result<(), ReadError> {
+        check_cancellation()?;
         let (store, clause, buffer) = (self.store, self.clause, &mut AlignedBuffer::default());
         let Some(lookahead) = lookahead else {
             *lookahead = clause.table.has_absent_vectors().then(Lookahead::default);
