@@ -27,11 +27,17 @@ const HEDGE_DELAY_PER_VECTOR: Duration = Duration::from_micros(20);
 
 /// Ends a request to holders that are alive but do not answer, as with a frozen disk.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A holder is preferred to one of the next rank unless its latency is higher by this.
+const LATENCY_PER_RANK: Duration = Duration::from_millis(1);
+/// The rank of a holder that must get no further request. Its links close once they are idle.
+pub const EXCLUDED_RANK: u8 = u8::MAX;
+/// The rank of a holder that has left the list of nodes.
+const UNLISTED_RANK: u8 = EXCLUDED_RANK - 1;
 
 /// A node that reports having all vectors.
 pub struct Holder {
     pub address: String,
-    /// A holder is asked only if those of lower rank have failed.
+    /// A holder is asked only if those of lower rank have failed, or are slower.
     pub rank: u8,
 }
 
@@ -66,10 +72,11 @@ impl LinkSet {
         status: &SharedStatus,
     ) {
         let links = &mut self.links;
-        links.iter_mut().for_each(|link| link.rank = u8::MAX);
+        (links.iter_mut()).for_each(|link| link.rank = link.rank.max(UNLISTED_RANK));
         for &Holder { ref address, rank } in holders {
             match (links.iter_mut()).find(|known| known.link.status.address == *address) {
                 Some(known) => known.rank = rank,
+                None if rank == EXCLUDED_RANK => {}
                 None => {
                     let link = Link::open_link(
                         address.clone(),
@@ -83,11 +90,17 @@ impl LinkSet {
                 }
             }
         }
-        links.retain(|known| known.rank < u8::MAX || known.link.status.is_connected.load(Relaxed));
+        links.retain(|RankedLink { link, rank }| match *rank {
+            EXCLUDED_RANK => link.status.latency.lock().has_unanswered_requests(),
+            UNLISTED_RANK => link.status.is_connected.load(Relaxed),
+            _ => true,
+        });
     }
 
     fn list_connected_links(&self) -> impl Iterator<Item = &RankedLink> {
-        (self.links.iter()).filter(|known| known.link.status.is_connected.load(Relaxed))
+        (self.links.iter()).filter(|known| {
+            known.rank != EXCLUDED_RANK && known.link.status.is_connected.load(Relaxed)
+        })
     }
 }
 
@@ -138,7 +151,8 @@ impl HolderClient {
         .count()
     }
 
-    /// Returns the best connected link to a holder that none of `tried_links` leads to.
+    /// Returns the link with the least latency to a holder that none of `tried_links` leads to. Requests
+    /// in flight do not count, so those of one turn choose the same link and share a message.
     fn choose_link(
         &self,
         thread_id: Option<ThreadId>,
@@ -150,6 +164,7 @@ impl HolderClient {
             (self.link_sets.write()).push(LinkSet::new(thread_id, Handle::current()));
             return self.choose_link(thread_id, tried_links);
         };
+        let now = Instant::now();
         [own_set, &link_sets[0]].into_iter().find_map(|set| {
             let candidates = set
                 .list_connected_links()
@@ -157,11 +172,10 @@ impl HolderClient {
                     (tried_links.iter()).all(|tried| tried.status.address != link.status.address)
                 });
             let best = candidates.min_by_key(|RankedLink { link, rank }| {
-                let unanswered_count = link.status.unanswered_count.load(Relaxed);
+                let latency = link.status.latency.lock().estimate_latency(now);
                 (
                     link.status.get_recent_failure_time(),
-                    *rank,
-                    unanswered_count,
+                    latency + LATENCY_PER_RANK * u32::from(*rank),
                 )
             });
             best.map(|best| best.link.clone())

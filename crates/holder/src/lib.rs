@@ -8,6 +8,7 @@
 
 mod answer;
 mod client;
+mod latency;
 mod link;
 mod messages;
 mod recent_versions;
@@ -17,7 +18,7 @@ mod suspension;
 mod tests;
 
 pub use answer::answer_request;
-pub use client::{Holder, HolderClient};
+pub use client::{EXCLUDED_RANK, Holder, HolderClient};
 pub use messages::{ReaderStatus, Refusal};
 pub use recent_versions::{ReadHorizon, RecentVersions};
 pub use server::{HolderHost, HolderServer};

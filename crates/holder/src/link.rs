@@ -1,12 +1,13 @@
 //! One persistent connection to one holder. Requests that are queued together share a message.
 
+use crate::latency::LatencyEstimate;
 use crate::messages::{ReaderStatus, Refusal, ReplyBatch, Request, RequestBatch, RequestId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -42,7 +43,7 @@ pub(crate) struct LinkStatus {
     pub is_connected: AtomicBool,
     /// True until the first dial has succeeded or failed.
     pub is_opening: AtomicBool,
-    pub unanswered_count: AtomicUsize,
+    pub latency: Mutex<LatencyEstimate>,
     failure_time: Mutex<Option<Instant>>,
 }
 
@@ -79,7 +80,7 @@ impl Drop for Call {
                 },
             }
         });
-        self.status.unanswered_count.fetch_sub(1, Relaxed);
+        (self.status.latency.lock()).record_reply(self.start_time, Instant::now());
         let _ = self.result_sender.send(result);
     }
 }
@@ -102,7 +103,7 @@ impl Link {
             address,
             is_connected: AtomicBool::new(false),
             is_opening: AtomicBool::new(true),
-            unanswered_count: AtomicUsize::new(0),
+            latency: Mutex::new(LatencyEstimate::new(Instant::now())),
             failure_time: Mutex::default(),
         });
         let (calls, receiver) = unbounded_channel();
@@ -115,10 +116,11 @@ impl Link {
     }
 
     pub fn queue_request(&self, request: Arc<VectorRequest>, result_sender: ResultSender) {
-        self.status.unanswered_count.fetch_add(1, Relaxed);
+        let start_time = Instant::now();
+        self.status.latency.lock().record_request(start_time);
         let _ = self.calls.send(Call {
             request,
-            start_time: Instant::now(),
+            start_time,
             result: None,
             result_sender,
             status: self.status.clone(),

@@ -1,7 +1,9 @@
 //! The client against scripted holders on loopback sockets.
 
 use crate::messages::{ReplyBatch, Request, RequestBatch};
-use crate::{Holder, HolderClient, Refusal, SuspendableJob, VectorHolders, VectorRequest};
+use crate::{
+    EXCLUDED_RANK, Holder, HolderClient, Refusal, SuspendableJob, VectorHolders, VectorRequest,
+};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,6 +16,8 @@ use vecgraft_transport::{PeerConnection, Transport, TransportError};
 enum Behavior {
     /// Replies with the holder's index and the request's `log_index`, each batch in reverse.
     Answer,
+    /// The same after a delay that is too short for a hedge.
+    AnswerSlowly,
     Refuse,
     StaySilent,
     Disconnect,
@@ -42,6 +46,10 @@ async fn follow_script(
             let items = format!("{holder_index}:{}", request.log_index);
             match behavior {
                 Behavior::Answer => replies.push((id, Ok(items.into()))),
+                Behavior::AnswerSlowly => {
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                    replies.push((id, Ok(items.into())));
+                }
                 Behavior::Refuse => replies.push((id, Err(Refusal::NotServing))),
                 Behavior::StaySilent => {}
                 Behavior::Disconnect => return Ok(()),
@@ -131,6 +139,24 @@ fn pass_over_failed_holders_and_return_to_the_best_rank() {
     assert_eq!(fixture.send_request(7).as_deref(), Ok("3:7"));
     fixture.behaviors.lock().fill(Answer);
     wait_until(|| fixture.send_request(8).as_deref() == Ok("0:8"));
+}
+
+#[test]
+fn prefer_a_fast_holder_to_a_loaded_one_of_lower_rank() {
+    let fixture = Fixture::new(&[Behavior::AnswerSlowly, Behavior::Answer]);
+    wait_until(|| (0..5).all(|_| fixture.send_request(1).as_deref() == Ok("1:1")));
+    fixture.behaviors.lock().fill(Behavior::Answer);
+    wait_until(|| (0..5).all(|_| fixture.send_request(1).as_deref() == Ok("0:1")));
+}
+
+#[test]
+fn close_the_link_to_an_excluded_holder() {
+    let mut fixture = Fixture::new(&[Behavior::Answer, Behavior::Refuse]);
+    fixture.holders[0].rank = EXCLUDED_RANK;
+    fixture.client.set_holders(&fixture.holders);
+    fixture.client.set_holders(&fixture.holders[1..]);
+    assert_eq!(fixture.client.count_connections(), 1);
+    assert!(fixture.send_request(1).is_err());
 }
 
 #[test]

@@ -12,6 +12,9 @@ pub const PIPELINE: Role = Role("pipeline", Commit, Fixed(1));
 pub const LOG_WRITER: Role = Role("log-writer", Commit, Fixed(1));
 /// Applies committed records.
 pub const APPLIER: Role = Role("applier", Commit, Fixed(1));
+/// Exchanges exact distances and vectors with other nodes, on half of the cores and at most 8. A
+/// request costs a fraction of a search and lets another node finish one, so it preempts searches.
+pub const HOLDER: Role = Role("holder", Commit, PerCore(|n| n.div_ceil(2).min(8)));
 
 /// The stream and the topology. Two threads, so that one can block in the log.
 pub const REPLICATION: Role = Role("replication", Normal, Fixed(2));
@@ -23,8 +26,6 @@ pub const LOOKAHEAD: Role = Role("lookahead", Normal, PerWorkers(1));
 pub const CLIENT: Role = Role("client", Normal, Dynamic);
 /// Reads that are slow, or wait for the disk or a holder.
 pub const READ_POOL: Role = Role("read-pool", Normal, Dynamic);
-/// Exchanges exact distances and vectors with other nodes, on half of the cores and at most 8.
-pub const HOLDER: Role = Role("holder", Normal, PerCore(|n| n.div_ceil(2).min(8)));
 /// Takes the publish lock to copy documents, and paces itself.
 pub const CHECKPOINTER: Role = Role("checkpointer", Normal, Fixed(1));
 /// Takes the publish lock to measure recall, and paces itself.
