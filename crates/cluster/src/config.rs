@@ -26,8 +26,8 @@ pub struct NodeConfig {
     pub voters: Vec<NodeAddress>,
     /// Refuses writes while this node is the only voter.
     pub requires_durable: bool,
-    /// Lag above which the node reports that it is not ready.
-    pub ready_max_lag_ms: u64,
+    /// Lag above which the node reports that it is not ready, if the operator has set one.
+    pub ready_max_lag_ms: Option<u64>,
     pub vector_storage: VectorStorage,
     pub memory_limit_bytes: u64,
     /// Log bytes kept for returning replicas beyond what recovery needs, or the log's default.

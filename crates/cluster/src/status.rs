@@ -204,13 +204,23 @@ impl Context {
             searches_per_second: self.searches_per_second.load(Relaxed),
         };
         let readiness = status.check_ready(self.config.ready_max_lag_ms);
-        status.is_ready = readiness.is_ok();
+        status.is_ready = readiness.is_ok() || self.is_ready_without_primary(&status);
         if let Err(reason) = readiness
+            && !status.is_ready
             && status.detail.is_empty()
         {
             status.detail = self.describe_wait(&lifecycle, &status).unwrap_or(reason);
         }
         status
+    }
+
+    /// Without a primary the lag is unknown. If all replicas then failed `/ready`, a write outage would
+    /// become a search outage.
+    fn is_ready_without_primary(&self, status: &NodeStatus) -> bool {
+        self.config.ready_max_lag_ms.is_none()
+            && (status.role, status.state) == (NodeRole::ReadReplica, ServingState::Serving)
+            && (self.topology.get_primary()).is_none_or(|primary| primary.confirmed_index.is_none())
+            && status.is_current_among(&self.topology.list_nodes(status.clone(), &[]))
     }
 
     /// Names a voter that reports to this primary, but that this primary cannot connect to.

@@ -3,6 +3,10 @@
 use crate::{HistoryPoint, LogIndex, Position};
 use serde::{Deserialize, Serialize};
 
+const DEFAULT_READY_MAX_LAG_MS: u64 = 5000;
+/// A primary that stops under load leaves its last records on only some nodes. The others are not behind them.
+const PEER_LAG_TOLERANCE_MS: u64 = 1000;
+
 /// `host:port` at which a node accepts clients and other nodes.
 pub type NodeAddress = String;
 
@@ -88,7 +92,8 @@ pub struct NodeStatus {
     /// True for a voter that does not yet vote, serve and have a recoverable store.
     pub is_recovering: bool,
     pub state: ServingState,
-    /// True if the node serves with a lag within its `--ready-max-lag-ms`.
+    /// True if the node serves with a lag within its `--ready-max-lag-ms`. Without that flag, also for a
+    /// read replica that has no primary and [is current](Self::is_current_among).
     pub is_ready: bool,
     /// Time since the node reported this status.
     pub age_ms: u64,
@@ -152,14 +157,64 @@ impl NodeStatus {
         self.is_voter() && self.is_reachable() && !self.is_recovering
     }
 
-    /// Says why the node should receive no reads under the limit `max_lag_ms`, if so.
-    pub fn check_ready(&self, max_lag_ms: u64) -> Result<(), String> {
+    /// Says why the node should receive no reads, if so. `explicit_max_lag_ms` is `--ready-max-lag-ms`.
+    /// Without it, a node that reports `is_ready` is ready at any lag.
+    pub fn check_ready(&self, explicit_max_lag_ms: Option<u64>) -> Result<(), String> {
+        let max_lag_ms = explicit_max_lag_ms.unwrap_or(DEFAULT_READY_MAX_LAG_MS);
         if self.state != ServingState::Serving {
             Err(format!("state is {}", self.state.get_name()))
-        } else if self.lag_ms > max_lag_ms {
+        } else if self.lag_ms > max_lag_ms && (explicit_max_lag_ms.is_some() || !self.is_ready) {
             Err(format!("lag_ms exceeds --ready-max-lag-ms {max_lag_ms}"))
         } else {
             Ok(())
+        }
+    }
+
+    /// Returns whether this node reaches another of `nodes`, and none of them serves newer data.
+    pub fn is_current_among(&self, nodes: &[Self]) -> bool {
+        let is_ahead = |node: &Self| {
+            node.state == ServingState::Serving
+                && node.position > self.position
+                && node.lag_ms + node.age_ms + PEER_LAG_TOLERANCE_MS < self.lag_ms
+        };
+        (nodes.iter()).any(|node| node.address != self.address && node.is_reachable())
+            && !nodes.iter().any(is_ahead)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ServingState::{CatchingUp, Serving, Unreachable};
+
+    #[test]
+    fn stay_current_unless_isolated_or_behind_a_serving_node() {
+        let create_status = |address: &str, state, position, lag_ms| NodeStatus {
+            address: address.into(),
+            state,
+            position: Position(position),
+            lag_ms,
+            ..NodeStatus::default()
+        };
+        let own_status = create_status("a:1", Serving, 7, 9000);
+        for (state, position, lag_ms, expected) in [
+            (Serving, 7, 0, true),
+            (Serving, 6, 0, true),
+            (Serving, 8, 8900, true),
+            (Serving, 8, 7000, false),
+            (CatchingUp, 8, 0, true),
+            (Unreachable, 7, 9000, false),
+        ] {
+            let nodes = [
+                own_status.clone(),
+                create_status("b:1", state, position, lag_ms),
+            ];
+            assert_eq!(
+                own_status.is_current_among(&nodes),
+                expected,
+                "{:?}",
+                nodes[1]
+            );
         }
     }
 }

@@ -99,14 +99,10 @@ pub struct ServerOptions {
     #[arg(long, env = "VECGRAFT_HTTP_PORT")]
     pub http_port: Option<u16>,
 
-    /// Lag above which /ready fails and Sentinel discovery omits a replica
-    #[arg(
-        long,
-        env = "VECGRAFT_READY_MAX_LAG_MS",
-        value_name = "MS",
-        default_value_t = 5000
-    )]
-    pub ready_max_lag_ms: u64,
+    /// Lag above which /ready fails and Sentinel discovery omits a replica [default: 5000, but
+    /// without a primary the most current read replicas stay ready]
+    #[arg(long, env = "VECGRAFT_READY_MAX_LAG_MS", value_name = "MS")]
+    pub ready_max_lag_ms: Option<u64>,
 
     /// File with the password that clients and other nodes must give
     #[arg(long, env = "VECGRAFT_PASSWORD_FILE", value_name = "FILE")]

@@ -33,7 +33,7 @@ pub struct Settings {
     pub max_client_count: usize,
     pub max_client_memory_bytes: usize,
     pub client_output_timeout: Duration,
-    pub ready_max_lag_ms: u64,
+    pub ready_max_lag_ms: Option<u64>,
 }
 
 impl Settings {

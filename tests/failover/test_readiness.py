@@ -1,0 +1,47 @@
+"""Read replicas keep receiving searches while the cluster has no primary."""
+
+import pytest
+import redis
+
+from harness import Cluster, Node, allocate_port, wait_until
+from harness.http_client import fetch_path
+from harness.products import build_search, load_products
+from harness.raw_client import RawClient
+
+DEFAULT_MAX_LAG_MS = 5000
+
+
+def start_replicas(cluster: Cluster, primary: Node, *flags: dict[str, object]) -> list[Node]:
+    """Returns once each replica lists the others."""
+    replicas = [cluster.start_replica(primary, http_port=allocate_port(), **f) for f in flags]
+    ports = {replica.port for replica in replicas}
+    wait_until(lambda: all(ports <= discover_ports(node) for node in replicas), "all replicas")
+    return replicas
+
+
+def discover_ports(node: Node) -> set[int]:
+    sentinel = redis.Sentinel([("127.0.0.1", node.port)])
+    return {port for _, port in sentinel.discover_slaves("vecgraft")}
+
+
+def is_ready_beyond_the_lag_limit(node: Node) -> bool:
+    is_lagging = int(node.get_info()["lag_ms"]) > DEFAULT_MAX_LAG_MS
+    return is_lagging and fetch_path(node, "/ready")[0] == 200
+
+
+@pytest.mark.parametrize(("fault", "lost_count"), [("kill", 2), ("kill", 3), ("pause", 3)])
+def test_stay_ready_after_losing_the_quorum_during_writes(cluster, fault, lost_count):
+    voters = cluster.start_voters()
+    load_products(voters[0])
+    *replicas, strict = start_replicas(cluster, voters[0], {}, {}, {"ready_max_lag_ms": 5000})
+    position = voters[0].get_position()
+    with RawClient(voters[0].port) as client:
+        client.send_bytes(b"HINCRBY counter value 1\n" * 50_000)
+        replicas[0].wait_until_serving(position + 1)
+        for voter in voters[:lost_count]:
+            getattr(voter, fault)()
+    wait_until(lambda: all(map(is_ready_beyond_the_lag_limit, replicas)), "ready replicas")
+    wait_until(lambda: fetch_path(strict, "/ready")[0] == 503, "the explicit lag limit")
+    observers, expected = [*replicas, *voters[lost_count:]], {node.port for node in replicas}
+    wait_until(lambda: all(discover_ports(node) == expected for node in observers), "discovery")
+    assert all(replica.execute(*build_search(0))[0] == 3 for replica in replicas)
