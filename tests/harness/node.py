@@ -22,6 +22,8 @@ def get_binary_path() -> Path:
 class Node:
     """`flags` maps a flag name, such as `replica_of`, to its value. `None` omits the flag."""
 
+    subcommand = "server"
+
     def __init__(self, directory: Path, flags: dict[str, object]) -> None:
         directory.mkdir(parents=True)
         self.port = allocate_port()
@@ -41,7 +43,12 @@ class Node:
         """Starts the process without waiting. `flags` also apply to later starts."""
         assert not self.is_running(), f"{self.address} is already running"
         self.flags.update(flags)
-        command = [*self.command_prefix, str(get_binary_path()), "server", f"--port={self.port}"]
+        command = [
+            *self.command_prefix,
+            str(get_binary_path()),
+            self.subcommand,
+            f"--port={self.port}",
+        ]
         for name, value in self.flags.items():
             flag = "--" + name.replace("_", "-")
             if value is not None:
@@ -146,6 +153,11 @@ class Node:
 
         description = f"{self.address} serving at position {min_position} or later"
         wait_until(lambda: self._check_running() and is_serving(), description, timeout_s)
+        return self
+
+    def wait_for_detail(self, text: str) -> "Node":
+        description = f"{text!r} in the detail of {self.address}"
+        wait_until(lambda: text in self.get_info().get("detail", ""), description)
         return self
 
     def get_local_vector_percent(self) -> int:

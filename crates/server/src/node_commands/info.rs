@@ -132,6 +132,12 @@ fn write_replication_section(text: &mut InfoText, server: &Server, status: &Node
             "slave"
         },
     );
+    text.write_field(
+        "cluster_name",
+        server.node.get_cluster_name().unwrap_or_default(),
+    );
+    let cluster_id = server.node.get_cluster_id().map(|id| format!("{id:016x}"));
+    text.write_field("cluster_id", cluster_id.unwrap_or_default());
     text.write_field("state", status.state.get_name());
     text.write_field("position", status.position);
     if let Some(log_rank) = server.node.format_log_rank() {
