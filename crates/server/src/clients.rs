@@ -250,7 +250,7 @@ impl ClientRegistry {
 
     /// Returns true while input may be read ahead at any rate. It may take 3/8 of what the other
     /// buffers leave of the budget, and none of its last quarter.
-    pub fn is_budget_ample(&self) -> bool {
+    pub fn has_read_ahead_capacity(&self) -> bool {
         let free_bytes = self
             .max_buffer_bytes
             .saturating_sub(self.get_buffer_bytes());

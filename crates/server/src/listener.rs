@@ -2,6 +2,7 @@
 //!
 //! Invariant: clients at `--max-clients` do not keep other nodes out.
 
+use crate::backend::Backend;
 use crate::connection::{AUTHENTICATION_TIMEOUT, start_connection};
 use crate::server::Server;
 use anyhow::Context;
@@ -68,7 +69,7 @@ async fn retry_accept<T>(
     }
 }
 
-pub async fn accept_connections(server: Arc<Server>, listener: TcpListener) {
+pub async fn accept_connections<B: Backend>(server: Arc<Server<B>>, listener: TcpListener) {
     let client_permits = Arc::new(Semaphore::new(server.settings.max_client_count));
     let overflow_permits = Arc::new(Semaphore::new(MAX_OVERFLOW_COUNT));
     loop {
@@ -95,8 +96,8 @@ pub async fn accept_connections(server: Arc<Server>, listener: TcpListener) {
     }
 }
 
-async fn route_connection(
-    server: Arc<Server>,
+async fn route_connection<B: Backend>(
+    server: Arc<Server<B>>,
     socket: TcpStream,
     address: SocketAddr,
     establishment_bound: Instant,
@@ -113,7 +114,7 @@ async fn route_connection(
         first_byte == TLS_HANDSHAKE_MARKER,
         server.settings.tls.is_some(),
     ) {
-        _ if first_byte == PEER_MARKER => server.node.accept_peer(socket.into_std()?),
+        _ if first_byte == PEER_MARKER => B::accept_peer(&server, socket.into_std()?),
         (false, true) => refuse_connection(socket, "this node requires TLS").await?,
         (true, false) => refuse_connection(socket, "this node does not use TLS").await?,
         _ => {
@@ -131,9 +132,12 @@ async fn route_connection(
     Ok(())
 }
 
-async fn route_overflow_connection(server: &Server, socket: TcpStream) -> io::Result<()> {
+async fn route_overflow_connection<B: Backend>(
+    server: &Arc<Server<B>>,
+    socket: TcpStream,
+) -> io::Result<()> {
     if let Ok(Ok(PEER_MARKER)) = timeout(OVERFLOW_TIMEOUT, peek_first_byte(&socket)).await {
-        server.node.accept_peer(socket.into_std()?);
+        B::accept_peer(server, socket.into_std()?);
         return Ok(());
     }
     server.clients.rejected_count.fetch_add(1, Relaxed);

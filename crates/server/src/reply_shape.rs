@@ -33,6 +33,17 @@ impl ReplyShape {
         reports_position: false,
     };
 
+    /// Returns the error that would be the whole reply.
+    pub fn find_bare_error<'a>(
+        &self,
+        result: &'a Result<TransactionResult, CommandError>,
+    ) -> Option<&'a CommandError> {
+        match (self, result.as_ref().map(|result| &result.replies[..])) {
+            (_, Err(error)) | (Self::Single { .. }, Ok([Reply::Error(error)])) => Some(error),
+            _ => None,
+        }
+    }
+
     /// The shape must be `Single`.
     pub fn write_search_response(&self, writer: &mut ReplyWriter, response: &SearchResponse) {
         let Self::Single { reports_position } = self else {

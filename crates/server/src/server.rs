@@ -18,8 +18,8 @@ use vecgraft_cluster::Node;
 use vecgraft_model::CommandError;
 use vecgraft_store::Store;
 
-pub struct Server {
-    pub node: Arc<Node>,
+pub struct Server<B = Arc<Node>> {
+    pub node: B,
     pub settings: Settings,
     pub port: u16,
     pub start_time: Instant,

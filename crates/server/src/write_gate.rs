@@ -60,7 +60,7 @@ impl WriteGate {
     }
 }
 
-impl Server {
+impl<B> Server<B> {
     /// Holds back new bursts until the result is dropped, and waits for those in progress.
     pub async fn pause_writes(&self) -> WritePause<'_> {
         let gate = &*self.write_gate;

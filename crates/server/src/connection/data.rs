@@ -1,14 +1,13 @@
 //! Hands reads and writes to the backend.
 
 use super::Connection;
-use super::reply_queue::WriteSize;
-use crate::backend::PendingWrite;
+use crate::backend::Backend;
 use crate::reply_shape::ReplyShape;
 use crate::requester::{CloseReason, EncodedCommands, ReadRequest, WriteRequest};
 use bytes::Bytes;
 use vecgraft_model::{DataCommand, Position, ReadCommand, Transaction};
 
-impl Connection {
+impl<B: Backend> Connection<B> {
     pub(super) async fn execute_data_command(
         &mut self,
         command: DataCommand,
@@ -37,10 +36,13 @@ impl Connection {
     ) -> Result<(), CloseReason> {
         self.channel.finish_writes().await?;
         self.is_request_unanswered = false;
-        self.channel.unanswered_read_count += 1;
-        (self
-            .backend
-            .execute_reads(&self.server, &mut self.channel, &mut request))
+        self.channel.unanswered_count += 1;
+        B::execute_reads(
+            &self.server,
+            &mut self.session,
+            &mut self.channel,
+            &mut request,
+        )
         .await?;
         if let Some(ReadCommand::Search(search)) = request.reads.pop() {
             self.command_parser.recycle_search(search);
@@ -49,8 +51,13 @@ impl Connection {
     }
 
     pub(super) async fn flush_reads(&mut self) -> Result<(), CloseReason> {
-        if self.channel.unanswered_read_count > 0 {
-            Box::pin(self.backend.flush_reads(&self.server, &mut self.channel)).await?;
+        if self.channel.unanswered_count > 0 {
+            Box::pin(B::flush_reads(
+                &self.server,
+                &mut self.session,
+                &mut self.channel,
+            ))
+            .await?;
         }
         Ok(())
     }
@@ -63,44 +70,16 @@ impl Connection {
         min_position: Option<Position>,
         shape: ReplyShape,
     ) -> Result<(), CloseReason> {
-        let Self {
-            server,
-            channel,
-            backend,
-            ..
-        } = self;
-        let size = WriteSize {
-            request_bytes: byte_count,
-            has_reads: (transaction.iter()).any(|command| matches!(command, DataCommand::Read(_))),
-        };
         let request = WriteRequest {
             transaction,
             encoded,
             byte_count,
             min_position,
-            version: channel.replies.version,
-            conflict_start: channel.late_writes.get_conflict_start(),
+            version: self.channel.replies.version,
+            conflict_start: self.channel.machine.get_conflict_start(),
         };
-        if size.has_reads {
-            channel.wait_for_reply_window().await?;
-        }
-        let preparation = backend.prepare_write(server, channel, &request).await?;
-        channel.admit_write().await?;
-        if server.must_disconnect_writer(channel.get_client()) {
-            channel.get_client().request_drain();
-        }
-        let refusal = channel
-            .pipeline
-            .check_refusal(server.is_accepting_writes())?;
-        let write = match refusal.or(preparation.err()) {
-            Some(error) => PendingWrite::from_error(error),
-            None => {
-                let write = channel.submit_in_order(server, backend, request).await?;
-                (write.get_refusal()).inspect(|error| channel.pipeline.record_refusal(error));
-                write
-            }
-        };
-        channel.replies.push_write(write, shape, size);
-        Ok(())
+        self.channel
+            .submit_write(&self.server, &mut self.session, request, shape)
+            .await
     }
 }

@@ -3,23 +3,18 @@
 //! Invariants: writes are submitted without waiting for their results. Any other command that looks
 //! at the node first waits for the connection's earlier writes, and so sees them.
 
-mod arrival_times;
-mod burst;
 mod channel;
 mod data;
-mod eviction;
+mod input_buffer;
 mod machine;
 mod output_buffer;
-mod read_ahead;
 mod reply_queue;
-mod reservation;
 mod session;
 mod socket;
 mod subscriptions;
 mod transaction;
-mod write_order;
 
-use crate::backend::BackendSession;
+use crate::backend::Backend;
 use crate::clients::Registration;
 use crate::node_commands::{NodeReply, may_hand_over};
 use crate::reply_shape::ReplyShape;
@@ -27,7 +22,7 @@ use crate::requester::CloseReason;
 use crate::server::Server;
 use bytes::Bytes;
 use channel::Channel;
-use machine::LateWriteCheck;
+use machine::{ConnectionMachine, Event, MachineConfig};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -42,23 +37,18 @@ use vecgraft_protocol::{
     SessionCommand,
 };
 
+pub use machine::AUTHENTICATION_TIMEOUT;
 pub use socket::secure_socket;
 
-/// Time that a client has for the TLS handshake, and for authenticating.
-pub const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time after which a pipeline lets the other connections of its event loop run.
 const TIME_SLICE: Duration = Duration::from_micros(500);
-/// Input is discarded for this long after an error, because a reset could drop the error reply.
-const ERROR_LINGER_TIME: Duration = Duration::from_secs(2);
-/// The same for an orderly close. It is short because a shutdown waits for it.
-const DRAIN_LINGER_TIME: Duration = Duration::from_millis(100);
 /// Capacity kept between requests, so that one huge request does not pin its memory.
 const RETAINED_ARGUMENT_COUNT: usize = 256;
 
-struct Connection {
-    server: Arc<Server>,
-    channel: Channel,
-    backend: BackendSession,
+struct Connection<B: Backend> {
+    server: Arc<Server<B>>,
+    channel: Channel<B>,
+    session: B::Session,
     request_parser: RequestParser,
     command_parser: CommandParser,
     arguments: Vec<Bytes>,
@@ -72,8 +62,8 @@ struct Connection {
 }
 
 /// Hands a new client to an event loop.
-pub fn start_connection(
-    server: Arc<Server>,
+pub fn start_connection<B: Backend>(
+    server: Arc<Server<B>>,
     stream: std::net::TcpStream,
     address: SocketAddr,
     connect_time: Instant,
@@ -94,22 +84,27 @@ pub fn start_connection(
     });
 }
 
-impl Connection {
+impl<B: Backend> Connection<B> {
     async fn open(
-        server: Arc<Server>,
+        server: Arc<Server<B>>,
         stream: std::net::TcpStream,
         registration: Registration,
         establishment_bound: Instant,
         permit: OwnedSemaphorePermit,
     ) -> io::Result<Self> {
-        let late_writes =
-            LateWriteCheck::new(registration.client.id, establishment_bound, Instant::now());
+        let config = MachineConfig {
+            client_id: registration.client.id,
+            establishment_bound,
+            requires_password: server.settings.password.is_some(),
+            output_timeout: server.settings.client_output_timeout,
+        };
+        let machine = ConnectionMachine::new(config, Instant::now());
         let handshake = secure_socket(stream.try_into()?, server.settings.tls.as_ref());
         let socket = tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??;
         Ok(Self {
-            channel: Channel::new(server.clone(), socket, registration, late_writes),
+            channel: Channel::new(server.clone(), socket, registration, machine),
             server,
-            backend: BackendSession::default(),
+            session: B::Session::default(),
             request_parser: RequestParser::default(),
             command_parser: CommandParser::default(),
             arguments: Vec::new(),
@@ -152,27 +147,26 @@ impl Connection {
             }
             _ => tracing::debug!(%address, %reason, "closing a client connection"),
         }
-        let linger_time = match reason {
+        let is_error = match reason {
             CloseReason::ClientMemoryLimit(_) => {
-                let unanswered_count =
-                    usize::from(is_request_unanswered) + channel.unanswered_read_count;
-                match channel.refuse_pipeline(&reason, unanswered_count).await {
-                    Ok(()) | Err(CloseReason::Protocol(_)) => ERROR_LINGER_TIME,
+                channel.unanswered_count += usize::from(is_request_unanswered);
+                match channel.refuse_pipeline(&reason).await {
+                    Ok(()) | Err(CloseReason::Protocol(_)) => true,
                     Err(error) => {
                         return tracing::debug!(%address, %error, "cannot refuse a pipeline");
                     }
                 }
             }
-            CloseReason::EndOfInput | CloseReason::CloseRequested => DRAIN_LINGER_TIME,
+            CloseReason::EndOfInput | CloseReason::CloseRequested => false,
             CloseReason::Protocol(_) | CloseReason::HttpRequest => {
                 channel.replies.get_writer().write_error(&reason);
-                ERROR_LINGER_TIME
+                true
             }
             CloseReason::AuthenticationTimeout(_)
             | CloseReason::OutputTimeout(_)
             | CloseReason::Io(_) => return,
         };
-        if let Err(error) = channel.close(linger_time).await {
+        if let Err(error) = channel.close(is_error).await {
             tracing::debug!(%address, %error, "cannot send the last replies");
         }
     }
@@ -210,18 +204,19 @@ impl Connection {
 
     async fn execute_buffered_requests(&mut self) -> Result<(), CloseReason> {
         let mut slice_start = Instant::now();
-        let is_large = self.channel.input.len() >= burst::MIN_PIECE_BYTES;
+        let byte_count = self.channel.input.bytes.len();
         let mut request_count = 0;
         while !self.channel.must_close() && self.parse_request()? {
-            self.channel.release_request_buffer();
+            self.channel.input.release_request();
             request_count += 1;
             self.is_request_unanswered = true;
             self.execute_request().await?;
             self.is_request_unanswered = false;
+            self.channel.machine.finish_request();
             self.charge_session_state(0);
             self.channel.wait_for_reply_capacity().await?;
-            if !self.channel.input.is_empty() && slice_start.elapsed() > TIME_SLICE {
-                self.record_busy_time(slice_start);
+            if !self.channel.input.bytes.is_empty() && slice_start.elapsed() > TIME_SLICE {
+                self.record_busy_time(slice_start.elapsed());
                 self.channel.yield_to_other_connections().await?;
                 slice_start = Instant::now();
             }
@@ -230,11 +225,14 @@ impl Connection {
         if self.channel.must_close() {
             return Err(CloseReason::CloseRequested);
         }
-        let ends_inside_request = !self.channel.input.is_empty();
-        if (request_count > 1 && is_large) || (request_count > 0 && ends_inside_request) {
-            self.channel.pipeline.record_piece();
-        }
-        self.record_busy_time(slice_start);
+        let event = Event::InputParsed {
+            byte_count,
+            request_count,
+            ends_inside_request: !self.channel.input.bytes.is_empty(),
+        };
+        let now = Instant::now();
+        self.channel.machine.handle_event(event, now);
+        self.record_busy_time(now - slice_start);
         self.charge_session_state(0);
         let declared_bytes = self.request_parser.get_declared_bytes();
         let argument_count = self.request_parser.get_declared_argument_count();
@@ -247,7 +245,8 @@ impl Connection {
     /// would make a stock client resend the earlier writes of its pipeline.
     async fn refuse_oversized_request(&mut self, reason: CloseReason) -> Result<(), CloseReason> {
         use ProtocolError::{RequestTooLarge, TooManyArguments};
-        let is_skippable = self.channel.is_authenticated() && self.channel.input.starts_with(b"*");
+        let is_skippable =
+            self.channel.machine.is_authenticated() && self.channel.input.bytes.starts_with(b"*");
         let error =
             match reason {
                 CloseReason::Protocol(
@@ -270,17 +269,15 @@ impl Connection {
     fn charge_session_state(&mut self, request_bytes: usize) {
         let transaction = self.transaction.as_ref();
         let subscriptions = self.subscriptions.as_ref();
-        self.channel.set_external_bytes(
-            request_bytes
-                + transaction.map_or(0, QueuedTransaction::get_byte_count)
-                + subscriptions.map_or(0, Subscriptions::get_memory_bytes)
-                + self.request_parser.get_scratch_bytes(),
-        );
+        self.channel.external_bytes = request_bytes
+            + transaction.map_or(0, QueuedTransaction::get_byte_count)
+            + subscriptions.map_or(0, Subscriptions::get_memory_bytes)
+            + self.request_parser.get_scratch_bytes();
     }
 
     /// Caps the time at two slices, because a longer one was mostly spent waiting.
-    fn record_busy_time(&self, slice_start: Instant) {
-        let busy_ns = slice_start.elapsed().min(2 * TIME_SLICE).as_nanos() as u64;
+    fn record_busy_time(&self, duration: Duration) {
+        let busy_ns = duration.min(2 * TIME_SLICE).as_nanos() as u64;
         self.channel
             .get_client()
             .busy_ns
@@ -288,12 +285,12 @@ impl Connection {
     }
 
     fn parse_request(&mut self) -> Result<bool, CloseReason> {
-        let limits = match self.channel.is_authenticated() {
+        let limits = match self.channel.machine.is_authenticated() {
             true => RequestLimits::AUTHENTICATED,
             false => RequestLimits::UNAUTHENTICATED,
         };
         Ok(self.request_parser.parse_request(
-            &mut self.channel.input,
+            &mut self.channel.input.bytes,
             limits,
             &mut self.arguments,
         )?)
@@ -364,7 +361,7 @@ impl Connection {
             }) => Some(command),
             _ => None,
         };
-        if !self.channel.is_authenticated()
+        if !self.channel.machine.is_authenticated()
             && !matches!(session_command, Some(Auth(_) | Hello { .. } | Quit))
         {
             return Some("NOAUTH Authentication required.");
@@ -386,14 +383,19 @@ impl Connection {
     ) -> Result<(), CloseReason> {
         self.channel.finish_writes().await?;
         if may_hand_over(&command) {
-            self.channel.end_burst();
+            self.channel.end_pipeline();
         }
         let client_id = self.channel.get_client().id;
         let is_shutdown = matches!(command, NodeCommand::Shutdown);
-        let reply = self
-            .backend
-            .execute_node_command(&self.server, &mut self.channel, client_id, command, encoded)
-            .await?;
+        let reply = B::execute_node_command(
+            &self.server,
+            &mut self.session,
+            &mut self.channel,
+            client_id,
+            command,
+            encoded,
+        )
+        .await?;
         match reply {
             // Redis clients take any reply to `SHUTDOWN` for a failure.
             Ok(_) if is_shutdown => return Err(CloseReason::CloseRequested),

@@ -1,16 +1,15 @@
 //! A connection's replies, in request order, some of which wait for their writes to commit.
 
 use super::output_buffer::OutputBuffer;
-use super::reservation::{MAX_WRITE_REPLY_BYTES, discard_large_replies};
 use crate::backend::PendingWrite;
 use crate::clients::LARGE_BUFFER_BYTES;
-use crate::reply_shape::{ReplyShape, count_reply_bytes};
+use crate::reply_shape::{ReplyShape, count_reply_bytes, describe_unfitting_reply};
 use futures_util::FutureExt;
 use std::collections::VecDeque;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use tokio::task::unconstrained;
-use vecgraft_model::{CommandError, Position, TransactionResult};
+use vecgraft_model::{CommandError, Position, Reply, TransactionResult};
 use vecgraft_protocol::{ReplyWriter, RespVersion};
 
 /// Capacity of an empty queue, so that an idle client does not keep its longest pipeline's memory.
@@ -18,8 +17,10 @@ const RETAINED_PENDING_COUNT: usize = 16;
 /// The expected size of the replies that one connection's pending writes may produce. Their real
 /// size is known only after the commit, when back-pressure would be too late.
 const REPLY_WINDOW_BYTES: usize = 4 << 20;
-/// A smaller result does not wait for room, because the budget of reads does not count it meanwhile.
+/// A smaller result does not wait for capacity, because the budget of reads does not count it meanwhile.
 pub const MIN_WAITING_RESULT_BYTES: usize = 1 << 20;
+/// Exceeds the reply to every write command.
+const MAX_WRITE_REPLY_BYTES: usize = 1024;
 
 /// What a submitted transaction holds and produces.
 #[derive(Clone, Copy)]
@@ -29,8 +30,8 @@ pub struct WriteSize {
     pub has_reads: bool,
 }
 
-struct PendingReply {
-    write: PendingWrite,
+struct PendingReply<Write> {
+    write: Write,
     shape: ReplyShape,
     size: WriteSize,
     version: RespVersion,
@@ -46,12 +47,11 @@ fn allocate_reply(buffer: &mut Vec<u8>, reply_bytes: usize) {
     }
 }
 
-#[derive(Default)]
-pub struct ReplyQueue {
+pub struct ReplyQueue<Write> {
     pub version: RespVersion,
     pub output: OutputBuffer,
-    pending: VecDeque<PendingReply>,
-    /// The result of the oldest pending write, and its size, while it waits for room in the budget.
+    pending: VecDeque<PendingReply<Write>>,
+    /// The result of the oldest pending write, and the size of its reservation, while it waits for capacity in the budget.
     unencoded_result: Option<(Result<TransactionResult, CommandError>, usize)>,
     /// Sum of `following_replies` over all pending replies but the last.
     deferred_bytes: usize,
@@ -62,12 +62,25 @@ pub struct ReplyQueue {
     /// How many of those fit [`REPLY_WINDOW_BYTES`], going by the last ones. At least one may run.
     reading_write_window: usize,
     last_write_position: Position,
-    last_acknowledgement_time: Option<Instant>,
-    /// A write of the current burst has, or may have, taken effect.
-    pub has_applied_write: bool,
 }
 
-impl ReplyQueue {
+impl<Write> Default for ReplyQueue<Write> {
+    fn default() -> Self {
+        Self {
+            version: RespVersion::default(),
+            output: OutputBuffer::default(),
+            pending: VecDeque::new(),
+            unencoded_result: None,
+            deferred_bytes: 0,
+            request_bytes: 0,
+            reading_write_count: 0,
+            reading_write_window: 0,
+            last_write_position: Position::default(),
+        }
+    }
+}
+
+impl<Write: PendingWrite> ReplyQueue<Write> {
     /// Returns a writer for the reply to the current request.
     pub fn get_writer(&mut self) -> ReplyWriter<'_> {
         self.get_sized_writer(0)
@@ -83,20 +96,8 @@ impl ReplyQueue {
         ReplyWriter::new(buffer, self.version)
     }
 
-    /// Makes `result` the reply to the current request. No write may be pending.
-    pub fn write_result(
-        &mut self,
-        shape: &ReplyShape,
-        result: Result<TransactionResult, CommandError>,
-        accepts_writes: bool,
-    ) {
-        let may_resend = !self.has_applied_write && !accepts_writes;
-        let reply_bytes = result.as_ref().map_or(0, count_reply_bytes);
-        shape.write_result(&mut self.get_sized_writer(reply_bytes), result, may_resend);
-    }
-
     /// Makes the result of `write` the reply to the current request.
-    pub fn push_write(&mut self, write: PendingWrite, shape: ReplyShape, size: WriteSize) {
+    pub fn push_write(&mut self, write: Write, shape: ReplyShape, size: WriteSize) {
         self.request_bytes += size.request_bytes;
         self.reading_write_count += usize::from(size.has_reads);
         self.deferred_bytes += self.get_last_deferred_bytes();
@@ -110,73 +111,63 @@ impl ReplyQueue {
         });
     }
 
-    /// Encodes the replies of the oldest writes that have finished. `poll_reservation` gets the size
-    /// of a large one first, and returns whether it fits.
-    pub fn poll_writes(
-        &mut self,
-        context: &mut Context,
-        record_latency: impl Fn(Duration),
-        mut record_refusal: impl FnMut(&CommandError),
-        mut poll_reservation: impl FnMut(usize, &mut Context) -> Poll<bool>,
-    ) {
-        while let Some(oldest) = self.pending.front_mut() {
-            let (mut result, result_bytes) = match self.unencoded_result.take() {
-                Some(unencoded_result) => unencoded_result,
-                None => match unconstrained(&mut oldest.write).poll_unpin(context) {
-                    Poll::Ready(result) => {
-                        let result_bytes = result.as_ref().map_or(0, count_reply_bytes);
-                        (result, result_bytes)
-                    }
-                    Poll::Pending => return,
-                },
-            };
-            if oldest.size.has_reads && result_bytes > MAX_WRITE_REPLY_BYTES {
-                match poll_reservation(result_bytes, context) {
-                    Poll::Ready(true) => allocate_reply(self.output.get_last_chunk(), result_bytes),
-                    Poll::Ready(false) => discard_large_replies(&mut result),
-                    Poll::Pending => return self.unencoded_result = Some((result, result_bytes)),
-                }
-            }
-            let finished = self.pending.pop_front().expect("the queue has a front");
-            let now = Instant::now();
-            record_latency(now - finished.submit_time);
-            self.has_applied_write |= matches!(result, Ok(_) | Err(CommandError::Timeout(_)));
-            if let (Err(error), false) = (&result, self.has_applied_write) {
-                record_refusal(error);
-            }
-            if let Ok(result) = &result {
-                self.last_acknowledgement_time = Some(now);
-                self.last_write_position = self.last_write_position.max(result.position);
-            }
-            let chunk = self.output.get_last_chunk();
-            let old_length = chunk.len();
-            let writer = &mut ReplyWriter::new(chunk, finished.version);
-            (finished.shape).write_result(writer, result, !self.has_applied_write);
-            let reply_bytes = chunk.len() - old_length;
-            (self.output.get_last_chunk()).extend_from_slice(&finished.following_replies);
-            self.request_bytes -= finished.size.request_bytes;
-            if finished.size.has_reads {
-                self.reading_write_count -= 1;
-                // The window doubles with each round trip, and shrinks at once.
-                self.reading_write_window =
-                    (self.reading_write_window + 1).min(REPLY_WINDOW_BYTES / reply_bytes);
-            }
-            if self.pending.is_empty() {
-                self.pending.shrink_to(RETAINED_PENDING_COUNT);
-            } else {
-                self.deferred_bytes -= finished.following_replies.len();
-            }
+    /// Returns `Some` if the oldest pending write has finished, with the bytes to reserve for its reply.
+    pub fn poll_oldest_write(&mut self, context: &mut Context) -> Option<usize> {
+        let oldest = self.pending.front_mut()?;
+        if self.unencoded_result.is_none()
+            && let Poll::Ready(result) = unconstrained(&mut oldest.write).poll_unpin(context)
+        {
+            let result_bytes = result.as_ref().map_or(0, count_reply_bytes);
+            let is_large = oldest.size.has_reads && result_bytes > MAX_WRITE_REPLY_BYTES;
+            self.unencoded_result = Some((result, usize::from(is_large) * result_bytes));
         }
+        self.unencoded_result
+            .as_ref()
+            .map(|(_, reservation_bytes)| *reservation_bytes)
+    }
+
+    /// Encodes the reply for which `poll_oldest_write` has returned `Some`, and returns the time of its
+    /// submission. `report_result` returns whether an error may provoke a resend.
+    pub fn encode_oldest_write(
+        &mut self,
+        is_reserved: bool,
+        report_result: impl FnOnce(Result<(), &CommandError>) -> bool,
+    ) -> Instant {
+        let (mut result, reservation_bytes) =
+            self.unencoded_result.take().expect("a write has finished");
+        let finished = self.pending.pop_front().expect("the queue has a front");
+        match is_reserved {
+            true => allocate_reply(self.output.get_last_chunk(), reservation_bytes),
+            false => discard_large_replies(&mut result),
+        }
+        let may_resend = report_result(result.as_ref().map(drop));
+        if let Ok(result) = &result {
+            self.last_write_position = self.last_write_position.max(result.position);
+        }
+        let chunk = self.output.get_last_chunk();
+        let old_length = chunk.len();
+        let writer = &mut ReplyWriter::new(chunk, finished.version);
+        finished.shape.write_result(writer, result, may_resend);
+        let reply_bytes = chunk.len() - old_length;
+        (self.output.get_last_chunk()).extend_from_slice(&finished.following_replies);
+        self.request_bytes -= finished.size.request_bytes;
+        if finished.size.has_reads {
+            self.reading_write_count -= 1;
+            // The window doubles with each round trip, and shrinks at once.
+            self.reading_write_window =
+                (self.reading_write_window + 1).min(REPLY_WINDOW_BYTES / reply_bytes);
+        }
+        if self.pending.is_empty() {
+            self.pending.shrink_to(RETAINED_PENDING_COUNT);
+        } else {
+            self.deferred_bytes -= finished.following_replies.len();
+        }
+        finished.submit_time
     }
 
     /// Returns whether every reply has reached the socket.
     pub fn is_empty(&self) -> bool {
         self.pending.is_empty() && self.output.get_unsent_bytes().is_empty()
-    }
-
-    /// Returns whether the client may resend writes that were applied, if its connection is lost.
-    pub fn has_written(&self) -> bool {
-        self.last_acknowledgement_time.is_some() || !self.pending.is_empty()
     }
 
     pub fn get_pending_write_count(&self) -> usize {
@@ -185,10 +176,6 @@ impl ReplyQueue {
 
     pub fn get_last_write_position(&self) -> Position {
         self.last_write_position
-    }
-
-    pub fn get_last_acknowledgement_time(&self) -> Option<Instant> {
-        self.last_acknowledgement_time
     }
 
     /// Returns whether one more transaction with both reads and writes may be submitted.
@@ -205,12 +192,25 @@ impl ReplyQueue {
 
     /// Returns the memory of the writes that wait for their results.
     pub fn get_pending_write_bytes(&self) -> usize {
-        self.request_bytes + self.pending.len() * size_of::<PendingReply>()
+        self.request_bytes + self.pending.len() * size_of::<PendingReply<Write>>()
     }
 
     fn get_last_deferred_bytes(&self) -> usize {
         self.pending
             .back()
             .map_or(0, |pending| pending.following_replies.len())
+    }
+}
+
+/// Replaces the large replies of a committed transaction by errors, and keeps those of its writes.
+fn discard_large_replies(result: &mut Result<TransactionResult, CommandError>) {
+    for reply in result.iter_mut().flat_map(|result| &mut result.replies) {
+        let reply_bytes = reply.count_bytes();
+        if reply_bytes > MAX_WRITE_REPLY_BYTES {
+            *reply = Reply::Error(CommandError::OutOfMemory(format!(
+                "{}; the writes of its transaction were applied",
+                describe_unfitting_reply(reply_bytes)
+            )));
+        }
     }
 }

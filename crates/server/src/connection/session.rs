@@ -1,8 +1,11 @@
 //! Executes the commands that read or change only their own connection.
 
+use super::machine::Event;
 use super::{CloseReason, Connection};
+use crate::backend::Backend;
 use crate::node_commands::{REDIS_VERSION, list_modules};
-use std::time::Duration;
+use crate::requester::{Requester, WaitReason};
+use std::time::{Duration, Instant};
 use vecgraft_model::Reply;
 use vecgraft_protocol::{Credentials, RespVersion, SessionCommand, build_map, build_text};
 
@@ -21,7 +24,7 @@ pub(super) fn create_stateless_reply(command: &SessionCommand) -> Option<Reply> 
     }
 }
 
-impl Connection {
+impl<B: Backend> Connection<B> {
     pub(super) async fn execute_session_command(
         &mut self,
         command: SessionCommand,
@@ -103,11 +106,13 @@ impl Connection {
             return Ok(is_accepted);
         };
         if password.is_match(&credentials.password) && is_default_user {
-            self.channel.mark_authenticated();
+            self.channel
+                .machine
+                .handle_event(Event::Authenticated, Instant::now());
             return Ok(true);
         }
         self.channel
-            .wait_for(tokio::time::sleep(WRONG_PASSWORD_DELAY))
+            .wait_for(WaitReason::Other, tokio::time::sleep(WRONG_PASSWORD_DELAY))
             .await?;
         let message = "WRONGPASS invalid username-password pair or user is disabled.";
         self.channel.replies.get_writer().write_error(message);
@@ -136,7 +141,7 @@ impl Connection {
         {
             return Ok(());
         }
-        if !self.channel.is_authenticated() {
+        if !self.channel.machine.is_authenticated() {
             let message =
                 "NOAUTH HELLO needs an authenticated client, or the option AUTH default <password>";
             self.channel.replies.get_writer().write_error(message);
@@ -146,7 +151,7 @@ impl Connection {
             self.channel.get_client().labels.lock().name = name;
         }
         self.channel.replies.version = version;
-        let is_primary = self.server.is_primary();
+        let is_primary = B::is_primary(&self.server);
         self.write_reply(&build_map([
             ("server", build_text("vecgraft")),
             ("version", build_text(REDIS_VERSION)),

@@ -1,8 +1,11 @@
 //! A client's socket, with or without TLS.
 
 use super::machine::SocketStatus;
+use futures_util::FutureExt;
 use std::io;
 use std::os::fd::AsFd;
+use std::task::{Context, Poll};
+use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
@@ -23,6 +26,22 @@ pub(super) fn get_tcp_stream(socket: &mut Socket) -> &mut TcpStream {
         Either::Left(stream) => stream,
         Either::Right(tls_stream) => tls_stream.get_mut().0,
     }
+}
+
+/// Is ready if a read may return input or its end.
+pub(super) fn poll_readable(socket: &mut Socket, context: &mut Context) -> Poll<io::Result<()>> {
+    match socket {
+        Either::Right(tls_stream) if !tls_stream.get_ref().1.wants_read() => Poll::Ready(Ok(())),
+        _ => get_tcp_stream(socket).poll_read_ready(context),
+    }
+}
+
+/// Returns whether the event loop has seen a FIN or a reset, even if input is left.
+pub(super) fn is_read_closed(socket: &mut Socket) -> io::Result<bool> {
+    let readiness = get_tcp_stream(socket)
+        .ready(Interest::READABLE)
+        .now_or_never();
+    Ok((readiness.transpose()?).is_some_and(|readiness| readiness.is_read_closed()))
 }
 
 /// Asks the kernel, not the event loop, whose readiness can be stale.

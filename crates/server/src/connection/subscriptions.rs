@@ -1,7 +1,8 @@
 //! `SUBSCRIBE` and `PSUBSCRIBE`. The only messages are Sentinel events.
 
 use super::Connection;
-use crate::sentinel::{SentinelEvent, subscribe_to_events};
+use crate::backend::Backend;
+use crate::sentinel::SentinelEvent;
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use tokio::sync::broadcast;
@@ -53,7 +54,7 @@ impl Subscriptions {
     }
 }
 
-impl Connection {
+impl<B: Backend> Connection<B> {
     /// RESP2 cannot tell messages from replies, so it allows few commands while subscribed.
     pub(super) fn is_in_resp2_subscriber_mode(&self) -> bool {
         self.subscriptions.is_some() && self.channel.replies.version == RespVersion::Resp2
@@ -72,7 +73,7 @@ impl Connection {
             ));
         }
         let subscriptions = self.subscriptions.get_or_insert_with(|| Subscriptions {
-            events: subscribe_to_events(&self.server),
+            events: B::subscribe_to_events(&self.server),
             entries: BTreeSet::new(),
         });
         let kind = if is_pattern {

@@ -2,6 +2,7 @@
 
 use super::session::create_stateless_reply;
 use super::{CloseReason, Connection};
+use crate::backend::Backend;
 use crate::reply_shape::{ReplyShape, ReplySlot};
 use crate::requester::{EncodedCommands, ReadRequest};
 use bytes::Bytes;
@@ -85,7 +86,7 @@ impl QueuedTransaction {
     }
 }
 
-impl Connection {
+impl<B: Backend> Connection<B> {
     pub(super) async fn execute_in_transaction(
         &mut self,
         request: Result<Request, CommandError>,

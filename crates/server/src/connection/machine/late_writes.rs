@@ -82,6 +82,14 @@ impl LateWriteCheck {
         self.conflict_start
     }
 
+    pub fn has_input_ended(&self) -> bool {
+        self.has_input_ended
+    }
+
+    pub fn record_end_of_input(&mut self) {
+        self.has_input_ended = true;
+    }
+
     /// `read_time` precedes the read, and a `byte_count` of 0 is the end of the input.
     pub fn record_input(&mut self, byte_count: usize, read_time: Instant) {
         self.first_read_time.get_or_insert(read_time);
@@ -166,6 +174,3 @@ impl LateWriteCheck {
         is_large
     }
 }
-
-#[cfg(test)]
-mod tests;

@@ -1,49 +1,56 @@
-//! Executes the requests of one connection that need data or the cluster.
+//! The backend of a node: its own store and write queue.
 
+use super::{Backend, PendingWrite};
 use crate::clients::Client;
 use crate::node_commands::{NodeReply, execute_node_command};
 use crate::reads;
 use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason, WriteRequest};
-use crate::sentinel::is_writing_to_former_primary;
+use crate::sentinel::{SentinelEvent, is_writing_to_former_primary, subscribe_to_events};
 use crate::server::Server;
 use bytes::Bytes;
 use std::io;
 use std::sync::Arc;
+use tokio::sync::broadcast;
+use vecgraft_cluster::Node;
 use vecgraft_model::{CommandError, NodeRole};
 use vecgraft_protocol::NodeCommand;
 
-pub use vecgraft_cluster::PendingWrite;
+impl PendingWrite for vecgraft_cluster::PendingWrite {
+    fn from_error(error: CommandError) -> Self {
+        Self::from_error(error)
+    }
 
-/// What the backend knows of one connection.
-#[derive(Default)]
-pub struct BackendSession {}
+    fn get_refusal(&self) -> Option<&CommandError> {
+        self.get_refusal()
+    }
+}
 
-impl BackendSession {
-    /// Writes the reply to `request`, or takes it and defers the reply to `flush_reads`. The earlier
-    /// writes of the connection have finished.
-    pub fn execute_reads<'a>(
-        &'a mut self,
-        server: &'a Arc<Server>,
-        requester: &'a mut impl Requester,
-        request: &'a mut ReadRequest,
+impl Backend for Arc<Node> {
+    type Session = ();
+    type PendingWrite = vecgraft_cluster::PendingWrite;
+
+    const WATCHES_CLIENT_INPUT: bool = false;
+
+    fn execute_reads(
+        server: &Arc<Server>,
+        _session: &mut (),
+        requester: &mut impl Requester,
+        request: &mut ReadRequest,
     ) -> impl Future<Output = Result<(), CloseReason>> {
         reads::execute_reads(server, requester, request)
     }
 
-    /// Writes every deferred reply. It is called, if there is one, before any request that is no read and
-    /// before the connection waits for input.
-    pub async fn flush_reads(
-        &mut self,
+    async fn flush_reads(
         _server: &Arc<Server>,
+        _session: &mut (),
         _requester: &mut impl Requester,
     ) -> Result<(), CloseReason> {
         Ok(())
     }
 
-    /// Waits until `request` can be submitted. The inner error is its reply.
-    pub async fn prepare_write(
-        &mut self,
+    async fn prepare_write(
         server: &Arc<Server>,
+        _session: &mut (),
         requester: &mut impl Requester,
         request: &WriteRequest,
     ) -> Result<Result<(), CommandError>, CloseReason> {
@@ -55,19 +62,18 @@ impl BackendSession {
         Ok(result)
     }
 
-    /// The writes of all connections take effect in the order of these calls.
-    pub fn submit_write(
-        &mut self,
+    fn submit_write(
         server: &Arc<Server>,
+        _session: &mut (),
         _client: &Arc<Client>,
         request: WriteRequest,
-    ) -> PendingWrite {
+    ) -> Self::PendingWrite {
         server.node.submit(request.transaction, request.byte_count)
     }
 
-    pub async fn execute_node_command(
-        &mut self,
+    async fn execute_node_command(
         server: &Arc<Server>,
+        _session: &mut (),
         requester: &mut impl Requester,
         client_id: u64,
         command: NodeCommand,
@@ -83,26 +89,24 @@ impl BackendSession {
         let task = tokio::spawn(execution);
         Ok((requester.wait_for(WaitReason::Other, task).await?).map_err(io::Error::from)?)
     }
-}
 
-impl Server {
-    /// While this is true, no read gets an error that makes a client resend its pipeline.
-    pub fn is_accepting_writes(&self) -> bool {
-        self.node.is_accepting_writes()
+    fn is_accepting_writes(server: &Server) -> bool {
+        server.node.is_accepting_writes()
     }
 
-    /// Returns the role that `HELLO` reports.
-    pub fn is_primary(&self) -> bool {
-        self.node.get_status().role == NodeRole::Primary
+    fn is_primary(server: &Server) -> bool {
+        server.node.get_status().role == NodeRole::Primary
     }
 
-    /// Returns whether `client`, which is about to write, must reconnect to find the primary.
-    pub fn must_disconnect_writer(&self, client: &Client) -> bool {
-        is_writing_to_former_primary(self, client)
+    fn must_disconnect_writer(server: &Server, client: &Client) -> bool {
+        is_writing_to_former_primary(server, client)
     }
 
-    /// Returns whether the backend calls `Client::has_input_ended`, which takes a second descriptor.
-    pub fn watches_client_input(&self) -> bool {
-        false
+    fn accept_peer(server: &Arc<Server>, socket: std::net::TcpStream) {
+        server.node.accept_peer(socket);
+    }
+
+    fn subscribe_to_events(server: &Server) -> broadcast::Receiver<SentinelEvent> {
+        subscribe_to_events(server)
     }
 }

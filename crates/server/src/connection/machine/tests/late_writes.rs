@@ -1,8 +1,10 @@
-use super::*;
+use crate::connection::machine::late_writes::{LateWriteCheck, SocketStatus, WriteDecision};
+use crate::write_order::{RecentWrites, WriteScope};
 use WriteDecision::*;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use std::convert::Infallible;
+use std::time::{Duration, Instant};
 
 const KEY_HASH: u64 = 1;
 
@@ -184,10 +186,7 @@ fn wait_for_a_close_behind_a_backlog_but_not_for_a_steady_stream() {
         world.now = deadline.unwrap();
         world.read_socket(100_000, true);
     }
-    assert_eq!(
-        (world.now - resume_time).as_millis(),
-        BACKLOG_TIMEOUT.as_millis()
-    );
+    assert_eq!((world.now - resume_time).as_millis(), 100);
 }
 
 #[test]

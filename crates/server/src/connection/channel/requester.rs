@@ -1,0 +1,112 @@
+//! What a backend may do with a connection.
+
+use super::Channel;
+use crate::backend::Backend;
+use crate::clients::LARGE_BUFFER_BYTES;
+use crate::reply_shape::{ReplyShape, count_reply_bytes};
+use crate::requester::{CloseReason, Requester, WaitReason};
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Instant;
+use vecgraft_model::{CommandError, Position, SearchResponse, TransactionResult};
+use vecgraft_protocol::RespVersion;
+
+impl<B: Backend> Channel<B> {
+    /// Makes `result` the reply to a request that is no write. No write may be pending.
+    pub fn encode_result(
+        &mut self,
+        shape: &ReplyShape,
+        result: Result<TransactionResult, CommandError>,
+    ) {
+        let may_resend = shape.find_bare_error(&result).is_some_and(|error| {
+            let accepts_writes = B::is_accepting_writes(&self.server);
+            self.machine
+                .admit_read_error(error, accepts_writes, Instant::now())
+        });
+        let reply_bytes = result.as_ref().map_or(0, count_reply_bytes);
+        shape.write_result(
+            &mut self.replies.get_sized_writer(reply_bytes),
+            result,
+            may_resend,
+        );
+    }
+
+    fn finish_read(&mut self) {
+        assert!(self.unanswered_count > 0, "a read gets one reply");
+        self.unanswered_count -= 1;
+        self.machine.finish_request();
+    }
+}
+
+impl<B: Backend> Requester for Channel<B> {
+    fn get_loop_index(&self) -> usize {
+        self.loop_index
+    }
+
+    fn get_resp_version(&self) -> RespVersion {
+        self.replies.version
+    }
+
+    fn get_arrival_time(&self) -> Instant {
+        self.machine
+            .get_arrival_times()
+            .get_arrival_time(self.get_backlog_bytes())
+    }
+
+    fn get_newest_arrival_time(&self) -> Instant {
+        self.machine.get_arrival_times().get_newest_time()
+    }
+
+    fn get_backlog_bytes(&self) -> usize {
+        self.input.bytes.len() + self.input.get_read_ahead_bytes()
+    }
+
+    fn get_written_position(&self) -> Position {
+        self.replies.get_last_write_position()
+    }
+
+    async fn wait_for<T: Send>(
+        &mut self,
+        reason: WaitReason,
+        future: impl Future<Output = T> + Send,
+    ) -> Result<T, CloseReason> {
+        let mut future = pin!(future);
+        if let Poll::Ready(output) =
+            poll_fn(|context| Poll::Ready(future.as_mut().poll(context))).await
+        {
+            return Ok(output);
+        }
+        // A second poll in the same turn would end a `yield_now`.
+        let mut was_polled = true;
+        self.wait_until(reason, |_, context| match std::mem::take(&mut was_polled) {
+            true => Poll::Pending,
+            false => future.as_mut().poll(context),
+        })
+        .await
+    }
+
+    fn try_reserve_reply(&mut self, byte_count: usize) -> bool {
+        byte_count < LARGE_BUFFER_BYTES || self.registration.try_reserve_with_headroom(byte_count)
+    }
+
+    async fn reserve_reply(&mut self, byte_count: usize) -> Result<bool, CloseReason> {
+        let is_reserved = self.wait_for_reservation(|_| byte_count).await?;
+        self.external_bytes += usize::from(is_reserved) * byte_count;
+        Ok(is_reserved)
+    }
+
+    fn write_result(
+        &mut self,
+        shape: &ReplyShape,
+        result: Result<TransactionResult, CommandError>,
+    ) {
+        self.finish_read();
+        self.encode_result(shape, result);
+    }
+
+    fn write_search_response(&mut self, shape: &ReplyShape, response: &SearchResponse) {
+        self.finish_read();
+        shape.write_search_response(&mut self.replies.get_writer(), response);
+    }
+}

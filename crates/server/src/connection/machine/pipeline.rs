@@ -1,0 +1,303 @@
+//! Finds where a client's pipeline ends, and keeps its outcome uniform.
+//!
+//! RESP does not mark pipelines. A small one arrives at once, and a large one in pieces with pauses.
+//! So a pipeline lasts until the connection has neither input nor pending writes, and no piece has
+//! arrived within `PIECE_TIMEOUT`.
+//!
+//! Invariant: a pipeline with an applied write gets no error that provokes a resend, and one that has
+//! got such an error submits no further write.
+
+use super::flow_control::{FlowControl, ReadAheadMode};
+use super::messages::{Action, CloseRequest, Status, Wait};
+use crate::requester::{CloseReason, WaitReason};
+use std::time::{Duration, Instant};
+use vecgraft_model::CommandError;
+
+/// Several requests that arrive together are a piece of a pipeline if the last is incomplete, or if
+/// they have this size. redis-py sends the smallest pieces.
+const MIN_PIECE_BYTES: usize = 6000;
+/// The longest pause between two pieces, such as a garbage collection in the client.
+pub const PIECE_TIMEOUT: Duration = Duration::from_millis(300);
+/// Any other client that gets no replies and sends nothing for this long has sent all.
+pub const INPUT_IDLE_TIMEOUT: Duration = Duration::from_millis(20);
+/// The longest pause inside a request that is being dropped.
+pub const DISCARDED_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection that must close answers further pieces for this long.
+pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// Cuts the last input of a client that sends without a pause, whatever replies it gets.
+const LAST_INPUT_TIMEOUT: Duration = Duration::from_millis(100);
+/// The same if it sends pieces. It leaves time to execute them before a handover stops waiting.
+const LAST_PIECE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A node that accepts writes refuses the rest of a refused pipeline for this long, and then closes.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+enum Outcome {
+    #[default]
+    Undecided,
+    /// A write has, or may have, taken effect.
+    Applied,
+    /// The client resends the pipeline after `error`, so later writes get it too until `deadline`.
+    Refused {
+        error: CommandError,
+        deadline: Instant,
+    },
+}
+
+/// A handover waits while any connection holds a write permit.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum WritePermit {
+    #[default]
+    Released,
+    Held,
+    /// A handover or a close waits. The connection reads the rest of the pipeline, and sends no replies,
+    /// which would make the client send more.
+    Collecting {
+        start_time: Instant,
+        idle_timeout: Duration,
+    },
+    /// The connection executes its last input. `is_cut` if the client was still sending.
+    Finishing {
+        is_cut: bool,
+    },
+}
+
+#[derive(Default)]
+pub struct Pipeline {
+    outcome: Outcome,
+    permit: WritePermit,
+    /// A further piece is expected until this time.
+    piece_deadline: Option<Instant>,
+    drain_deadline: Option<Instant>,
+    /// A request has waited for an index, a holder, a position or a reservation.
+    pub has_waited_for_data: bool,
+}
+
+impl Pipeline {
+    pub fn record_input(&mut self, byte_count: usize, now: Instant) {
+        if self.is_collecting_input() && byte_count >= MIN_PIECE_BYTES {
+            self.piece_deadline = Some(now + PIECE_TIMEOUT);
+        }
+    }
+
+    pub fn record_requests(
+        &mut self,
+        byte_count: usize,
+        request_count: usize,
+        ends_inside_request: bool,
+        now: Instant,
+    ) {
+        if (request_count > 1 && byte_count >= MIN_PIECE_BYTES)
+            || (request_count > 0 && ends_inside_request)
+        {
+            self.piece_deadline = Some(now + PIECE_TIMEOUT);
+        }
+    }
+
+    pub fn record_write_permit(&mut self) {
+        assert!(
+            !self.holds_write_permit(),
+            "a connection holds one write permit"
+        );
+        self.permit = WritePermit::Held;
+    }
+
+    pub fn release_write_permit(&mut self) {
+        self.permit = WritePermit::Released;
+    }
+
+    /// The errors of later writes that were refused meanwhile have not been encoded yet.
+    pub fn record_applied_write(&mut self) {
+        self.outcome = Outcome::Applied;
+    }
+
+    pub fn record_refusal(&mut self, error: &CommandError, now: Instant) {
+        if error.provokes_resend() && matches!(self.outcome, Outcome::Undecided) {
+            let (error, deadline) = (error.clone(), now + REFUSAL_TIMEOUT);
+            self.outcome = Outcome::Refused { error, deadline };
+        }
+    }
+
+    /// Fails if the client never pauses although the node `accepts_writes`: only a new connection then
+    /// starts a new pipeline.
+    pub fn check_refusal(
+        &mut self,
+        accepts_writes: bool,
+        now: Instant,
+    ) -> Result<Option<CommandError>, CloseReason> {
+        let Outcome::Refused { error, deadline } = &mut self.outcome else {
+            return Ok(None);
+        };
+        if !accepts_writes {
+            *deadline = now + REFUSAL_TIMEOUT;
+        }
+        match now < *deadline {
+            true => Ok(Some(error.clone())),
+            false => Err(CloseReason::CloseRequested),
+        }
+    }
+
+    pub fn has_applied_write(&self) -> bool {
+        matches!(self.outcome, Outcome::Applied)
+    }
+
+    pub fn holds_write_permit(&self) -> bool {
+        !matches!(self.permit, WritePermit::Released)
+    }
+
+    pub fn is_collecting_input(&self) -> bool {
+        matches!(self.permit, WritePermit::Collecting { .. })
+    }
+
+    pub fn has_last_input(&self) -> bool {
+        matches!(self.permit, WritePermit::Finishing { .. })
+    }
+
+    pub fn must_close(&self, close_request: CloseRequest) -> bool {
+        match close_request {
+            CloseRequest::None => false,
+            CloseRequest::Drain => !self.holds_write_permit() && !self.has_applied_write(),
+            CloseRequest::Immediate => true,
+        }
+    }
+
+    pub fn choose_read_ahead(&self, wait: Wait) -> ReadAheadMode {
+        match wait {
+            _ if self.has_last_input() => ReadAheadMode::Suspended,
+            _ if self.holds_write_permit() || self.has_waited_for_data => ReadAheadMode::Unlimited,
+            Wait::Yield | Wait::Request(WaitReason::Queue) => ReadAheadMode::Queue,
+            _ => ReadAheadMode::MinimumRate,
+        }
+    }
+
+    pub fn get_input_action(
+        &mut self,
+        status: &Status,
+        flow: &FlowControl,
+        now: Instant,
+    ) -> Result<Action, CloseReason> {
+        if status.close_request == CloseRequest::Immediate {
+            return Err(CloseReason::CloseRequested);
+        }
+        if status.buffers.is_discarding_request {
+            self.piece_deadline = Some(flow.last_input_time + PIECE_TIMEOUT);
+        }
+        if let Some(action) = self.advance_handover(status, flow, now) {
+            return Ok(action);
+        }
+        if flow.has_read_all_input && status.buffers.read_ahead_bytes == 0 {
+            return Err(CloseReason::EndOfInput);
+        }
+        let action = match status.is_socket_empty && status.buffers.read_ahead_bytes == 0 {
+            true => Action::Sleep {
+                deadline: self.check_end(status, flow, now)?,
+            },
+            false => Action::Receive,
+        };
+        match self.must_close(status.close_request) {
+            true => Err(CloseReason::CloseRequested),
+            false => Ok(action),
+        }
+    }
+
+    /// Ends the pipeline of a connection without input, or returns when to check again.
+    fn check_end(
+        &mut self,
+        status: &Status,
+        flow: &FlowControl,
+        now: Instant,
+    ) -> Result<Option<Instant>, CloseReason> {
+        let buffers = &status.buffers;
+        if buffers.is_discarding_request && !status.is_shutting_down {
+            let deadline = flow.last_input_time + DISCARDED_REQUEST_TIMEOUT;
+            return (now < deadline)
+                .then_some(Some(deadline))
+                .ok_or(CloseReason::CloseRequested);
+        }
+        if buffers.pending_write_count > 0 || (buffers.input_bytes > 0 && !status.is_shutting_down)
+        {
+            return Ok(None);
+        }
+        if self.piece_deadline <= Some(now) {
+            *self = Self::default();
+        }
+        let has_state = self.holds_write_permit()
+            || self.has_waited_for_data
+            || !matches!(self.outcome, Outcome::Undecided);
+        Ok(self.piece_deadline.filter(|_| has_state))
+    }
+
+    /// Moves toward the release of the write permit while a handover or a close waits for it. Returns
+    /// `None` if the connection may receive input.
+    fn advance_handover(
+        &mut self,
+        status: &Status,
+        flow: &FlowControl,
+        now: Instant,
+    ) -> Option<Action> {
+        let (buffers, is_draining) = (&status.buffers, status.close_request == CloseRequest::Drain);
+        let has_pending_writes = buffers.pending_write_count > 0;
+        if self.permit == WritePermit::Held && (is_draining || status.is_handover_pending) {
+            self.permit = match has_pending_writes || self.has_applied_write() {
+                true => WritePermit::Collecting {
+                    start_time: now,
+                    idle_timeout: INPUT_IDLE_TIMEOUT,
+                },
+                false => WritePermit::Released,
+            };
+        }
+        if let Some(action) = self.collect_last_input(status, flow, now) {
+            return Some(action);
+        }
+        let (WritePermit::Finishing { is_cut }, 0) = (self.permit, buffers.read_ahead_bytes) else {
+            return None;
+        };
+        if has_pending_writes {
+            return Some(Action::Sleep { deadline: None });
+        }
+        let is_incomplete = is_cut || buffers.input_bytes > 0 || buffers.is_discarding_request;
+        let has_timed_out =
+            is_draining && now > *self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT);
+        match is_incomplete && !has_timed_out {
+            // The handover proceeds, but the rest still belongs to the applied writes.
+            true => self.release_write_permit(),
+            false => *self = Self::default(),
+        }
+        None
+    }
+
+    fn collect_last_input(
+        &mut self,
+        status: &Status,
+        flow: &FlowControl,
+        now: Instant,
+    ) -> Option<Action> {
+        let WritePermit::Collecting {
+            start_time,
+            idle_timeout,
+        } = &mut self.permit
+        else {
+            return None;
+        };
+        let progress_time = flow.last_input_time.max(*start_time);
+        let mut timeout = LAST_INPUT_TIMEOUT;
+        if self.piece_deadline > Some(progress_time) {
+            (*idle_timeout, timeout) = (PIECE_TIMEOUT, LAST_PIECE_TIMEOUT);
+        }
+        let deadline = progress_time + *idle_timeout;
+        let is_complete = flow.has_read_all_input || (status.is_socket_empty && now >= deadline);
+        let lacks_budget = status.budget.is_low && !status.budget.has_read_ahead_capacity;
+        if is_complete || lacks_budget || progress_time > *start_time + timeout {
+            self.permit = WritePermit::Finishing {
+                is_cut: !is_complete,
+            };
+            return None;
+        }
+        Some(match status.is_socket_empty {
+            true => Action::Sleep {
+                deadline: Some(deadline),
+            },
+            false => Action::ReadAhead,
+        })
+    }
+}

@@ -1,0 +1,75 @@
+//! Decides how long a large request or reply waits for capacity in the client budget.
+//!
+//! The connections that hold the budget may wait for each other, and a client resends its pipeline after
+//! a timeout of its own. So after `RESERVATION_TIMEOUT` a connection evicts others, or fails.
+
+use std::time::{Duration, Instant};
+
+/// The wait before an eviction, and the one for its effect. Together they are below the 5 s socket
+/// timeout of redis-py.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(5);
+/// A shortage has ended once the connection has not met it for this long.
+const SHORTAGE_END_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// An operation on the client budget, which returns whether it has succeeded.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum ReservationStep {
+    ReserveWithHeadroom,
+    Reserve,
+    /// Succeeds if it frees capacity, or if an earlier eviction, with `is_repeated`, still may.
+    Evict {
+        is_repeated: bool,
+    },
+}
+
+/// All reservations of a connection during one shortage share one timeout.
+#[derive(Default)]
+pub struct Shortage {
+    /// The times of the first and the last failed attempt.
+    attempt_times: Option<(Instant, Instant)>,
+    /// When the current reservation first evicted a connection.
+    eviction_time: Option<Instant>,
+    retry_time: Option<Instant>,
+}
+
+impl Shortage {
+    /// Returns whether the reservation has succeeded, or `None` if the caller must retry.
+    pub fn advance_reservation(
+        &mut self,
+        now: Instant,
+        mut perform_step: impl FnMut(ReservationStep) -> bool,
+    ) -> Option<bool> {
+        let Self {
+            attempt_times,
+            eviction_time,
+            ..
+        } = std::mem::take(self);
+        if perform_step(ReservationStep::ReserveWithHeadroom) {
+            return Some(true);
+        }
+        let start_time = match attempt_times {
+            Some((start_time, last_time)) if now <= last_time + SHORTAGE_END_TIMEOUT => start_time,
+            _ => now,
+        };
+        self.attempt_times = Some((start_time, now));
+        if now > start_time + RESERVATION_TIMEOUT {
+            if perform_step(ReservationStep::Reserve) {
+                return Some(true);
+            }
+            let is_repeated = eviction_time.is_some();
+            if eviction_time.is_some_and(|time| now > time + RESERVATION_TIMEOUT)
+                || !perform_step(ReservationStep::Evict { is_repeated })
+            {
+                return Some(false);
+            }
+            self.eviction_time = eviction_time.or(Some(now));
+        }
+        self.retry_time = Some(now + RETRY_INTERVAL);
+        None
+    }
+
+    pub fn take_retry_time(&mut self) -> Option<Instant> {
+        self.retry_time.take()
+    }
+}
