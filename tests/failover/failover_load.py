@@ -42,12 +42,12 @@ def try_write(node: Node, key: str = "probe") -> str:
     return "OK"
 
 
-def force_failover(node: Node) -> str:
+def force_failover(node: Node, *options: str) -> str:
     """Retries while `node` has not yet noticed that its primary is gone."""
 
     def try_force() -> str | None:
         try:
-            return str(node.execute("FAILOVER", "FORCE").decode())
+            return str(node.execute("FAILOVER", "FORCE", *options).decode())
         except redis.ResponseError as error:
             if "is reachable" in str(error):
                 return None

@@ -1,11 +1,12 @@
-"""The order of two forced histories whose nodes have wrong clocks and cannot reach each other."""
+"""Two forced histories whose nodes cannot reach each other, with right and wrong clocks."""
 
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
-from failover_load import force_failover, wait_for_voters
+import redis
+from failover_load import force_failover, try_write, wait_for_voters
 
 from harness import Cluster, Node, require_program, wait_for_convergence, wait_until
 
@@ -62,8 +63,29 @@ def test_order_histories_across_a_correction_of_the_clock(
     assert write_in_forced_history(cluster, second.start(), "later") > first_position
 
 
+def wait_for_fork(*primaries: Node) -> None:
+    for node in primaries:
+        wait_until(lambda node=node: "another forced history" in node.read_log(), "the fork")
+        assert try_write(node.wait_until_serving()) == "READONLY"
+
+
+def keep_history(winner: Node, loser: Node, expected_value: bytes) -> None:
+    wait_for_fork(winner, loser)
+    with pytest.raises(redis.ResponseError, match=f"{loser.address} were forced independently"):
+        force_failover(winner)
+    loser_position = loser.get_position()
+
+    force_failover(winner, "DISCARD")
+
+    assert winner.get_position() > loser_position
+    wait_for_convergence([winner, loser])
+    assert loser.execute("HGET", "key", "field") == expected_value
+    assert (loser.data_directory / "abandoned").exists()
+    assert try_write(winner) == "OK"
+
+
 @pytest.mark.parametrize("link", ["seed_of_earlier", "seed_of_later", "old_primary"])
-def test_end_the_earlier_of_two_histories_that_know_nothing_of_each_other(
+def test_stop_both_of_two_histories_that_know_nothing_of_each_other(
     cluster: Cluster, primary: Node, link: str
 ) -> None:
     earlier, later = (start_replica_with_clock(cluster, primary, 0) for _ in range(2))
@@ -79,13 +101,12 @@ def test_end_the_earlier_of_two_histories_that_know_nothing_of_each_other(
     if link == "old_primary":
         wait_for_convergence([earlier, primary.start()])
 
-    wait_for_convergence([later.start(), earlier])
-    assert earlier.execute("HGET", "key", "field") == b"later"
-    assert (earlier.data_directory / "abandoned").exists()
+    keep_history(later.start(), earlier, b"later")
 
 
-def test_keep_the_later_history_although_the_earlier_had_a_fast_clock(
-    cluster: Cluster, primary: Node
+@pytest.mark.parametrize("survivor", ["earlier", "later"])
+def test_keep_the_selected_history_whatever_the_clocks(
+    cluster: Cluster, primary: Node, survivor: str
 ) -> None:
     fast, other = (start_replica_with_clock(cluster, primary, s) for s in (CLOCK_ERROR_S, 0))
     for node in (fast, other):
@@ -97,5 +118,7 @@ def test_keep_the_later_history_although_the_earlier_had_a_fast_clock(
     fast.kill()
     write_in_forced_history(cluster, other.start(), "later")
 
-    wait_for_convergence([other, fast.start()])
-    assert other.execute("HGET", "key", "field") == b"later"
+    wait_for_fork(other, fast.start())
+
+    winner, loser = (fast, other) if survivor == "earlier" else (other, fast)
+    keep_history(winner, loser, survivor.encode())

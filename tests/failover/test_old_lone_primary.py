@@ -51,7 +51,9 @@ def test_stop_serving_once_the_replica_arrives_until_one_node_is_forced(
         check_fence(primary.restart().wait_until_loaded())
         replica.resume()
     winner, loser = (replica, primary) if forced_node == "replica" else (primary, replica)
-    force_failover(winner)
+    with pytest.raises(redis.ResponseError, match=f"client writes that are on {loser.address}"):
+        force_failover(winner)
+    force_failover(winner, "DISCARD")
     assert try_write(cluster.wait_for_primary([winner])) == "OK"
     loser.wait_until_serving(winner.get_position())
     wait_for_convergence([winner, loser])

@@ -144,7 +144,9 @@ pub(crate) fn write_checkpoint(
     };
     let version = lifecycle.get_version();
     let is_cancelled = || {
-        context.shutdown.is_cancelled() || context.local.get_lifecycle().get_version() != version
+        context.shutdown.is_cancelled()
+            || context.get_consensus().is_force_pending()
+            || context.local.get_lifecycle().get_version() != version
     };
     let options = WriteOptions {
         is_paced,

@@ -3,13 +3,14 @@
 use crate::context::Context;
 use crate::local_data::has_record_after;
 use crate::local_state::Event;
+use crate::stored_history::{has_client_write_outside, read_log_end};
 use crate::stream::{reset_stream, run_follower};
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use tokio::task::JoinHandle;
-use vecgraft_consensus::{Host, OperatorError};
+use vecgraft_consensus::{Host, LogEnd, OperatorError};
 use vecgraft_lifecycle::HostState;
 use vecgraft_model::{LogIndex, NodeStatus};
 use vecgraft_store::{LoadedStore, Store};
@@ -19,6 +20,18 @@ pub(crate) struct NodeHost {
     pub context: Arc<Context>,
     pub snapshots: Sender<LoadedStore>,
     pub follower_task: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl NodeHost {
+    /// Runs `read` outside the runtime of consensus.
+    fn read_log<Output: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Context) -> Output + Send + 'static,
+    ) -> BoxFuture<'_, Output> {
+        let context = self.context.clone();
+        let task = self.context.runtime.spawn_blocking(move || read(&context));
+        Box::pin(async { task.await.expect("the node's runtime never shuts down") })
+    }
 }
 
 impl Host for NodeHost {
@@ -58,6 +71,18 @@ impl Host for NodeHost {
         Ok(())
     }
 
+    fn read_log_end(&self) -> BoxFuture<'_, LogEnd> {
+        self.read_log(read_log_end)
+    }
+
+    fn has_client_write_outside(
+        &self,
+        end: LogEnd,
+        includes_uncommitted: bool,
+    ) -> BoxFuture<'_, bool> {
+        self.read_log(move |context| has_client_write_outside(context, &end, includes_uncommitted))
+    }
+
     fn get_state(&self) -> HostState {
         self.context.local.get_lifecycle().get_host_state()
     }
@@ -74,6 +99,7 @@ impl TransferHost for NodeHost {
             .local
             .get_lifecycle()
             .get_complete_store()
+            .filter(|_| !self.context.get_consensus().is_force_pending())
             .cloned()
     }
 

@@ -36,8 +36,12 @@ pub(crate) async fn discard_local_data(
     let is_history_known = |l: &Lifecycle| l.store.is_some() || l.state == State::Empty;
     drop(local.wait_for_lifecycle(is_history_known).await);
     let primary = confirm_snapshot(context, snapshot).await?;
+    let own = context.get_consensus().read_peer_state().await;
+    let has_other_history =
+        (own.and_then(|own| own.history)).is_some_and(|history| history.id != primary.history_id);
     let abandoned_name = block_in_place(|| {
-        let abandoned_name = check_replacement(context, &local.get_lifecycle(), &primary);
+        let abandoned_name =
+            check_replacement(context, &local.get_lifecycle(), &primary, has_other_history);
         check_space(context, snapshot, matches!(abandoned_name, Ok(Some(_))))?;
         abandoned_name
     })?;
@@ -126,11 +130,14 @@ fn check_space(context: &Context, snapshot: &Manifest, keeps_files: bool) -> Res
 }
 
 /// Fails if the local data must stay. Returns a name for its files if they must be kept aside.
+/// `has_other_history` says that the log is not of the history of `primary`.
 fn check_replacement(
     context: &Context,
     lifecycle: &Lifecycle,
     primary: &PrimaryView,
+    has_other_history: bool,
 ) -> Result<Option<String>, NodeError> {
+    let commit_index = context.log.get_bounds().commit_index;
     let history =
         (lifecycle.get_local_history()).and_then(|_| read_stored_history(context, lifecycle));
     let history = (history.as_ref()).map(|(lineage, cursor)| (&**lineage, cursor.position));
@@ -140,14 +147,15 @@ fn check_replacement(
     };
     let has_unknown_history =
         || (context.checkpoints.lock().as_ref()).is_some_and(Checkpoints::has_unknown_history);
-    if history.is_none() && has_unknown_history() {
+    // Without a checkpoint, a restart leaves only the log, whose lineage is unknown.
+    let has_abandoned_log =
+        || has_other_history && has_record_after(context, context.log.get_bounds().first_index - 1);
+    if history.is_none() && (has_unknown_history() || has_abandoned_log()) {
         return Ok(Some(format!("0-{:016x}", rand::random::<u64>())));
     }
-    let is_stored = lifecycle.is_recoverable || lifecycle.stored_history.is_some();
-    let Some((lineage, position)) = history.filter(|_| is_stored) else {
+    let Some((lineage, position)) = history else {
         return Ok(None);
     };
-    let commit_index = context.log.get_bounds().commit_index;
     // A write can be acknowledged before this node learns of its commit.
     let is_abandoned = fork_position.is_some()
         || (primary.is_forced_after(lineage) && has_record_after(context, commit_index));

@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::{Node, NodeError};
 use std::path::PathBuf;
 use std::time::Duration;
-use vecgraft_consensus::{ForcedHistory, OperatorError, mark_backup};
+use vecgraft_consensus::{ForceMode, ForcedHistory, OperatorError, mark_backup};
 use vecgraft_log::{Log, LogOptions};
 use vecgraft_model::{CommandError, NodeAddress, NodeRole, Position};
 use vecgraft_persistence::LOG_DIRECTORY;
@@ -16,9 +16,10 @@ const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const VECTOR_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Context {
-    /// Fails if this node follows a primary that has a quorum.
+    /// Fails if this node follows a primary that has a quorum, unless its history has met a sibling.
     pub fn check_primary_absence(&self) -> Result<(), OperatorError> {
-        let primary = self.topology.get_primary();
+        let is_forked = self.get_consensus().describe_fork().is_some();
+        let primary = self.topology.get_primary().filter(|_| !is_forked);
         match primary.filter(|primary| primary.confirmed_index.is_some()) {
             Some(primary) => Err(OperatorError::PrimaryIsReachable {
                 address: primary.address.clone(),
@@ -44,12 +45,19 @@ impl Node {
         result.map_err(|error| self.describe_operator_error(error))
     }
 
-    /// Makes this node a lone primary.
-    pub async fn force_failover(&self) -> Result<ForcedHistory, CommandError> {
+    /// Makes this node a lone primary. With `discards_writes`, also if other nodes have more writes.
+    pub async fn force_failover(
+        &self,
+        discards_writes: bool,
+    ) -> Result<ForcedHistory, CommandError> {
+        let mode = match discards_writes {
+            true => ForceMode::DiscardWrites,
+            false => ForceMode::KeepWrites,
+        };
         let context = &self.context;
         let force = async {
             context.check_primary_absence()?;
-            context.get_consensus().force_new_history().await
+            context.get_consensus().force_new_history(mode).await
         };
         let history = (force.await).map_err(|error| {
             let damage = context.local.get_lifecycle().damage;
@@ -73,8 +81,9 @@ impl Node {
         result.map_err(|error| self.describe_operator_error(error))
     }
 
-    pub async fn remove_voter(&self, address: NodeAddress) -> Result<(), CommandError> {
-        let result = self.context.get_consensus().remove_voter(address).await;
+    pub async fn remove_voters(&self, addresses: Vec<NodeAddress>) -> Result<(), CommandError> {
+        let addresses = addresses.into_iter().collect();
+        let result = self.context.get_consensus().remove_voters(addresses).await;
         result.map_err(|error| self.describe_operator_error(error))
     }
 

@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::entry::{LogId, Membership, Payload, SessionId};
 use crate::error::OperatorError;
 use crate::log_relation::{LogRelation, compare_log};
-use crate::membership::{begin_change, finish_change, is_joint, list_addresses};
+use crate::membership::{Addresses, begin_change, finish_change, is_joint, list_addresses};
 use crate::message::Verdict;
 use crate::peer_state::PeerState;
 use crate::session::Session;
@@ -28,20 +28,22 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
             peer.address
         )));
     }
+    if own.is_sibling(peer) {
+        return Ok(Verdict::Diverged);
+    }
+    let names_peer = own.knows_voter(&peer.address) || own.has_removed(peer);
     let relation = compare_log(context, &own, peer).await?;
     // A running session that this log does not name belongs to a group that the peer has formed.
     let has_other_group = (peer.is_alone() && !peer.is_restored)
         || relation == LogRelation::Diverged
-        || (peer.counts_as_voter(peer)
-            && !own.counts_as_voter(peer)
-            && own.knows_voter(&peer.address));
+        || (peer.counts_as_voter(peer) && !own.counts_as_voter(peer) && names_peer);
     let has_forked = has_other_group
         && !peer.voters.contains(&own.address)
         && peer.history == own.history
         && relation != LogRelation::Continuable;
     let is_diverged = relation == LogRelation::Diverged || has_forked;
     // Unless this log names the peer, nothing shows which of the two has the old disk.
-    if is_diverged && !(has_forked && peer.is_voter && own.knows_voter(&peer.address)) {
+    if is_diverged && !(has_forked && peer.is_voter && names_peer) {
         return Ok(Verdict::Diverged);
     }
     let is_expected = || {
@@ -55,6 +57,13 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
     };
     let verdict = match peer.session {
         _ if is_diverged => Verdict::Forked,
+        // This node's disk is from a time at which the peer was no voter.
+        _ if !is_expected()
+            && peer.history == own.history
+            && peer.ancestry.revision > own.ancestry.revision =>
+        {
+            return Ok(Verdict::Diverged);
+        }
         _ if !is_expected() => Verdict::NotVoter,
         _ if peer.is_following => return Ok(Verdict::Follow),
         _ if peer.needs_following || is_disconnected => Verdict::Follow,
@@ -67,7 +76,8 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
                     peer.address
                 )));
             }
-            change_membership(&session, &peer.address, Some(peer_session.id)).await?;
+            let addresses = Addresses::from([peer.address.clone()]);
+            change_membership(&session, &addresses, Some((peer_session.id, &peer.address))).await?;
             session.invited_addresses.lock().remove(&peer.address);
             return Ok(Verdict::Joined);
         }
@@ -84,14 +94,14 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
 /// The caller holds `membership_lock`.
 pub async fn change_membership(
     session: &Session,
-    address: &str,
-    new_id: Option<SessionId>,
+    removed_addresses: &Addresses,
+    added_voter: Option<(SessionId, &str)>,
 ) -> Result<(), OperatorError> {
     finish_membership_change(session).await?;
     *session.membership_changed_at.lock() = Some(Instant::now());
     let current = session.get_membership();
-    if new_id.is_none_or(|id| !current.voter_ids().any(|voter_id| voter_id == id)) {
-        let joint = begin_change(current.membership(), address, new_id);
+    if added_voter.is_none_or(|(id, _)| !current.voter_ids().any(|voter_id| voter_id == id)) {
+        let joint = begin_change(current.membership(), removed_addresses, added_voter);
         let log_id = commit_membership(session, *current.log_id(), joint.clone()).await?;
         commit_membership(session, Some(log_id), finish_change(&joint)).await?;
     }

@@ -1,140 +1,176 @@
 //! A leader's contact with the nodes that Raft does not reach.
+//!
+//! Invariant: a leader never stops probing the former voters, because an old disk can return to
+//! such an address at any time.
 
 use crate::context::{Command, Context, PROBE_TIMEOUT};
-use crate::handler::send_repeated_command;
-use crate::message::Request;
+use crate::fork::record_siblings;
+use crate::membership::Addresses;
+use crate::message::{Request, Response};
 use crate::peer_state::PeerState;
 use crate::session::Session;
-use futures_util::future::join_all;
+use crate::survey::call_any_node;
+use futures_util::future::{join_all, join3};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
+/// Between probes of two read replicas, so that their cost does not grow with the cluster.
+const REPLICA_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
-const INHERIT_INTERVAL: Duration = Duration::from_secs(5);
 
 pub async fn announce_leader(context: &Context, address: &str) -> Result<PeerState, String> {
-    let own = context
-        .read_peer_state()
-        .await
-        .map_err(|error| error.to_string())?;
-    let create_request = || Request::Announce(own.clone().into());
-    let result = (context.fetch_peer_state(address, create_request(), PROBE_TIMEOUT)).await;
-    let advertised = context.resolve_seed(address);
-    let is_superseded = own.superseded_voters.contains(address) && !own.voters.contains(address);
-    if result.is_ok() || advertised == address || !is_superseded {
-        return result;
-    }
-    // An alias stays in `superseded_voters`, because it may lead to another node later.
-    let peer = (context.fetch_peer_state(&advertised, Request::Probe(None), PROBE_TIMEOUT)).await?;
-    match is_peer_settled(&own, &peer) {
-        true => Ok(peer),
-        false => (context.fetch_peer_state(&advertised, create_request(), PROBE_TIMEOUT)).await,
-    }
+    let own = (context.read_peer_state().await).map_err(|error| error.to_string())?;
+    (context.fetch_peer_state(address, Request::Announce(own.into()), PROBE_TIMEOUT)).await
 }
 
-/// True if `peer` knows of the history of `own`, or belongs to another cluster.
-fn is_peer_settled(own: &PeerState, peer: &PeerState) -> bool {
-    let peer_unix_ms = peer.min_forced_at_unix_ms.max(peer.get_forced_at_unix_ms());
-    peer_unix_ms == own.get_forced_at_unix_ms() || peer.conflicts_with(own.history)
-}
-
-/// On a read replica of a forced history, copies the primary's superseded voters until there are
-/// none, so that the replica goes on contacting them if it is forced in turn.
-pub async fn inherit_superseded_voters(context: Arc<Context>) {
-    let mut settled_history = None;
-    while !context.volatile.lock().is_stopping {
-        sleep(ANNOUNCE_INTERVAL).await;
-        let commit = context.get_durable_state().known_commit.filter(|commit| {
-            commit.history.forced_at_unix_ms > 0 && Some(commit.history) != settled_history
-        });
-        let Some(commit) = commit.filter(|_| !context.is_voter()) else {
-            continue;
-        };
-        let probes = (commit.voters.iter())
-            .map(|address| context.fetch_peer_state(address, Request::Probe(None), PROBE_TIMEOUT));
-        let mut voters = join_all(probes).await.into_iter().flatten();
-        let Some(leader) = voters.find(|v| v.is_leading() && v.history == Some(commit.history))
-        else {
-            continue;
-        };
-        let update = context.update_durable_state(|state| {
-            if !state.is_voter {
-                state
-                    .superseded_voters
-                    .clone_from(&leader.superseded_voters);
-            }
-        });
-        if update.await.is_ok() && leader.superseded_voters.is_empty() {
-            settled_history = Some(commit.history);
-        }
-        sleep(INHERIT_INTERVAL).await;
-    }
-}
-
-/// While this node leads, asks silent, invited and superseded voters to contact it. They may not
-/// know its address, or may not know that they are, or no longer are, voters.
 pub async fn run_announcements(context: Arc<Context>, session: Arc<Session>) {
-    let (mut logged_errors, mut next_log_time) = (BTreeMap::new(), Instant::now());
-    loop {
-        sleep(ANNOUNCE_INTERVAL).await;
-        if !session.is_leading() {
-            continue;
-        }
-        let mut addresses = context.get_durable_state().superseded_voters;
-        addresses.remove(&context.config.address);
-        addresses.extend(session.invited_addresses.lock().iter().cloned());
-        let membership = session.get_membership();
-        session
-            .reports
-            .send_modify(|reports| reports.retain(|id, _| membership.get_node(id).is_some()));
-        let silent_nodes = membership
-            .nodes()
-            .filter(|(id, _)| **id != session.id && session.get_report(**id).is_none());
-        addresses.extend(silent_nodes.map(|(_, address)| address.clone()));
-        let peers = join_all(
-            addresses
-                .iter()
-                .map(|address| announce_leader(&context, address)),
-        )
-        .await;
-        let errors: BTreeMap<_, _> = (addresses.into_iter().zip(&peers))
-            .filter_map(|(address, result)| Some((address, result.as_ref().err()?.clone())))
-            .collect();
-        if errors != logged_errors && Instant::now() >= next_log_time {
-            for (address, error) in &errors {
-                tracing::warn!(address, error, "cannot reach a current or superseded voter");
+    let announcer = Announcer {
+        context,
+        session,
+        other_voters: Mutex::default(),
+    };
+    join3(
+        announcer.call_voters(),
+        announcer.watch_former_voters(),
+        announcer.watch_replicas(),
+    )
+    .await;
+}
+
+struct Announcer {
+    context: Arc<Context>,
+    session: Arc<Session>,
+    /// The voters of the other histories that probes have shown.
+    other_voters: Mutex<Addresses>,
+}
+
+impl Announcer {
+    /// Waits for at least `interval`, and returns the state of this node once it leads.
+    async fn wait_for_round(&self, interval: Duration) -> PeerState {
+        loop {
+            sleep(interval).await;
+            if self.session.is_leading()
+                && !self.context.is_force_pending()
+                && let Ok(own) = self.context.read_peer_state().await
+            {
+                return own;
             }
-            (logged_errors, next_log_time) = (errors.clone(), Instant::now() + LOG_INTERVAL);
         }
-        *session.announcement_errors.lock() = errors;
-        for peer in peers.into_iter().flatten() {
-            // If this fails, the peer only gets another announcement.
-            drop(record_reply(&context, peer).await);
+    }
+
+    /// Asks silent and invited voters to contact this node. They may not know its address, or that
+    /// they are voters.
+    async fn call_voters(&self) {
+        let (context, session) = (&self.context, &self.session);
+        let (mut logged_errors, mut next_log_time) = (BTreeMap::new(), Instant::now());
+        loop {
+            let own = self.wait_for_round(ANNOUNCE_INTERVAL).await;
+            let mut addresses = session.invited_addresses.lock().clone();
+            let membership = session.get_membership();
+            session
+                .reports
+                .send_modify(|reports| reports.retain(|id, _| membership.get_node(id).is_some()));
+            let silent_nodes = membership
+                .nodes()
+                .filter(|(id, _)| **id != session.id && session.get_report(**id).is_none());
+            addresses.extend(silent_nodes.map(|(_, address)| address.clone()));
+            let calls = (addresses.iter()).map(|address| announce_leader(context, address));
+            let peers = join_all(calls).await;
+            let errors: BTreeMap<_, _> = (addresses.into_iter().zip(&peers))
+                .filter_map(|(address, result)| Some((address, result.as_ref().err()?.clone())))
+                .collect();
+            if errors != logged_errors && Instant::now() >= next_log_time {
+                for (address, error) in &errors {
+                    tracing::warn!(address, error, "cannot reach a voter");
+                }
+                (logged_errors, next_log_time) = (errors.clone(), Instant::now() + LOG_INTERVAL);
+            }
+            *session.announcement_errors.lock() = errors;
+            for peer in peers.into_iter().flatten() {
+                self.record_history(&own, &peer);
+            }
+        }
+    }
+
+    async fn watch_former_voters(&self) {
+        let context = &self.context;
+        loop {
+            let own = self.wait_for_round(ANNOUNCE_INTERVAL).await;
+            if *context.siblings.lock() != own.ancestry.siblings {
+                // The entry's header tells every later leader. The next round repeats a failure.
+                drop(self.session.commit_barrier().await);
+            }
+            let mut addresses = self.other_voters.lock().clone();
+            addresses.extend(own.ancestry.former_voters.iter().cloned());
+            if own.get_history_id() > 0 {
+                addresses.extend(context.config.seed_addresses.iter().cloned());
+            }
+            let probe_address = async |address: String| {
+                let request = Request::Probe(None);
+                let mut result = context.call_peer(&address, request, PROBE_TIMEOUT).await;
+                // An alias stays a former voter, because it may lead to another node later.
+                if let Some(advertised) = context.network.find_advertised_address(&address) {
+                    let request = Request::Probe(None);
+                    result = context.call_peer(&advertised, request, PROBE_TIMEOUT).await;
+                }
+                if let Ok(Response::State(peer)) = result {
+                    self.handle_other_node(&own, &peer).await;
+                }
+            };
+            join_all((&addresses - &own.voters).into_iter().map(probe_address)).await;
+        }
+    }
+
+    /// In a forced history, looks for read replicas that were forced too.
+    async fn watch_replicas(&self) {
+        for round in 0.. {
+            let own = self.wait_for_round(REPLICA_PROBE_INTERVAL).await;
+            let address = {
+                let addresses = &self.context.volatile.lock().known_nodes;
+                addresses.get(round % addresses.len().max(1)).cloned()
+            };
+            if let Some(address) = address.filter(|_| own.get_history_id() > 0)
+                && let Ok(Response::State(peer)) =
+                    call_any_node(&self.context, &address, || Request::Probe(None)).await
+            {
+                self.handle_other_node(&own, &peer).await;
+            }
+        }
+    }
+
+    async fn handle_other_node(&self, own: &PeerState, peer: &PeerState) {
+        self.record_history(own, peer);
+        if needs_announcement(own, peer) {
+            // The next round repeats a failure.
+            drop(announce_leader(&self.context, &peer.address).await);
+        }
+    }
+
+    /// Yields to a descendant of this history, and stops the writes for a sibling.
+    fn record_history(&self, own: &PeerState, peer: &PeerState) {
+        if !own.has_other_history(peer) {
+            return;
+        }
+        self.other_voters.lock().extend(peer.voters.iter().cloned());
+        record_siblings(&self.context, own, Some(peer));
+        if peer.is_leading() && peer.descends_from(own) {
+            (self.context).send_repeated_command(Command::ContactLeader(peer.clone().into()));
         }
     }
 }
 
-/// Stops contacting `peer` once it knows of this history. If it knows of another forced one, the
-/// voters of that are contacted too, until the earlier of the two primaries has yielded.
-async fn record_reply(context: &Context, peer: PeerState) -> io::Result<()> {
-    let own = context.read_peer_state().await?;
-    let peer_unix_ms = peer.min_forced_at_unix_ms.max(peer.get_forced_at_unix_ms());
-    let is_settled = is_peer_settled(&own, &peer);
-    let update = context.update_durable_state(|state| {
-        if is_settled {
-            state.superseded_voters.remove(&peer.address);
-        } else if peer_unix_ms > 0 && !peer.is_restored {
-            let voters = &peer.voters | &peer.announced_voters;
-            state.superseded_voters.extend(&voters - &own.voters);
-        }
-    });
-    let result = update.await;
-    if !is_settled && peer.is_leading() && peer.supersedes(own.history) {
-        send_repeated_command(context, Command::ContactLeader(peer.into()));
+/// True if `peer` is no voter for the leader `own` but acts as one, or has yet to learn that its
+/// history is abandoned.
+fn needs_announcement(own: &PeerState, peer: &PeerState) -> bool {
+    if own.voters.contains(&peer.address) || peer.conflicts_with(own.history) || peer.is_backup {
+        return false;
     }
-    result
+    let is_uninformed = (peer.history.is_some() || peer.is_fenced)
+        && own.descends_from(peer)
+        && !peer.supersedes(peer.history);
+    peer.is_voter || (is_uninformed && peer.has_directory)
 }

@@ -130,6 +130,10 @@ impl CachedLog {
         self.log.set_commit_index(index);
     }
 
+    pub fn lower_commit_index(&self, index: LogIndex) {
+        self.log.lower_commit_index(index);
+    }
+
     pub async fn append_entries(&self, entries: Vec<LogEntry>) -> io::Result<()> {
         self.log.append_entries(entries).await
     }

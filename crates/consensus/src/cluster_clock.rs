@@ -1,8 +1,9 @@
-//! The clock that orders forced histories. A node takes it from its primary, and advances it by the
-//! time since the machine's boot, which no step of the wall clock changes.
+//! The clock that numbers the positions of forced histories. It never selects the history that
+//! survives. A node takes it from its primary, and advances it by the time since the machine's boot,
+//! which no step of the wall clock changes.
 //!
 //! Two nodes that are forced without a message between them have followed one primary before, so
-//! this clock orders them however wrong their wall clocks are. Those only bridge a reboot.
+//! this clock orders their positions however wrong their wall clocks are. Those only bridge a reboot.
 
 use crate::runtime::LocalTime;
 use serde::{Deserialize, Serialize};

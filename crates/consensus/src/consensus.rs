@@ -1,41 +1,43 @@
 //! The public handle. Its methods can be awaited from any tokio runtime.
 
-use crate::announcement::inherit_superseded_voters;
 use crate::cached_log::CachedLog;
 use crate::context::{Command, Context, Environment};
 use crate::durable_state::DurableState;
 use crate::empty_node::check_peer_cluster;
-use crate::handler::send_repeated_command;
+use crate::fork::{check_primary, describe_fork};
 use crate::identity::{add_logged_voters, check_cluster_id, resolve_start};
 use crate::leadership;
 use crate::main_loop::run_supervisor;
 use crate::monitor::monitor_commits;
 use crate::peer_state::PeerState;
+use crate::pending_force::undo_pending_force;
 use crate::proposal::{self, Origin};
 use crate::round_trips::run_measurements;
 use crate::runtime::{Task, get_local_time};
 use crate::storage::{DiskLog, DiskStateFile};
 use crate::tcp::{TcpNetwork, serve_peer};
 use crate::{
-    ConsensusConfig, ConsensusStatus, ForcedHistory, Host, OperatorError, ProposeError, StartError,
-    handover, voter_commands,
+    ConsensusConfig, ConsensusStatus, ForceMode, ForcedHistory, Host, LogEnd, OperatorError,
+    ProposeError, StartError, handover, voter_commands,
 };
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use vecgraft_log::Log;
-use vecgraft_model::{LogIndex, NodeAddress};
+use vecgraft_model::{LogIndex, NodeAddress, Position};
 use vecgraft_transport::{IncomingPeer, Transport};
 
 const MAX_QUEUED_COMMAND_COUNT: usize = 16;
+/// `FAILOVER FORCE` connects to all of them at once.
+const MAX_KNOWN_NODE_COUNT: usize = 512;
 
 pub struct Consensus {
     pub(crate) context: Arc<Context>,
     /// `None` in the simulation, which delivers requests by itself.
     acceptor: Option<(Arc<Transport>, Handle)>,
-    _tasks: [Task; 4],
+    _tasks: [Task; 3],
 }
 
 impl Consensus {
@@ -61,6 +63,7 @@ impl Consensus {
         config: ConsensusConfig,
         environment: Environment,
     ) -> Result<Self, StartError> {
+        undo_pending_force(&environment.log, &*environment.state_file).await?;
         let stored_bytes = environment.state_file.read_state().await?;
         let (commit_header, last_header) = environment.log.read_end_headers().await?;
         let mut state = resolve_start(stored_bytes.as_deref(), &config, last_header.as_ref())?;
@@ -118,7 +121,6 @@ impl Consensus {
             Task::spawn(run_supervisor(context.clone(), receiver)),
             Task::spawn(monitor_commits(context.clone())),
             Task::spawn(run_measurements(context.clone())),
-            Task::spawn(inherit_superseded_voters(context.clone())),
         ];
         Ok(Self {
             context,
@@ -184,7 +186,7 @@ impl Consensus {
         session.map_or_else(BTreeMap::new, |s| s.announcement_errors.lock().clone())
     }
 
-    /// Returns the time on the clock that orders forced histories.
+    /// Returns the time on the clock that numbers the positions of forced histories.
     pub fn get_cluster_unix_ms(&self) -> u64 {
         self.context.get_cluster_unix_ms()
     }
@@ -230,8 +232,40 @@ impl Consensus {
 
     /// Makes this node a lone primary, unless a voter that it knows of leads or a majority of
     /// them is running. `Role::Leader` follows shortly.
-    pub async fn force_new_history(&self) -> Result<ForcedHistory, OperatorError> {
-        crate::forced_failover::force_when_prepared(&self.context).await
+    pub async fn force_new_history(&self, mode: ForceMode) -> Result<ForcedHistory, OperatorError> {
+        crate::forced_failover::force_when_prepared(&self.context, mode).await
+    }
+
+    /// True until the first record of a forced history is committed. A start would undo the force, so
+    /// no other node, snapshot or checkpoint may get the entries that it has committed.
+    pub fn is_force_pending(&self) -> bool {
+        self.context.is_force_pending()
+    }
+
+    /// Returns the highest position of the nodes that `force_new_history` has reached.
+    pub fn get_surveyed_position(&self) -> Position {
+        self.context.volatile.lock().surveyed_position
+    }
+
+    /// Remembers nodes of the cluster, also across a restart, for `force_new_history` to ask.
+    pub fn record_nodes<'a>(&self, addresses: impl IntoIterator<Item = &'a NodeAddress>) {
+        let known_nodes = &mut self.context.volatile.lock().known_nodes;
+        for address in addresses.into_iter().take(MAX_KNOWN_NODE_COUNT) {
+            if *address != self.context.config.address && !known_nodes.contains(address) {
+                known_nodes.push(address.clone());
+            }
+        }
+        known_nodes.drain(..known_nodes.len().saturating_sub(MAX_KNOWN_NODE_COUNT));
+    }
+
+    /// Returns why this history refuses the writes of clients, if it has met a sibling.
+    pub fn describe_fork(&self) -> Option<String> {
+        describe_fork(&self.context.siblings.lock())
+    }
+
+    /// Returns why the host must not follow `primary`, whose history ends at `end`.
+    pub async fn check_primary(&self, primary: &PeerState, end: LogEnd) -> Result<(), String> {
+        check_primary(&self.context, primary, end).await
     }
 
     /// Makes the read replica at `address` a voter, once it has caught up and is recoverable.
@@ -239,9 +273,13 @@ impl Consensus {
         voter_commands::add_voter(&self.context, address).await
     }
 
-    /// Makes the voter at `address` a read replica. The leader hands over before it is removed.
-    pub async fn remove_voter(&self, address: NodeAddress) -> Result<(), OperatorError> {
-        voter_commands::remove_voter(&self.context, address).await
+    /// Makes the voters at `addresses` read replicas, if all others are caught up. Succeeds once those
+    /// have all stored the change. The leader hands over before it is removed.
+    pub async fn remove_voters(
+        &self,
+        addresses: BTreeSet<NodeAddress>,
+    ) -> Result<(), OperatorError> {
+        voter_commands::remove_voters(&self.context, addresses).await
     }
 
     /// The log has failed at `last_index`, and a primary has committed a later entry. A quorum of the
@@ -277,7 +315,7 @@ impl Consensus {
             leadership_id,
             replica,
         };
-        send_repeated_command(&self.context, command);
+        self.context.send_repeated_command(command);
     }
 
     /// The local state is damaged or missing: leave Raft, follow, and rejoin once the host has

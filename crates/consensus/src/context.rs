@@ -2,6 +2,7 @@
 //!
 //! Invariant: only the supervisor changes `session` and `is_following`, and never has both.
 
+use crate::ancestry::Siblings;
 use crate::cached_log::CachedLog;
 use crate::cluster_clock::ClusterClock;
 use crate::control_channels::ControlChannels;
@@ -17,14 +18,14 @@ use crate::peer_state::PeerState;
 use crate::raft_clock::scale_call_timeout;
 use crate::runtime::get_local_time;
 use crate::session::Session;
-use crate::status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role};
+use crate::status::{ConsensusConfig, ConsensusStatus, ForceMode, ForcedHistory, Role};
 use crate::storage::StateFile;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::io;
 use std::mem::replace;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -47,7 +48,10 @@ pub enum Command {
         leadership_id: u64,
         replica: Box<PeerState>,
     },
-    ForceNewHistory(oneshot::Sender<Result<ForcedHistory, OperatorError>>),
+    ForceNewHistory(
+        ForceMode,
+        oneshot::Sender<Result<ForcedHistory, OperatorError>>,
+    ),
     Stop(oneshot::Sender<()>),
 }
 
@@ -70,6 +74,9 @@ pub struct Context {
     pub leadership_count: AtomicU64,
     /// As in `DurableState`, where it arrives a tick later.
     pub clock: Mutex<ClusterClock>,
+    /// Those of the last entry, and any that this node has met since.
+    pub siblings: Arc<Mutex<Siblings>>,
+    is_force_pending: AtomicBool,
     durable: Mutex<DurableState>,
     state_file: tokio::sync::Mutex<Arc<dyn StateFile>>,
     channels: ControlChannels,
@@ -83,6 +90,10 @@ pub struct VolatileState {
     /// The end of this node's failed log, once the other voters have committed a later entry.
     pub passed_index: Option<vecgraft_model::LogIndex>,
     pub is_stopping: bool,
+    /// As in `DurableState`, where they arrive a tick later.
+    pub known_nodes: Vec<NodeAddress>,
+    /// The highest position of the nodes that the latest force has reached.
+    pub surveyed_position: vecgraft_model::Position,
     pub disk: DiskHealth,
     /// Voters that other nodes have named. This node's own log may be too old to know them.
     pub discovered_voters: Addresses,
@@ -111,7 +122,12 @@ impl Context {
             host: environment.host,
             commands,
             status: watch::Sender::default(),
-            volatile: Mutex::default(),
+            volatile: Mutex::new(VolatileState {
+                known_nodes: durable.known_nodes.clone(),
+                ..VolatileState::default()
+            }),
+            siblings: Arc::default(),
+            is_force_pending: AtomicBool::new(false),
             leadership_count: AtomicU64::new(0),
             clock: Mutex::new(durable.clock),
             durable: Mutex::new(durable),
@@ -150,6 +166,22 @@ impl Context {
         self.clock.lock().read_unix_ms(get_local_time())
     }
 
+    /// True while a start would undo this process's `FAILOVER FORCE`.
+    pub fn is_force_pending(&self) -> bool {
+        self.is_force_pending.load(Ordering::SeqCst)
+    }
+
+    pub fn set_force_pending(&self, is_pending: bool) {
+        self.is_force_pending.store(is_pending, Ordering::SeqCst);
+    }
+
+    /// The other node repeats its request, so `command` must not take the capacity of other commands.
+    pub fn send_repeated_command(&self, command: Command) {
+        if self.commands.capacity() == self.commands.max_capacity() {
+            drop(self.commands.try_send(command));
+        }
+    }
+
     pub fn is_voter(&self) -> bool {
         self.durable.lock().is_voter
     }
@@ -165,6 +197,7 @@ impl Context {
     ) -> io::Result<()> {
         let state_file = self.state_file.lock().await;
         let mut state = self.get_durable_state();
+        state.pending_force.take_if(|_| !self.is_force_pending());
         update(&mut state);
         state.is_log_committed &= !state.is_voter;
         if state != *self.durable.lock() {
@@ -178,6 +211,7 @@ impl Context {
     pub async fn store_known_commit(&self) -> io::Result<()> {
         let own = self.read_peer_state().await?;
         let update = self.update_durable_state(|state| {
+            state.abandoned_ids.insert_set(&own.abandoned_ids);
             state.record_commit(own.known_commit.as_ref());
             let mut clock = self.clock.lock();
             clock.read_unix_ms(get_local_time());
@@ -216,9 +250,18 @@ impl Context {
             .filter(|header| !durable.is_restored(header))
             .map(KnownCommit::from_header);
         let known_commit = match (own_commit, durable.known_commit.clone()) {
-            (Some(own), Some(stored)) if own.precedes(&stored) => Some(stored),
+            (Some(own), Some(stored)) if durable.is_outdated(&own) => Some(stored),
             (own, stored) => own.or(stored),
         };
+        let mut ancestry = last_header
+            .map(|header| header.ancestry.clone())
+            .unwrap_or_default();
+        let mut abandoned_ids = durable.abandoned_ids.clone();
+        match is_restored {
+            true if durable.is_backup => ancestry.siblings.clear(),
+            true => {}
+            false => abandoned_ids.insert_set(&ancestry.ancestor_ids),
+        }
         let volatile = self.volatile.lock();
         let session = volatile.session.as_deref();
         Ok(PeerState {
@@ -231,8 +274,9 @@ impl Context {
             max_term: (durable.promised_term)
                 .max(session.map_or(0, |session| session.get_leader_id().term))
                 .max(last_log_id.map_or(0, |log_id| log_id.leader_id.term)),
-            min_forced_at_unix_ms: durable.min_forced_at_unix_ms,
-            superseded_voters: durable.superseded_voters.clone(),
+            abandoned_ids,
+            is_fenced: durable.is_fenced,
+            ancestry,
             announced_voters: durable.announced_voters.clone(),
             is_restored,
             is_backup: is_restored && durable.is_backup,
@@ -277,12 +321,11 @@ impl Context {
     }
 
     /// Returns `address`, or the advertised one if a call has shown that it is an alias from the
-    /// `--replica-of` of this node or of a forced one. A voter's address is no alias: it leads
+    /// `--replica-of` of this node. A voter's address is no alias: it leads
     /// elsewhere only by a stale DNS record.
     pub fn resolve_seed(&self, address: &str) -> NodeAddress {
         let durable = self.durable.lock();
-        let is_seed =
-            durable.seed_addresses.contains(address) || durable.superseded_voters.contains(address);
+        let is_seed = durable.seed_addresses.contains(address);
         let may_be_alias = is_seed && !durable.seen_voters.contains(address);
         (self.network.find_advertised_address(address))
             .filter(|advertised| may_be_alias && *advertised != durable.address)

@@ -7,6 +7,7 @@
 //! file = STATE_VERSION: u8 | DurableState (postcard) | crc32c(all before): u32le
 //! ```
 
+use crate::ancestry::{HistoryId, HistorySet};
 use crate::cluster_clock::ClusterClock;
 use crate::entry::Header;
 use crate::known_commit::KnownCommit;
@@ -27,19 +28,20 @@ pub struct DurableState {
     /// The flags of the latest start.
     pub configured_voters: Addresses,
     pub is_voter: bool,
-    /// The voters of the latest leader that changed `is_voter` or `min_forced_at_unix_ms`. Without
+    /// The voters of the latest leader that changed `is_voter` or `abandoned_ids`. Without
     /// this node if it has ever been a read replica.
     pub announced_voters: Addresses,
     /// The node refuses formations up to this term.
     pub promised_term: u64,
-    /// The node ignores histories that were forced before this time.
-    pub min_forced_at_unix_ms: u64,
+    /// The node ignores these histories, which a force has superseded.
+    pub abandoned_ids: HistorySet,
     /// Term and index of the last entry of a log that came from a backup or another node.
     pub restored_until: Option<(u64, LogIndex)>,
-    /// The history that this node forced, until a record that says so is committed.
-    pub pending_forced_at_unix_ms: Option<u64>,
-    /// Voters of the history that a forced failover abandoned, until each has learned of it.
-    pub superseded_voters: Addresses,
+    pub pending_force: Option<PendingForce>,
+    /// The former voters that an earlier release has stored here, and not in the entry headers.
+    pub released_voters: Addresses,
+    /// The other nodes that this one has heard of, read replicas included, oldest first.
+    pub known_nodes: Vec<NodeAddress>,
     /// Names the node's cluster, and covers the latest change of its voters that the node knows of.
     pub known_commit: Option<KnownCommit>,
     /// A leader or a coordinator of this cluster has accounted for every entry that the node may
@@ -68,6 +70,16 @@ pub struct DurableState {
     pub cluster_name: Option<String>,
     /// The name of the cluster that wrote the backup on which this directory began.
     pub backup_cluster_name: Option<String>,
+}
+
+/// What undoes a `FAILOVER FORCE` whose history has no record yet.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct PendingForce {
+    pub history_id: HistoryId,
+    /// Before the force.
+    pub commit_index: LogIndex,
+    /// `None` if an earlier release began the force.
+    pub previous_state: Option<Box<DurableState>>,
 }
 
 impl DurableState {
@@ -142,36 +154,47 @@ impl DurableState {
         let is_news = |commit: &&KnownCommit| {
             self.known_commit.as_ref().is_none_or(|known| {
                 (known.history != commit.history || known.voters != commit.voters)
-                    && !commit.precedes(known)
+                    && !self.is_outdated(commit)
             })
         };
         let Some(commit) = commit.filter(is_news) else {
             return;
         };
         self.seen_voters.extend(commit.voters.iter().cloned());
-        let previous = self.known_commit.replace(commit.clone());
-        // A read replica that is forced later must go on contacting the abandoned history's voters.
-        if let Some(previous) = previous.filter(|previous| previous.precedes(commit))
-            && previous.history != commit.history
-            && !self.is_voter
-        {
-            self.superseded_voters.extend(previous.voters);
-        }
+        self.known_commit = Some(commit.clone());
+    }
+
+    /// True if `known_commit` comes after `commit`, in the same history or in a descendant.
+    pub fn is_outdated(&self, commit: &KnownCommit) -> bool {
+        self.known_commit.as_ref().is_some_and(|known| {
+            commit.precedes(known)
+                && (commit.history == known.history
+                    || self.abandoned_ids.contains_id(commit.history.id))
+        })
     }
 }
 
 impl From<ReleasedState> for DurableState {
     fn from(state: ReleasedState) -> Self {
+        let known_id = (state.known_commit.as_ref().map(|commit| commit.history.id))
+            .filter(|id| Some(*id) != state.pending_forced_at_unix_ms);
+        let latest_id = state.min_forced_at_unix_ms.max(known_id.unwrap_or(0));
         Self {
             address: state.address,
             configured_voters: state.configured_voters,
             is_voter: state.is_voter,
             announced_voters: state.announced_voters,
             promised_term: state.promised_term,
-            min_forced_at_unix_ms: state.min_forced_at_unix_ms,
+            abandoned_ids: HistorySet::list_released_ancestors(latest_id),
             restored_until: state.restored_until,
-            pending_forced_at_unix_ms: state.pending_forced_at_unix_ms,
-            superseded_voters: state.superseded_voters,
+            pending_force: state
+                .pending_forced_at_unix_ms
+                .map(|history_id| PendingForce {
+                    history_id,
+                    commit_index: LogIndex::MAX,
+                    previous_state: None,
+                }),
+            released_voters: &state.superseded_voters | &state.seen_voters,
             known_commit: state.known_commit,
             witnessed_cluster_id: state.witnessed_cluster_id,
             is_backup: state.is_backup,

@@ -64,11 +64,8 @@ pub async fn check_peer_cluster(
         return Ok(());
     }
     let history = state.known_commit.as_ref().map(|commit| commit.history);
-    if let Some(history) = history.filter(|own| Some(own.cluster_id) == get_cluster_id(node)) {
-        return match node.is_leading() && node.get_forced_at_unix_ms() < history.forced_at_unix_ms {
-            true => Err("FAILOVER FORCE abandoned its history".to_owned()),
-            false => Ok(()),
-        };
+    if history.is_some_and(|own| Some(own.cluster_id) == get_cluster_id(node)) {
+        return Ok(());
     }
     let stops_at_majority = !state.is_voter;
     let mut peers = probe_named_nodes(context, &mut state, node, stops_at_majority).await;
@@ -110,7 +107,7 @@ async fn has_running_voter(context: &Context, commit: &KnownCommit, successor: &
     voters.iter().any(|voter| {
         voter.is_voter
             && get_cluster_id(voter) == Some(commit.history.cluster_id)
-            && voter.get_forced_at_unix_ms() >= commit.history.forced_at_unix_ms
+            && voter.get_history_id() >= commit.history.id
     })
 }
 
@@ -227,12 +224,12 @@ fn check_named_nodes(
     peers: &[PeerState],
 ) -> Result<(), String> {
     check_other_clusters(state, leader, peers)?;
-    let superseded_voters: Addresses = &state.configured_voters & &leader.superseded_voters;
+    let former_voters = (state.configured_voters.iter()).filter(|a| leader.has_former_voter(a));
     // A voter that has lost its disk must rejoin even if its flags are out of date.
     let is_related = !list_named_addresses(state).is_disjoint(&leader.voters)
         || leader.voters.contains(&state.address)
         || peers.iter().any(|peer| is_member(peer, leader))
-        || superseded_voters.len() > 1;
+        || former_voters.count() > 1;
     match is_related {
         true => Ok(()),
         false => Err(format!(
@@ -256,10 +253,7 @@ mod tests {
         PeerState {
             address: address.into(),
             is_voter: true,
-            history: Some(History {
-                cluster_id,
-                forced_at_unix_ms: 0,
-            }),
+            history: Some(History { cluster_id, id: 0 }),
             voters: create_addresses(voters),
             ..PeerState::default()
         }
@@ -291,7 +285,10 @@ mod tests {
             ("l", "a", Some(create_node("b", 1, "l")), true),
         ] {
             let leader = PeerState {
-                superseded_voters: create_addresses(superseded_voters),
+                ancestry: crate::ancestry::Ancestry {
+                    former_voters: create_addresses(superseded_voters).into_iter().collect(),
+                    ..Default::default()
+                },
                 ..create_node("l", 1, voters)
             };
             let result = check_named_nodes(&state, &leader, peer.as_slice());

@@ -1,13 +1,14 @@
 //! Raft's types, and the header that makes a log entry self-describing.
 //!
-//! Invariant: each header holds the history and the membership in effect at its entry, and is
-//! identical on all nodes. So Raft can start on any log suffix, such as a read replica's.
+//! Invariant: each header holds the history, its ancestry and the membership in effect at its entry,
+//! and is identical on all nodes. So Raft can start on any log suffix, such as a read replica's.
 //!
 //! ```text
-//! header = HEADER_VERSION: u8 | EncodedHeader (postcard)
+//! header = HEADER_VERSION: u8 | EncodedHeader (postcard) | Ancestry (postcard; absent in version 1)
 //! term   = generation: u32 | elections within the generation: u32
 //! ```
 
+use crate::ancestry::{Ancestry, HistoryId, HistorySet};
 use crate::runtime::RaftRuntime;
 use bytes::Bytes;
 use openraft::EntryPayload;
@@ -19,7 +20,7 @@ use std::{fmt, io};
 use vecgraft_log::LogEntry;
 use vecgraft_model::{LogIndex, NodeAddress};
 
-const HEADER_VERSION: u8 = 1;
+const HEADER_VERSION: u8 = 2;
 
 /// Random Raft id of one session of one voter.
 pub type SessionId = u64;
@@ -74,14 +75,14 @@ impl fmt::Debug for Record {
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub struct History {
     pub cluster_id: u64,
-    /// Time of the latest forced failover, or 0. The greater value supersedes the smaller.
-    pub forced_at_unix_ms: u64,
+    pub id: HistoryId,
 }
 
 #[derive(Clone, Debug)]
 pub struct Header {
     pub log_id: LogId,
     pub history: History,
+    pub ancestry: Ancestry,
     pub membership: StoredMembership,
 }
 
@@ -111,7 +112,7 @@ impl Header {
             voter_sets: self.membership.get_joint_config().clone(),
             addresses: nodes.map(|(id, address)| (*id, address.clone())).collect(),
         };
-        let bytes = postcard::to_extend(&encoded, vec![HEADER_VERSION]);
+        let bytes = postcard::to_extend(&(encoded, &self.ancestry), vec![HEADER_VERSION]);
         bytes.expect("encoding into a Vec cannot fail").into()
     }
 
@@ -119,20 +120,30 @@ impl Header {
         let create_error = |reason: &dyn fmt::Display| {
             io::Error::other(format!("header of log entry {index} is invalid: {reason}"))
         };
-        let [HEADER_VERSION, body @ ..] = bytes else {
-            let version = bytes.first();
-            return Err(create_error(&format!(
-                "version is {version:?}, expected {HEADER_VERSION}"
-            )));
+        let decoded = match bytes {
+            [1, body @ ..] => postcard::from_bytes(body).map(|encoded: EncodedHeader| {
+                let ancestry = Ancestry {
+                    ancestor_ids: HistorySet::list_released_ancestors(encoded.history.id),
+                    ..Ancestry::default()
+                };
+                (encoded, ancestry)
+            }),
+            [HEADER_VERSION, body @ ..] => postcard::from_bytes(body),
+            _ => {
+                let version = bytes.first();
+                return Err(create_error(&format!(
+                    "version is {version:?}, expected 1 to {HEADER_VERSION}"
+                )));
+            }
         };
-        let encoded: EncodedHeader =
-            postcard::from_bytes(body).map_err(|error| create_error(&error))?;
+        let (encoded, ancestry) = decoded.map_err(|error| create_error(&error))?;
         let membership = Membership::new(encoded.voter_sets, encoded.addresses)
             .map_err(|error| create_error(&error))?;
         let (term, node_id, membership_index) = encoded.membership_log_id;
         Ok(Self {
             log_id: create_log_id(encoded.leader.0, encoded.leader.1, index),
             history: encoded.history,
+            ancestry,
             membership: StoredMembership::new(
                 Some(create_log_id(term, node_id, membership_index)),
                 membership,

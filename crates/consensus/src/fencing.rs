@@ -12,7 +12,6 @@
 use crate::context::{Command, Context, PROBE_TIMEOUT};
 use crate::durable_state::DurableState;
 use crate::formation_rules::check_logs;
-use crate::handler::send_repeated_command;
 use crate::log_relation::{LogRelation, compare_log};
 use crate::message::Request;
 use crate::peer_state::PeerState;
@@ -84,7 +83,7 @@ pub async fn watch_former_addresses(context: Arc<Context>) {
             .map(|address| context.fetch_peer_state(address, Request::Probe(None), PROBE_TIMEOUT));
         let mut peers = join_all(probes).await.into_iter().flatten();
         if let Some(original) = peers.find(|peer| is_clone(&own, peer)) {
-            send_repeated_command(&context, Command::FenceClone(original.into()));
+            context.send_repeated_command(Command::FenceClone(original.into()));
         }
     }
 }

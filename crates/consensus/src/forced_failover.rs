@@ -1,37 +1,51 @@
 //! `FAILOVER FORCE`: a formation of one node, without the consent of the other voters.
 //!
-//! Invariants: the new history is later than any that a reachable node knows of. It begins only on
-//! a store that is verified, and that the node's own disk rebuilds.
+//! Invariants: the new history supersedes only the history of this log and those that this node knows
+//! to be abandoned, unless the operator discards others. It begins only on a store that is verified,
+//! and that the node's own disk rebuilds.
 
-use crate::context::{Command, Context, PROBE_TIMEOUT};
+use crate::ancestry::Ancestry;
+use crate::context::{Command, Context};
+use crate::durable_state::PendingForce;
 use crate::entry::{
     Header, History, SessionId, StoredMembership, create_log_id, get_next_generation_term,
 };
 use crate::error::OperatorError;
+use crate::fork::describe_fork;
 use crate::formation_rules::has_running_quorum;
 use crate::membership::create_membership;
+use crate::message::Inspection;
 use crate::peer_state::PeerState;
 use crate::runtime::generate_id;
-use crate::status::ForcedHistory;
+use crate::status::{ForceMode, ForcedHistory};
 use crate::supervisor::Supervisor;
-use futures_util::future::join_all;
-use std::collections::BTreeSet;
+use crate::survey::{has_complete_copy, inspect_node, list_nodes_with_other_writes, survey_nodes};
 use std::io;
 use std::time::Duration;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 /// The preparation goes on after this, so a repeated command succeeds.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(60);
 const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const READ_BYTES: usize = 4 << 20;
+/// A node without a primary polls each of its seeds and voters twice in this time, which makes it known.
+const DISCOVERY_TIME: Duration = Duration::from_millis(250);
 
 /// Waits for the host outside the supervisor, which stays free to take part in a formation. The
 /// second attempt probes the other nodes again.
-pub async fn force_when_prepared(context: &Context) -> Result<ForcedHistory, OperatorError> {
+pub async fn force_when_prepared(
+    context: &Context,
+    mode: ForceMode,
+) -> Result<ForcedHistory, OperatorError> {
     let request_force = async || {
         let (reply, receiver) = oneshot::channel();
-        drop(context.commands.send(Command::ForceNewHistory(reply)).await);
+        drop(
+            context
+                .commands
+                .send(Command::ForceNewHistory(mode, reply))
+                .await,
+        );
         let reason = "this node is shutting down";
         (receiver.await).unwrap_or_else(|_| Err(OperatorError::Refused(reason.to_owned())))
     };
@@ -48,11 +62,6 @@ pub async fn force_when_prepared(context: &Context) -> Result<ForcedHistory, Ope
     request_force().await
 }
 
-fn has_complete_copy(context: &Context) -> bool {
-    let host = context.host.get_state();
-    host.has_store && host.redo_until <= context.log.get_bounds().commit_index
-}
-
 fn is_prepared(context: &Context) -> bool {
     let host = context.host.get_state();
     host.may_vote && host.applied_index >= context.log.get_bounds().commit_index
@@ -62,52 +71,107 @@ fn describe_incomplete_copy() -> OperatorError {
     OperatorError::Refused("this node has not loaded a complete copy of the data".to_owned())
 }
 
+/// Fails if one of `nodes` accepts writes, or soon will. A history that has met a sibling does not.
+fn check_primary_absence(nodes: &[&Inspection]) -> Result<(), OperatorError> {
+    let is_forked = |node: &PeerState| {
+        (nodes.iter()).any(|other| {
+            other.state.history == node.history && !other.state.ancestry.siblings.is_empty()
+        })
+    };
+    let is_primary = |node: &&&Inspection| {
+        node.is_force_pending || (node.state.is_leading() && !is_forked(&node.state))
+    };
+    if let Some(node) = nodes.iter().find(is_primary) {
+        let address = node.state.address.clone();
+        return Err(OperatorError::PrimaryIsReachable { address });
+    }
+    let states = nodes.iter().map(|node| &node.state);
+    match has_running_quorum(&states.filter(|node| !is_forked(node)).collect::<Vec<_>>()) {
+        true => Err(OperatorError::Refused(
+            "a majority of the voters is reachable and is electing a primary".to_owned(),
+        )),
+        false => Ok(()),
+    }
+}
+
+/// Fails if a force of `own` would abandon client writes that a force of another node would keep.
+async fn check_other_writes(
+    context: &Context,
+    own: &PeerState,
+    peers: &[Inspection],
+) -> Result<(), String> {
+    if let Some(reason) = describe_fork(&context.siblings.lock()) {
+        return Err(reason);
+    }
+    // A backup begins another cluster, which abandons nothing.
+    if own.is_backup {
+        return Ok(());
+    }
+    match &list_nodes_with_other_writes(context, own, peers).await?[..] {
+        [] => Ok(()),
+        addresses => Err(format!(
+            "this node lacks client writes that are on {}; send FAILOVER FORCE to {}, or send FAILOVER FORCE DISCARD to this node to leave those writes in abandoned/",
+            addresses.join(", "),
+            addresses[0]
+        )),
+    }
+}
+
+fn create_ancestry(
+    context: &Context,
+    own: &PeerState,
+    peers: &[Inspection],
+    mode: ForceMode,
+) -> Ancestry {
+    let mut ancestry = own.ancestry.clone();
+    ancestry.record_siblings(own.get_history_id(), &context.siblings.lock());
+    let mut addresses = own.list_related_voters();
+    // One of them may have become a voter while this node was down.
+    addresses.extend(
+        context
+            .config
+            .seed_addresses
+            .iter()
+            .chain(&context.config.voters)
+            .cloned(),
+    );
+    addresses.extend(ancestry.siblings.values().flatten().cloned());
+    if mode == ForceMode::DiscardWrites {
+        for id in std::mem::take(&mut ancestry.siblings).into_keys() {
+            ancestry.ancestor_ids.insert_id(id);
+        }
+    }
+    let peers = peers
+        .iter()
+        .map(|peer| &peer.state)
+        .filter(|peer| peer.history.is_some() && !peer.is_backup);
+    addresses.extend(peers.clone().flat_map(|peer| peer.voters.clone()));
+    for node in peers
+        .filter(|_| mode == ForceMode::DiscardWrites)
+        .chain([own])
+    {
+        ancestry.ancestor_ids.insert_set(&node.abandoned_ids);
+        ancestry.ancestor_ids.insert_id(node.get_history_id());
+    }
+    ancestry.record_voters(&addresses, &[own.address.clone()].into());
+    match own.is_backup {
+        true => ancestry.into_new_cluster(),
+        false => ancestry,
+    }
+}
+
 impl Supervisor {
     /// Forms a group of this node alone, in a history that supersedes the current one.
-    pub async fn force_new_history(&mut self) -> Result<ForcedHistory, OperatorError> {
+    pub async fn force_new_history(
+        &mut self,
+        mode: ForceMode,
+    ) -> Result<ForcedHistory, OperatorError> {
         let context = self.context.clone();
-        let own = context.read_peer_state().await?;
-        let durable = context.get_durable_state();
-        let mut addresses = own.voters.clone();
-        addresses.extend(
-            durable
-                .announced_voters
-                .into_iter()
-                .chain(durable.superseded_voters),
-        );
-        addresses.extend(
-            durable
-                .known_commit
-                .into_iter()
-                .flat_map(|commit| commit.voters),
-        );
-        // One of them may have been forced while this node was down.
-        addresses.extend(durable.seed_addresses);
-        addresses.remove(&own.address);
-        let probes = addresses
-            .iter()
-            .map(|address| context.probe_peer_once(address, PROBE_TIMEOUT));
-        let mut peers: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
-        let advertised_addresses: Vec<_> = (addresses.iter())
-            .map(|address| context.resolve_seed(address))
-            .filter(|address| !addresses.contains(address))
-            .collect();
-        let probes = (advertised_addresses.iter())
-            .map(|address| context.probe_peer_once(address, PROBE_TIMEOUT));
-        peers.extend(join_all(probes).await.into_iter().flatten());
-        addresses.extend(advertised_addresses);
-        peers.retain(|peer| !peer.conflicts_with(own.history));
-        let nodes: Vec<_> = peers.iter().chain([&own]).collect();
-        if let Some(leader) = nodes.iter().find(|node| node.is_leading()) {
-            return Err(OperatorError::PrimaryIsReachable {
-                address: leader.address.clone(),
-            });
-        }
-        if has_running_quorum(&nodes) {
-            return Err(OperatorError::Refused(
-                "a majority of the voters is reachable and is electing a primary".to_owned(),
-            ));
-        }
+        sleep_until(self.started_at + DISCOVERY_TIME).await;
+        let inspection = inspect_node(&context).await?;
+        let peers = survey_nodes(&context, &inspection).await;
+        check_primary_absence(&peers.iter().chain([&inspection]).collect::<Vec<_>>())?;
+        let own = inspection.state;
         if !own.has_directory {
             let reason = "FAILOVER FORCE needs a node started with --data-dir";
             return Err(OperatorError::Refused(reason.to_owned()));
@@ -124,6 +188,9 @@ impl Supervisor {
             let entries = (context.log).read_entries(next_index, bounds.last_index, READ_BYTES);
             next_index += entries.await?.len() as u64;
         }
+        if mode == ForceMode::KeepWrites {
+            (check_other_writes(&context, &own, &peers).await).map_err(OperatorError::Refused)?;
+        }
         context.host.prepare_promotion()?;
         if !is_prepared(&context) {
             return Err(OperatorError::Unprepared);
@@ -137,16 +204,16 @@ impl Supervisor {
             return Err(describe_incomplete_copy());
         }
         let session_id = own.session.map(|session| session.id);
-        // Once its entry is in the log, the next formation completes the failover.
-        let result = self.start_forced_group(session_id, &peers, addresses).await;
+        // Once its entry is in the log, the next formation of this process completes the failover.
+        let result = self.start_forced_group(session_id, &peers, mode).await;
         result.map_err(|error| OperatorError::Interrupted(error.to_string()))
     }
 
     async fn start_forced_group(
         &mut self,
         ended_session_id: Option<SessionId>,
-        peers: &[PeerState],
-        superseded_voters: BTreeSet<String>,
+        peers: &[Inspection],
+        mode: ForceMode,
     ) -> io::Result<ForcedHistory> {
         let own = self.context.read_peer_state().await?;
         let Some(History { cluster_id, .. }) = own.history else {
@@ -155,25 +222,28 @@ impl Supervisor {
         let new_cluster_id = own.is_backup.then(generate_id);
         // With two voters, nothing was committed without this node's session.
         let was_in_every_quorum = matches!((&own.voter_sets[..], ended_session_id), ([set], Some(id)) if set.len() <= 2 && set.contains(&id));
-        let nodes = || peers.iter().chain([&own]);
-        let known_unix_ms = nodes()
-            .map(|node| node.get_forced_at_unix_ms().max(node.min_forced_at_unix_ms))
-            .max();
+        let ancestry = create_ancestry(&self.context, &own, peers, mode);
         let history = History {
             cluster_id: new_cluster_id.unwrap_or(cluster_id),
-            forced_at_unix_ms: (self.context.get_cluster_unix_ms())
-                .max(known_unix_ms.unwrap_or(0) + 1),
+            id: ancestry.ancestor_ids.create_descendant_id(generate_id()),
         };
-        let term = get_next_generation_term(nodes().map(|node| node.max_term).max().unwrap_or(0));
+        let terms = peers.iter().map(|peer| peer.state.max_term);
+        let term = get_next_generation_term(terms.fold(own.max_term, u64::max));
+        let position = peers.iter().map(|peer| peer.position).max();
+        self.context.volatile.lock().surveyed_position = position.unwrap_or_default();
         let update = self.context.update_durable_state(|state| {
+            self.context.set_force_pending(true);
+            state.pending_force = Some(PendingForce {
+                history_id: history.id,
+                commit_index: self.context.log.get_bounds().commit_index,
+                previous_state: Some(state.clone().into()),
+            });
             // The flags of the latest start predate this node's demotion, so a later start with
             // those of a read replica asks for no other one.
             if !state.is_voter && !state.is_fenced {
                 state.configured_voters.clear();
             }
             state.is_voter = true;
-            state.pending_forced_at_unix_ms = Some(history.forced_at_unix_ms);
-            state.superseded_voters = superseded_voters;
             state.pending_cluster_id = new_cluster_id.or(state.pending_cluster_id);
         });
         update.await?;
@@ -185,12 +255,32 @@ impl Supervisor {
         self.start_group(Header {
             log_id,
             history,
+            ancestry,
             membership,
         })
         .await?;
-        tracing::warn!(history.forced_at_unix_ms, "forced a new history");
+        let reached_nodes: Vec<_> = peers.iter().map(|peer| &peer.state.address).collect();
+        tracing::warn!(history.id, ?reached_nodes, "forced a new history");
         Ok(ForcedHistory {
-            may_miss_acknowledged_writes: !was_in_every_quorum,
+            may_miss_acknowledged_writes: !was_in_every_quorum || mode == ForceMode::DiscardWrites,
         })
+    }
+
+    /// Restores the state from before a force whose entry a disk error has kept out of the log.
+    pub async fn cancel_force_without_entry(&mut self) -> io::Result<()> {
+        let context = &self.context;
+        if !context.is_force_pending() {
+            return Ok(());
+        }
+        if let Some(force) = context.get_durable_state().pending_force {
+            let header = context.log.read_last_header().await?;
+            let has_entry = header.is_some_and(|header| header.history.id == force.history_id);
+            let Some(previous_state) = force.previous_state.filter(|_| !has_entry) else {
+                return Ok(());
+            };
+            (context.update_durable_state(|state| *state = *previous_state)).await?;
+        }
+        context.set_force_pending(false);
+        Ok(())
     }
 }

@@ -17,7 +17,7 @@ use crate::entry::{
 };
 use crate::formation_rules::{check_logs, find_continued_cluster};
 use crate::log_relation::{LogRelation, compare_log};
-use crate::membership::create_membership;
+use crate::membership::{create_membership, list_addresses};
 use crate::message::{Formation, Request};
 use crate::peer_state::PeerState;
 use crate::runtime::generate_id;
@@ -99,7 +99,7 @@ impl Supervisor {
         let continued_id = find_continued_cluster(own, peers);
         let history = History {
             cluster_id: continued_id.unwrap_or_else(generate_id),
-            forced_at_unix_ms: own.get_forced_at_unix_ms(),
+            id: own.get_history_id(),
         };
         let formation = Formation {
             term,
@@ -177,9 +177,17 @@ impl Supervisor {
         }
         let log_id = create_log_id(term, own_id, own.last_index + 1);
         let membership = StoredMembership::new(Some(log_id), create_membership(nodes, voter_ids));
+        let mut ancestry = own.ancestry;
+        if continued_id.is_none() {
+            ancestry = ancestry.into_new_cluster();
+        } else if ancestry.revision == 0 {
+            let voters = list_addresses(membership.membership());
+            ancestry.record_voters(&context.get_durable_state().released_voters, &voters);
+        }
         self.start_group(Header {
             log_id,
             history,
+            ancestry,
             membership,
         })
         .await

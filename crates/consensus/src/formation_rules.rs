@@ -142,6 +142,11 @@ pub fn check_logs(own: &PeerState, peers: &[PeerState]) -> Result<(), String> {
                 "the voter {address} holds the data of another cluster"
             ));
         }
+        if own.is_sibling(peer) {
+            return Err(format!(
+                "the histories of this node and of {address} were forced independently; send FAILOVER FORCE DISCARD to the node whose data must survive"
+            ));
+        }
         if peer.get_log_rank() > own.get_log_rank() && !peer.is_voter {
             return Err(format!(
                 "{address} runs as a read replica, but its log is later than any voter's; empty its data directory, or send it FAILOVER FORCE"

@@ -8,7 +8,7 @@ use crate::peer_state::PeerState;
 
 const HISTORY: History = History {
     cluster_id: 7,
-    forced_at_unix_ms: 0,
+    id: 0,
 };
 
 /// Each character of `names` is one address.
@@ -40,6 +40,7 @@ fn create_coordinator(names: &str) -> PeerState {
     let header = Header {
         log_id,
         history: HISTORY,
+        ancestry: Default::default(),
         membership: StoredMembership::new(Some(log_id), create_membership(nodes, [1].into())),
     };
     PeerState {

@@ -8,11 +8,15 @@ use crate::context::{Command, Context};
 use crate::entry::{Entry, SessionId};
 use crate::leadership::confirm_commit_index;
 use crate::message::{AppendOutcome, RaftRequest, Request, Response};
-use crate::voter_commands::remove_voter;
+use crate::survey::inspect_node;
+use crate::voter_commands::remove_voters;
 use openraft::raft::{AppendEntriesRequest, AppendError};
 use std::error::Error;
 use tokio::sync::oneshot;
 use tokio::task::coop::unconstrained;
+
+/// No node may learn of a history that a start would undo.
+const PENDING_FORCE_REASON: &str = "it is executing FAILOVER FORCE";
 
 type HandlerResult = Result<Response, Box<dyn Error + Send + Sync>>;
 
@@ -20,7 +24,13 @@ pub async fn handle_request(context: &Context, request: Request) -> Response {
     // Reading large records uses up the task's budget. Tokio would then postpone the send to Raft,
     // and the next request could overtake this one.
     let result = unconstrained(dispatch_request(context, request)).await;
-    result.unwrap_or_else(|error| Response::Refused(error.to_string()))
+    match result {
+        // The force began while the state was read.
+        Ok(Response::State(_)) if context.is_force_pending() => {
+            Response::Refused(PENDING_FORCE_REASON.to_owned())
+        }
+        result => result.unwrap_or_else(|error| Response::Refused(error.to_string())),
+    }
 }
 
 async fn dispatch_request(context: &Context, request: Request) -> HandlerResult {
@@ -30,6 +40,17 @@ async fn dispatch_request(context: &Context, request: Request) -> HandlerResult 
             request,
         } => handle_raft_request(context, session_id, request).await?,
         Request::Ping => Response::Pong,
+        Request::Inspect => Response::Inspection(inspect_node(context).await?.into()),
+        Request::CompareLog {
+            end,
+            includes_uncommitted,
+        } => {
+            let comparison = context
+                .host
+                .has_client_write_outside(end, includes_uncommitted);
+            Response::HasOtherWrites(comparison.await)
+        }
+        _ if context.is_force_pending() => return Err(PENDING_FORCE_REASON.into()),
         Request::Probe(voter_address) => {
             let mut own = context.read_peer_state().await?;
             if context.get_durable_state().is_fenced {
@@ -40,11 +61,11 @@ async fn dispatch_request(context: &Context, request: Request) -> HandlerResult 
             Response::State(own.into())
         }
         Request::Announce(leader) => {
-            send_repeated_command(context, Command::ContactLeader(leader));
+            context.send_repeated_command(Command::ContactLeader(leader));
             Response::State(context.read_peer_state().await?.into())
         }
         Request::Claim(claimant) => {
-            send_repeated_command(context, Command::HandleClaim(claimant));
+            context.send_repeated_command(Command::HandleClaim(claimant));
             Response::Pong
         }
         Request::Join(peer) => Response::Verdict(admit_voter(context, &peer).await?),
@@ -57,19 +78,12 @@ async fn dispatch_request(context: &Context, request: Request) -> HandlerResult 
             );
             Response::State(receiver.await??.into())
         }
-        Request::RemoveVoter(address) => {
+        Request::RemoveVoters(addresses) => {
             // This node was elected just now, and must commit in its term before it changes voters.
             confirm_commit_index(context).await?;
-            Response::Outcome(remove_voter(context, address).await)
+            Response::Outcome(remove_voters(context, addresses).await)
         }
     })
-}
-
-/// The other node repeats its request, so `command` must not take the capacity of other commands.
-pub fn send_repeated_command(context: &Context, command: Command) {
-    if context.commands.capacity() == context.commands.max_capacity() {
-        drop(context.commands.try_send(command));
-    }
 }
 
 async fn handle_raft_request(
@@ -128,7 +142,7 @@ async fn handle_raft_request(
 pub(crate) mod tests {
     use super::*;
     use crate::entry::Vote;
-    use crate::{Consensus, ConsensusConfig, Host};
+    use crate::{Consensus, ConsensusConfig, Host, LogEnd};
     use futures_util::FutureExt;
     use futures_util::future::BoxFuture;
     use std::sync::Arc;
@@ -150,6 +164,14 @@ pub(crate) mod tests {
 
         fn prepare_promotion(&self) -> Result<(), crate::OperatorError> {
             Ok(())
+        }
+
+        fn read_log_end(&self) -> BoxFuture<'_, LogEnd> {
+            Box::pin(async { LogEnd::default() })
+        }
+
+        fn has_client_write_outside(&self, _: LogEnd, _: bool) -> BoxFuture<'_, bool> {
+            Box::pin(async { false })
         }
 
         fn get_state(&self) -> HostState {

@@ -6,8 +6,16 @@
 
 use crate::error::OperatorError;
 use futures_util::future::BoxFuture;
+use serde::{Deserialize, Serialize};
 use vecgraft_lifecycle::HostState;
-use vecgraft_model::LogIndex;
+use vecgraft_model::{Lineage, LogIndex, Position};
+
+/// The history of the state that all entries of a log lead to.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogEnd {
+    pub lineage: Lineage,
+    pub position: Position,
+}
 
 /// The state machine that the log feeds, and the follower that fetches snapshots and entries.
 pub trait Host: Send + Sync + 'static {
@@ -23,6 +31,17 @@ pub trait Host: Send + Sync + 'static {
     /// Makes the host verify its store at the log's commit index and make it recoverable, although
     /// there is no primary. `HostState::may_vote` shows the success. Fails if the host has a primary.
     fn prepare_promotion(&self) -> Result<(), OperatorError>;
+
+    /// Follows the log to its last entry, committed or not.
+    fn read_log_end(&self) -> BoxFuture<'_, LogEnd>;
+
+    /// Returns false only if the history up to `end` has every client write of this node, or is of
+    /// another cluster.
+    fn has_client_write_outside(
+        &self,
+        end: LogEnd,
+        includes_uncommitted: bool,
+    ) -> BoxFuture<'_, bool>;
 
     /// Called for each replication message, so it must not block.
     fn get_state(&self) -> HostState;

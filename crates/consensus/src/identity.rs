@@ -157,11 +157,6 @@ pub fn resolve_start(
             return Err(StartError::PossibleBackup { directory });
         }
     }
-    // A promoted primary that keeps its role must yield if one of its new seeds was forced later.
-    if was_lone_primary && state.configured_voters.is_empty() {
-        let new_seeds = &initial.seed_addresses - &state.seed_addresses;
-        state.superseded_voters.extend(new_seeds);
-    }
     if has_moved {
         return Ok(resolve_move(state, initial, last_header));
     }
@@ -214,8 +209,8 @@ fn resolve_move(
             // If a primary still answers at the old address, this is a copy and will follow it.
             state.announced_voters.insert(state.address);
         } else if !is_lone_primary {
-            (state.min_forced_at_unix_ms, state.pending_forced_at_unix_ms) = (0, None);
-            state.superseded_voters.clear();
+            state.abandoned_ids = Default::default();
+            state.released_voters.clear();
         }
     }
     DurableState {
@@ -329,8 +324,9 @@ mod tests {
             log_id,
             history: History {
                 cluster_id: 7,
-                forced_at_unix_ms: 1,
+                id: 1,
             },
+            ancestry: Default::default(),
             membership: StoredMembership::new(Some(log_id), membership),
         };
         for (stored_seed, is_voter_expected) in [(None, true), (Some("other"), false)] {
@@ -361,8 +357,9 @@ mod tests {
             log_id: create_log_id(1, 1, index),
             history: History {
                 cluster_id: 7,
-                forced_at_unix_ms: 0,
+                id: 0,
             },
+            ancestry: Default::default(),
             membership: StoredMembership::new(Some(create_log_id(1, 1, 1)), membership.clone()),
         };
         let stored = DurableState {

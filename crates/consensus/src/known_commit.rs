@@ -5,7 +5,8 @@ use crate::membership::{Addresses, finish_change, list_addresses};
 use serde::{Deserialize, Serialize};
 use vecgraft_model::LogIndex;
 
-/// Orders the logs of one cluster: by the time of the forced failover, then by the last entry.
+/// Orders the logs of one cluster: by the history, then by the last entry. The order of two sibling
+/// histories means nothing.
 pub type LogRank = (u64, Option<LogId>);
 
 /// An entry that is known to be committed. Its fields are plain, because the state file holds it.
@@ -31,7 +32,7 @@ impl KnownCommit {
 
     pub fn get_rank(&self) -> LogRank {
         let log_id = create_log_id(self.leader.0, self.leader.1, self.index);
-        (self.history.forced_at_unix_ms, Some(log_id))
+        (self.history.id, Some(log_id))
     }
 
     /// True if `other` is a later entry of the same cluster.

@@ -5,6 +5,7 @@
 use crate::admission::finish_membership_change;
 use crate::context::Context;
 use crate::error::ProposeError;
+use crate::fork::record_siblings;
 use crate::handover::{Plan, hand_over, plan_handover, replace_stalled_leader};
 use crate::session::{Leadership, Session, get_contact_timeout};
 use crate::status::Role;
@@ -63,14 +64,15 @@ async fn begin_leadership(context: &Context, session: &Session) -> Result<(), Pr
     let history = header.map_err(|_| ProposeError::NotLeader)?.history;
     // If this write fails, `monitor_commits` repeats it, and a full disk must not prevent reads.
     drop(context.store_known_commit().await);
+    let own = context.read_peer_state().await;
+    record_siblings(context, &own.map_err(|_| ProposeError::NotLeader)?, None);
     let durable = context.get_durable_state();
     let id = context.leadership_count.fetch_add(1, Ordering::Relaxed) + 1;
-    let is_forced = durable.pending_forced_at_unix_ms == Some(history.forced_at_unix_ms);
     session.leadership.send_replace(Some(Leadership {
         id,
         role: Role::Leader {
             leadership_id: id,
-            is_forced,
+            is_forced: context.is_force_pending(),
             new_cluster_id: (durable.pending_cluster_id).filter(|id| *id == history.cluster_id),
             first_index,
         },

@@ -17,6 +17,7 @@
 #![allow(rustdoc::private_intra_doc_links)]
 
 mod admission;
+mod ancestry;
 mod announcement;
 mod cached_log;
 mod cluster_clock;
@@ -30,6 +31,7 @@ mod entry;
 mod error;
 mod fencing;
 mod forced_failover;
+mod fork;
 mod formation;
 mod formation_rules;
 #[cfg(test)]
@@ -47,6 +49,7 @@ mod message;
 mod monitor;
 mod network;
 mod peer_state;
+mod pending_force;
 mod proposal;
 mod raft_clock;
 mod raft_network;
@@ -61,13 +64,16 @@ mod simulation;
 mod status;
 mod storage;
 mod supervisor;
+mod survey;
 mod tcp;
 mod voter_commands;
 
 pub use consensus::Consensus;
 pub use error::{OperatorError, ProposeError, StartError};
-pub use host::Host;
+pub use host::{Host, LogEnd};
 pub use identity::{is_lone_primary, mark_backup};
 pub use peer_state::PeerState;
 pub use proposal::Origin;
-pub use status::{ConsensusConfig, ConsensusStatus, ForcedHistory, Role, UnmarkedCheckpoint};
+pub use status::{
+    ConsensusConfig, ConsensusStatus, ForceMode, ForcedHistory, Role, UnmarkedCheckpoint,
+};

@@ -46,6 +46,9 @@ pub async fn run_supervisor(context: Arc<Context>, mut commands: mpsc::Receiver<
             match command {
                 // The coordinator has given up, so ending the session would only cause an outage.
                 Command::Prepare { reply, .. } if reply.is_closed() => {}
+                // They were queued before the force. An undo would forget their effect.
+                Command::Prepare { .. } | Command::ContactLeader(_) | Command::HandleClaim(_)
+                    if context.is_force_pending() => {}
                 Command::Prepare { formation, reply } => {
                     drop(reply.send(supervisor.prepare_formation(&formation).await))
                 }
@@ -58,8 +61,8 @@ pub async fn run_supervisor(context: Arc<Context>, mut commands: mpsc::Receiver<
                     leadership_id,
                     replica,
                 } => drop(supervisor.fence_lone_primary(leadership_id, &replica).await),
-                Command::ForceNewHistory(reply) => {
-                    drop(reply.send(supervisor.force_new_history().await))
+                Command::ForceNewHistory(mode, reply) => {
+                    drop(reply.send(supervisor.force_new_history(mode).await))
                 }
                 Command::Stop(_reply) => return supervisor.release_log().await,
             }
@@ -79,11 +82,14 @@ impl Supervisor {
             self.stop_session().await;
             context.volatile.lock().leader_address = None;
             let passed_index = context.volatile.lock().passed_index.take();
-            if passed_index == Some(context.log.get_bounds().last_index) {
+            if passed_index == Some(context.log.get_bounds().last_index)
+                && !context.is_force_pending()
+            {
                 self.start_following().await;
             }
             return Ok(format!("the log has failed: {failure}"));
         }
+        self.cancel_force_without_entry().await?;
         if context.log.get_damage().is_some() {
             context.volatile.lock().needs_following = true;
             self.stop_session().await;

@@ -59,17 +59,21 @@ pub fn create_membership(nodes: AddressesById, mut voter_ids: BTreeSet<SessionId
     Membership::new(vec![voter_ids], nodes).expect("voter_ids is a subset of nodes")
 }
 
-/// Returns the joint membership that gives `address` the id `new_id`, or removes it for `None`.
-/// `current` must not be joint.
-pub fn begin_change(current: &Membership, address: &str, new_id: Option<SessionId>) -> Membership {
+/// Returns the joint membership that drops the ids of `removed_addresses`, and then adds
+/// `added_voter`. `current` must not be joint.
+pub fn begin_change(
+    current: &Membership,
+    removed_addresses: &Addresses,
+    added_voter: Option<(SessionId, &str)>,
+) -> Membership {
     let old_voter_ids: BTreeSet<_> = current.voter_ids().collect();
-    let mut nodes = copy_nodes(current, |_, other_address| other_address != address);
-    nodes.extend(new_id.map(|id| (id, address.to_owned())));
+    let mut nodes = copy_nodes(current, |_, address| !removed_addresses.contains(address));
+    nodes.extend(added_voter.map(|(id, address)| (id, address.to_owned())));
     let kept_ids = old_voter_ids
         .iter()
         .copied()
         .filter(|id| nodes.contains_key(id));
-    let voter_ids = kept_ids.chain(new_id).collect();
+    let voter_ids = kept_ids.chain(added_voter.map(|(id, _)| id)).collect();
     let new_voter_ids = create_membership(nodes.clone(), voter_ids)
         .voter_ids()
         .collect();
@@ -109,7 +113,11 @@ mod tests {
 
     #[test]
     fn need_a_majority_of_the_old_ids_to_replace_one() {
-        let joint = begin_change(&create_group(&["a", "b", "c"], &[1, 2]), "c", Some(9));
+        let joint = begin_change(
+            &create_group(&["a", "b", "c"], &[1, 2]),
+            &["c".into()].into(),
+            Some((9, "c")),
+        );
         assert!(!is_raft_quorum(joint.get_joint_config(), |id| [1, 9].contains(&id)));
         assert!(is_raft_quorum(joint.get_joint_config(), |id| [1, 2].contains(&id)));
         assert!(finish_change(&joint).voter_ids().eq([1, 2, 9]));
@@ -122,7 +130,11 @@ mod tests {
         assert!(is_raft_quorum(group.get_joint_config(), |id| id == 1));
         for (address, id) in [("b", 12), ("c", 13)] {
             assert!(!is_write_quorum(&group, |_| true));
-            group = finish_change(&begin_change(&group, address, Some(id)));
+            group = finish_change(&begin_change(
+                &group,
+                &[address.into()].into(),
+                Some((id, address)),
+            ));
         }
         assert!(group.voter_ids().eq([1, 4, 5, 12, 13]));
         assert!(is_write_quorum(&group, |id| [1, 12, 13].contains(&id)));
@@ -131,7 +143,11 @@ mod tests {
 
     #[test]
     fn drop_the_address_of_a_removed_voter() {
-        let joint = begin_change(&create_group(&["a", "b", "c"], &[1, 2, 3]), "b", None);
+        let joint = begin_change(
+            &create_group(&["a", "b", "c"], &[1, 2, 3]),
+            &["b".into()].into(),
+            None,
+        );
         assert_eq!(list_addresses(&joint).len(), 3);
         assert!(list_addresses(&finish_change(&joint)).iter().eq(["a", "c"]));
     }

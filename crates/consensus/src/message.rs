@@ -2,12 +2,14 @@
 
 use crate::entry::{History, LeaderId, LogId, RaftTypes, SessionId, Vote};
 use crate::error::OperatorError;
+use crate::host::LogEnd;
 use crate::known_commit::KnownCommit;
+use crate::membership::Addresses;
 use crate::peer_state::PeerState;
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 use vecgraft_log::LogEntry;
-use vecgraft_model::{LogIndex, NodeAddress};
+use vecgraft_model::{LogIndex, NodeAddress, Position};
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -27,10 +29,29 @@ pub enum Request {
     /// Asks the receiver to end its session, to refuse formations up to this one, and to start a
     /// new session. Answered with the resulting `Response::State`.
     Prepare(Box<Formation>),
-    /// A former leader asks its successor to remove it. Answered with `Response::Outcome`.
-    RemoveVoter(NodeAddress),
+    /// A former leader asks its successor to remove it and others. Answered with `Response::Outcome`.
+    RemoveVoters(Addresses),
+    /// Asks for `Response::Inspection`, before a force.
+    Inspect,
+    /// Asks for the result of `Host::has_client_write_outside`, as `Response::HasOtherWrites`.
+    CompareLog {
+        end: LogEnd,
+        includes_uncommitted: bool,
+    },
     /// Answered with `Response::Pong`.
     Ping,
+}
+
+/// What a node that is to be forced must know of another. A fenced node shows its log here.
+#[derive(Serialize, Deserialize)]
+pub struct Inspection {
+    pub state: PeerState,
+    /// All nodes that this one knows of.
+    pub addresses: Addresses,
+    /// As `HostState::max_position`.
+    pub position: Position,
+    pub may_be_forced: bool,
+    pub is_force_pending: bool,
 }
 
 /// The group that a coordinator is about to start.
@@ -75,6 +96,8 @@ pub enum Response {
     Vote(VoteResponse<RaftTypes>),
     TransferLeader(TransferLeaderResponse<RaftTypes>),
     State(Box<PeerState>),
+    Inspection(Box<Inspection>),
+    HasOtherWrites(bool),
     Verdict(Verdict),
     Outcome(Result<(), OperatorError>),
     Refused(String),

@@ -1,5 +1,6 @@
 //! What a node tells others about its log and its session.
 
+use crate::ancestry::{Ancestry, HistoryId, HistorySet};
 use crate::entry::{History, LogId, SessionId};
 use crate::known_commit::{KnownCommit, LogRank};
 use crate::membership::Addresses;
@@ -19,9 +20,10 @@ pub struct PeerState {
     pub needs_following: bool,
     /// Greatest term that the node has promised, voted in or stored.
     pub max_term: u64,
-    pub min_forced_at_unix_ms: u64,
-    /// Each voter that joins inherits these, so that any later leader goes on contacting them.
-    pub superseded_voters: Addresses,
+    /// The histories that the node knows a force to have superseded.
+    pub abandoned_ids: HistorySet,
+    /// As in `DurableState`.
+    pub is_fenced: bool,
     /// As in `DurableState`.
     pub announced_voters: Addresses,
     /// The log came from a backup or another node.
@@ -33,6 +35,8 @@ pub struct PeerState {
     pub witnessed_cluster_id: Option<u64>,
     /// The history of the last entry.
     pub history: Option<History>,
+    /// Of the last entry.
+    pub ancestry: Ancestry,
     /// Nonzero without a `last_log_id` if the host has reset the log.
     pub last_index: LogIndex,
     pub last_log_id: Option<LogId>,
@@ -67,6 +71,7 @@ impl PeerState {
         Self {
             address: self.address,
             has_directory: self.has_directory,
+            is_fenced: self.is_fenced,
             ..Self::default()
         }
     }
@@ -80,13 +85,13 @@ impl PeerState {
         self.voters.iter().eq([&self.address])
     }
 
-    pub fn get_forced_at_unix_ms(&self) -> u64 {
-        self.history.map_or(0, |history| history.forced_at_unix_ms)
+    pub fn get_history_id(&self) -> HistoryId {
+        self.history.map_or(0, |history| history.id)
     }
 
     /// Orders logs. The greatest one among all voters holds every committed entry.
     pub fn get_log_rank(&self) -> LogRank {
-        (self.get_forced_at_unix_ms(), self.last_log_id)
+        (self.get_history_id(), self.last_log_id)
     }
 
     pub fn has_moved(&self) -> bool {
@@ -123,20 +128,54 @@ impl PeerState {
 
     /// True if this node knows of a forced failover that abandoned `history`.
     pub fn supersedes(&self, history: Option<History>) -> bool {
-        let forced_at_unix_ms = history.map_or(0, |history| history.forced_at_unix_ms);
-        let own_unix_ms = if self.is_restored {
-            0
-        } else {
-            self.get_forced_at_unix_ms()
-        };
-        own_unix_ms.max(self.min_forced_at_unix_ms) > forced_at_unix_ms
+        (self.abandoned_ids).contains_id(history.map_or(0, |history| history.id))
+    }
+
+    /// True if the history of this node's log has superseded that of the log of `peer`.
+    pub fn descends_from(&self, peer: &PeerState) -> bool {
+        (self.ancestry.ancestor_ids).contains_id(peer.get_history_id())
+    }
+
+    /// True if the two logs are of one cluster, but of two histories.
+    pub fn has_other_history(&self, peer: &PeerState) -> bool {
+        let histories =
+            (self.history.zip(peer.history)).filter(|_| !self.is_backup && !peer.is_backup);
+        histories
+            .is_some_and(|(own, other)| own.cluster_id == other.cluster_id && own.id != other.id)
+    }
+
+    pub fn is_sibling(&self, peer: &PeerState) -> bool {
+        self.has_other_history(peer) && !self.descends_from(peer) && !peer.descends_from(self)
+    }
+
+    /// True if `address` was a voter of this node's history, or of an ancestor, and is none now.
+    pub fn has_former_voter(&self, address: &NodeAddress) -> bool {
+        self.ancestry.former_voters.contains(address)
+    }
+
+    /// True if this node's log has removed `peer` after all that the log of `peer` holds.
+    pub fn has_removed(&self, peer: &PeerState) -> bool {
+        self.has_former_voter(&peer.address) && self.ancestry.revision > peer.ancestry.revision
+    }
+
+    /// Returns the addresses at which this node knows of a voter, now or earlier, in any history.
+    pub fn list_related_voters(&self) -> Addresses {
+        let mut addresses = &self.voters | &self.announced_voters;
+        addresses.extend(
+            self.known_commit
+                .iter()
+                .flat_map(|commit| commit.voters.clone()),
+        );
+        addresses.extend(self.ancestry.former_voters.iter().cloned());
+        addresses.extend(self.ancestry.siblings.values().flatten().cloned());
+        addresses
     }
 
     /// True if this node knows of a commit in a forced history that has abandoned that of `peer`.
     pub fn knows_force_after(&self, peer: &PeerState) -> bool {
         (peer.known_commit.as_ref())
             .and_then(|commit| self.find_commit(commit.history.cluster_id))
-            .is_some_and(|commit| commit.history.forced_at_unix_ms > peer.get_forced_at_unix_ms())
+            .is_some_and(|_| self.supersedes(peer.history))
     }
 
     /// True if the session of `peer` is a voter according to this node's log.

@@ -61,6 +61,9 @@ pub fn check_write_quorum(context: &Context) -> Result<(), ProposeError> {
             ProposeError::NotLeader
         });
     };
+    if !context.siblings.lock().is_empty() {
+        return Err(ProposeError::NotLeader);
+    }
     if context.config.requires_durable && session.get_membership().nodes().count() == 1 {
         return Err(ProposeError::NoQuorum);
     }
@@ -118,11 +121,12 @@ pub async fn propose(
     match result {
         Err(ProposeError::Unknown) => context.end_leadership(&session, leadership_id),
         Ok(_) if leadership.role.starts_history() => {
-            let update = context.update_durable_state(|state| {
-                (state.pending_forced_at_unix_ms, state.pending_cluster_id) = (None, None);
-            });
+            context.set_force_pending(false);
+            let update = context.update_durable_state(|state| state.pending_cluster_id = None);
             // If this write fails, the next leadership is reported in the same way, which is safe.
-            drop(update.await);
+            if context.get_durable_state().pending_cluster_id.is_some() {
+                drop(update.await);
+            }
         }
         _ => {}
     }

@@ -3,10 +3,12 @@
 //! Invariants: the vote is kept in memory only, because its Raft id ends with the session. Raft
 //! sees the entry before its first one as purged: the log's first entry, or a virtual entry 0.
 
+use crate::ancestry::Siblings;
 use crate::cached_log::CachedLog;
 use crate::entry::{
     Entry, Header, LogId, Membership, Payload, RaftTypes, StoredMembership, Vote, create_log_id,
 };
+use crate::membership::list_addresses;
 use crate::runtime::Task;
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
@@ -47,6 +49,8 @@ pub struct LogStorage {
     purged_log_id: LogId,
     /// Index and header of the last entry, from which a leader derives the next header.
     last_header: Option<(LogIndex, Bytes)>,
+    /// Added to each header that this node creates as the leader.
+    siblings: Arc<Mutex<Siblings>>,
     pending_syncs: mpsc::Sender<(LogIndex, IOFlushed<RaftTypes>)>,
     _sync_task: Task,
 }
@@ -62,6 +66,7 @@ pub struct StateMachine {
 pub async fn open_storage(
     log: Arc<CachedLog>,
     min_term: u64,
+    siblings: Arc<Mutex<Siblings>>,
 ) -> io::Result<(LogStorage, StateMachine)> {
     log.load_headers().await?;
     let bounds = log.get_bounds();
@@ -91,6 +96,7 @@ pub async fn open_storage(
         },
         purged_log_id,
         last_header: None,
+        siblings,
         pending_syncs,
         _sync_task: Task::spawn(report_syncs(log.clone(), receiver)),
     };
@@ -203,7 +209,10 @@ impl LogStorage {
             None => self.reader.log.read_header(entry.log_id.index - 1).await?,
         };
         header.log_id = entry.log_id;
+        (header.ancestry).record_siblings(header.history.id, &self.siblings.lock());
         if let Payload::Membership(membership) = &entry.payload {
+            let previous_voters = list_addresses(header.membership.membership());
+            (header.ancestry).record_voters(&previous_voters, &list_addresses(membership));
             header.membership =
                 StoredMembership::new(Some(entry.log_id), Membership::clone(membership));
         }

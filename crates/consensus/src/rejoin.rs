@@ -3,6 +3,7 @@
 use crate::context::PROBE_TIMEOUT;
 use crate::empty_node::check_empty_node;
 use crate::fencing::{is_claimed, send_claims};
+use crate::fork::record_siblings;
 use crate::formation_rules::{
     check_commits, check_formation, check_other_voters, find_moved_voters,
 };
@@ -69,6 +70,7 @@ impl Supervisor {
         let previous_probe_time = std::mem::replace(&mut self.probed_at, Instant::now());
         while let Some((address, result)) = probes.next().await {
             let is_required = own.voters.contains(&address);
+            record_siblings(&context, &own, result.as_ref().ok());
             match result {
                 Ok(peer) if seed_addresses.contains(&address) && !peer.knows_force_after(&own) => {
                     seeds.push(peer);
@@ -177,12 +179,12 @@ impl Supervisor {
         if own.conflicts_with(leader.history) {
             return self.handle_claim(leader).await;
         }
-        // A leader yields only to a forced history, or if its disk is from before the cluster had
-        // other voters.
-        let has_old_disk =
-            (own.is_alone() || is_claimed(&own, leader)) && own.history == leader.history;
-        let is_superseded =
-            has_old_disk || leader.get_forced_at_unix_ms() > own.get_forced_at_unix_ms();
+        record_siblings(&self.context, &own, Some(leader));
+        // A leader yields only to a descendant of its history, or if its disk is from before a change
+        // of the voters.
+        let has_old_disk = own.history == leader.history
+            && (own.is_alone() || is_claimed(&own, leader) || leader.has_removed(&own));
+        let is_superseded = has_old_disk || leader.descends_from(&own);
         if is_superseded || !own.is_leading() {
             self.contact_leader(leader).await?;
         }
@@ -209,6 +211,11 @@ impl Supervisor {
                 "FAILOVER FORCE abandoned the history of the primary {address}"
             )));
         }
+        if own.is_sibling(leader) {
+            return Err(io::Error::other(format!(
+                "the histories of this node and of the primary {address} were forced independently"
+            )));
+        }
         if own.is_voter && own.is_following && context.host.get_state().may_stop_following {
             self.release_log().await;
             context.log.forget_damage();
@@ -223,10 +230,6 @@ impl Supervisor {
             false => self.request_verdict(leader).await?,
         };
         if let (Verdict::StartSession, Some(session)) = (verdict, leader.session) {
-            let addresses = leader.superseded_voters.clone();
-            context
-                .update_durable_state(|state| state.superseded_voters = addresses)
-                .await?;
             self.start_session(generate_id(), session.generation)
                 .await?;
             verdict = self.request_verdict(leader).await?;
@@ -248,8 +251,9 @@ impl Supervisor {
                     }
                     state.announced_voters = voters;
                     (state.is_voter, state.is_fenced) = (verdict == Verdict::Follow, false);
-                    state.min_forced_at_unix_ms = leader.get_forced_at_unix_ms();
-                    state.superseded_voters = leader.superseded_voters.clone();
+                    state
+                        .abandoned_ids
+                        .insert_set(&leader.ancestry.ancestor_ids);
                     if state.is_voter {
                         state.witnessed_cluster_id = leader.history.map(|h| h.cluster_id);
                         state.record_commit(leader.known_commit.as_ref());

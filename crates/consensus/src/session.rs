@@ -3,6 +3,7 @@
 //! Invariant: once `stop` has returned, the id never votes, acknowledges or writes to the log
 //! again, and no later session takes it.
 
+use crate::ancestry::Siblings;
 use crate::cached_log::CachedLog;
 use crate::control_channels::ControlChannels;
 use crate::entry::{LeaderId, SessionId, StoredMembership};
@@ -101,11 +102,12 @@ impl Session {
     pub async fn start(
         log: &Arc<CachedLog>,
         network: &Arc<dyn Network>,
+        siblings: &Arc<Mutex<Siblings>>,
         id: SessionId,
         generation: u32,
     ) -> io::Result<Self> {
         let (storage, state_machine) =
-            open_storage(log.clone(), u64::from(generation) << 32).await?;
+            open_storage(log.clone(), u64::from(generation) << 32, siblings.clone()).await?;
         let reports = Reports::default();
         let control_channels = Arc::new(ControlChannels::new(network.clone()));
         let network = RaftNetwork {

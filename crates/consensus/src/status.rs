@@ -78,6 +78,15 @@ pub struct ConsensusStatus {
     pub detail: String,
 }
 
+/// What `Consensus::force_new_history` does about other nodes' client writes that this node lacks.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum ForceMode {
+    /// It refuses.
+    KeepWrites,
+    /// It supersedes the histories of those nodes, siblings included.
+    DiscardWrites,
+}
+
 /// Result of `Consensus::force_new_history`.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct ForcedHistory {

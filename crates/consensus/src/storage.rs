@@ -26,6 +26,8 @@ pub trait EntryLog: Send + Sync + 'static {
     /// Turns true shortly before `has_space` turns false.
     fn is_space_low(&self) -> bool;
     fn set_commit_index(&self, index: LogIndex);
+    /// As `Log::lower_commit_index`.
+    fn lower_commit_index(&self, index: LogIndex);
     /// The entries are readable, but not durable, when this resolves.
     fn append_entries(&self, entries: Vec<LogEntry>) -> BoxFuture<'_, io::Result<()>>;
     /// Returns at least entry `first_index`, or an error, whose kind is `InvalidData` for damage.
@@ -70,6 +72,10 @@ impl EntryLog for DiskLog {
 
     fn set_commit_index(&self, index: LogIndex) {
         self.0.set_commit_index(index);
+    }
+
+    fn lower_commit_index(&self, index: LogIndex) {
+        self.0.lower_commit_index(index);
     }
 
     fn append_entries(&self, entries: Vec<LogEntry>) -> BoxFuture<'_, io::Result<()>> {

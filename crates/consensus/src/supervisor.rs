@@ -39,7 +39,15 @@ impl Supervisor {
         let context = &self.context;
         let session = loop {
             let first_index = context.log.get_bounds().first_index;
-            match Session::start(&context.log, &context.network, id, generation).await {
+            match Session::start(
+                &context.log,
+                &context.network,
+                &context.siblings,
+                id,
+                generation,
+            )
+            .await
+            {
                 // The host purged an entry that Raft was about to read.
                 Err(_) if context.log.get_bounds().first_index > first_index => {}
                 result => break Arc::new(result?),

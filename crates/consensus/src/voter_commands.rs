@@ -5,12 +5,14 @@ use crate::announcement::announce_leader;
 use crate::context::{Context, PROBE_TIMEOUT};
 use crate::error::OperatorError;
 use crate::handover::transfer_leadership;
-use crate::membership::{begin_change, finish_change, is_write_quorum};
-use crate::message::{Readiness, Request, Response};
+use crate::membership::Addresses;
+use crate::message::{Request, Response};
 use crate::network::describe_failure;
 use crate::raft_clock::{UNSCALED_ROUND_TRIP, scale_timeout, set_round_trips};
+use crate::raft_network::Report;
 use crate::round_trips::measure_round_trip;
-use crate::session::get_contact_timeout;
+use crate::session::{Session, get_contact_timeout};
+use futures_util::future::{join, join_all};
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
 use vecgraft_model::NodeAddress;
@@ -18,6 +20,8 @@ use vecgraft_model::NodeAddress;
 /// A new voter must write a checkpoint first. It still joins if that takes longer.
 const ADD_VOTER_TIMEOUT: Duration = Duration::from_secs(60);
 const REMOVE_VOTER_TIMEOUT: Duration = Duration::from_secs(10);
+/// For all remaining voters to store a removal that is committed.
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), OperatorError> {
     let session = context.get_leading_session()?;
@@ -51,7 +55,11 @@ pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), Op
     }
     // A primary on a copy of this one's directory has the same history.
     let is_copy = peer.is_leading() && peer.history == own.history;
-    if is_copy || peer.conflicts_with(own.history) || peer.supersedes(own.history) {
+    if is_copy
+        || own.is_sibling(&peer)
+        || peer.conflicts_with(own.history)
+        || peer.supersedes(own.history)
+    {
         return Err(refuse(
             "it belongs to another cluster; start it empty, with --replica-of".to_owned(),
         ));
@@ -84,56 +92,101 @@ pub async fn add_voter(context: &Context, address: NodeAddress) -> Result<(), Op
     result.map_err(|_| OperatorError::Timeout("VOTER ADD".into(), ADD_VOTER_TIMEOUT))?
 }
 
-pub async fn remove_voter(context: &Context, address: NodeAddress) -> Result<(), OperatorError> {
-    let session = context.get_leading_session()?;
-    let guard = session.membership_lock.lock().await;
-    finish_membership_change(&session).await?;
-    let refuse =
-        |reason: &str| OperatorError::Refused(format!("cannot remove {address}: {reason}"));
-    let was_invited = session.invited_addresses.lock().remove(&address);
-    if !is_configured(&session, &address) {
-        return if was_invited {
-            Ok(())
-        } else {
-            Err(refuse("it is not a voter"))
-        };
-    }
-    let remaining = finish_change(&begin_change(
-        session.get_membership().membership(),
-        &address,
-        None,
-    ));
-    // A voter that has just failed still has a recent report, so only new ones count.
-    let started_at = Instant::now();
-    let is_available = |id| {
-        let report = session
-            .get_report(id)
-            .filter(|report| report.received_at > started_at && !report.needs_snapshot);
-        id == session.id || report.is_some_and(|r| r.fitness.readiness != Readiness::Unavailable)
-    };
-    let deadline = started_at + get_contact_timeout();
-    while !is_write_quorum(&remaining, is_available) {
-        if Instant::now() >= deadline || remaining.nodes().count() == 0 {
-            return Err(refuse("too few of the remaining voters are caught up"));
+/// Waits until `is_expected` holds for the report of each other voter outside `removed_addresses`.
+/// After `duration`, returns the addresses of those for which it does not.
+async fn wait_for_remaining_voters(
+    session: &Session,
+    removed_addresses: &Addresses,
+    duration: Duration,
+    is_expected: impl Fn(Report) -> bool,
+) -> Result<(), String> {
+    let deadline = Instant::now() + duration;
+    loop {
+        let membership = session.get_membership();
+        let missing_voters: Vec<_> = (membership.nodes())
+            .filter(|(id, address)| **id != session.id && !removed_addresses.contains(*address))
+            .filter(|(id, _)| !session.get_report(**id).is_some_and(&is_expected))
+            .map(|(_, address)| address.as_str())
+            .collect();
+        if missing_voters.is_empty() {
+            return Ok(());
+        }
+        if Instant::now() >= deadline {
+            return Err(missing_voters.join(", "));
         }
         session.wait_for_change().await;
     }
-    if address == context.config.address {
+}
+
+/// No remaining voter may miss a removal: it would take a node at a removed address for a voter.
+pub async fn remove_voters(context: &Context, addresses: Addresses) -> Result<(), OperatorError> {
+    let session = context.get_leading_session()?;
+    let guard = session.membership_lock.lock().await;
+    finish_membership_change(&session).await?;
+    let names = Vec::from_iter(addresses.iter().cloned()).join(", ");
+    let refuse = |reason: &str| OperatorError::Refused(format!("cannot remove {names}: {reason}"));
+    let (voters, others): (Addresses, Addresses) =
+        (addresses.iter().cloned()).partition(|address| is_configured(&session, address));
+    if let Some(address) = others.difference(&session.invited_addresses.lock()).next() {
+        return Err(OperatorError::Refused(format!(
+            "cannot remove {address}: it is not a voter"
+        )));
+    }
+    let membership = session.get_membership();
+    let mut remaining_voters =
+        (membership.nodes()).filter(|(_, address)| !voters.contains(*address));
+    if remaining_voters.next().is_none() {
+        return Err(refuse("no voter would remain"));
+    }
+    if !voters.is_empty() {
+        // A voter that has just failed still has a recent report, so only new ones count.
+        let (started_at, commit_index) = (Instant::now(), context.log.get_bounds().commit_index);
+        let is_caught_up = |report: Report| {
+            report.received_at > started_at && report.is_caught_up_holder(commit_index)
+        };
+        (wait_for_remaining_voters(&session, &voters, get_contact_timeout(), is_caught_up).await)
+            .map_err(|missing_voters| refuse(&format!(
+                "every remaining voter must be caught up; wait for {missing_voters}, or remove all lost voters in one command"
+            )))?;
+    }
+    (session.invited_addresses.lock()).retain(|address| !addresses.contains(address));
+    if voters.is_empty() {
+        return Ok(());
+    }
+    if voters.contains(&context.config.address) {
         drop(guard);
-        let leader_address = transfer_leadership(context, None).await?;
+        let successor = (membership.nodes())
+            .filter(|(_, address)| voters.len() > 1 && !voters.contains(*address))
+            .max_by_key(|(id, _)| {
+                session
+                    .get_report(**id)
+                    .map(|report| report.fitness.holds_shared_graph)
+            })
+            .map(|(_, address)| address.clone());
+        let leader_address = transfer_leadership(context, successor).await?;
         let channel = context.network.open_channel(&leader_address);
         return match channel
-            .call(Request::RemoveVoter(address), REMOVE_VOTER_TIMEOUT)
+            .call(Request::RemoveVoters(voters), REMOVE_VOTER_TIMEOUT)
             .await
         {
             Ok(Response::Outcome(outcome)) => outcome,
             result => Err(OperatorError::Interrupted(describe_failure(result))),
         };
     }
-    change_membership(&session, &address, None).await?;
+    change_membership(&session, &voters, None).await?;
     drop(guard);
     context.publish_status();
-    // Otherwise the removed voter asks by itself once it misses the heartbeats.
-    drop(announce_leader(context, &address).await);
-    Ok(())
+    let commit_index = context.log.get_bounds().commit_index;
+    let has_stored = |report: Report| report.synced_index >= commit_index;
+    let storage = wait_for_remaining_voters(&session, &voters, STORAGE_TIMEOUT, has_stored);
+    // Otherwise a removed voter learns of it in the next round of announcements.
+    let announcements = voters
+        .iter()
+        .map(|address| announce_leader(context, address));
+    let (result, _) = join(storage, join_all(announcements)).await;
+    result.map_err(|missing_voters| {
+        OperatorError::Interrupted(format!(
+            "it is committed, but not yet stored on {missing_voters}"
+        ))
+    })
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 use vecgraft_consensus::{
-    Consensus, ConsensusConfig, Host, Origin, ProposeError, Role, StartError,
+    Consensus, ConsensusConfig, Host, LogEnd, Origin, ProposeError, Role, StartError,
 };
 use vecgraft_lifecycle::HostState;
 use vecgraft_log::{Log, LogOptions};
@@ -28,8 +28,18 @@ impl Host for InstantHost {
         Ok(())
     }
 
+    fn read_log_end(&self) -> BoxFuture<'_, LogEnd> {
+        Box::pin(async { LogEnd::default() })
+    }
+
+    fn has_client_write_outside(&self, _: LogEnd, _: bool) -> BoxFuture<'_, bool> {
+        Box::pin(async { false })
+    }
+
     fn get_state(&self) -> HostState {
         HostState {
+            is_loading: false,
+            max_position: Default::default(),
             applied_index: self.0.get_bounds().commit_index,
             has_store: true,
             has_lineage: true,

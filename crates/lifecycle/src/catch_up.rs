@@ -49,13 +49,23 @@ pub struct PrimaryView {
     pub confirmed_index: Option<LogIndex>,
     /// This node has helped to form the primary's cluster on a backup, and holds one that is no later.
     pub continues_backup: bool,
+    /// This node was removed as a voter, and has since led on a disk from before that.
+    pub replaces_old_disk: bool,
+    /// Differs between any two histories of a cluster that `FAILOVER FORCE` has separated.
+    pub history_id: u64,
 }
 
 impl PrimaryView {
     /// Relates a local state to this primary's history. A forced history supersedes the state only
     /// if it is confirmed and ahead, so that following it never lowers the position.
     pub fn relate_history(&self, lineage: &Lineage, position: Position) -> HistoryRelation {
-        match lineage.compare_history(position, &self.lineage) {
+        let relation = match lineage.compare_history(position, &self.lineage) {
+            HistoryRelation::Diverged { fork_position } if self.replaces_old_disk => {
+                HistoryRelation::Superseded { fork_position }
+            }
+            relation => relation,
+        };
+        match relation {
             HistoryRelation::Superseded { fork_position }
                 if self.confirmed_index.is_none() || self.position <= position =>
             {

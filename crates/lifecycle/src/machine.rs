@@ -65,7 +65,7 @@ pub struct Lifecycle<Store> {
     has_unusable_checkpoint: bool,
     /// Once a store has served, a read in progress can show any position that it reaches.
     has_served: bool,
-    served_position: Position,
+    pub(crate) served_position: Position,
 }
 
 impl<Store> Lifecycle<Store> {

@@ -107,6 +107,10 @@ pub struct HostState {
     pub applied_index: LogIndex,
     /// A store, which may be empty or unverified, is being fed from the log and has all vectors.
     pub has_store: bool,
+    /// The data directory is being loaded into a store.
+    pub is_loading: bool,
+    /// The highest position that the node holds, or has served in this process.
+    pub max_position: Position,
     /// The store has applied the cluster's first record, which identifies its lineage.
     pub has_lineage: bool,
     /// The store is a torn copy until the log has been redone through this entry.

@@ -66,6 +66,11 @@ impl<Store> Lifecycle<Store> {
         HostState {
             applied_index: self.progress.cursor.log_index,
             has_store: self.store.is_some() && self.progress.has_all_vectors(),
+            is_loading: matches!(self.state, State::Restoring | State::ReplayingLog),
+            max_position: (self.get_local_history())
+                .map_or(self.served_position, |(_, position)| {
+                    position.max(self.served_position)
+                }),
             has_lineage: self.progress.lineage.get_cluster_id().is_some(),
             redo_until: match self.state {
                 State::Redoing { redo_until } => redo_until,

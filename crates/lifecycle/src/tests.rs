@@ -26,6 +26,8 @@ fn create_primary(periods: &[(u64, u64, bool)]) -> PrimaryView {
         position: Position(1000),
         confirmed_index: Some(CONFIRMED_INDEX),
         continues_backup: false,
+        replaces_old_disk: false,
+        history_id: 0,
     }
 }
 

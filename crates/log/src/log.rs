@@ -113,6 +113,14 @@ impl Log {
         Ok(())
     }
 
+    /// Takes back commits that no reader of this log has seen. The next truncation makes it durable.
+    pub fn lower_commit_index(&self, index: LogIndex) {
+        let mut state = self.shared.state.lock();
+        let bounds = &mut state.bounds;
+        bounds.commit_index = index.clamp(bounds.first_index - 1, bounds.commit_index);
+        self.shared.publish_bounds(&state);
+    }
+
     /// Raises the commit index to `index`, or to `last_index` if that is lower. A lower bound of it
     /// survives a restart.
     pub fn set_commit_index(&self, index: LogIndex) {

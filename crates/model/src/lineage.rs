@@ -91,6 +91,40 @@ impl Lineage {
         })
     }
 
+    /// Returns its index in this lineage and in `other`.
+    fn find_last_shared_leadership(&self, other: &Lineage) -> (usize, usize) {
+        let mut leaderships = self.leaderships.iter().enumerate().rev();
+        let indexes = leaderships.find_map(|(own_index, leadership)| {
+            let other_index = other
+                .leaderships
+                .iter()
+                .rposition(|entry| entry == leadership)?;
+            Some((own_index, other_index))
+        });
+        indexes.unwrap_or((0, 0))
+    }
+
+    /// Returns the last position that this history up to `position` shares with `other` up to
+    /// `other_position`, or `None` if they are of two clusters.
+    pub fn find_fork_position(
+        &self,
+        position: Position,
+        other: &Lineage,
+        other_position: Position,
+    ) -> Option<Position> {
+        let (own_index, other_index) = self.find_last_shared_leadership(other);
+        let successors = [
+            self.leaderships.get(own_index + 1),
+            other.leaderships.get(other_index + 1),
+        ];
+        let ends = successors
+            .into_iter()
+            .flatten()
+            .map(|successor| successor.parent_position);
+        (self.get_cluster_id() == other.get_cluster_id())
+            .then(|| ends.fold(position.min(other_position), Position::min))
+    }
+
     /// Relates the state with this lineage at `position` to the history of `primary`.
     pub fn compare_history(&self, position: Position, primary: &Lineage) -> HistoryRelation {
         if self.leaderships.is_empty() {
@@ -99,19 +133,7 @@ impl Lineage {
         if self.get_cluster_id() != primary.get_cluster_id() {
             return HistoryRelation::OtherCluster;
         }
-        let (own_index, primary_index) = (0..self.leaderships.len())
-            .rev()
-            .find_map(|own_index| {
-                let leadership = &self.leaderships[own_index];
-                Some((
-                    own_index,
-                    primary
-                        .leaderships
-                        .iter()
-                        .rposition(|other| other == leadership)?,
-                ))
-            })
-            .unwrap_or((0, 0));
+        let (own_index, primary_index) = self.find_last_shared_leadership(primary);
         let own_successor = self.leaderships.get(own_index + 1);
         let own_end = own_successor.map_or(position, |leadership| leadership.parent_position);
         let primary_successors = &primary.leaderships[primary_index + 1..];
@@ -214,6 +236,26 @@ mod tests {
             };
             let is_applied = lineage.is_applied_at(Position(position), point);
             assert_eq!(is_applied, expected, "position {position} at {point:?}");
+        }
+    }
+
+    #[test]
+    fn find_the_last_position_that_two_histories_share() {
+        let own = create_lineage(&[(1, 0, false), (2, 40, false)]);
+        for (leaderships, other_position, expected) in [
+            (&[(1, 0, false), (2, 40, false)][..], 45, Some(45)),
+            (
+                &[(1, 0, false), (2, 40, false), (3, 70, true)],
+                900,
+                Some(50),
+            ),
+            (&[(1, 0, false)], 60, Some(40)),
+            (&[(1, 0, false), (3, 30, false)], 60, Some(30)),
+            (&[(9, 0, false)], 60, None),
+        ] {
+            let other = create_lineage(leaderships);
+            let position = own.find_fork_position(Position(50), &other, Position(other_position));
+            assert_eq!(position, expected.map(Position), "{leaderships:?}");
         }
     }
 

@@ -135,7 +135,18 @@ fn parse_position_prefix() {
 #[test]
 fn parse_operator_commands() {
     for (line, expected) in [
-        ("REPLICAOF no one", NodeCommand::ForceFailover),
+        (
+            "REPLICAOF no one",
+            NodeCommand::ForceFailover {
+                discards_writes: false,
+            },
+        ),
+        (
+            "FAILOVER force discard",
+            NodeCommand::ForceFailover {
+                discards_writes: true,
+            },
+        ),
         (
             "FAILOVER TO ::1 7000",
             NodeCommand::Failover {
@@ -144,7 +155,7 @@ fn parse_operator_commands() {
         ),
         (
             "VOTER remove db1 7000",
-            NodeCommand::RemoveVoter("db1:7000".into()),
+            NodeCommand::RemoveVoters(vec!["db1:7000".into()]),
         ),
         (
             "WAIT 2 0",

@@ -101,6 +101,9 @@ async fn send_entries(
         if lease.is_broken() {
             return send_reply(&mut connection, StreamReply::Purged).await;
         }
+        if context.get_consensus().is_force_pending() {
+            return send_reply(&mut connection, StreamReply::NotReady).await;
+        }
         let entries = entries?;
         next_index += entries.len() as u64;
         send_reply(&mut connection, StreamReply::Entries(entries)).await?;

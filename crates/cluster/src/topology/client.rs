@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::time::{sleep, sleep_until};
-use vecgraft_consensus::Role;
+use vecgraft_consensus::{LogEnd, PeerState, Role};
 use vecgraft_lifecycle::{POLL_INTERVAL, PrimaryView, State};
 use vecgraft_model::{HistoryRelation, NodeAddress, NodeRole, Position};
 use vecgraft_transport::{PeerConnection, Service, TransportError};
@@ -232,7 +232,7 @@ async fn probe_node(
     let poll = Poll {
         needs_nodes: true,
         needs_peer_state: get_cluster_id(context).is_none(),
-        position: context.local.get_cursor().position,
+        address: Some(context.config.address.clone()),
         ..Poll::default()
     };
     link.send_poll(context, &poll).await?;
@@ -279,7 +279,6 @@ async fn poll_primary(
             // Sentinel clients wait for the list in which a new primary accepts writes.
             needs_nodes: !accepts_writes
                 || list_time.is_none_or(|time| time.elapsed() + link.round_trip >= list_interval),
-            position: context.local.get_cursor().position,
             query_samples: store.map_or_else(Vec::new, |store| store.take_query_samples()),
             ..Poll::default()
         };
@@ -307,6 +306,27 @@ fn build_report(context: &Context, round_trip: Duration) -> Report {
         failed_upstream: topology.upstream.take_failed_address(),
         round_trip,
     }
+}
+
+/// Returns the view of a leadership whose history ends at `end`, unless consensus rejects that.
+async fn create_view(
+    context: &Context,
+    primary: PeerState,
+    end: LogEnd,
+) -> Result<PrimaryView, PollError> {
+    let consensus = context.get_consensus();
+    (consensus.check_primary(&primary, end.clone()).await).map_err(PollError::ForeignPeer)?;
+    let restored_id = consensus.get_restored_cluster_id();
+    Ok(PrimaryView {
+        history_id: primary.get_history_id(),
+        continues_backup: restored_id.is_some() && restored_id == end.lineage.get_cluster_id(),
+        replaces_old_disk: context.get_consensus_status().is_fenced
+            && primary.has_former_voter(&context.config.address),
+        address: primary.address,
+        lineage: end.lineage.into(),
+        position: end.position,
+        confirmed_index: None,
+    })
 }
 
 impl PrimaryLink {
@@ -353,7 +373,7 @@ impl PrimaryLink {
         };
         self.round_trip = self.round_trip.min(send_time.elapsed());
         if poll.needs_peer_state {
-            check_peer(reply.peer_state.ok_or(PollError::Unconfirmed)?).await?;
+            check_peer(reply.peer_state.clone().ok_or(PollError::Unconfirmed)?).await?;
         }
         // Without a cluster id, only consensus can tell the primary of this voter from that of
         // another cluster. It contacts no leader while the log has failed.
@@ -365,16 +385,18 @@ impl PrimaryLink {
         {
             return Err(PollError::NotSelected);
         }
-        let previous_lineage = self.view.take().map(|view| view.lineage);
-        let lineage = reply.lineage.map(Arc::new).or(previous_lineage);
-        let lineage = lineage.unwrap_or_default();
-        let restored_id = context.get_consensus().get_restored_cluster_id();
+        let view = match (reply.lineage, reply.peer_state) {
+            (Some(lineage), Some(primary)) => {
+                let position = reply.position;
+                create_view(context, primary, LogEnd { lineage, position }).await?
+            }
+            (Some(_), None) => return Err(PollError::Unconfirmed),
+            (None, _) => self.view.take().ok_or(PollError::Unconfirmed)?,
+        };
         let view = PrimaryView {
-            address: reply.address,
-            continues_backup: restored_id.is_some() && restored_id == lineage.get_cluster_id(),
-            lineage,
             position: reply.position,
             confirmed_index: reply.confirmed_index,
+            ..view
         };
         match (history.as_ref()).map(|(lineage, position)| view.relate_history(lineage, *position))
         {

@@ -14,8 +14,8 @@ pub(super) struct Poll {
     pub needs_nodes: bool,
     /// The sender has no lineage by which to recognize its cluster.
     pub needs_peer_state: bool,
-    /// The sender's position, in whatever history.
-    pub position: Position,
+    /// The sender's address, in the first poll on a connection.
+    pub address: Option<NodeAddress>,
     /// Queries that the node received, for search-effort calibration.
     pub query_samples: Vec<QuerySample>,
     pub claim: Option<Claim>,
@@ -116,6 +116,6 @@ pub(super) struct PrimaryReply {
     /// The length that a complete list of nodes has.
     pub node_count: usize,
     pub nodes: Option<Arc<NodeList>>,
-    /// Absent unless the poll has `needs_peer_state`.
+    /// Present with `lineage`, unless the log has failed.
     pub peer_state: Option<PeerState>,
 }

@@ -7,7 +7,6 @@ mod client;
 mod directory;
 mod messages;
 mod node_list;
-mod positions;
 mod registry;
 mod server;
 mod traffic_limits;
@@ -19,7 +18,6 @@ mod upstream;
 pub(crate) use client::run_client;
 pub(crate) use messages::{Assignment, NodeList, TreeSlot};
 pub(crate) use node_list::record_streamed_list;
-pub(crate) use positions::find_max_position;
 pub(crate) use server::answer_polls;
 pub(crate) use tree::FAN_OUT;
 
@@ -30,7 +28,6 @@ use parking_lot::Mutex;
 use registry::Registry;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use traffic_limits::ListBudget;
@@ -69,8 +66,6 @@ pub(crate) struct Topology {
     /// the relays above this node.
     round_trip: Mutex<Duration>,
     problem: Mutex<Option<String>>,
-    /// The highest position in a poll that this node has received.
-    max_polled_position: AtomicU64,
     /// For each history of this process that `FAILOVER FORCE` has replaced: the last position that it
     /// shares with its successor, and its own last position.
     abandoned_positions: Mutex<BTreeMap<Position, Position>>,
@@ -89,7 +84,6 @@ impl Topology {
             lag: Mutex::new(LagTracker::new(Instant::now())),
             round_trip: Mutex::default(),
             problem: Mutex::default(),
-            max_polled_position: AtomicU64::default(),
             abandoned_positions: Mutex::default(),
         }
     }

@@ -51,6 +51,7 @@ pub(super) fn select_list(context: &Context, nonce: Option<u64>, is_voter: bool)
 
 /// Records a list that was current at `time`, and passes it on to this node's streams.
 pub(super) fn record_list(context: &Context, list: Arc<NodeList>, time: Instant) {
+    (context.get_consensus()).record_nodes(list.nodes.iter().map(|node| &node.address));
     let mut directory = context.topology.directory.lock();
     if !list.is_complete {
         return directory.merge_statuses(list.nodes.clone(), time);

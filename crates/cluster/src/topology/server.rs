@@ -6,7 +6,6 @@ use super::{copy_history, get_cluster_id};
 use crate::NodeError;
 use crate::context::Context;
 use futures_util::future::BoxFuture;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
 use vecgraft_consensus::Role;
@@ -48,8 +47,8 @@ pub(crate) async fn answer_polls(
 
 async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: Poll) -> PollReply {
     let topology = &context.topology;
-    (topology.max_polled_position).fetch_max(poll.position.0, Relaxed);
-    let peer_state = match poll.needs_peer_state {
+    context.get_consensus().record_nodes(&poll.address);
+    let read_peer_state = async |is_needed| match is_needed {
         true => context.get_consensus().read_peer_state().await,
         false => None,
     };
@@ -109,11 +108,12 @@ async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: 
             status,
             voters: if is_empty { Vec::new() } else { voters },
             cluster_id,
-            peer_state,
+            peer_state: read_peer_state(poll.needs_peer_state).await,
         }));
     };
     let nonce = lineage.get_latest_nonce();
     let is_new_leadership = peer.sent_nonce.replace(nonce) != Some(nonce);
+    let peer_state = read_peer_state(is_new_leadership).await;
     if let Some(store) = context.local.get_serving_store() {
         store.add_query_samples(poll.query_samples);
     }

@@ -10,7 +10,6 @@ use super::queue::BatchCharge;
 use crate::context::Context;
 use crate::local_state::{Event, Lifecycle};
 use crate::status::describe_missing_quorum;
-use crate::topology::find_max_position;
 use bytes::Bytes;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -117,7 +116,7 @@ impl<'a> Pipeline<'a> {
         let nonce = rand::random();
         let new_cluster = new_cluster_id.map(|cluster_id| Maintenance::BeginCluster { cluster_id });
         let leadership = Maintenance::BeginLeadership { nonce, is_forced };
-        let max_position = is_forced.then(|| context.runtime.block_on(find_max_position(context)));
+        let max_position = is_forced.then(|| context.get_consensus().get_surveyed_position());
         let skip = max_position.map(Maintenance::SkipHistory);
         let unix_ms = context.get_consensus().get_cluster_unix_ms();
         let batch = Batch {

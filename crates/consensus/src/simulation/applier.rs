@@ -174,7 +174,10 @@ impl Process {
             }
             sleep(draw_duration(1..100)).await;
             let (bounds, log_index) = (self.disk.get_bounds(), store.get_applied_index());
-            if self.lifecycle.borrow().get_version() != version || log_index > bounds.synced_index {
+            if self.lifecycle.borrow().get_version() != version
+                || log_index > bounds.synced_index
+                || self.get_consensus().is_force_pending()
+            {
                 continue;
             }
             // Entries that came in a snapshot are on this disk only from now on.

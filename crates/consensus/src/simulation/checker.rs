@@ -1,6 +1,6 @@
 //! The safety properties. A violation panics with a message that starts with "safety".
 //!
-//! Each forced failover starts a history of its own, identified by the time of the failover.
+//! Each forced failover starts a history of its own.
 
 use crate::entry::{Header, History};
 use crate::membership::{finish_change, list_addresses};
@@ -19,6 +19,7 @@ pub struct Checker {
     pub cluster_id: Option<u64>,
     /// Every entry that any node has committed, by history and index.
     committed: BTreeMap<(u64, LogIndex), LogEntry>,
+    latest_history: u64,
     committed_records: BTreeMap<Bytes, (u64, LogIndex)>,
     refused_records: BTreeSet<Bytes>,
     /// The nodes that have fsynced each record.
@@ -52,17 +53,17 @@ impl Checker {
     /// history inherits the uncommitted tail of its first primary, at indexes where the abandoned
     /// history may have committed other entries.
     pub fn check_commit(&mut self, node: usize, entry: &LogEntry, mut history: u64) {
-        let History {
-            cluster_id,
-            forced_at_unix_ms,
-        } = decode_header(entry).history;
+        let History { cluster_id, id } = decode_header(entry).history;
         while let Some(&(predecessor, commit_index)) = self.forks.get(&history)
             && entry.index <= commit_index
         {
             history = predecessor;
         }
         let key = (history, entry.index);
-        if forced_at_unix_ms == 0 {
+        if !entry.record.is_empty() {
+            self.latest_history = self.latest_history.max(id);
+        }
+        if id == 0 {
             let first_id = *self.cluster_id.get_or_insert(cluster_id);
             assert!(
                 first_id == cluster_id,
@@ -156,12 +157,17 @@ impl Checker {
             .map_or(0, |(key, _)| key.1)
     }
 
+    /// Returns the greatest history whose force has taken effect.
     pub fn get_latest_history(&self) -> u64 {
-        self.committed.last_key_value().map_or(0, |(key, _)| key.0)
+        self.latest_history
     }
 
     pub fn get_latest_header(&self) -> Option<Header> {
-        self.committed.values().next_back().map(decode_header)
+        let last = self
+            .committed
+            .range(..(self.latest_history + 1, 0))
+            .next_back();
+        last.map(|(_, entry)| decode_header(entry))
     }
 
     pub fn list_voters(&self) -> BTreeSet<String> {
@@ -174,7 +180,7 @@ impl Checker {
     /// Checks that `store` has every acknowledged entry of the histories from `min_history` on.
     pub fn check_store(&self, store: &[LogEntry], min_history: u64) {
         for entry in &self.acknowledged {
-            let is_required = decode_header(entry).history.forced_at_unix_ms >= min_history;
+            let is_required = decode_header(entry).history.id >= min_history;
             let is_present = store.get(entry.index as usize - 1) == Some(entry);
             assert!(
                 is_present || !is_required,
@@ -203,8 +209,9 @@ mod tests {
                 log_id: create_log_id(1, 1, index),
                 history: History {
                     cluster_id: 1,
-                    forced_at_unix_ms: 0,
+                    id: 0,
                 },
+                ancestry: Default::default(),
                 membership: StoredMembership::new(None, membership),
             };
             let (header, record) = (header.encode(), record.into());

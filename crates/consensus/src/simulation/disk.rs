@@ -98,7 +98,7 @@ impl DiskImage {
     pub fn get_history(&self) -> u64 {
         self.entries
             .back()
-            .map_or(0, |entry| decode_header(entry).history.forced_at_unix_ms)
+            .map_or(0, |entry| decode_header(entry).history.id)
     }
 
     /// Returns what a restart would find after a power loss now.
@@ -220,7 +220,7 @@ impl Disk {
                     "the log of node {} has a gap",
                     self.node
                 );
-                let history = decode_header(&entry).history.forced_at_unix_ms;
+                let history = decode_header(&entry).history.id;
                 if history > image.get_history() {
                     let checker = &mut self.checker.lock();
                     checker.record_fork(history, image.get_history(), image.commit_index);
@@ -303,6 +303,13 @@ impl EntryLog for Disk {
                 let history = image.get_history().max(image.followed_history);
                 self.checker.lock().check_commit(self.node, entry, history);
             }
+        });
+    }
+
+    fn lower_commit_index(&self, index: LogIndex) {
+        self.update_image(|image| {
+            image.commit_index = index.clamp(image.purged_index, image.commit_index);
+            image.synced_commit_index = image.synced_commit_index.min(image.commit_index);
         });
     }
 

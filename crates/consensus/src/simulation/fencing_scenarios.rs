@@ -8,9 +8,9 @@ use super::identity_scenarios::{
 use super::scenarios::{create_settings, expect_no_writes, run_scenario};
 use super::scheduler::run_simulation;
 use super::world::World;
-use crate::Role;
 use crate::handler::handle_request;
 use crate::message::Request;
+use crate::{ForceMode, Role};
 use futures_util::FutureExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -39,8 +39,27 @@ async fn force_two_replicas(world: &Arc<World>) {
     }
 }
 
+/// Checks that nodes 1 and 2 both refuse writes, and keeps the history of node 1, the earlier one.
+async fn resolve_fork(world: &Arc<World>) {
+    assert_eq!(list_leading_nodes(world), [1, 2]);
+    world.faults.lock().is_writing = true;
+    expect_no_writes(world, OBSERVATION_PERIOD).await;
+    world.faults.lock().is_writing = false;
+    for (mode, is_accepted) in [
+        (ForceMode::KeepWrites, false),
+        (ForceMode::DiscardWrites, true),
+    ] {
+        let result = world.call_node(1, move |consensus| {
+            consensus.force_new_history(mode).boxed()
+        });
+        assert_eq!(result.await.unwrap().is_ok(), is_accepted, "{mode:?}");
+    }
+    sleep(OBSERVATION_PERIOD).await;
+    assert_eq!(list_leading_nodes(world), [1]);
+}
+
 #[test]
-fn end_the_earlier_of_two_forced_histories_that_know_nothing_of_each_other() {
+fn stop_both_of_two_forced_histories_that_know_nothing_of_each_other() {
     async fn start_primaries<const HAS_SEED: bool>(world: Arc<World>, _: usize) {
         if HAS_SEED {
             change_config(&world, 1, |config| {
@@ -52,7 +71,7 @@ fn end_the_earlier_of_two_forced_histories_that_know_nothing_of_each_other() {
             world.start_node(*node);
             sleep(OBSERVATION_PERIOD).await;
         }
-        assert_eq!(list_leading_nodes(&world), [2]);
+        resolve_fork(&world).await;
         resume_writes(&world).await;
     }
     run_scenario(create_settings(1, 2), start_primaries::<true>);
@@ -60,7 +79,7 @@ fn end_the_earlier_of_two_forced_histories_that_know_nothing_of_each_other() {
 }
 
 #[test]
-fn yield_to_a_later_forced_history_at_a_new_seed() {
+fn find_a_sibling_history_at_a_new_seed() {
     run_scenario(create_settings(1, 2), |world, _| async move {
         force_two_replicas(&world).await;
         change_config(&world, 1, |config| {
@@ -69,13 +88,13 @@ fn yield_to_a_later_forced_history_at_a_new_seed() {
         world.start_node(1);
         world.start_node(2);
         sleep(OBSERVATION_PERIOD).await;
-        assert_eq!(list_leading_nodes(&world), [2]);
+        resolve_fork(&world).await;
         resume_writes(&world).await;
     });
 }
 
 #[test]
-fn rank_a_forced_history_by_the_time_of_the_last_primary() {
+fn number_a_forced_history_by_the_time_of_the_last_primary() {
     const PRIMARY_UNIX_MS: u64 = 1_800_000_000_000;
     run_scenario(create_settings(1, 1), |world, _| async move {
         // A later `send_time` makes the round trip 0 however slowly the test runs.
@@ -87,7 +106,12 @@ fn rank_a_forced_history_by_the_time_of_the_last_primary() {
         stop_writes(&world).await;
         crash_nodes(&world);
         force_node(&world, 1).await;
-        assert!(world.checker.lock().get_latest_history() > PRIMARY_UNIX_MS);
+        let unix_ms = world
+            .get_process(1)
+            .unwrap()
+            .get_consensus()
+            .get_cluster_unix_ms();
+        assert!(unix_ms > PRIMARY_UNIX_MS);
         resume_writes(&world).await;
     });
 }

@@ -5,6 +5,7 @@ use super::host::{Event, Lifecycle, Process};
 use super::scheduler::{draw_bool, draw_duration, draw_number, run_in};
 use super::store::Store;
 use super::world::Defect;
+use crate::LogEnd;
 use crate::storage::EntryLog;
 use std::sync::{Arc, Weak};
 use tokio::time::{Instant, sleep};
@@ -21,18 +22,14 @@ enum StreamResult {
 }
 
 impl Process {
-    /// Returns a reachable leader of the latest history that this node may follow.
+    /// Returns a reachable leader, if possible of the history that this node follows.
     fn find_leader(&self) -> Option<Arc<Process>> {
         let mut leaders = self.world.list_leaders();
-        leaders.retain(|leader| {
-            self.world.is_reachable(self.node, leader.node)
-                && leader.get_history() >= self.get_history()
-        });
+        leaders.retain(|leader| self.world.is_reachable(self.node, leader.node));
         let offset = draw_number(0..leaders.len().max(1));
         leaders.rotate_left(offset);
-        leaders
-            .into_iter()
-            .max_by_key(|leader| leader.get_history())
+        let followed_id = (self.memory.lock().primary.as_ref()).map(|(_, view)| view.history_id);
+        (leaders.into_iter()).max_by_key(|leader| Some(leader.get_history()) == followed_id)
     }
 
     /// Checks confirmations more often than the polls need them, also on an isolated leader.
@@ -67,8 +64,21 @@ impl Process {
         let (progress, mut commit_index) =
             (lifecycle.progress, leader.disk.get_bounds().commit_index);
         let address = self.world.addresses[leader.node].clone();
+        let context = leader.get_consensus().context.clone();
+        let leader_id = leader.id;
         // A strong reference would keep a crashed leader's process alive.
         let leader = Arc::downgrade(&{ leader });
+        let primary = run_in(leader_id, async move { context.read_peer_state().await });
+        let primary = primary.await?.ok()?;
+        let end = LogEnd {
+            lineage: Lineage::clone(&progress.lineage),
+            position: progress.cursor.position,
+        };
+        self.get_consensus()
+            .check_primary(&primary, end)
+            .await
+            .ok()?;
+        let is_fenced = self.get_consensus().watch_status().borrow().is_fenced;
         // A connection confirms one index for each leadership, and sometimes breaks.
         let previous = self
             .memory
@@ -93,6 +103,9 @@ impl Process {
             position: progress.cursor.position,
             confirmed_index,
             continues_backup: false,
+            replaces_old_disk: is_fenced
+                && primary.has_former_voter(&self.world.addresses[self.node]),
+            history_id: primary.get_history_id(),
         };
         let relation = own
             .get_local_history()
@@ -145,6 +158,7 @@ impl Process {
         let donor = (self.world.get_process(donor_node)).filter(|_| {
             donor_node != self.node && self.world.is_reachable(self.node, donor_node)
         })?;
+        (!donor.consensus.get()?.is_force_pending()).then_some(())?;
         let donor_store = donor.get_lifecycle().get_complete_store()?.clone();
         drop(donor);
         self.check_vectors(&donor_store.lock(), "fetches from a donor");
@@ -242,6 +256,9 @@ impl Process {
         has_lease: bool,
     ) -> StreamResult {
         let (lifecycle, nonce) = (leader.get_lifecycle(), view.lineage.get_latest_nonce());
+        if leader.get_consensus().is_force_pending() {
+            return StreamResult::Interrupted;
+        }
         let bounds = self.disk.get_bounds();
         let first_index = bounds.commit_index.max(bounds.first_index);
         let has_entry = lifecycle.progress.cursor.log_index >= first_index;

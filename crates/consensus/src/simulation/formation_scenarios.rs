@@ -23,7 +23,9 @@ pub async fn add_voter(world: &World, node: usize) {
 
 pub async fn remove_voter(world: &World, node: usize) {
     let (leader, address) = (world.list_leaders()[0].node, world.addresses[node].clone());
-    let result = world.call_node(leader, |consensus| consensus.remove_voter(address).boxed());
+    let result = world.call_node(leader, |consensus| {
+        consensus.remove_voters([address].into()).boxed()
+    });
     assert_eq!(result.await, Some(Ok(())));
 }
 
@@ -59,16 +61,18 @@ pub fn expect_safety_failure<F>(
 
 async fn restart_a_stale_voter_with_one_empty_disk(world: Arc<World>, leader: usize) {
     let (removed, stale) = ((leader + 1) % 3, (leader + 2) % 3);
-    world.crash_node(stale);
+    let image = world.copy_disk(stale);
     replace_voter(&world, removed, 3).await;
+    world.replace_disk(stale, image);
     restart_first_voters(&world, &[leader, removed]).await;
 }
 
 async fn restart_a_stale_voter_whose_peers_were_replaced(world: Arc<World>, leader: usize) {
     let (removed, stale) = ((leader + 1) % 3, (leader + 2) % 3);
-    world.crash_node(stale);
+    let image = world.copy_disk(stale);
     replace_voter(&world, removed, 3).await;
     replace_voter(&world, leader, 4).await;
+    world.replace_disk(stale, image);
     restart_first_voters(&world, &[leader, removed]).await;
 }
 
@@ -234,7 +238,11 @@ fn refuse_to_force_a_replica_whose_log_ends_before_the_first_record() {
         disk.set_commit_index(disk.get_bounds().last_index);
         world.start_node(1);
         sleep(Duration::from_secs(2)).await;
-        let result = world.call_node(1, |consensus| consensus.force_new_history().boxed());
+        let result = world.call_node(1, |consensus| {
+            consensus
+                .force_new_history(crate::ForceMode::KeepWrites)
+                .boxed()
+        });
         assert!(matches!(result.await, Some(Err(OperatorError::Refused(_)))));
     });
 }
@@ -257,7 +265,11 @@ fn add_no_voter_while_most_voters_are_learners() {
 fn force_the_only_voter_with_a_log() {
     run_scenario(Settings::default(), |world, leader| async move {
         restart_first_voters(&world, &[(leader + 1) % 3, (leader + 2) % 3]).await;
-        let result = world.call_node(leader, |consensus| consensus.force_new_history().boxed());
+        let result = world.call_node(leader, |consensus| {
+            consensus
+                .force_new_history(crate::ForceMode::KeepWrites)
+                .boxed()
+        });
         result.await.unwrap().unwrap();
     });
 }
@@ -293,7 +305,11 @@ fn demote_the_first_primary_after_a_second_forced_failover() {
         }
         for node in [1, 2] {
             world.crash_node(node - 1);
-            let result = world.call_node(node, |consensus| consensus.force_new_history().boxed());
+            let result = world.call_node(node, |consensus| {
+                consensus
+                    .force_new_history(crate::ForceMode::KeepWrites)
+                    .boxed()
+            });
             result.await.unwrap().unwrap();
             world.start_node(2);
             let has_followed = || {

@@ -3,11 +3,11 @@
 use super::applier::report_damage;
 use super::disk::Disk;
 use super::scheduler::{ProcessId, draw_duration, get_elapsed};
-use super::store::{Damage, Store};
+use super::store::{Damage, Store, is_client_write};
 use super::world::{Defect, World};
 use crate::runtime::{Task, spawn_detached};
 use crate::storage::EntryLog;
-use crate::{Consensus, Host, OperatorError, Role};
+use crate::{Consensus, Host, LogEnd, OperatorError, Role};
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock, Weak};
@@ -75,6 +75,34 @@ impl Host for Weak<Process> {
         Ok(())
     }
 
+    fn read_log_end(&self) -> BoxFuture<'_, LogEnd> {
+        let Store {
+            lineage, position, ..
+        } = self.upgrade().unwrap().replay_log(true);
+        Box::pin(async move {
+            let lineage = Arc::unwrap_or_clone(lineage);
+            LogEnd { lineage, position }
+        })
+    }
+
+    fn has_client_write_outside(
+        &self,
+        end: LogEnd,
+        includes_uncommitted: bool,
+    ) -> BoxFuture<'_, bool> {
+        let own = self.upgrade().unwrap().replay_log(includes_uncommitted);
+        let fork_position =
+            own.lineage
+                .find_fork_position(own.position, &end.lineage, end.position);
+        let mut store = Store::default();
+        let has_write = own.entries.iter().any(|entry| {
+            store.apply_entry(entry.clone());
+            is_client_write(entry)
+                && fork_position.is_some_and(|position| position < store.position)
+        });
+        Box::pin(async move { has_write })
+    }
+
     fn get_state(&self) -> HostState {
         self.upgrade().unwrap().get_state()
     }
@@ -125,6 +153,22 @@ impl Process {
 
     pub fn get_lifecycle(&self) -> Lifecycle {
         self.lifecycle.borrow().clone()
+    }
+
+    /// Returns the state to which the log leads from the store, or else from the checkpoint.
+    pub fn replay_log(&self, includes_uncommitted: bool) -> Store {
+        let (bounds, store) = (self.disk.get_bounds(), self.get_lifecycle().store);
+        let image = self.disk.image.lock();
+        let store = store.map(|store| store.lock().clone());
+        let mut store = store
+            .or_else(|| image.checkpoint.clone())
+            .unwrap_or_default();
+        while let Some(entry) = image.get_entry(store.get_applied_index() + 1)
+            && (includes_uncommitted || entry.index <= bounds.commit_index)
+        {
+            store.apply_entry(entry.clone());
+        }
+        store
     }
 
     pub fn has_defect(&self, defect: Defect) -> bool {

@@ -28,7 +28,11 @@ pub async fn stop_writes(world: &World) {
 pub async fn force_node(world: &Arc<World>, node: usize) {
     world.start_node(node);
     sleep(OBSERVATION_PERIOD).await;
-    let result = world.call_node(node, |consensus| consensus.force_new_history().boxed());
+    let result = world.call_node(node, |consensus| {
+        consensus
+            .force_new_history(crate::ForceMode::KeepWrites)
+            .boxed()
+    });
     result.await.unwrap().unwrap();
     sleep(SETTLING_PERIOD).await;
 }

@@ -99,7 +99,11 @@ fn refuse_to_force_a_replica_whose_log_cannot_make_its_snapshot_exact() {
             sleep(Duration::from_secs(1)).await;
         }
         world.isolate_node(0);
-        let result = world.call_node(1, |consensus| consensus.force_new_history().boxed());
+        let result = world.call_node(1, |consensus| {
+            consensus
+                .force_new_history(crate::ForceMode::KeepWrites)
+                .boxed()
+        });
         assert!(matches!(result.await, Some(Err(OperatorError::Refused(_)))));
         replica.memory.lock().is_follower_stopped = false;
     });
@@ -121,7 +125,11 @@ async fn force_a_replica_before_its_first_checkpoint(world: Arc<World>, _: usize
         sleep(Duration::from_millis(5)).await;
     }
     world.isolate_node(0);
-    let result = world.call_node(1, |consensus| consensus.force_new_history().boxed());
+    let result = world.call_node(1, |consensus| {
+        consensus
+            .force_new_history(crate::ForceMode::KeepWrites)
+            .boxed()
+    });
     result.await.unwrap().unwrap();
     assert!(
         !lacks_checkpoint(),
@@ -171,7 +179,11 @@ async fn restart_an_old_voter_with_a_longer_log<const HAS_DEFECT: bool>(
     sleep(Duration::from_secs(3)).await;
     (0..3).for_each(|node| world.crash_node(node));
     world.heal_network();
-    let result = world.call_node(3, |consensus| consensus.force_new_history().boxed());
+    let result = world.call_node(3, |consensus| {
+        consensus
+            .force_new_history(crate::ForceMode::KeepWrites)
+            .boxed()
+    });
     assert!(result.await.unwrap().is_ok());
     world.start_node(follower);
     sleep(Duration::from_millis(1)).await;
@@ -223,7 +235,11 @@ fn never_start_to_serve_an_abandoned_history_while_the_forced_primary_redoes_its
         world.crash_node(0);
         world.crash_node(2);
         let old_checkpoint = world.disks[1].image.lock().checkpoint.clone();
-        let result = world.call_node(1, |consensus| consensus.force_new_history().boxed());
+        let result = world.call_node(1, |consensus| {
+            consensus
+                .force_new_history(crate::ForceMode::KeepWrites)
+                .boxed()
+        });
         result.await.unwrap().unwrap();
         let is_accepting = || {
             world

@@ -95,7 +95,11 @@ fn form_a_group_when_the_only_follower_of_the_leader_needs_a_snapshot() {
 fn force_a_leader_whose_only_follower_needs_a_snapshot() {
     run_scenario(create_purging_settings(), |world, leader| async move {
         stall_leader(&world, leader).await;
-        let result = world.call_node(leader, |consensus| consensus.force_new_history().boxed());
+        let result = world.call_node(leader, |consensus| {
+            consensus
+                .force_new_history(crate::ForceMode::KeepWrites)
+                .boxed()
+        });
         result.await.unwrap().unwrap();
     });
 }
@@ -128,7 +132,9 @@ fn refuse_to_remove_a_voter_just_after_another_has_failed() {
         world.crash_node((leader + 1) % 3);
         sleep(Duration::from_millis(10)).await;
         let address = world.addresses[(leader + 2) % 3].clone();
-        let result = world.call_node(leader, |consensus| consensus.remove_voter(address).boxed());
+        let result = world.call_node(leader, |consensus| {
+            consensus.remove_voters([address].into()).boxed()
+        });
         assert!(matches!(result.await, Some(Err(OperatorError::Refused(_)))));
         world.wait_for_writes(3).await;
     });
@@ -171,7 +177,7 @@ fn acknowledge_no_write_on_one_disk_when_a_durable_primary_removes_its_last_foll
         let guard = session.proposal_lock.write().await;
         sleep(Duration::from_millis(300)).await;
         let address = world.addresses[1 - leader].clone();
-        let result = world.call_node(leader, |c| c.remove_voter(address).boxed());
+        let result = world.call_node(leader, |c| c.remove_voters([address].into()).boxed());
         assert_eq!(result.await, Some(Ok(())));
         let acknowledged_count = world.count_acknowledged();
         drop(guard);

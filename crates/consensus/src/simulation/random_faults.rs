@@ -154,7 +154,9 @@ impl FaultInjector {
         tracing::info!(leader, added, removed, "FAULT: replace a voter");
         let addition = world.call_node(leader, |c| c.add_voter(added_address).boxed());
         addition.await?.ok()?;
-        let removal = world.call_node(leader, |c| c.remove_voter(removed_address).boxed());
+        let removal = world.call_node(leader, |c| {
+            c.remove_voters([removed_address].into()).boxed()
+        });
         removal.await?.ok()?;
         world.replace_with_replica(removed);
         Some(())
@@ -245,7 +247,11 @@ impl FaultInjector {
             if profile == Profile::Force && !is_forced {
                 let started_at = get_elapsed().as_millis() as u64;
                 let result = world
-                    .call_node(target, |consensus| consensus.force_new_history().boxed())
+                    .call_node(target, |consensus| {
+                        consensus
+                            .force_new_history(crate::ForceMode::KeepWrites)
+                            .boxed()
+                    })
                     .await;
                 tracing::info!(target, ?result, "FAULT: force");
                 *min_history = match result {
@@ -285,7 +291,9 @@ impl FaultInjector {
                 || is_stable(&world, leader, 3)
             {
                 world
-                    .call_node(leader, |consensus| consensus.remove_voter(address).boxed())
+                    .call_node(leader, |consensus| {
+                        consensus.remove_voters([address].into()).boxed()
+                    })
                     .await
             } else {
                 return;

@@ -312,7 +312,7 @@ fn grow_a_lone_primary_to_three_voters_and_remove_it() {
         }
         world.check_recovery(0).await;
         let result = world.call_node(0, |consensus| {
-            consensus.remove_voter("node0".to_owned()).boxed()
+            consensus.remove_voters(["node0".to_owned()].into()).boxed()
         });
         assert_eq!(result.await, Some(Ok(())));
         world.list_nodes().for_each(|node| world.crash_node(node));
@@ -326,7 +326,13 @@ fn grow_a_lone_primary_to_three_voters_and_remove_it() {
 fn force_the_survivor_of_two_voters_without_losing_writes() {
     run_scenario(create_settings(2, 0), |world, leader| async move {
         let survivor = 1 - leader;
-        let force = || world.call_node(survivor, |consensus| consensus.force_new_history().boxed());
+        let force = || {
+            world.call_node(survivor, |consensus| {
+                consensus
+                    .force_new_history(crate::ForceMode::KeepWrites)
+                    .boxed()
+            })
+        };
         assert!(matches!(
             force().await,
             Some(Err(OperatorError::PrimaryIsReachable { .. }))
@@ -349,14 +355,17 @@ fn force_the_survivor_of_two_voters_without_losing_writes() {
 fn force_the_survivor_of_two_voters_while_removed_voters_run() {
     run_scenario(create_settings(5, 0), |world, leader| async move {
         let survivor = (leader + 1) % 5;
-        let remove_voter = async |offset: usize| {
-            let address = format!("node{}", (leader + offset) % 5);
-            let result =
-                world.call_node(leader, |consensus| consensus.remove_voter(address).boxed());
+        let remove_voters = async |offsets: std::ops::Range<usize>| {
+            let addresses = offsets
+                .map(|offset| format!("node{}", (leader + offset) % 5))
+                .collect();
+            let result = world.call_node(leader, |consensus| {
+                consensus.remove_voters(addresses).boxed()
+            });
             assert_eq!(result.await, Some(Ok(())));
         };
         // As a read replica it stores the other voters' addresses, which it probes when forced.
-        remove_voter(1).await;
+        remove_voters(1..2).await;
         let is_removed = || world.get_role(survivor) == Some(Role::Observer);
         world
             .wait_until("the survivor is a read replica", is_removed)
@@ -368,13 +377,15 @@ fn force_the_survivor_of_two_voters_while_removed_voters_run() {
         // The logs of these two keep all five voters, of which a majority will run.
         world.isolate_node((leader + 2) % 5);
         world.isolate_node((leader + 3) % 5);
-        for offset in 2..5 {
-            remove_voter(offset).await;
-        }
+        remove_voters(2..5).await;
         world.crash_node(leader);
         world.heal_network();
         expect_no_writes(&world, Duration::from_secs(5)).await;
-        let result = world.call_node(survivor, |consensus| consensus.force_new_history().boxed());
+        let result = world.call_node(survivor, |consensus| {
+            consensus
+                .force_new_history(crate::ForceMode::KeepWrites)
+                .boxed()
+        });
         assert!(!result.await.unwrap().unwrap().may_miss_acknowledged_writes);
         world.wait_for_writes(5).await;
     });
@@ -386,7 +397,11 @@ fn add_a_superseded_lone_primary_as_a_voter_before_it_has_caught_up() {
         world.faults.lock().is_writing = false;
         sleep(Duration::from_secs(1)).await;
         world.isolate_node(0);
-        let result = world.call_node(1, |consensus| consensus.force_new_history().boxed());
+        let result = world.call_node(1, |consensus| {
+            consensus
+                .force_new_history(crate::ForceMode::KeepWrites)
+                .boxed()
+        });
         assert!(result.await.unwrap().is_ok());
         world
             .wait_until("node1 leads", || world.list_leaders().len() == 2)
@@ -439,7 +454,11 @@ fn demote_old_voters_that_return_after_a_replica_was_promoted() {
         sleep(Duration::from_secs(1)).await;
         (0..3).for_each(|node| world.isolate_node(node));
         let result = world
-            .call_node(3, |consensus| consensus.force_new_history().boxed())
+            .call_node(3, |consensus| {
+                consensus
+                    .force_new_history(crate::ForceMode::KeepWrites)
+                    .boxed()
+            })
             .await;
         assert!(result.unwrap().unwrap().may_miss_acknowledged_writes);
         let forced_at = get_elapsed();
@@ -470,7 +489,11 @@ fn demote_an_old_primary_after_the_forced_node_was_replaced() {
         world.faults.lock().is_writing = false;
         sleep(Duration::from_secs(1)).await;
         world.isolate_node(0);
-        let result = world.call_node(1, |consensus| consensus.force_new_history().boxed());
+        let result = world.call_node(1, |consensus| {
+            consensus
+                .force_new_history(crate::ForceMode::KeepWrites)
+                .boxed()
+        });
         assert!(result.await.unwrap().is_ok());
         world
             .wait_until("node1 leads", || world.list_leaders().len() == 2)
@@ -480,7 +503,7 @@ fn demote_an_old_primary_after_the_forced_node_was_replaced() {
         });
         assert_eq!(result.await, Some(Ok(())));
         let result = world.call_node(1, |consensus| {
-            consensus.remove_voter("node1".to_owned()).boxed()
+            consensus.remove_voters(["node1".to_owned()].into()).boxed()
         });
         assert_eq!(result.await, Some(Ok(())));
         world.heal_network();

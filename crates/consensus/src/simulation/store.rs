@@ -36,13 +36,17 @@ pub fn create_leadership_record(is_forced: bool) -> Bytes {
     [LEADERSHIP_PREFIX, numbers.as_flattened()].concat().into()
 }
 
+pub fn is_client_write(entry: &LogEntry) -> bool {
+    !entry.record.is_empty() && !entry.record.starts_with(LEADERSHIP_PREFIX)
+}
+
 impl Store {
     pub fn get_applied_index(&self) -> LogIndex {
         self.entries.len() as u64
     }
 
     pub fn get_history(&self) -> u64 {
-        (self.entries.last()).map_or(0, |entry| decode_header(entry).history.forced_at_unix_ms)
+        (self.entries.last()).map_or(0, |entry| decode_header(entry).history.id)
     }
 
     pub fn is_exact(&self) -> bool {

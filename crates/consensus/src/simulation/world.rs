@@ -438,6 +438,7 @@ async fn resume_old_session(process: &Process) {
         && let Ok(session) = Session::start(
             &context.log,
             &context.network,
+            &context.siblings,
             *id,
             get_generation(header.log_id.leader_id.term),
         )

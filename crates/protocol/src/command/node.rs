@@ -46,9 +46,11 @@ pub enum NodeCommand {
     Failover {
         target: Option<NodeAddress>,
     },
-    ForceFailover,
+    ForceFailover {
+        discards_writes: bool,
+    },
     AddVoter(NodeAddress),
-    RemoveVoter(NodeAddress),
+    RemoveVoters(Vec<NodeAddress>),
     Backup {
         name: String,
     },
@@ -78,7 +80,9 @@ pub(super) fn parse_node_command(
                 timeout,
             }
         }
-        "FAILOVER" if arguments.skip_keyword("FORCE") => NodeCommand::ForceFailover,
+        "FAILOVER" if arguments.skip_keyword("FORCE") => NodeCommand::ForceFailover {
+            discards_writes: arguments.skip_keyword("DISCARD"),
+        },
         "FAILOVER" if arguments.skip_keyword("TO") => NodeCommand::Failover {
             target: Some(take_address(arguments)?),
         },
@@ -86,7 +90,9 @@ pub(super) fn parse_node_command(
         "REPLICAOF" | "SLAVEOF"
             if arguments.skip_keyword("NO") && arguments.skip_keyword("ONE") =>
         {
-            NodeCommand::ForceFailover
+            NodeCommand::ForceFailover {
+                discards_writes: false,
+            }
         }
         "REPLICAOF" | "SLAVEOF" => {
             return Err(CommandError::Invalid(format!(
@@ -110,7 +116,13 @@ pub(super) fn parse_node_command(
                 ("CONFIG", "GET") => parse_get_config(arguments)?,
                 ("MODULE", "LIST") => NodeCommand::ListModules,
                 ("VOTER", "ADD") => NodeCommand::AddVoter(take_address(arguments)?),
-                ("VOTER", "REMOVE") => NodeCommand::RemoveVoter(take_address(arguments)?),
+                ("VOTER", "REMOVE") => {
+                    let mut addresses = vec![take_address(arguments)?];
+                    while !arguments.is_empty() {
+                        addresses.push(take_address(arguments)?);
+                    }
+                    NodeCommand::RemoveVoters(addresses)
+                }
                 (_, subcommand) => {
                     return Err(create_unsupported_error(format_args!(
                         "{name} {subcommand}"

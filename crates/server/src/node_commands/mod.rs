@@ -28,7 +28,7 @@ pub enum NodeReply {
 pub fn may_hand_over(command: &NodeCommand) -> bool {
     matches!(
         command,
-        NodeCommand::Failover { .. } | NodeCommand::RemoveVoter(_)
+        NodeCommand::Failover { .. } | NodeCommand::RemoveVoters(_)
     )
 }
 
@@ -96,8 +96,12 @@ pub async fn execute_node_command(
             sentinel::check_demotion(server);
             Reply::OK
         }
-        NodeCommand::ForceFailover => Reply::Status(
-            match node.force_failover().await?.may_miss_acknowledged_writes {
+        NodeCommand::ForceFailover { discards_writes } => Reply::Status(
+            match node
+                .force_failover(discards_writes)
+                .await?
+                .may_miss_acknowledged_writes
+            {
                 true => "OK acknowledged writes may be missing",
                 false => {
                     "OK every acknowledged write is present, unless the other voter was forced too"
@@ -105,13 +109,13 @@ pub async fn execute_node_command(
             },
         ),
         NodeCommand::AddVoter(address) => node.add_voter(address).await.map(|()| Reply::OK)?,
-        NodeCommand::RemoveVoter(address) => {
+        NodeCommand::RemoveVoters(addresses) => {
             let mut _pause = None;
-            if address == node.get_status().address {
+            if addresses.contains(&node.get_status().address) {
                 client.expects_primary.store(false, Relaxed);
                 _pause = Some(server.pause_writes().await);
             }
-            node.remove_voter(address).await.map(|()| Reply::OK)?
+            node.remove_voters(addresses).await.map(|()| Reply::OK)?
         }
         NodeCommand::Backup { name } => {
             let (directory, position) = node.write_backup(&name).await?;

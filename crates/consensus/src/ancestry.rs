@@ -1,0 +1,155 @@
+//! How the histories of one cluster are related, and which addresses have been its voters. No I/O.
+//!
+//! Invariants: a history supersedes only its ancestors, and its id exceeds all of theirs. Two
+//! histories of which neither descends from the other are *siblings*, whatever their ids.
+
+use crate::membership::Addresses;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use vecgraft_model::NodeAddress;
+
+/// 0 until the first `FAILOVER FORCE`. Then the number of forces, followed by `RANDOM_BIT_COUNT`
+/// random bits.
+pub type HistoryId = u64;
+/// The voters of each sibling history.
+pub type Siblings = BTreeMap<HistoryId, Addresses>;
+
+const RANDOM_BIT_COUNT: u32 = 48;
+/// 0.3.0 and earlier releases used times as ids, each of which superseded all lower ones.
+const MIN_RANDOM_ID: HistoryId = 1 << RANDOM_BIT_COUNT;
+/// Each entry header holds the ancestors. A forgotten one counts as a sibling, which is safe.
+const MAX_ANCESTOR_COUNT: usize = 64;
+const MAX_FORMER_VOTER_COUNT: usize = 64;
+
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct HistorySet(BTreeSet<HistoryId>);
+
+impl HistorySet {
+    /// Returns the ancestors of a history that 0.3.0 or an earlier release has begun.
+    pub fn list_released_ancestors(id: HistoryId) -> Self {
+        Self(id.checked_sub(1).into_iter().collect())
+    }
+
+    pub fn contains_id(&self, id: HistoryId) -> bool {
+        match id < MIN_RANDOM_ID {
+            true => self.0.range(id..MIN_RANDOM_ID).next().is_some(),
+            false => self.0.contains(&id),
+        }
+    }
+
+    pub fn insert_id(&mut self, id: HistoryId) {
+        self.0.insert(id);
+        if let Some(&oldest_id) = self.0.range(MIN_RANDOM_ID..).nth_back(MAX_ANCESTOR_COUNT) {
+            self.0.remove(&oldest_id);
+        }
+    }
+
+    pub fn insert_set(&mut self, other: &Self) {
+        other.0.iter().for_each(|id| self.insert_id(*id));
+    }
+
+    /// Returns an id for a history that descends from all in this set.
+    pub fn create_descendant_id(&self, random_bits: u64) -> HistoryId {
+        let force_count = self.0.last().map_or(0, |id| id >> RANDOM_BIT_COUNT) + 1;
+        let first_id = force_count.checked_mul(MIN_RANDOM_ID);
+        first_id.expect("force_count must be below 65536") + random_bits % MIN_RANDOM_ID
+    }
+}
+
+/// The part of an entry header that outlasts the membership.
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct Ancestry {
+    pub ancestor_ids: HistorySet,
+    /// The siblings that a primary has met. A history with any refuses the writes of clients.
+    pub siblings: Siblings,
+    /// Removed voters and the nodes that a force has superseded, oldest first. An old disk at such
+    /// an address can lead at any later time.
+    pub former_voters: Vec<NodeAddress>,
+    /// Counts the changes of `former_voters`. If two groups of one history name each other there,
+    /// the one with the lower count has the old disks.
+    pub revision: u64,
+}
+
+impl Ancestry {
+    /// Forgets the nodes of the cluster from whose data a new one is formed.
+    pub fn into_new_cluster(self) -> Self {
+        Self {
+            ancestor_ids: self.ancestor_ids,
+            ..Self::default()
+        }
+    }
+
+    /// Makes `addresses` former voters, except for `voters`, which cease to be such.
+    pub fn record_voters(&mut self, addresses: &Addresses, voters: &Addresses) {
+        let mut former_voters = self.former_voters.clone();
+        let is_new = |address: &&NodeAddress| !self.former_voters.contains(address);
+        former_voters.extend(addresses.iter().filter(is_new).cloned());
+        former_voters.retain(|address| !voters.contains(address));
+        former_voters.drain(..former_voters.len().saturating_sub(MAX_FORMER_VOTER_COUNT));
+        self.revision += u64::from(former_voters != self.former_voters);
+        self.former_voters = former_voters;
+    }
+
+    /// Adds those of `candidates` that are neither `own_id` nor its ancestors.
+    pub fn record_siblings(&mut self, own_id: HistoryId, candidates: &Siblings) {
+        for (id, voters) in candidates {
+            if *id != own_id && !self.ancestor_ids.contains_id(*id) {
+                self.siblings.entry(*id).or_insert_with(|| voters.clone());
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_addresses(addresses: &[&str]) -> Addresses {
+        addresses.iter().map(ToString::to_string).collect()
+    }
+
+    #[test]
+    fn supersede_ancestors_but_no_sibling_with_a_lower_id() {
+        let mut ancestors = HistorySet::default();
+        ancestors.insert_id(0);
+        let [lower_id, higher_id] = [1, 2].map(|bits| ancestors.create_descendant_id(bits));
+        ancestors.insert_id(higher_id);
+        assert!(ancestors.contains_id(0) && !ancestors.contains_id(lower_id));
+        assert!(ancestors.create_descendant_id(0) > higher_id);
+    }
+
+    #[test]
+    fn order_the_histories_of_earlier_releases_by_their_times() {
+        assert!(!HistorySet::list_released_ancestors(0).contains_id(0));
+        let ancestors = HistorySet::list_released_ancestors(5000);
+        let are_ancestors = [0, 1000, 4999, 5000].map(|id| ancestors.contains_id(id));
+        assert_eq!(are_ancestors, [true, true, true, false]);
+    }
+
+    #[test]
+    fn keep_the_first_history_and_the_latest_ancestors() {
+        let mut ancestors = HistorySet::default();
+        ancestors.insert_id(0);
+        for _ in 0..100 {
+            ancestors.insert_id(ancestors.create_descendant_id(0));
+        }
+        let are_kept = [0, 36, 37, 100].map(|count| ancestors.contains_id(count * MIN_RANDOM_ID));
+        assert_eq!(are_kept, [true, false, true, true]);
+    }
+
+    #[test]
+    fn count_only_changes_of_the_former_voters() {
+        let mut ancestry = Ancestry::default();
+        let (both, first) = (create_addresses(&["a", "b"]), create_addresses(&["a"]));
+        for (previous, voters, expected_voters, expected_revision) in [
+            (&first, &both, &[][..], 0),
+            (&both, &first, &["b"], 1),
+            (&both, &first, &["b"], 1),
+            (&first, &both, &[], 2),
+        ] {
+            ancestry.record_voters(previous, voters);
+            assert_eq!(ancestry.former_voters, expected_voters);
+            assert_eq!(ancestry.revision, expected_revision);
+        }
+    }
+}
