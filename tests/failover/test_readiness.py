@@ -45,3 +45,21 @@ def test_stay_ready_after_losing_the_quorum_during_writes(cluster, fault, lost_c
     observers, expected = [*replicas, *voters[lost_count:]], {node.port for node in replicas}
     wait_until(lambda: all(discover_ports(node) == expected for node in observers), "discovery")
     assert all(replica.execute(*build_search(0))[0] == 3 for replica in replicas)
+
+
+def test_fail_readiness_behind_another_node_or_alone(cluster, primary):
+    load_products(primary)
+    stale, current = start_replicas(cluster, primary, {}, {})
+    stale.pause()
+    wait_until(lambda: stale.port not in discover_ports(primary), "a lagging replica")
+    # More than the socket buffers of the paused replica hold.
+    for _ in range(24):
+        primary.execute("HSET", "large", "value", bytes(1 << 20) + b"%d" % primary.get_position())
+    current.wait_until_serving(primary.get_position())
+    primary.kill()
+    stale.resume()
+    wait_until(lambda: is_ready_beyond_the_lag_limit(current), "the current replica")
+    wait_until(lambda: discover_ports(stale) == {current.port}, "only the current replica")
+    assert fetch_path(stale, "/ready")[0] == 503
+    stale.kill()
+    wait_until(lambda: fetch_path(current, "/ready")[0] == 503, "an isolated replica")

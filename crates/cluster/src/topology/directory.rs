@@ -58,8 +58,12 @@ impl Directory {
         }
     }
 
+    /// A node that `statuses` omits is not listed, but is still probed if the primary is lost soon.
     pub fn replace_statuses(&mut self, statuses: Vec<NodeStatus>, now: Instant) {
-        self.entries.clear();
+        self.entries.retain(|_, entry| {
+            entry.has_failed = true;
+            entry.get_age(now) < REPLICA_RETENTION
+        });
         self.list_time = Some(now);
         self.merge_statuses(statuses, now);
     }
