@@ -4,6 +4,7 @@
 //! hands each client to one of the event loops, which parse requests, execute searches inline and
 //! submit writes to the `Node`. This crate knows nothing of how data is stored or replicated.
 
+mod admission;
 mod advertised_address;
 mod backend;
 mod balancer;

@@ -1,5 +1,6 @@
 //! Starts the process's listeners and threads, and stops them in order.
 
+use crate::admission::{Admission, ClientWork, ReadPool, sample_load};
 use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
 use crate::listener::{accept_connections, bind_listener};
@@ -16,8 +17,8 @@ use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tracing_subscriber::EnvFilter;
 use vecgraft_cluster::Node;
@@ -90,6 +91,7 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
     let node = tokio::task::spawn_blocking(|| Node::start(node_config)).await??;
     vecgraft_store::set_reply_budget(settings.max_client_memory_bytes);
     let thread_count = settings.thread_count;
+    let admission = Arc::new(Admission::new(thread_count));
     let server = Arc::new(Server {
         node,
         port: address.port(),
@@ -103,8 +105,12 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
         write_gate: Default::default(),
         accept_order: AcceptOrder::new(&listener)?,
         recent_writes: RecentWrites::new(Instant::now(), settings.max_client_memory_bytes).into(),
-        pool_permits: Arc::new(Semaphore::new(settings.pool_thread_count)),
-        control_runtime: tokio::runtime::Handle::current(),
+        read_pool: Arc::new(ReadPool::new(
+            admission.clone(),
+            Handle::current(),
+            thread_count,
+        )),
+        admission,
         shutdown: Default::default(),
         settings,
     });
@@ -112,6 +118,7 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
     tokio::spawn(balancer::balance_connections(server.clone()));
     tokio::spawn(sentinel::publish_events(server.clone()));
     tokio::spawn(watch_resident_memory(server.clone()));
+    tokio::spawn(measure_load(server.clone()));
     tokio::spawn(report_searches(server.clone()));
     if let Some(http_listener) = http_listener {
         tracing::info!(address = %http_listener.local_addr()?, "listening for HTTP");
@@ -120,6 +127,19 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
     let advertised_address = server.node.get_status().address;
     tracing::info!(%address, advertised_address, thread_count, version = env!("CARGO_PKG_VERSION"), "listening");
     Ok(server)
+}
+
+async fn measure_load(server: Arc<Server>) {
+    let read_work = || {
+        let loop_times = (server.event_loops.iter())
+            .map(|event_loop| event_loop.runtime.metrics().worker_total_busy_duration(0));
+        let busy_time = loop_times.sum::<Duration>() + server.read_pool.get_busy_time();
+        ClientWork {
+            busy_time: busy_time / server.event_loops.len() as u32,
+            answered_search_count: server.sum_latencies(CommandKind::Search).get_count(),
+        }
+    };
+    sample_load(&server.admission, read_work).await;
 }
 
 /// Passes the rate of searches to the node, off the request path.

@@ -1,22 +1,19 @@
 //! The state that all connections of the process share.
 
+use crate::admission::{Admission, ReadPool};
 use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
 use crate::machine;
 use crate::metrics::{CommandKind, HistogramSnapshot};
 use crate::sentinel::{Demotion, SentinelEvents};
-use crate::settings::{BLOCKING_READS_PER_CORE, Settings};
+use crate::settings::Settings;
 use crate::write_gate::WriteGate;
 use crate::write_order::{AcceptOrder, RecentWrites};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Instant;
-use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use vecgraft_cluster::Node;
-use vecgraft_model::CommandError;
-use vecgraft_store::Store;
 
 pub struct Server<B = Arc<Node>> {
     pub node: B,
@@ -31,40 +28,13 @@ pub struct Server<B = Arc<Node>> {
     pub accept_order: AcceptOrder,
     /// Held while a write is submitted, so that it has the order of the log.
     pub recent_writes: Mutex<RecentWrites>,
-    /// Its blocking threads are the pool for expensive reads.
-    pub control_runtime: Handle,
-    /// One for each pool thread. A read that never blocks takes a whole core's share.
-    pub pool_permits: Arc<Semaphore>,
+    pub admission: Arc<Admission>,
+    pub read_pool: Arc<ReadPool>,
     /// Cancelled when shutdown begins.
     pub shutdown: CancellationToken,
 }
 
 impl Server {
-    /// Waits for a turn on the pool. Each connection waits for its job, which bounds the queue.
-    pub async fn acquire_pool_permits(&self) -> OwnedSemaphorePermit {
-        let may_block = (self.node.get_serving_store()).map(|store| store.may_block_on_vectors());
-        let permit_count = match may_block {
-            Ok(false) => BLOCKING_READS_PER_CORE as u32,
-            Ok(true) | Err(_) => 1,
-        };
-        let permits = self.pool_permits.clone().acquire_many_owned(permit_count);
-        permits.await.expect("the semaphore is never closed")
-    }
-
-    pub async fn read_on_pool<T: Send + 'static>(
-        &self,
-        permits: OwnedSemaphorePermit,
-        read: impl FnOnce(&Store) -> T + Send + 'static,
-    ) -> Result<T, CommandError> {
-        let node = self.node.clone();
-        let job = self.control_runtime.spawn_blocking(move || {
-            let _permits = permits;
-            Ok(read(&*node.get_serving_store()?))
-        });
-        job.await
-            .unwrap_or_else(|_| Err(CommandError::Loading("the node is shutting down".into())))
-    }
-
     pub fn check_own_readiness(&self) -> Result<(), String> {
         match self.shutdown.is_cancelled() {
             true => Err("shutting down".into()),

@@ -1,5 +1,6 @@
 //! Checks the flags against each other and the machine, and resolves their defaults.
 
+use crate::admission::ReadPool;
 use crate::advertised_address::{require_cluster_name, resolve_advertised_address};
 use crate::machine;
 use crate::memory_limits::MemoryLimits;
@@ -19,9 +20,6 @@ const RESERVED_FILE_COUNT: u64 = 2048;
 const VECTOR_FILE_COUNT: u64 = 4096;
 /// Clients get at least the open file limit divided by this, so that a low limit admits some.
 const MIN_CLIENT_FILE_DIVISOR: u64 = 4;
-
-/// Pool threads for each core. A read blocks its thread while it waits for the disk or a holder.
-pub const BLOCKING_READS_PER_CORE: usize = 4;
 
 pub struct Settings {
     pub password: Option<Password>,
@@ -57,7 +55,7 @@ impl Settings {
                 .transpose()?,
             tls: load_tls(options)?,
             thread_count,
-            pool_thread_count: thread_count.max(2) * BLOCKING_READS_PER_CORE,
+            pool_thread_count: ReadPool::count_threads(thread_count),
             max_memory_bytes: memory_limits.data_bytes,
             max_client_count: fit_client_count(options),
             max_client_memory_bytes: memory_limits.client_bytes as usize,

@@ -8,14 +8,16 @@ pub use vecgraft_calibration::*;
 pub use vecgraft_planner::*;
 pub use vecgraft_search::{ExecuteReads, SearchContext, list_work_totals};
 pub use vecgraft_snapshot::*;
-pub use vecgraft_state::cancellation::CancellationGuard;
+pub use vecgraft_state::cancellation::{
+    CancellationGuard, ReadScheduler, is_cancelled, run_scheduled,
+};
 pub use vecgraft_state::effort::Calibration;
 pub use vecgraft_state::keyspace::MAX_SHARD_COUNT;
 pub use vecgraft_state::query_sampler::QuerySample;
 pub use vecgraft_state::read::get_unix_ms;
 pub use vecgraft_state::record::{Record, compute_record_hash};
 pub use vecgraft_state::reply_budget::{
-    ExpectedInput, ReplyCharge, has_process_capacity, set_reply_budget,
+    ExpectedInput, ReplyCharge, has_process_capacity, is_reply_budget_contended, set_reply_budget,
 };
 pub use vecgraft_state::{
     ApplyError, ApplyOutcome, CreateError, Damage, MemoryDamage, Rebuild, Store, StoreOptions,

@@ -1,5 +1,6 @@
 //! Formats `/metrics` in the Prometheus text format.
 
+use crate::admission::Admission;
 use crate::machine;
 use crate::metrics::{BUCKET_BOUNDS_US, CommandKind};
 use crate::server::Server;
@@ -47,6 +48,7 @@ pub(super) fn format_metrics(server: &Server) -> String {
     let mut text = MetricsText::default();
     write_replication_metrics(&mut text, server);
     write_resource_metrics(&mut text, server);
+    write_load_metrics(&mut text, &server.admission);
     write_latency_histograms(&mut text, server);
     for total in vecgraft_store::list_work_totals() {
         text.write_scalar(
@@ -57,6 +59,24 @@ pub(super) fn format_metrics(server: &Server) -> String {
     }
     write_index_metrics(&mut text, &list_indexes(server));
     text.0
+}
+
+fn write_load_metrics(text: &mut MetricsText, admission: &Admission) {
+    text.write_scalar(
+        "load",
+        "Work that clients offer, as a share of the cores. It exceeds 1 during an overload.",
+        format!("{:.3}", admission.get_load().smoothed_utilization),
+    );
+    text.write_scalar(
+        "searches_refused_total",
+        "Searches that got TIMEOUT because they would wait too long.",
+        admission.count_refused_searches(),
+    );
+    text.write_scalar(
+        "searches_expired_total",
+        "Admitted searches that reached the end of their TIMEOUT.",
+        admission.count_expired_searches(),
+    );
 }
 
 fn write_replication_metrics(text: &mut MetricsText, server: &Server) {

@@ -118,6 +118,18 @@ fn write_stats_section(text: &mut InfoText, server: &Server, status: &NodeStatus
         );
     }
     text.write_field("searches_per_second", status.searches_per_second);
+    let admission = &server.admission;
+    text.write_field(
+        "load",
+        format!("{:.3}", admission.get_load().smoothed_utilization),
+    );
+    let delays = (0..server.event_loops.len()).map(|index| admission.estimate_queue_delay(index));
+    text.write_field(
+        "queue_delay_us",
+        delays.max().unwrap_or_default().as_micros(),
+    );
+    text.write_field("refused_search_count", admission.count_refused_searches());
+    text.write_field("expired_search_count", admission.count_expired_searches());
     for total in vecgraft_store::list_work_totals() {
         text.write_field(&format!("{}_count", total.name), total.count);
     }

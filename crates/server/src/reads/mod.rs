@@ -1,48 +1,40 @@
 //! Executes reads on this node's store.
 //!
-//! A cheap read runs on the event loop. A search there allocates nothing and makes no system call.
+//! A cheap read runs on the event loop. A search there allocates nothing.
 
+mod output;
+mod pool_reads;
 mod suspended_search;
 
+use crate::admission::{Admission, Arrival, CostClass, Ticket};
 use crate::metrics::CommandKind;
 use crate::reply_shape::{ReplyShape, count_reply_bytes, describe_unfitting_reply};
 use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
 use crate::server::Server;
+use output::{ChargedResult, ReadFailure, charge_result, is_loading};
+use pool_reads::read_until_loaded;
 use std::cell::RefCell;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use suspended_search::{may_need_holder, try_suspended_search};
-use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::timeout;
-use vecgraft_cluster::Node;
-use vecgraft_model::{
-    CommandError, Position, ReadCommand, Reply, SearchResponse, TransactionResult,
-};
-use vecgraft_store::{CancellationGuard, ExecuteReads, ReplyCharge, SearchContext, Store};
+use vecgraft_model::{CommandError, Position, ReadCommand, SearchRequest, SearchResponse};
+use vecgraft_store::{ExecuteReads, SearchContext, Store};
 
 /// Longest wait for `WITHPOSITION MIN`. It is below the 5 s socket timeout of redis-py.
 const POSITION_TIMEOUT: Duration = Duration::from_secs(3);
-/// Longest wait for an index that is being built, or for a holder, before the reply is an error.
-const LOADING_TIMEOUT: Duration = Duration::from_secs(2);
-/// Longest wait for this node to catch up with a holder that has overwritten the vectors of a read.
-/// It is twice the default lag at which the node stops being ready.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
-/// A read that outlasts `LOADING_TIMEOUT` still runs this often, each time at a newer position. Its
-/// holder may have dropped the vectors of the former one.
-const MIN_READ_ATTEMPT_COUNT: u32 = 4;
-/// The most that polling adds to `LOADING_TIMEOUT`.
-const LOADING_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// How often a read on the pool checks whether others wait for it.
-const CONTENTION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// An event loop keeps no larger buffer for its next search.
 const RETAINED_RESPONSE_BYTES: usize = 1 << 20;
 
-/// The replies stay charged while they wait for their event loop, and until they are encoded.
-type ReadOutput = Result<(TransactionResult, ReplyCharge), CommandError>;
-
 thread_local! {
     static SEARCH_SCRATCH: RefCell<(SearchContext, SearchResponse)> = RefCell::default();
+}
+
+#[derive(Clone, Copy)]
+enum Executor {
+    EventLoop,
+    /// The event loop, on a stack that is suspended while a holder answers.
+    Coroutine,
+    Pool(CostClass),
 }
 
 /// Writes the reply to `request`.
@@ -51,24 +43,46 @@ pub async fn execute_reads(
     requester: &mut impl Requester,
     request: &mut ReadRequest,
 ) -> Result<(), CloseReason> {
-    if let Err(error) = wait_for_position(server, requester, request.min_position).await? {
-        requester.write_result(&request.shape, Err(error));
-        return Ok(());
-    }
     let start_time = Instant::now();
     let kind = (request.reads.first()).map_or(CommandKind::Read, classify_read);
-    let is_answered = match (&request.reads[..], &request.shape) {
-        ([read], shape @ ReplyShape::Single { .. }) => {
-            try_read_inline(server, requester, read, shape)
+    let result = match admit_request(&server.admission, requester, request) {
+        Ok(ticket) => {
+            let result = match execute_admitted_reads(server, requester, &ticket, request).await {
+                Ok(()) => Ok(()),
+                Err(ReadFailure::Command(error)) => Err(error),
+                Err(ReadFailure::Connection(reason)) => return Err(reason),
+            };
+            ticket.finish();
+            result
         }
-        _ => false,
+        Err(error) => Err(error),
     };
-    if !is_answered {
-        Box::pin(execute_slow_reads(server, requester, request)).await?;
+    if !matches!(result, Err(CommandError::Timeout(_))) {
+        let event_loop = &server.event_loops[requester.get_loop_index()];
+        event_loop.latencies[kind as usize].record_latency(start_time.elapsed());
     }
-    let event_loop = &server.event_loops[requester.get_loop_index()];
-    event_loop.latencies[kind as usize].record_latency(start_time.elapsed());
+    if let Err(error) = result {
+        requester.write_result(&request.shape, Err(error));
+    }
     Ok(())
+}
+
+/// `request` must be the current one of `requester`. Only a search outside `MULTI` can be refused.
+pub fn admit_request<'a>(
+    admission: &'a Admission,
+    requester: &impl Requester,
+    request: &ReadRequest,
+) -> Result<Ticket<'a>, CommandError> {
+    let loop_index = requester.get_loop_index();
+    let Some(ReadCommand::Search(search)) = find_single_read(request) else {
+        return Ok(admission.admit_read(loop_index));
+    };
+    let request_bytes = request.encoded.first().map_or(0, |encoded| encoded.len());
+    let arrival = Arrival {
+        pipeline_wait: requester.get_newest_arrival_time() - requester.get_arrival_time(),
+        backlog_count: (requester.get_backlog_bytes().checked_div(request_bytes)).unwrap_or(0),
+    };
+    admission.admit_search(loop_index, arrival, search.timeout)
 }
 
 /// The inner error means that the node has not reached `min_position` in time.
@@ -84,122 +98,118 @@ pub async fn wait_for_position(
     requester.wait_for(WaitReason::Data, wait).await
 }
 
+async fn execute_admitted_reads(
+    server: &Server,
+    requester: &mut impl Requester,
+    ticket: &Ticket<'_>,
+    request: &mut ReadRequest,
+) -> Result<(), ReadFailure> {
+    if let Some(position @ Position(1..)) = request.min_position {
+        let wait =
+            ticket.run_until_deadline(server.node.wait_for_position(position, POSITION_TIMEOUT));
+        requester
+            .wait_for(WaitReason::Data, wait)
+            .await?
+            .flatten()?;
+    }
+    let mut executor = Executor::Pool(CostClass::Cheap);
+    if let Some(read) = find_single_read(request) {
+        executor = choose_executor(&*server.node.get_serving_store()?, read);
+        if let Executor::EventLoop = executor {
+            let result = match read {
+                ReadCommand::Search(search) => {
+                    let turn = ticket.wait_for_loop_turn();
+                    let _turn = requester.wait_for(WaitReason::Queue, turn).await??;
+                    try_search_inline(
+                        &*server.node.get_serving_store()?,
+                        requester,
+                        search,
+                        &request.shape,
+                    )
+                }
+                _ => try_read_inline(
+                    &*server.node.get_serving_store()?,
+                    requester,
+                    read,
+                    &request.shape,
+                ),
+            };
+            let Some(class) = result? else {
+                return Ok(());
+            };
+            executor = Executor::Pool(class);
+        }
+    }
+    Box::pin(execute_slow_reads(
+        server, requester, ticket, request, executor,
+    ))
+    .await
+}
+
 /// If the reply has to wait for capacity, it is built again afterwards.
 async fn execute_slow_reads(
     server: &Server,
     requester: &mut impl Requester,
+    ticket: &Ticket<'_>,
     request: &mut ReadRequest,
-) -> Result<(), CloseReason> {
+    executor: Executor,
+) -> Result<(), ReadFailure> {
     let reads = Arc::new(std::mem::take(&mut request.reads).into_vec());
-    let mut output = build_replies(server, requester, &reads).await?;
-    let reply_bytes = output
-        .as_ref()
-        .map_or(0, |(result, _)| count_reply_bytes(result));
+    let mut output = build_replies(server, requester, ticket, &reads, executor).await?;
+    let reply_bytes = count_reply_bytes(&output.0);
     if !requester.try_reserve_reply(reply_bytes) {
         drop(output);
-        output = match requester.reserve_reply(reply_bytes).await? {
-            true => build_replies(server, requester, &reads).await?,
-            false => Err(CommandError::OutOfMemory(describe_unfitting_reply(
-                reply_bytes,
-            ))),
-        };
+        if !requester.reserve_reply(reply_bytes).await? {
+            return Err(CommandError::OutOfMemory(describe_unfitting_reply(reply_bytes)).into());
+        }
+        output = build_replies(server, requester, ticket, &reads, executor).await?;
     }
-    write_read_result(requester, &request.shape, output);
+    requester.write_result(&request.shape, Ok(output.0));
     Ok(())
 }
 
-fn write_read_result(requester: &mut impl Requester, shape: &ReplyShape, output: ReadOutput) {
-    match output {
-        Ok((result, _charge)) => requester.write_result(shape, Ok(result)),
-        Err(error) => requester.write_result(shape, Err(error)),
-    }
-}
-
-/// Runs `reads` on the pool unless they only wait for a holder.
 async fn build_replies(
     server: &Server,
     requester: &mut impl Requester,
+    ticket: &Ticket<'_>,
     reads: &Arc<Vec<ReadCommand>>,
-) -> Result<ReadOutput, CloseReason> {
-    let start_time = Instant::now();
-    let search = try_suspended_search(&server.node, reads);
-    if let Some(result) = requester.wait_for(WaitReason::Other, search).await? {
-        return Ok(charge_result(result));
-    }
-    let mut attempt_count = 0;
-    loop {
-        let permits = server.acquire_pool_permits();
-        let permits = requester.wait_for(WaitReason::Queue, permits).await?;
-        let log_index = server.node.get_applied_index();
-        let (cancellation, reads) = (CancellationGuard::default(), reads.clone());
-        let read = cancellation
-            .wrap_read(move |store: &Store| charge_result(read_with_scratch(store, &reads)));
-        let output = wait_for_pool_read(server, requester, permits, read)
-            .await?
-            .flatten();
-        attempt_count += 1;
-        let is_overtaken = || {
-            (server.node.get_serving_store())
-                .is_ok_and(|store| store.was_overtaken_by_holder(log_index))
-        };
-        let has_timed_out = attempt_count >= MIN_READ_ATTEMPT_COUNT
-            && start_time.elapsed() > LOADING_TIMEOUT
-            && (start_time.elapsed() > CATCH_UP_TIMEOUT || !is_overtaken());
-        if !output.as_ref().is_ok_and(|(result, _)| is_loading(result)) || has_timed_out {
-            return Ok(output);
+    executor: Executor,
+) -> Result<ChargedResult, ReadFailure> {
+    let class = match (executor, &reads[..]) {
+        (Executor::Coroutine, [ReadCommand::Search(search)]) => {
+            match try_suspended_search(&server.node, requester, ticket, search).await? {
+                Some(result) => return Ok(charge_result(result)?),
+                None => CostClass::Medium,
+            }
         }
-        let retry_delay = async {
-            tokio::time::sleep(LOADING_POLL_INTERVAL).await;
-            wait_for_partial_record(&server.node).await;
-        };
-        requester.wait_for(WaitReason::Data, retry_delay).await?;
-    }
+        (Executor::Pool(class), _) => class,
+        _ => CostClass::Cheap,
+    };
+    read_until_loaded(server, requester, ticket, reads, class).await
 }
 
-async fn wait_for_pool_read<Output: Send + 'static>(
-    server: &Server,
-    requester: &mut impl Requester,
-    permits: OwnedSemaphorePermit,
-    read: impl FnOnce(&Store) -> Output + Send + 'static,
-) -> Result<Result<Output, CommandError>, CloseReason> {
-    let mut job = pin!(server.read_on_pool(permits, read));
-    loop {
-        let is_contended = server.pool_permits.available_permits() == 0;
-        let wait = timeout(CONTENTION_POLL_INTERVAL, &mut job);
-        if let Ok(output) = requester
-            .wait_for(WaitReason::Execution { is_contended }, wait)
-            .await?
-        {
-            return Ok(output);
-        }
-    }
-}
-
-/// Writes the reply and returns true, unless `read` is expensive or must wait.
+/// Writes the reply, or returns the class in which `read` must run on the pool.
 fn try_read_inline(
-    server: &Server,
+    store: &Store,
     requester: &mut impl Requester,
     read: &ReadCommand,
     shape: &ReplyShape,
-) -> bool {
-    let store = match server.node.get_serving_store() {
-        Ok(store) if store.is_expensive(read) || may_need_holder(&store, read) => return false,
-        Ok(store) => store,
-        Err(error) => {
-            requester.write_result(shape, Err(error));
-            return true;
-        }
-    };
-    let ReadCommand::Search(request) = read else {
-        let output = charge_result(store.read(std::slice::from_ref(read)));
-        if let Ok((result, _)) = &output
-            && (is_loading(result) || !requester.try_reserve_reply(count_reply_bytes(result)))
-        {
-            return false;
-        }
-        write_read_result(requester, shape, output);
-        return true;
-    };
+) -> Result<Option<CostClass>, CommandError> {
+    let (result, _charge) = charge_result(store.read(std::slice::from_ref(read)))?;
+    if is_loading(&result) || !requester.try_reserve_reply(count_reply_bytes(&result)) {
+        return Ok(Some(CostClass::Cheap));
+    }
+    requester.write_result(shape, Ok(result));
+    Ok(None)
+}
+
+/// Like `try_read_inline`.
+fn try_search_inline(
+    store: &Store,
+    requester: &mut impl Requester,
+    request: &SearchRequest,
+    shape: &ReplyShape,
+) -> Result<Option<CostClass>, CommandError> {
     SEARCH_SCRATCH.with_borrow_mut(|(context, response)| {
         context.rejects_long_search = true;
         let result = store.search(request, context, response);
@@ -208,45 +218,28 @@ fn try_read_inline(
             .then(|| std::mem::take(response));
         let response = large_response.as_ref().unwrap_or(response);
         match result {
-            Ok(()) if !requester.try_reserve_reply(response.get_max_encoded_bytes()) => {
-                return false;
+            Ok(()) if requester.try_reserve_reply(response.get_max_encoded_bytes()) => {
+                requester.write_search_response(shape, response);
+                Ok(None)
             }
-            Ok(()) => requester.write_search_response(shape, response),
-            Err(error) if error.is_loading() => return false,
-            Err(error) => requester.write_result(shape, Err(error)),
+            Ok(()) => Ok(Some(CostClass::Cheap)),
+            Err(error) if error.is_loading() => Ok(Some(CostClass::Medium)),
+            Err(error) => Err(error),
         }
-        true
     })
 }
 
-/// Waits until the record that is being written in slices, if any, is published.
-async fn wait_for_partial_record(node: &Node) {
-    let find_position = || {
-        let store = node.get_serving_store().ok()?;
-        let state = store.state.read();
-        state.has_partial_record().then_some(state.cursor.position)
-    };
-    let position = find_position();
-    while position.is_some() && find_position() == position {
-        tokio::time::sleep(LOADING_POLL_INTERVAL).await;
-    }
+fn find_single_read(request: &ReadRequest) -> Option<&ReadCommand> {
+    (request.reads.first()).filter(|_| matches!(request.shape, ReplyShape::Single { .. }))
 }
 
-fn charge_result(result: TransactionResult) -> ReadOutput {
-    ReplyCharge::for_encoding(count_reply_bytes(&result)).map(|charge| (result, charge))
-}
-
-/// Like `Store::read`, but a lone search reuses this thread's context.
-fn read_with_scratch(store: &Store, reads: &[ReadCommand]) -> TransactionResult {
-    let [ReadCommand::Search(request)] = reads else {
-        return store.read(reads);
-    };
-    let mut response = Box::<SearchResponse>::default();
-    let result = SEARCH_SCRATCH
-        .with_borrow_mut(|(context, _)| store.search(request, context, &mut response));
-    TransactionResult {
-        position: response.position,
-        replies: vec![result.map_or_else(Reply::Error, |()| Reply::Search(response))],
+fn choose_executor(store: &Store, read: &ReadCommand) -> Executor {
+    if store.is_expensive(read) {
+        Executor::Pool(CostClass::Cheap)
+    } else if may_need_holder(store, read) {
+        Executor::Coroutine
+    } else {
+        Executor::EventLoop
     }
 }
 
@@ -255,11 +248,4 @@ fn classify_read(read: &ReadCommand) -> CommandKind {
         ReadCommand::Search(_) => CommandKind::Search,
         _ => CommandKind::Read,
     }
-}
-
-fn is_loading(result: &TransactionResult) -> bool {
-    result
-        .replies
-        .iter()
-        .any(|reply| matches!(reply, Reply::Error(error) if error.is_loading()))
 }

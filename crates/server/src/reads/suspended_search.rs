@@ -1,19 +1,17 @@
 //! Runs a cheap search that needs a holder on its event loop, which serves others while it waits.
 
+use super::output::ReadFailure;
+use crate::admission::Ticket;
+use crate::requester::{Requester, WaitReason};
 use std::cell::RefCell;
-use std::sync::Arc;
-use tokio::sync::Semaphore;
+use std::future::poll_fn;
+use std::pin::Pin;
 use vecgraft_cluster::Node;
 use vecgraft_holder::SuspendableJob;
-use vecgraft_model::{ReadCommand, Reply, SearchResponse, TransactionResult};
+use vecgraft_model::{ReadCommand, Reply, SearchRequest, SearchResponse, TransactionResult};
 use vecgraft_store::{ExecuteReads, SearchContext, Store};
 
-/// Searches that one event loop has begun. Each keeps a stack and a context. This many hide a round
-/// trip of 3 ms.
-const MAX_SUSPENDED_COUNT: usize = 32;
-
 thread_local! {
-    static PERMITS: Arc<Semaphore> = Arc::new(Semaphore::new(MAX_SUSPENDED_COUNT));
     static SPARE_CONTEXTS: RefCell<Vec<SearchContext>> = RefCell::default();
 }
 
@@ -25,20 +23,20 @@ pub(super) fn may_need_holder(store: &Store, read: &ReadCommand) -> bool {
         && store.has_absent_vectors()
 }
 
-/// Returns `None` if `reads` must run on the pool instead.
+/// Returns `None` if `request` must run on the pool instead.
 pub(super) async fn try_suspended_search(
     node: &Node,
-    reads: &[ReadCommand],
-) -> Option<TransactionResult> {
-    let [read @ ReadCommand::Search(request)] = reads else {
-        return None;
-    };
-    let store = node.get_serving_store().ok()?.clone();
-    if !may_need_holder(&store, read) || store.is_expensive(read) {
-        return None;
-    }
-    let _permit = PERMITS.with(Arc::clone).acquire_owned().await;
-    let request = request.clone();
+    requester: &mut impl Requester,
+    ticket: &Ticket<'_>,
+    request: &SearchRequest,
+) -> Result<Option<TransactionResult>, ReadFailure> {
+    let _stack = requester
+        .wait_for(WaitReason::Queue, ticket.wait_for_stack())
+        .await??;
+    let turn = requester
+        .wait_for(WaitReason::Queue, ticket.wait_for_loop_turn())
+        .await??;
+    let (store, request) = (node.get_serving_store()?.clone(), request.clone());
     let job = SuspendableJob::new(move || {
         let mut context = SPARE_CONTEXTS.with_borrow_mut(Vec::pop).unwrap_or_default();
         context.rejects_long_search = true;
@@ -53,5 +51,13 @@ pub(super) async fn try_suspended_search(
         }];
         Some(TransactionResult { position, replies })
     });
-    job.ok()?.await
+    let (Ok(mut job), mut turn) = (job, Some(turn)) else {
+        return Ok(None);
+    };
+    let search = poll_fn(|context| {
+        // The turn ends with the first suspension.
+        let _turn = turn.take();
+        Pin::new(&mut job).poll(context)
+    });
+    Ok(requester.wait_for(WaitReason::Other, search).await?)
 }

@@ -1,0 +1,74 @@
+//! How long one read may wait and run. It has no I/O and reads no clock.
+
+use std::time::{Duration, Instant};
+use vecgraft_model::CommandError;
+
+/// The longest wait of a search without `TIMEOUT` on an overloaded node. At 70% load, the queue that
+/// it leaves drains in 170 ms.
+const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(50);
+/// A search may wait for this share of its `TIMEOUT`. The rest is for its execution and its reply.
+const MAX_WAIT_SHARE: f64 = 0.8;
+/// A longer `TIMEOUT` sets no limit, because it may not fit an `Instant`.
+const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+#[derive(Clone, Copy, Debug)]
+enum Limit {
+    /// A search without `TIMEOUT`.
+    OverloadWait,
+    Timeout(Duration),
+    Unlimited,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Deadline {
+    start_time: Instant,
+    limit: Limit,
+}
+
+impl Deadline {
+    /// `timeout` is the `TIMEOUT` option, in which zero sets no limit.
+    pub fn new(start_time: Instant, timeout: Option<Duration>) -> Self {
+        let limit = match timeout {
+            None => Limit::OverloadWait,
+            Some(timeout) if timeout.is_zero() || timeout > MAX_TIMEOUT => Limit::Unlimited,
+            Some(timeout) => Limit::Timeout(timeout),
+        };
+        Self { start_time, limit }
+    }
+
+    pub fn compute_wait(&self, turn_time: Instant) -> Duration {
+        turn_time - self.start_time
+    }
+
+    /// Fails if `turn_time` is too late for the read to begin.
+    pub fn check_wait(&self, turn_time: Instant, is_overloaded: bool) -> Result<(), CommandError> {
+        let wait = self.compute_wait(turn_time);
+        let wait_ms = wait.as_millis();
+        Err(CommandError::Timeout(match self.limit {
+            Limit::OverloadWait if is_overloaded && wait > MAX_OVERLOAD_WAIT => format!(
+                "the node is overloaded, and this search would wait {wait_ms} ms: retry later, or add a replica"
+            ),
+            Limit::Timeout(timeout) if wait > timeout.mul_f64(MAX_WAIT_SHARE) => format!(
+                "the search would wait {wait_ms} ms, too long for its TIMEOUT of {} ms",
+                timeout.as_millis()
+            ),
+            _ => return Ok(()),
+        }))
+    }
+
+    /// Returns the time at which the read fails even if it has begun.
+    pub fn get_end_time(&self) -> Option<Instant> {
+        match self.limit {
+            Limit::Timeout(timeout) => Some(self.start_time + timeout),
+            Limit::OverloadWait | Limit::Unlimited => None,
+        }
+    }
+
+    /// `end_time` is the result of [`Self::get_end_time`].
+    pub fn describe_expiry(&self, end_time: Instant) -> CommandError {
+        CommandError::Timeout(format!(
+            "the search did not finish within its TIMEOUT of {} ms",
+            (end_time - self.start_time).as_millis()
+        ))
+    }
+}

@@ -1,0 +1,24 @@
+//! Decides which reads run, in which order, and which are refused. `journal/overload.md` has the
+//! reasons and the measurements.
+//!
+//! ```text
+//! search ─► ticket ─► turn of its event loop ── too long ──────┐
+//!                └──► pool: cheap class ── 2 ms of CPU time ──► medium class ── 32 ms ─► long class
+//! ```
+//!
+//! Invariants: only a search is refused, only with `TIMEOUT`, and only if it has that option or the
+//! node is overloaded. A read never waits in a queue behind one of a costlier class.
+
+mod deadline;
+mod load;
+mod loop_turn;
+mod overload;
+mod pool;
+mod queue;
+#[cfg(test)]
+mod simulation;
+mod ticket;
+
+pub use load::{ClientWork, sample_load};
+pub use pool::{CostClass, ReadPool};
+pub use ticket::{Admission, Arrival, Ticket};

@@ -1,0 +1,71 @@
+//! Tells an overloaded node from a busy one, without I/O or a clock.
+//!
+//! A long wait does not tell them apart: closed-loop clients keep a queue of any length on a node that
+//! answers all of their requests. But their backlog is bounded by their concurrency. So the rule is:
+//! **a node is overloaded while waits are long and its backlog keeps growing.**
+
+use std::time::Duration;
+
+/// The time between two calls of [`OverloadDetector::add_sample`].
+pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// A backlog that changes by fewer searches counts as constant.
+const STEP_SEARCH_COUNT: u64 = 32;
+/// Increases, each in a sample of its own, that prove an overload.
+const OVERLOAD_STEP_COUNT: u32 = 5;
+/// Increases that prove that an overload lasts. Refused closed-loop clients return in one.
+const RENEWAL_STEP_COUNT: u32 = 2;
+/// A backlog is harmless while no search waits longer.
+const MAX_HARMLESS_WAIT: Duration = Duration::from_millis(150);
+/// Refusals keep the backlog constant, so they stop after this many samples, to see if it grows again.
+const OVERLOAD_SAMPLE_COUNT: u32 = 20;
+/// A backlog that stays constant for this many samples has stopped growing.
+const PLATEAU_SAMPLE_COUNT: u32 = 20;
+
+/// Describes one `SAMPLE_INTERVAL`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BacklogSample {
+    /// The peak number of unanswered searches, without the longest pipeline. A lone client delays only itself.
+    pub search_count: u64,
+    /// Searches whose clients left without an answer. The backlog would have grown by them.
+    pub abandoned_count: u64,
+    pub max_wait: Duration,
+}
+
+#[derive(Debug, Default)]
+pub struct OverloadDetector {
+    /// Since the start.
+    abandoned_count: u64,
+    /// The backlog plus `abandoned_count` at the last step.
+    step_level: u64,
+    step_count: u32,
+    samples_since_step: u32,
+    is_overloaded: bool,
+}
+
+impl OverloadDetector {
+    /// Returns whether the node is overloaded until the next sample.
+    pub fn add_sample(&mut self, sample: BacklogSample) -> bool {
+        self.abandoned_count += sample.abandoned_count;
+        self.samples_since_step += 1;
+        let level = sample.search_count + self.abandoned_count;
+        if self.is_overloaded {
+            if self.samples_since_step >= OVERLOAD_SAMPLE_COUNT {
+                self.is_overloaded = false;
+                self.record_step(level, OVERLOAD_STEP_COUNT - RENEWAL_STEP_COUNT);
+            }
+        } else if level >= self.step_level + STEP_SEARCH_COUNT {
+            self.record_step(level, self.step_count.saturating_add(1));
+            self.is_overloaded =
+                self.step_count >= OVERLOAD_STEP_COUNT && sample.max_wait > MAX_HARMLESS_WAIT;
+        } else if level + STEP_SEARCH_COUNT <= self.step_level
+            || self.samples_since_step >= PLATEAU_SAMPLE_COUNT
+        {
+            self.record_step(level, 0);
+        }
+        self.is_overloaded
+    }
+
+    fn record_step(&mut self, level: u64, step_count: u32) {
+        (self.step_level, self.step_count, self.samples_since_step) = (level, step_count, 0);
+    }
+}

@@ -1,0 +1,279 @@
+//! Runs the reads that may be long, or may block, on threads of their own.
+//!
+//! A request says little about its cost, so a read's class is given by the CPU time that it has used.
+//! Each class has a queue and permits for all cores, and pauses while cheaper reads need those cores.
+
+use super::deadline::Deadline;
+use super::queue::{ReadQueue, Turn};
+use super::ticket::{Admission, Ticket};
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use vecgraft_model::CommandError;
+use vecgraft_store::{
+    CancellationGuard, ReadScheduler, is_cancelled, is_reply_budget_contended, run_scheduled,
+};
+use vecgraft_threads::{LongTimeSlice, read_thread_cpu_time};
+
+/// A read that mostly waits for the disk or a holder takes one permit, and any other takes a core's.
+const PERMITS_PER_CORE: u32 = 4;
+/// Reads that keep their thread, their position and their progress while they wait for the next class.
+const MAX_PARKED_PER_CORE: u32 = 16;
+/// A running read is scheduled again after this time, at the end of its current step.
+const SCHEDULING_INTERVAL: Duration = Duration::from_micros(100);
+const PAUSE_DURATION: Duration = Duration::from_micros(300);
+/// A read pauses for at most this multiple of the time that it has run, so no class starves.
+const MAX_PAUSE_RATIO: u32 = 9;
+/// A parked read then gives up its thread, which a read with a turn needs if the process can start no other.
+const MAX_PARKING_TIME: Duration = Duration::from_secs(3);
+/// How long a parked read can outlast its client.
+const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum CostClass {
+    Cheap,
+    Medium,
+    Long,
+}
+
+impl CostClass {
+    const COUNT: usize = 3;
+
+    /// Returns the CPU time at which a read leaves this class, and the class that it enters.
+    fn get_limit(self) -> Option<(Duration, Self)> {
+        match self {
+            Self::Cheap => Some((Duration::from_millis(2), Self::Medium)),
+            Self::Medium => Some((Duration::from_millis(32), Self::Long)),
+            Self::Long => None,
+        }
+    }
+}
+
+struct ClassState {
+    queue: ReadQueue,
+    /// The permits of the reads that are paused.
+    paused_permit_count: AtomicU32,
+}
+
+pub struct ReadPool {
+    admission: Arc<Admission>,
+    /// Its blocking threads run the reads.
+    runtime: Handle,
+    core_count: u32,
+    classes: [ClassState; CostClass::COUNT],
+    parking_permits: Semaphore,
+    /// Weighted by each read's permits.
+    busy_ns: AtomicU64,
+}
+
+/// The right to run one read in `class`.
+pub struct PoolTurn {
+    class: CostClass,
+    permit_count: u32,
+    turn: Turn,
+}
+
+impl ReadPool {
+    /// `runtime` must allow [`Self::count_threads`] blocking threads.
+    pub fn new(admission: Arc<Admission>, runtime: Handle, core_count: usize) -> Self {
+        Self {
+            admission,
+            runtime,
+            core_count: core_count as u32,
+            classes: std::array::from_fn(|_| ClassState {
+                queue: ReadQueue::new(count_parallel_reads(core_count) * PERMITS_PER_CORE),
+                paused_permit_count: AtomicU32::new(0),
+            }),
+            parking_permits: Semaphore::new(
+                (count_parallel_reads(core_count) * MAX_PARKED_PER_CORE) as usize,
+            ),
+            busy_ns: AtomicU64::new(0),
+        }
+    }
+
+    /// Returns how many threads the running and the parked reads can occupy.
+    pub fn count_threads(core_count: usize) -> usize {
+        let threads_per_core = CostClass::COUNT as u32 * PERMITS_PER_CORE + MAX_PARKED_PER_CORE;
+        (count_parallel_reads(core_count) * threads_per_core) as usize
+    }
+
+    pub fn has_waiting_reads(&self) -> bool {
+        (self.classes.iter()).any(|class| class.queue.get_waiter_count() > 0)
+    }
+
+    /// Returns the time for which reads have occupied a core, summed over the cores.
+    pub fn get_busy_time(&self) -> Duration {
+        Duration::from_nanos(self.busy_ns.load(Relaxed))
+    }
+
+    pub async fn wait_for_turn(
+        &self,
+        ticket: &Ticket<'_>,
+        class: CostClass,
+        may_block: bool,
+    ) -> Result<PoolTurn, CommandError> {
+        let permit_count = if may_block { 1 } else { PERMITS_PER_CORE };
+        let queue = &self.classes[class as usize].queue;
+        let turn = ticket.wait_in_queue(queue, permit_count).await?;
+        Ok(PoolTurn {
+            class,
+            permit_count,
+            turn,
+        })
+    }
+
+    /// Runs `read`, or returns the class in whose queue it must wait before it begins again. Dropping
+    /// the future stops the read after its current step.
+    pub async fn run_read<Output: Send + 'static>(
+        self: &Arc<Self>,
+        ticket: &Ticket<'_>,
+        turn: PoolTurn,
+        read: impl FnOnce() -> Output + Send + 'static,
+    ) -> Result<Result<Output, CostClass>, CommandError> {
+        let (pool, deadline) = (self.clone(), ticket.deadline);
+        let cancellation = CancellationGuard::default();
+        let job = cancellation.wrap_read(move |(): &()| {
+            let (mut scheduler, output) =
+                run_scheduled(PoolScheduler::new(pool, deadline, turn), read);
+            scheduler.record_busy_time();
+            scheduler.turn.map(|_| output).ok_or(scheduler.class)
+        });
+        let result = ticket.run_until_deadline(self.runtime.spawn_blocking(|| job(&())));
+        (result.await?).map_err(|_| CommandError::Loading("the node is shutting down".into()))
+    }
+
+    /// Returns the permits of the running reads up to `max_class`, and of the event loops' searches.
+    fn count_running_permits(&self, max_class: CostClass) -> u32 {
+        let counts = self.classes[..=max_class as usize].iter().map(|class| {
+            (class.queue.count_held_permits())
+                .saturating_sub(class.paused_permit_count.load(Relaxed))
+        });
+        counts.sum::<u32>() + self.admission.count_searching_loops() * PERMITS_PER_CORE
+    }
+}
+
+/// A node with one core still runs two reads of a class at once.
+fn count_parallel_reads(core_count: usize) -> u32 {
+    core_count.max(2) as u32
+}
+
+/// Schedules one read, on the thread that runs it.
+struct PoolScheduler {
+    pool: Arc<ReadPool>,
+    deadline: Deadline,
+    class: CostClass,
+    permit_count: u32,
+    /// `None` once the read must begin again.
+    turn: Option<Turn>,
+    start_cpu_time: Duration,
+    /// When the read last began or continued to run.
+    resume_time: Instant,
+    /// The read cannot reach the limit of its class earlier. Reading the CPU time is a system call.
+    next_cpu_check_time: Instant,
+    long_time_slice: Option<LongTimeSlice>,
+}
+
+impl PoolScheduler {
+    fn new(pool: Arc<ReadPool>, deadline: Deadline, turn: PoolTurn) -> Self {
+        let now = Instant::now();
+        Self {
+            pool,
+            deadline,
+            class: turn.class,
+            permit_count: turn.permit_count,
+            turn: Some(turn.turn),
+            start_cpu_time: read_thread_cpu_time(),
+            resume_time: now,
+            next_cpu_check_time: now,
+            long_time_slice: None,
+        }
+    }
+
+    /// Returns the time since `resume_time`.
+    fn record_busy_time(&mut self) -> Duration {
+        let run_time = self.resume_time.elapsed();
+        let busy_time = run_time * self.permit_count / PERMITS_PER_CORE;
+        (self.pool.busy_ns).fetch_add(busy_time.as_nanos() as u64, Relaxed);
+        self.resume_time += run_time;
+        run_time
+    }
+
+    fn update_class(&mut self) {
+        let is_check_due = self.resume_time >= self.next_cpu_check_time;
+        let Some((max_cpu_time, next_class)) = self.class.get_limit().filter(|_| is_check_due)
+        else {
+            return;
+        };
+        match max_cpu_time.checked_sub(read_thread_cpu_time() - self.start_cpu_time) {
+            Some(remaining_time) => self.next_cpu_check_time = self.resume_time + remaining_time,
+            None => {
+                (self.class, self.turn) = (next_class, None);
+                self.turn = self.wait_for_turn();
+            }
+        }
+    }
+
+    /// Returns `None` if the read must not wait with its thread and its memory.
+    fn wait_for_turn(&self) -> Option<Turn> {
+        let (pool, queue) = (&self.pool, &self.pool.classes[self.class as usize].queue);
+        if let Some(turn) = queue.try_take_turn(self.permit_count) {
+            return Some(turn);
+        }
+        let _parking_permit = pool.parking_permits.try_acquire().ok()?;
+        let start_time = Instant::now();
+        let turn_time = start_time + queue.estimate_delay();
+        let mut wait = pin!(queue.wait_for_turn(self.permit_count));
+        while !is_cancelled()
+            && !is_reply_budget_contended()
+            && start_time.elapsed() < MAX_PARKING_TIME
+        {
+            (self
+                .deadline
+                .check_wait(turn_time, pool.admission.is_overloaded()))
+            .ok()?;
+            let wait = async { timeout(CANCELLATION_POLL_INTERVAL, &mut wait).await };
+            if let Ok(turn) = pool.runtime.block_on(wait) {
+                return Some(turn);
+            }
+        }
+        None
+    }
+
+    fn pause_for_cheaper_reads(&self, max_pause: Duration) {
+        let (pool, end_time) = (&self.pool, Instant::now() + max_pause);
+        let lacks_core = |own_permit_count| {
+            pool.count_running_permits(self.class) + own_permit_count
+                > pool.core_count * PERMITS_PER_CORE
+        };
+        if !lacks_core(0) {
+            return;
+        }
+        let paused_count = &pool.classes[self.class as usize].paused_permit_count;
+        paused_count.fetch_add(self.permit_count, Relaxed);
+        while lacks_core(self.permit_count) && Instant::now() < end_time && !is_cancelled() {
+            std::thread::sleep(PAUSE_DURATION);
+        }
+        paused_count.fetch_sub(self.permit_count, Relaxed);
+    }
+}
+
+impl ReadScheduler for PoolScheduler {
+    fn is_due(&self) -> bool {
+        self.turn.is_some() && self.resume_time.elapsed() >= SCHEDULING_INTERVAL
+    }
+
+    fn schedule_read(&mut self) -> bool {
+        let run_time = self.record_busy_time();
+        self.update_class();
+        if self.class != CostClass::Cheap && self.turn.is_some() {
+            (self.long_time_slice).get_or_insert_with(LongTimeSlice::set_for_current_thread);
+            self.pause_for_cheaper_reads(run_time * MAX_PAUSE_RATIO);
+        }
+        self.resume_time = Instant::now();
+        self.turn.is_some()
+    }
+}

@@ -1,0 +1,153 @@
+//! Runs the deadline and the overload rule against models of clients, on a virtual clock.
+
+use super::deadline::Deadline;
+use super::overload::{BacklogSample, OverloadDetector, SAMPLE_INTERVAL};
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+/// Searches that the node answers in a millisecond.
+const CAPACITY: usize = 10;
+
+/// A node with one FIFO queue. Its times are in milliseconds.
+#[derive(Default)]
+struct Simulation {
+    timeout_option: Option<Duration>,
+    /// After this wait a client closes its connection.
+    client_timeout_ms: Option<u64>,
+    pause: Range<u64>,
+    /// The time and the latency of each answer.
+    answers: Vec<(u64, u64)>,
+    refusal_times: Vec<u64>,
+}
+
+impl Simulation {
+    /// `count_arrivals` gets the time and the number of unanswered searches.
+    fn run_clients(mut self, mut count_arrivals: impl FnMut(u64, usize) -> usize) -> Self {
+        let origin = Instant::now();
+        let get_instant = |time_ms| origin + Duration::from_millis(time_ms);
+        let (mut detector, mut is_overloaded) = (OverloadDetector::default(), false);
+        let (mut queue, mut sample) = (VecDeque::new(), BacklogSample::default());
+        for now in (0..20_000).filter(|time| !self.pause.contains(time)) {
+            let mut may_wait = |arrival_time: u64, turn_time: u64| {
+                sample.max_wait =
+                    (sample.max_wait).max(Duration::from_millis(turn_time - arrival_time));
+                let deadline = Deadline::new(get_instant(arrival_time), self.timeout_option);
+                let result = deadline.check_wait(get_instant(turn_time), is_overloaded);
+                result.inspect_err(|_| self.refusal_times.push(now)).is_ok()
+            };
+            for _ in 0..count_arrivals(now, queue.len()) {
+                if may_wait(now, now + (queue.len() / CAPACITY) as u64) {
+                    queue.push_back(now);
+                }
+            }
+            sample.search_count = sample.search_count.max(queue.len() as u64);
+            let max_answer_count = self.answers.len() + CAPACITY;
+            while self.answers.len() < max_answer_count
+                && let Some(arrival_time) = queue.pop_front()
+            {
+                if (self.client_timeout_ms).is_some_and(|timeout| now - arrival_time > timeout) {
+                    sample.abandoned_count += 1;
+                } else if may_wait(arrival_time, now) {
+                    self.answers.push((now, now - arrival_time));
+                }
+            }
+            if (now + 1) % SAMPLE_INTERVAL.as_millis() as u64 == 0 {
+                is_overloaded = detector.add_sample(std::mem::take(&mut sample));
+            }
+        }
+        self
+    }
+
+    /// Sends `spike_rate` searches in each millisecond of the seconds 1 to 11, and otherwise 70% of the capacity.
+    fn run_spike(self, spike_rate: usize) -> Self {
+        self.run_clients(|now, _| {
+            if (1000..11_000).contains(&now) {
+                spike_rate
+            } else {
+                7
+            }
+        })
+    }
+
+    fn assert_goodput_and_recovery(&self, max_latency_ms: u64) {
+        let is_timely = |(time, latency): &&(u64, u64)| {
+            (1000..11_000).contains(time) && *latency <= max_latency_ms
+        };
+        let timely_count = self.answers.iter().filter(is_timely).count();
+        assert!(
+            timely_count >= 9000 * CAPACITY,
+            "timely_count is {timely_count}"
+        );
+        assert!((self.answers.iter()).all(|&(time, latency)| time < 12_000 || latency == 0));
+        assert!(self.refusal_times.iter().all(|&time| time < 12_000));
+    }
+}
+
+#[test]
+fn answer_the_capacity_in_time_during_an_open_loop_overload() {
+    for spike_rate in [11, 15, 30, 50, 100] {
+        (Simulation::default().run_spike(spike_rate)).assert_goodput_and_recovery(250);
+    }
+}
+
+#[test]
+fn detect_an_overload_whose_clients_leave() {
+    let simulation = Simulation {
+        client_timeout_ms: Some(250),
+        ..Simulation::default()
+    };
+    simulation.run_spike(30).assert_goodput_and_recovery(240);
+}
+
+#[test]
+fn answer_only_within_the_timeout_option() {
+    let simulation = Simulation {
+        timeout_option: Some(Duration::from_millis(20)),
+        ..Simulation::default()
+    };
+    let simulation = simulation.run_spike(30);
+    simulation.assert_goodput_and_recovery(20);
+    assert!(simulation.answers.iter().all(|&(_, latency)| latency < 20));
+}
+
+#[test]
+fn refuse_no_search_with_an_unlimited_timeout() {
+    for timeout in [Duration::ZERO, Duration::from_millis(u64::MAX)] {
+        let simulation = Simulation {
+            timeout_option: Some(timeout),
+            ..Simulation::default()
+        };
+        assert!(simulation.run_spike(30).refusal_times.is_empty());
+    }
+}
+
+#[test]
+fn refuse_no_closed_loop_client_even_after_a_pause() {
+    for concurrency in [1, 100, 5000, 50_000] {
+        let simulation = Simulation {
+            pause: 3000..9000,
+            ..Simulation::default()
+        };
+        let simulation =
+            simulation.run_clients(|_, unanswered_count| concurrency - unanswered_count);
+        assert!(
+            simulation.refusal_times.is_empty(),
+            "concurrency is {concurrency}"
+        );
+    }
+}
+
+#[test]
+fn refuse_no_batch_of_clients_that_start_in_turn() {
+    let simulation = Simulation::default()
+        .run_clients(|now, _| usize::from(now < 4000 && now % 500 == 0) * 20_000);
+    assert!(simulation.refusal_times.is_empty());
+}
+
+#[test]
+fn stop_refusing_closed_loop_clients_once_their_number_is_constant() {
+    let simulation = Simulation::default()
+        .run_clients(|now, unanswered_count| 5 * now.min(1000) as usize - unanswered_count);
+    assert!((simulation.refusal_times.last()).is_some_and(|&time| time < 3000));
+}

@@ -1,0 +1,244 @@
+//! Admits reads, and counts those that are unanswered.
+
+use super::deadline::Deadline;
+use super::overload::BacklogSample;
+use super::queue::{ReadQueue, Turn};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use tokio::time::timeout_at;
+use vecgraft_model::CommandError;
+
+/// Searches that one event loop has begun. Each keeps a stack and a context. This many hide a round
+/// trip of 3 ms.
+const MAX_SUSPENDED_COUNT: u32 = 32;
+
+/// The position of a search in its connection's input.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Arrival {
+    /// From its arrival to that of the connection's newest input. Refusing a search helps only newer
+    /// ones, so the searches of a batch that arrived at once do not age behind one another.
+    pub pipeline_wait: Duration,
+    /// About how many requests follow it.
+    pub backlog_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReadLoad {
+    /// The work that clients offered in the last 100 ms, as a share of the cores. Refused searches
+    /// count, so it exceeds 1 during an overload.
+    pub utilization: f32,
+    /// The same over about 2 s.
+    pub smoothed_utilization: f32,
+}
+
+/// Only its event loop and the sampler write it.
+pub(super) struct LoopState {
+    pub turn_queue: ReadQueue,
+    pub stack_queue: ReadQueue,
+    counters: LoopCounters,
+}
+
+#[derive(Default)]
+struct LoopCounters {
+    refused_count: AtomicU64,
+    expired_count: AtomicU64,
+    /// The sum of the live tickets' `search_count`.
+    backlog_count: AtomicU64,
+    // Each sample resets the following.
+    max_backlog_count: AtomicU64,
+    max_pipeline_length: AtomicU64,
+    max_wait_us: AtomicU64,
+    abandoned_count: AtomicU64,
+}
+
+pub struct Admission {
+    event_loops: Vec<LoopState>,
+    is_overloaded: AtomicBool,
+    /// The bits of the fields of `ReadLoad`.
+    load_bits: [AtomicU32; 2],
+}
+
+/// An admitted read. A search whose ticket is dropped without [`Self::finish`] counts as abandoned.
+pub struct Ticket<'a> {
+    pub(super) admission: &'a Admission,
+    pub(super) event_loop: &'a LoopState,
+    pub(super) deadline: Deadline,
+    /// The search and those that follow it on its connection. Zero for another read.
+    search_count: u64,
+    is_finished: bool,
+}
+
+impl Admission {
+    pub fn new(loop_count: usize) -> Self {
+        let create_state = |_| LoopState {
+            turn_queue: ReadQueue::new(1),
+            stack_queue: ReadQueue::new(MAX_SUSPENDED_COUNT),
+            counters: LoopCounters::default(),
+        };
+        Self {
+            event_loops: (0..loop_count).map(create_state).collect(),
+            is_overloaded: AtomicBool::new(false),
+            load_bits: Default::default(),
+        }
+    }
+
+    /// Fails if the search has waited too long already. `timeout` is its `TIMEOUT` option.
+    pub fn admit_search(
+        &self,
+        loop_index: usize,
+        arrival: Arrival,
+        timeout: Option<Duration>,
+    ) -> Result<Ticket<'_>, CommandError> {
+        let (now, mut ticket) = (Instant::now(), self.admit_read(loop_index));
+        ticket.deadline = Deadline::new(now - arrival.pipeline_wait, timeout);
+        ticket.check_wait(now)?;
+        let (counters, count) = (
+            &ticket.event_loop.counters,
+            1 + arrival.backlog_count as u64,
+        );
+        ticket.search_count = count;
+        let backlog_count = counters.backlog_count.fetch_add(count, Relaxed) + count;
+        counters.max_backlog_count.fetch_max(backlog_count, Relaxed);
+        counters.max_pipeline_length.fetch_max(count, Relaxed);
+        Ok(ticket)
+    }
+
+    /// Admits a key read or a transaction, which has no deadline.
+    pub fn admit_read(&self, loop_index: usize) -> Ticket<'_> {
+        Ticket {
+            admission: self,
+            event_loop: &self.event_loops[loop_index],
+            deadline: Deadline::new(Instant::now(), Some(Duration::ZERO)),
+            search_count: 0,
+            is_finished: false,
+        }
+    }
+
+    /// Returns how long a search that arrives now would wait for the event loop `loop_index`.
+    pub fn estimate_queue_delay(&self, loop_index: usize) -> Duration {
+        let event_loop = &self.event_loops[loop_index];
+        event_loop.turn_queue.estimate_delay() + event_loop.stack_queue.estimate_delay()
+    }
+
+    pub fn get_load(&self) -> ReadLoad {
+        let read_field = |index: usize| f32::from_bits(self.load_bits[index].load(Relaxed));
+        ReadLoad {
+            utilization: read_field(0),
+            smoothed_utilization: read_field(1),
+        }
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded.load(Relaxed)
+    }
+
+    /// Returns how many searches got `TIMEOUT` instead of a turn.
+    pub fn count_refused_searches(&self) -> u64 {
+        self.sum_counters(|counters| counters.refused_count.load(Relaxed))
+    }
+
+    /// Returns how many admitted searches reached the end of their `TIMEOUT`.
+    pub fn count_expired_searches(&self) -> u64 {
+        self.sum_counters(|counters| counters.expired_count.load(Relaxed))
+    }
+
+    pub(super) fn count_searching_loops(&self) -> u32 {
+        let event_loops = self.event_loops.iter();
+        (event_loops.map(|event_loop| event_loop.turn_queue.count_held_permits())).sum()
+    }
+
+    /// Describes the time since the last call.
+    pub(super) fn take_backlog_sample(&self) -> BacklogSample {
+        let take_max = |get_counter: fn(&LoopCounters) -> &AtomicU64| {
+            let counters = self
+                .event_loops
+                .iter()
+                .map(|state| get_counter(&state.counters));
+            counters.fold(0, |max, counter| counter.swap(0, Relaxed).max(max))
+        };
+        let backlog_count =
+            self.sum_counters(|counters| counters.max_backlog_count.swap(0, Relaxed));
+        let max_pipeline_length = take_max(|counters| &counters.max_pipeline_length);
+        BacklogSample {
+            search_count: backlog_count.saturating_sub(max_pipeline_length),
+            abandoned_count: self
+                .sum_counters(|counters| counters.abandoned_count.swap(0, Relaxed)),
+            max_wait: Duration::from_micros(take_max(|counters| &counters.max_wait_us)),
+        }
+    }
+
+    pub(super) fn publish_load(&self, load: ReadLoad, is_overloaded: bool) {
+        self.load_bits[0].store(load.utilization.to_bits(), Relaxed);
+        self.load_bits[1].store(load.smoothed_utilization.to_bits(), Relaxed);
+        self.is_overloaded.store(is_overloaded, Relaxed);
+    }
+
+    fn sum_counters(&self, read_counter: impl Fn(&LoopCounters) -> u64) -> u64 {
+        (self
+            .event_loops
+            .iter()
+            .map(|state| read_counter(&state.counters)))
+        .sum()
+    }
+}
+
+impl Ticket<'_> {
+    /// Records that the client got a reply, an error too.
+    pub fn finish(mut self) {
+        self.is_finished = true;
+    }
+
+    /// Drops `read` at the end of the `TIMEOUT`.
+    pub async fn run_until_deadline<Output>(
+        &self,
+        read: impl Future<Output = Output>,
+    ) -> Result<Output, CommandError> {
+        let Some(end_time) = self.deadline.get_end_time() else {
+            return Ok(read.await);
+        };
+        timeout_at(end_time.into(), read).await.map_err(|_| {
+            self.event_loop.counters.expired_count.fetch_add(1, Relaxed);
+            self.deadline.describe_expiry(end_time)
+        })
+    }
+
+    /// Refuses the read at once if its predicted wait is too long, and later if its actual one was.
+    pub(super) async fn wait_in_queue(
+        &self,
+        queue: &ReadQueue,
+        permit_count: u32,
+    ) -> Result<Turn, CommandError> {
+        if let Some(turn) = queue.try_take_turn(permit_count) {
+            return Ok(turn);
+        }
+        self.check_wait(Instant::now() + queue.estimate_delay())?;
+        let turn = self
+            .run_until_deadline(queue.wait_for_turn(permit_count))
+            .await?;
+        self.check_wait(Instant::now()).map(|()| turn)
+    }
+
+    fn check_wait(&self, turn_time: Instant) -> Result<(), CommandError> {
+        let (counters, wait) = (
+            &self.event_loop.counters,
+            self.deadline.compute_wait(turn_time),
+        );
+        counters
+            .max_wait_us
+            .fetch_max(wait.as_micros() as u64, Relaxed);
+        let result = (self.deadline).check_wait(turn_time, self.admission.is_overloaded());
+        result.inspect_err(|_| _ = counters.refused_count.fetch_add(1, Relaxed))
+    }
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        let counters = &self.event_loop.counters;
+        counters.backlog_count.fetch_sub(self.search_count, Relaxed);
+        if !self.is_finished {
+            counters
+                .abandoned_count
+                .fetch_add(self.search_count, Relaxed);
+        }
+    }
+}
