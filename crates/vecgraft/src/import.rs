@@ -62,15 +62,8 @@ pub fn run_import(options: ImportOptions) -> Result<()> {
         row_count,
         LoadOptions::default(),
         move |rows, commands| {
-            let mut elements = Vec::new();
-            matrix.append_rows(rows.start, rows.len(), &mut elements)?;
+            let elements = read_vectors(&matrix, rows.start, rows.len())?;
             for (row, vector) in rows.zip(elements.chunks(dimension)) {
-                if let Some(column) = vector.iter().position(|element| !element.is_finite()) {
-                    bail!(
-                        "row {row}, column {column} is {} as FLOAT32: expected a finite value",
-                        vector[column]
-                    );
-                }
                 let (key, mut command) =
                     (format!("{prefix}{}", first_id + u64::from(row)), Vec::new());
                 encode_command(
@@ -94,6 +87,20 @@ pub fn run_import(options: ImportOptions) -> Result<()> {
     Ok(())
 }
 
+fn read_vectors(matrix: &MatrixFile, first_row: u32, row_count: usize) -> Result<Vec<f32>> {
+    let mut elements = Vec::new();
+    matrix.append_rows(first_row, row_count, &mut elements)?;
+    if let Some(index) = elements.iter().position(|element| !element.is_finite()) {
+        bail!(
+            "row {}, column {} is {} as FLOAT32: expected a finite value",
+            first_row as usize + index / matrix.column_count,
+            index % matrix.column_count,
+            elements[index]
+        );
+    }
+    Ok(elements)
+}
+
 /// Fails if an import from key number 0 on would replace another vector. Repeating one replaces none.
 fn check_stored_vectors(
     connection: &mut Connection,
@@ -107,7 +114,7 @@ fn check_stored_vectors(
     for first_row in (0..matrix.row_count).step_by(PIPELINE_LENGTH) {
         let rows = (first_row..matrix.row_count).take(PIPELINE_LENGTH);
         let keys = Vec::from_iter(rows.map(|row| format!("{}{row}", options.prefix)));
-        let (mut commands, mut elements) = (Vec::new(), Vec::new());
+        let mut commands = Vec::new();
         for key in &keys {
             encode_command(
                 &mut commands,
@@ -115,7 +122,7 @@ fn check_stored_vectors(
             );
         }
         connection.send_bytes(&commands)?;
-        matrix.append_rows(first_row, keys.len(), &mut elements)?;
+        let elements = read_vectors(matrix, first_row, keys.len())?;
         for (key, vector) in keys.iter().zip(elements.chunks(matrix.column_count)) {
             match connection.receive_reply()? {
                 Reply::Nil => {}
