@@ -16,6 +16,7 @@ mod config;
 mod context;
 mod damaged_log;
 mod error;
+mod forwarding;
 mod graph_adoption;
 mod holders;
 mod host;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 use vecgraft_log::LogUsage;
 use vecgraft_model::{CommandError, NodeStatus, Position, ServingState, Transaction};
-use vecgraft_transport::Service;
+use vecgraft_transport::{IncomingPeer, Service};
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -158,10 +158,15 @@ impl Node {
     }
 
     /// Takes over a connection whose first, unread byte is `vecgraft_transport::PEER_MARKER`.
-    pub fn accept_peer(&self, socket: std::net::TcpStream) {
+    /// `accept_link` gets one of `Service::Forwarding`.
+    pub fn accept_peer(
+        &self,
+        socket: std::net::TcpStream,
+        accept_link: impl FnOnce(IncomingPeer) + Send + 'static,
+    ) {
         let context = self.context.clone();
         self.context.runtime.spawn(async move {
-            if let Err(error) = serve_peer(&context, socket).await {
+            if let Err(error) = serve_peer(&context, socket, accept_link).await {
                 tracing::debug!(%error, "a connection from another node ended");
             }
         });
@@ -190,14 +195,18 @@ impl Node {
     }
 }
 
-async fn serve_peer(context: &Arc<Context>, socket: std::net::TcpStream) -> Result<(), NodeError> {
+async fn serve_peer(
+    context: &Arc<Context>,
+    socket: std::net::TcpStream,
+    accept_link: impl FnOnce(IncomingPeer),
+) -> Result<(), NodeError> {
     let transport = &context.config.transport;
     let peer = transport.read_preamble(socket).await?;
     match peer.get_service() {
         Service::Consensus => context.get_consensus().accept_peer(peer),
         Service::Transfer => context.get_transfer().accept_peer(peer),
         Service::Reads => holders::accept_peer(context, peer),
-        Service::Forwarding => {}
+        Service::Forwarding => accept_link(peer),
         Service::Stream => stream::send_stream(context, transport.accept(peer).await?).await?,
         Service::Topology => topology::answer_polls(context, transport.accept(peer).await?).await?,
     }

@@ -20,7 +20,7 @@ struct Assignment {
     weight_ns: u64,
 }
 
-pub async fn balance_connections(server: Arc<Server>) {
+pub async fn balance_connections<B>(server: Arc<Server<B>>) {
     loop {
         tokio::time::sleep(INTERVAL).await;
         let (mut clients, mut assignments) = (Vec::new(), Vec::new());

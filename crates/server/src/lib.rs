@@ -11,6 +11,7 @@ mod balancer;
 mod clients;
 mod connection;
 mod event_loop;
+mod forwarding;
 mod http;
 mod lifecycle;
 mod listener;
@@ -25,12 +26,13 @@ mod reads;
 mod reply_shape;
 #[allow(dead_code)]
 mod requester;
+mod router;
 mod sentinel;
 mod server;
 mod settings;
 mod write_gate;
 mod write_order;
 
-pub use lifecycle::run_server;
+pub use lifecycle::{run_router, run_server};
 pub use log_output::print_final_line;
-pub use options::ServerOptions;
+pub use options::{RouterOptions, ServerOptions};

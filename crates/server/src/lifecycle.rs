@@ -1,13 +1,16 @@
 //! Starts the process's listeners and threads, and stops them in order.
 
 use crate::admission::{Admission, ClientWork, ReadPool, sample_load};
+use crate::backend::Backend;
 use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
+use crate::forwarding::{Forwarding, maintain_peers};
 use crate::listener::{accept_connections, bind_listener};
 use crate::log_output::{create_log_writer, flush_log_output};
 use crate::memory_limits::watch_resident_memory;
 use crate::metrics::CommandKind;
-use crate::options::LogFormat;
+use crate::options::{LogFormat, ProcessOptions, RouterOptions};
+use crate::router::{Router, start_router_tasks};
 use crate::server::Server;
 use crate::settings::Settings;
 use crate::write_order::{AcceptOrder, RecentWrites};
@@ -36,21 +39,36 @@ const SEARCH_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Installs the log subscriber and runs a node until `SIGTERM`, `SIGINT` or `SHUTDOWN`.
 pub fn run_server(options: ServerOptions) -> anyhow::Result<()> {
-    install_log_subscriber(&options)?;
-    let result = run_node(&options);
+    let resolve_settings = || Settings::resolve_for_node(&options);
+    let start = async |settings| start_node(&options, settings).await;
+    run_process(&options.process, resolve_settings, start, stop_node)
+}
+
+/// Like [`run_server`], for a router.
+pub fn run_router(options: RouterOptions) -> anyhow::Result<()> {
+    let resolve_settings = || Settings::resolve_for_router(&options.process);
+    let start = async |settings| start_router(&options, settings).await;
+    run_process(&options.process, resolve_settings, start, drain_clients)
+}
+
+fn run_process<B>(
+    options: &ProcessOptions,
+    resolve_settings: impl FnOnce() -> anyhow::Result<Settings>,
+    start: impl AsyncFnOnce(Settings) -> anyhow::Result<Arc<Server<B>>>,
+    stop: impl AsyncFnOnce(&Server<B>),
+) -> anyhow::Result<()> {
+    install_log_subscriber(options)?;
+    let result = resolve_settings().and_then(|settings| {
+        let runtime = READ_POOL.create_blocking_runtime(settings.pool_thread_count)?;
+        let result = runtime.block_on(serve_until_shutdown(start(settings), stop));
+        runtime.shutdown_background();
+        result
+    });
     flush_log_output();
     result
 }
 
-fn run_node(options: &ServerOptions) -> anyhow::Result<()> {
-    let settings = Settings::resolve(options)?;
-    let runtime = READ_POOL.create_blocking_runtime(settings.pool_thread_count)?;
-    let result = runtime.block_on(serve_until_shutdown(options, settings));
-    runtime.shutdown_background();
-    result
-}
-
-fn install_log_subscriber(options: &ServerOptions) -> anyhow::Result<()> {
+fn install_log_subscriber(options: &ProcessOptions) -> anyhow::Result<()> {
     let filter = EnvFilter::try_new(&options.log_level)
         .with_context(|| format!("invalid --log-level {}", options.log_level))?;
     let builder = tracing_subscriber::fmt()
@@ -67,28 +85,73 @@ fn install_log_subscriber(options: &ServerOptions) -> anyhow::Result<()> {
     result.map_err(anyhow::Error::from_boxed)
 }
 
-async fn serve_until_shutdown(options: &ServerOptions, settings: Settings) -> anyhow::Result<()> {
+async fn serve_until_shutdown<B>(
+    start: impl Future<Output = anyhow::Result<Arc<Server<B>>>>,
+    stop: impl AsyncFnOnce(&Server<B>),
+) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let server = start_server(options, settings).await?;
+    let server = start.await?;
     tokio::select! {
         _ = terminate.recv() => server.shutdown.cancel(),
         _ = interrupt.recv() => server.shutdown.cancel(),
         () = server.shutdown.cancelled() => {}
     }
-    stop_server(&server).await;
+    tracing::info!("shutting down");
+    stop(&server).await;
+    tracing::info!(
+        undrained_client_count = server.clients.get_client_count(),
+        "stopped"
+    );
     Ok(())
 }
 
-async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Result<Arc<Server>> {
+async fn start_node(options: &ServerOptions, settings: Settings) -> anyhow::Result<Arc<Server>> {
+    let start_backend = async |settings: &Settings, address| {
+        let node_config = settings.create_node_config(options, address)?;
+        let advertised_address = node_config.address.clone();
+        let node = tokio::task::spawn_blocking(|| Node::start(node_config)).await??;
+        Ok((node, Some(advertised_address)))
+    };
+    let server = start_server(&options.process, settings, start_backend).await?;
+    tokio::spawn(sentinel::publish_events(server.clone()));
+    tokio::spawn(watch_resident_memory(server.clone()));
+    tokio::spawn(report_searches(server.clone()));
+    if !options.no_forwarding {
+        tokio::spawn(maintain_peers(server.clone()));
+    }
+    Ok(server)
+}
+
+async fn start_router(
+    options: &RouterOptions,
+    settings: Settings,
+) -> anyhow::Result<Arc<Server<Router>>> {
+    let router = Router::new(
+        settings.create_transport(&options.process),
+        &options.cluster,
+    );
+    let server = start_server(&options.process, settings, async |_, _| Ok((router, None))).await?;
+    start_router_tasks(server.clone());
+    Ok(server)
+}
+
+/// `start_backend` gets the bound address, and also returns the advertised one, if any.
+async fn start_server<B: Backend>(
+    options: &ProcessOptions,
+    settings: Settings,
+    start_backend: impl AsyncFnOnce(&Settings, SocketAddr) -> anyhow::Result<(B, Option<String>)>,
+) -> anyhow::Result<Arc<Server<B>>>
+where
+    Server<B>: http::StatusPages,
+{
     let listener = bind_listener(SocketAddr::new(options.bind, options.port))?;
     let http_address = options
         .http_port
         .map(|port| SocketAddr::new(options.bind, port));
     let http_listener = http_address.map(bind_listener).transpose()?;
     let address = listener.local_addr()?;
-    let node_config = settings.create_node_config(options, address)?;
-    let node = tokio::task::spawn_blocking(|| Node::start(node_config)).await??;
+    let (node, advertised_address) = start_backend(&settings, address).await?;
     vecgraft_store::set_reply_budget(settings.max_client_memory_bytes);
     let thread_count = settings.thread_count;
     let admission = Arc::new(Admission::new(thread_count));
@@ -111,25 +174,22 @@ async fn start_server(options: &ServerOptions, settings: Settings) -> anyhow::Re
             thread_count,
         )),
         admission,
+        forwarding: Forwarding::new(thread_count),
         shutdown: Default::default(),
         settings,
     });
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(balancer::balance_connections(server.clone()));
-    tokio::spawn(sentinel::publish_events(server.clone()));
-    tokio::spawn(watch_resident_memory(server.clone()));
     tokio::spawn(measure_load(server.clone()));
-    tokio::spawn(report_searches(server.clone()));
     if let Some(http_listener) = http_listener {
         tracing::info!(address = %http_listener.local_addr()?, "listening for HTTP");
         tokio::spawn(http::serve_http(server.clone(), http_listener));
     }
-    let advertised_address = server.node.get_status().address;
     tracing::info!(%address, advertised_address, thread_count, version = env!("CARGO_PKG_VERSION"), "listening");
     Ok(server)
 }
 
-async fn measure_load(server: Arc<Server>) {
+async fn measure_load<B>(server: Arc<Server<B>>) {
     let read_work = || {
         let loop_times = (server.event_loops.iter())
             .map(|event_loop| event_loop.runtime.metrics().worker_total_busy_duration(0));
@@ -155,8 +215,7 @@ async fn report_searches(server: Arc<Server>) {
     }
 }
 
-async fn stop_server(server: &Server) {
-    tracing::info!("shutting down");
+async fn stop_node(server: &Server) {
     let status = server.node.get_status();
     if status.role == NodeRole::Primary && status.is_durable {
         let _pause = server.pause_writes().await;
@@ -166,19 +225,19 @@ async fn stop_server(server: &Server) {
             Err(_) => tracing::warn!(timeout = ?HANDOVER_TIMEOUT, "leadership handover timed out"),
         }
     }
-    server.clients.close_all();
-    let deadline = Instant::now() + DRAIN_TIMEOUT;
-    while server.clients.get_client_count() > 0 && Instant::now() < deadline {
-        sleep(DRAIN_POLL_INTERVAL).await;
-    }
+    drain_clients(server).await;
     if timeout(HANDOVER_TIMEOUT, server.node.shutdown())
         .await
         .is_err()
     {
         tracing::warn!(timeout = ?HANDOVER_TIMEOUT, "leaving the cluster timed out");
     }
-    tracing::info!(
-        undrained_client_count = server.clients.get_client_count(),
-        "stopped"
-    );
+}
+
+async fn drain_clients<B>(server: &Server<B>) {
+    server.clients.close_all();
+    let deadline = Instant::now() + DRAIN_TIMEOUT;
+    while server.clients.get_client_count() > 0 && Instant::now() < deadline {
+        sleep(DRAIN_POLL_INTERVAL).await;
+    }
 }

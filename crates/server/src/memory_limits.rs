@@ -1,7 +1,7 @@
 //! Divides the memory of the machine or cgroup among data, clients and the rest of the process.
 
 use crate::machine;
-use crate::options::{ServerOptions, VectorStorage};
+use crate::options::VectorStorage;
 use crate::server::Server;
 use anyhow::Context;
 use std::sync::Arc;
@@ -12,6 +12,8 @@ use std::time::Duration;
 const PROCESS_BYTES: u64 = 256 << 20;
 /// Clients get the memory divided by this.
 const CLIENT_DIVISOR: u64 = 8;
+/// The same on a router. Its links hold copies of the requests and replies.
+const ROUTER_CLIENT_DIVISOR: u64 = 3;
 /// Holds a few requests of the maximum size.
 const MIN_CLIENT_BYTES: u64 = 256 << 20;
 /// The needs of clients do not grow with the machine, so data get the rest.
@@ -35,22 +37,31 @@ pub struct MemoryLimits {
 }
 
 impl MemoryLimits {
-    pub fn resolve(options: &ServerOptions) -> anyhow::Result<Self> {
+    pub fn resolve(
+        data_bytes: Option<u64>,
+        client_bytes: Option<u64>,
+        storage: VectorStorage,
+    ) -> anyhow::Result<Self> {
         let total_bytes = machine::read_memory_limit_bytes()
-            .or(options.max_memory.map(|_| u64::MAX))
+            .or(data_bytes.map(|_| u64::MAX))
             .context("cannot read the machine's memory size: give --max-memory")?;
         vecgraft_store::set_process_memory_limit(total_bytes)
             .context("cannot open /proc/self/statm")?;
         vecgraft_disk::set_tmpfs_limit(measure_tmpfs_space);
-        let limits = Self::divide_memory(
-            total_bytes,
-            options.max_memory,
-            options.max_client_memory,
-            options.vector_storage,
-        );
+        let limits = Self::divide_memory(total_bytes, data_bytes, client_bytes, storage);
         let usable_bytes = limits.data_bytes.min(total_bytes);
         vecgraft_store::set_huge_page_budget(usable_bytes / HUGE_PAGE_DIVISOR);
         Ok(limits)
+    }
+
+    pub fn resolve_for_router(client_bytes: Option<u64>) -> anyhow::Result<Self> {
+        let total_bytes = machine::read_memory_limit_bytes().unwrap_or(u64::MAX);
+        let default_bytes = (total_bytes / ROUTER_CLIENT_DIVISOR).min(MAX_CLIENT_BYTES);
+        Self::resolve(
+            Some(0),
+            client_bytes.or(Some(default_bytes)),
+            VectorStorage::Remote,
+        )
     }
 
     fn divide_memory(

@@ -1,4 +1,4 @@
-//! The flags of `vecgraft server`. Each can also be set as `VECGRAFT_<FLAG>`.
+//! The flags of `vecgraft server` and `vecgraft router`. Each can also be set as `VECGRAFT_<FLAG>`.
 
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -36,26 +36,9 @@ pub enum Failpoint {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ServerOptions {
-    /// Port for clients, replication and consensus
-    #[arg(long, env = "VECGRAFT_PORT", default_value_t = 6379)]
-    pub port: u16,
-
-    /// Address to listen on
-    #[arg(
-        long,
-        env = "VECGRAFT_BIND",
-        value_name = "IP",
-        default_value = "127.0.0.1"
-    )]
-    pub bind: IpAddr,
-
     /// Address at which clients and other nodes reach this node [default: the bound address]
     #[arg(long, env = "VECGRAFT_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_address)]
     pub advertise: Option<String>,
-
-    /// Name that all nodes of this cluster share, and no other cluster has; optional only on loopback addresses
-    #[arg(long, env = "VECGRAFT_CLUSTER_NAME", value_name = "NAME", value_parser = parse_cluster_name)]
-    pub cluster_name: Option<String>,
 
     /// Directory for the log and checkpoints; optional only on a read replica
     #[arg(
@@ -95,14 +78,57 @@ pub struct ServerOptions {
     #[arg(long, env = "VECGRAFT_LOG_RETENTION", value_name = "SIZE", value_parser = parse_byte_count)]
     pub log_retention: Option<u64>,
 
-    /// Port for /health, /ready, /metrics and the status page
-    #[arg(long, env = "VECGRAFT_HTTP_PORT")]
-    pub http_port: Option<u16>,
-
     /// Lag above which /ready fails and Sentinel discovery omits a replica [default: 5000, but
     /// without a primary the most current read replicas stay ready]
     #[arg(long, env = "VECGRAFT_READY_MAX_LAG_MS", value_name = "MS")]
     pub ready_max_lag_ms: Option<u64>,
+
+    /// Execute every search here, also while this node is busy and others are idle
+    #[arg(long, env = "VECGRAFT_NO_FORWARDING", value_parser = clap::builder::BoolishValueParser::new())]
+    pub no_forwarding: bool,
+
+    #[command(flatten)]
+    pub process: ProcessOptions,
+
+    /// Faults to inject, for tests
+    #[arg(long, env = "VECGRAFT_FAILPOINTS", value_enum, value_delimiter = ',')]
+    pub failpoints: Vec<Failpoint>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct RouterOptions {
+    /// Any nodes of the cluster, such as its voters; the router finds the others
+    #[arg(long, env = "VECGRAFT_CLUSTER", value_name = "HOST:PORT", value_delimiter = ',',
+        value_parser = parse_address, required = true)]
+    pub cluster: Vec<String>,
+
+    #[command(flatten)]
+    pub process: ProcessOptions,
+}
+
+// The flags that nodes and routers share. A doc comment would replace the help text of both commands.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ProcessOptions {
+    /// Port for clients and, on a node, for replication and consensus
+    #[arg(long, env = "VECGRAFT_PORT", default_value_t = 6379)]
+    pub port: u16,
+
+    /// Address to listen on
+    #[arg(
+        long,
+        env = "VECGRAFT_BIND",
+        value_name = "IP",
+        default_value = "127.0.0.1"
+    )]
+    pub bind: IpAddr,
+
+    /// Name that all nodes of this cluster share, and no other cluster has; optional only on loopback addresses
+    #[arg(long, env = "VECGRAFT_CLUSTER_NAME", value_name = "NAME", value_parser = parse_cluster_name)]
+    pub cluster_name: Option<String>,
+
+    /// Port for /health, /ready, /metrics and the status page
+    #[arg(long, env = "VECGRAFT_HTTP_PORT")]
+    pub http_port: Option<u16>,
 
     /// File with the password that clients and other nodes must give
     #[arg(long, env = "VECGRAFT_PASSWORD_FILE", value_name = "FILE")]
@@ -139,7 +165,7 @@ pub struct ServerOptions {
     )]
     pub tls_ca_file: Option<PathBuf>,
 
-    /// Number of event loops, which also execute searches [default: the core count]
+    /// Number of event loops, which on a node also execute searches [default: the core count]
     #[arg(long, env = "VECGRAFT_THREADS", value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub threads: Option<u32>,
 
@@ -168,10 +194,6 @@ pub struct ServerOptions {
     /// Log filter: a level, or directives such as info,vecgraft_cluster=debug
     #[arg(long, env = "VECGRAFT_LOG_LEVEL", default_value = "info,openraft=off")]
     pub log_level: String,
-
-    /// Faults to inject, for tests
-    #[arg(long, env = "VECGRAFT_FAILPOINTS", value_enum, value_delimiter = ',')]
-    pub failpoints: Vec<Failpoint>,
 }
 
 fn parse_address(text: &str) -> Result<String, String> {

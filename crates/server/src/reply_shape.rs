@@ -3,6 +3,9 @@
 use vecgraft_model::{CommandError, Reply, SearchResponse, TransactionResult};
 use vecgraft_protocol::ReplyWriter;
 
+/// Exceeds the reply to every write command.
+pub const MAX_WRITE_REPLY_BYTES: usize = 1024;
+
 /// An element of the reply to `EXEC`.
 pub enum ReplySlot {
     /// The next reply of the transaction's result.
@@ -116,4 +119,17 @@ pub fn describe_unfitting_reply(reply_bytes: usize) -> String {
     format!(
         "a reply of {reply_bytes} bytes and the buffers of all clients exceed --max-client-memory"
     )
+}
+
+/// Replaces the large replies of a committed transaction by errors, and keeps those of its writes.
+pub fn discard_large_replies(result: &mut Result<TransactionResult, CommandError>) {
+    for reply in result.iter_mut().flat_map(|result| &mut result.replies) {
+        let reply_bytes = reply.count_bytes();
+        if reply_bytes > MAX_WRITE_REPLY_BYTES {
+            *reply = Reply::Error(CommandError::OutOfMemory(format!(
+                "{}; the writes of its transaction were applied",
+                describe_unfitting_reply(reply_bytes)
+            )));
+        }
+    }
 }

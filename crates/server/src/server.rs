@@ -3,6 +3,7 @@
 use crate::admission::{Admission, ReadPool};
 use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
+use crate::forwarding::Forwarding;
 use crate::machine;
 use crate::metrics::{CommandKind, HistogramSnapshot};
 use crate::sentinel::{Demotion, SentinelEvents};
@@ -30,6 +31,7 @@ pub struct Server<B = Arc<Node>> {
     pub recent_writes: Mutex<RecentWrites>,
     pub admission: Arc<Admission>,
     pub read_pool: Arc<ReadPool>,
+    pub forwarding: Forwarding,
     /// Cancelled when shutdown begins.
     pub shutdown: CancellationToken,
 }
@@ -53,7 +55,9 @@ impl Server {
             |store| store.get_used_bytes(),
         )
     }
+}
 
+impl<B> Server<B> {
     pub fn sum_latencies(&self, kind: CommandKind) -> HistogramSnapshot {
         let event_loops = self.event_loops.iter();
         HistogramSnapshot::sum(event_loops.map(|event_loop| &event_loop.latencies[kind as usize]))

@@ -4,7 +4,7 @@ use crate::admission::ReadPool;
 use crate::advertised_address::{require_cluster_name, resolve_advertised_address};
 use crate::machine;
 use crate::memory_limits::MemoryLimits;
-use crate::options::{Durability, Failpoint, ServerOptions, VectorStorage};
+use crate::options::{Durability, Failpoint, ProcessOptions, ServerOptions, VectorStorage};
 use crate::password::Password;
 use anyhow::ensure;
 use std::net::SocketAddr;
@@ -35,7 +35,42 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn resolve(options: &ServerOptions) -> anyhow::Result<Self> {
+    pub fn resolve_for_node(options: &ServerOptions) -> anyhow::Result<Self> {
+        let process = &options.process;
+        let limits = MemoryLimits::resolve(
+            options.max_memory,
+            process.max_client_memory,
+            options.vector_storage,
+        )?;
+        let vector_file_count =
+            u64::from(options.vector_storage == VectorStorage::Disk) * VECTOR_FILE_COUNT;
+        Ok(Self {
+            ready_max_lag_ms: options.ready_max_lag_ms,
+            ..Self::resolve(
+                process,
+                limits,
+                fit_client_count(process, vector_file_count, 1),
+            )?
+        })
+    }
+
+    pub fn resolve_for_router(options: &ProcessOptions) -> anyhow::Result<Self> {
+        let limits = MemoryLimits::resolve_for_router(options.max_client_memory)?;
+        // A connection that writes has a second descriptor.
+        let settings = Self::resolve(options, limits, fit_client_count(options, 0, 2))?;
+        ensure!(
+            options.cluster_name.is_some() || options.bind.to_canonical().is_loopback(),
+            "--bind {} is not a loopback address: give the --cluster-name of the nodes",
+            options.bind
+        );
+        Ok(settings)
+    }
+
+    fn resolve(
+        options: &ProcessOptions,
+        memory_limits: MemoryLimits,
+        max_client_count: usize,
+    ) -> anyhow::Result<Self> {
         ensure!(
             options.bind.is_loopback()
                 || options.password_file.is_some()
@@ -43,7 +78,6 @@ impl Settings {
             "--bind {} is not a loopback address: give --password-file, or --insecure-no-auth",
             options.bind
         );
-        let memory_limits = MemoryLimits::resolve(options)?;
         let thread_count = options
             .threads
             .map_or_else(get_core_count, |count| count as usize);
@@ -57,11 +91,17 @@ impl Settings {
             thread_count,
             pool_thread_count: ReadPool::count_threads(thread_count),
             max_memory_bytes: memory_limits.data_bytes,
-            max_client_count: fit_client_count(options),
+            max_client_count,
             max_client_memory_bytes: memory_limits.client_bytes as usize,
             client_output_timeout: Duration::from_millis(options.client_output_timeout_ms),
-            ready_max_lag_ms: options.ready_max_lag_ms,
+            ready_max_lag_ms: None,
         })
+    }
+
+    pub fn create_transport(&self, options: &ProcessOptions) -> Transport {
+        let password_bytes = self.password.as_ref().map(Password::get_bytes);
+        Transport::new(password_bytes, self.tls.clone())
+            .with_cluster_name(options.cluster_name.clone())
     }
 
     pub fn create_node_config(
@@ -70,15 +110,19 @@ impl Settings {
         bound_address: SocketAddr,
     ) -> anyhow::Result<NodeConfig> {
         ensure!(
-            !options.bind.is_unspecified()
+            !options.process.bind.is_unspecified()
                 || options.advertise.is_some()
                 || !options.replica_of.is_empty(),
             "a voter or a lone primary with --bind {} needs --advertise HOST:PORT, with an address \
              that is the same at each start",
-            options.bind
+            options.process.bind
         );
         let address = resolve_advertised_address(options.advertise.as_deref(), bound_address)?;
-        require_cluster_name(options.cluster_name.as_deref(), options.bind, &address)?;
+        require_cluster_name(
+            options.process.cluster_name.as_deref(),
+            options.process.bind,
+            &address,
+        )?;
         ensure!(
             options.voters.is_empty() || options.voters.contains(&address),
             "--voters {} does not list this node's address {address}: add it, or set --advertise",
@@ -92,9 +136,8 @@ impl Settings {
         if is_remote && options.data_dir.is_some() {
             tracing::warn!("--vector-storage remote writes no checkpoint, and ignores --data-dir");
         }
-        let password = self.password.as_ref().map(Password::get_bytes);
-        let transport = Transport::new(password, self.tls.clone())
-            .with_cluster_name(options.cluster_name.clone())
+        let transport = self
+            .create_transport(&options.process)
             .with_advertised_address(address.clone());
         Ok(NodeConfig {
             address,
@@ -120,7 +163,7 @@ impl Settings {
     }
 }
 
-fn load_tls(options: &ServerOptions) -> anyhow::Result<Option<TlsConfig>> {
+fn load_tls(options: &ProcessOptions) -> anyhow::Result<Option<TlsConfig>> {
     let (Some(certificate), Some(key)) = (&options.tls_cert_file, &options.tls_key_file) else {
         return Ok(None);
     };
@@ -129,13 +172,17 @@ fn load_tls(options: &ServerOptions) -> anyhow::Result<Option<TlsConfig>> {
 }
 
 /// Reduces `--max-clients` so that clients cannot take the descriptors that the log needs.
-fn fit_client_count(options: &ServerOptions) -> usize {
+fn fit_client_count(
+    options: &ProcessOptions,
+    vector_file_count: u64,
+    files_per_client: u64,
+) -> usize {
     let max_clients = u64::from(options.max_clients);
-    let has_vector_files = matches!(options.vector_storage, VectorStorage::Disk);
     let open_file_limit = machine::raise_open_file_limit();
     let available_count = open_file_limit
-        .saturating_sub(RESERVED_FILE_COUNT + u64::from(has_vector_files) * VECTOR_FILE_COUNT)
-        .max(open_file_limit / MIN_CLIENT_FILE_DIVISOR);
+        .saturating_sub(RESERVED_FILE_COUNT + vector_file_count)
+        .max(open_file_limit / MIN_CLIENT_FILE_DIVISOR)
+        / files_per_client;
     if available_count < max_clients {
         tracing::warn!(
             max_clients,

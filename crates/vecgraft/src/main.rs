@@ -20,6 +20,8 @@ static ALLOCATOR: ReleasingAllocator<mimalloc::MiMalloc> = ReleasingAllocator(mi
 enum Command {
     /// Run one node: a lone primary, a voter or a read replica
     Server(Box<vecgraft_server::ServerOptions>),
+    /// Run one address for a cluster: reads go to the least loaded node, writes to the primary
+    Router(Box<vecgraft_server::RouterOptions>),
     /// Run a cluster on this machine until Ctrl-C
     Cluster(cluster::ClusterOptions),
     /// Load vectors, then add a replica with another shard count under load
@@ -69,6 +71,10 @@ fn main() -> ExitCode {
         Command::Server(options) => {
             start_allocator_purges();
             vecgraft_server::run_server(*options)
+        }
+        Command::Router(options) => {
+            start_allocator_purges();
+            vecgraft_server::run_router(*options)
         }
         Command::Cluster(options) => cluster::run_cluster(options),
         Command::Demo(options) => demo::run_demo(options),

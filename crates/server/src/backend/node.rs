@@ -2,6 +2,7 @@
 
 use super::{Backend, PendingWrite};
 use crate::clients::Client;
+use crate::forwarding::{self, ForwardingSession};
 use crate::node_commands::{NodeReply, execute_node_command};
 use crate::reads;
 use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason, WriteRequest};
@@ -26,31 +27,31 @@ impl PendingWrite for vecgraft_cluster::PendingWrite {
 }
 
 impl Backend for Arc<Node> {
-    type Session = ();
+    type Session = ForwardingSession;
     type PendingWrite = vecgraft_cluster::PendingWrite;
 
     const WATCHES_CLIENT_INPUT: bool = false;
 
     fn execute_reads(
         server: &Arc<Server>,
-        _session: &mut (),
+        session: &mut ForwardingSession,
         requester: &mut impl Requester,
         request: &mut ReadRequest,
     ) -> impl Future<Output = Result<(), CloseReason>> {
-        reads::execute_reads(server, requester, request)
+        session.execute_reads(server, requester, request)
     }
 
     async fn flush_reads(
-        _server: &Arc<Server>,
-        _session: &mut (),
-        _requester: &mut impl Requester,
+        server: &Arc<Server>,
+        session: &mut ForwardingSession,
+        requester: &mut impl Requester,
     ) -> Result<(), CloseReason> {
-        Ok(())
+        session.flush_reads(server, requester).await
     }
 
     async fn prepare_write(
         server: &Arc<Server>,
-        _session: &mut (),
+        _session: &mut ForwardingSession,
         requester: &mut impl Requester,
         request: &WriteRequest,
     ) -> Result<Result<(), CommandError>, CloseReason> {
@@ -64,7 +65,7 @@ impl Backend for Arc<Node> {
 
     fn submit_write(
         server: &Arc<Server>,
-        _session: &mut (),
+        _session: &mut ForwardingSession,
         _client: &Arc<Client>,
         request: WriteRequest,
     ) -> Self::PendingWrite {
@@ -73,7 +74,7 @@ impl Backend for Arc<Node> {
 
     async fn execute_node_command(
         server: &Arc<Server>,
-        _session: &mut (),
+        _session: &mut ForwardingSession,
         requester: &mut impl Requester,
         client_id: u64,
         command: NodeCommand,
@@ -103,7 +104,8 @@ impl Backend for Arc<Node> {
     }
 
     fn accept_peer(server: &Arc<Server>, socket: std::net::TcpStream) {
-        server.node.accept_peer(socket);
+        let link_server = server.clone();
+        (server.node).accept_peer(socket, |peer| forwarding::accept_peer(link_server, peer));
     }
 
     fn subscribe_to_events(server: &Server) -> broadcast::Receiver<SentinelEvent> {

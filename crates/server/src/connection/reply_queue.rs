@@ -3,13 +3,15 @@
 use super::output_buffer::OutputBuffer;
 use crate::backend::PendingWrite;
 use crate::clients::LARGE_BUFFER_BYTES;
-use crate::reply_shape::{ReplyShape, count_reply_bytes, describe_unfitting_reply};
+use crate::reply_shape::{
+    MAX_WRITE_REPLY_BYTES, ReplyShape, count_reply_bytes, discard_large_replies,
+};
 use futures_util::FutureExt;
 use std::collections::VecDeque;
 use std::task::{Context, Poll};
 use std::time::Instant;
 use tokio::task::unconstrained;
-use vecgraft_model::{CommandError, Position, Reply, TransactionResult};
+use vecgraft_model::{CommandError, Position, TransactionResult};
 use vecgraft_protocol::{ReplyWriter, RespVersion};
 
 /// Capacity of an empty queue, so that an idle client does not keep its longest pipeline's memory.
@@ -19,8 +21,6 @@ const RETAINED_PENDING_COUNT: usize = 16;
 const REPLY_WINDOW_BYTES: usize = 4 << 20;
 /// A smaller result does not wait for capacity, because the budget of reads does not count it meanwhile.
 pub const MIN_WAITING_RESULT_BYTES: usize = 1 << 20;
-/// Exceeds the reply to every write command.
-const MAX_WRITE_REPLY_BYTES: usize = 1024;
 
 /// What a submitted transaction holds and produces.
 #[derive(Clone, Copy)]
@@ -199,18 +199,5 @@ impl<Write: PendingWrite> ReplyQueue<Write> {
         self.pending
             .back()
             .map_or(0, |pending| pending.following_replies.len())
-    }
-}
-
-/// Replaces the large replies of a committed transaction by errors, and keeps those of its writes.
-fn discard_large_replies(result: &mut Result<TransactionResult, CommandError>) {
-    for reply in result.iter_mut().flat_map(|result| &mut result.replies) {
-        let reply_bytes = reply.count_bytes();
-        if reply_bytes > MAX_WRITE_REPLY_BYTES {
-            *reply = Reply::Error(CommandError::OutOfMemory(format!(
-                "{}; the writes of its transaction were applied",
-                describe_unfitting_reply(reply_bytes)
-            )));
-        }
     }
 }

@@ -4,6 +4,8 @@
 
 mod prometheus;
 
+pub use prometheus::{MetricsText, write_process_metrics};
+
 use crate::connection::secure_socket;
 use crate::listener::accept_socket;
 use crate::node_commands::format_nodes_as_json;
@@ -31,7 +33,32 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; img-src data:";
 
-pub async fn serve_http(server: Arc<Server>, listener: TcpListener) {
+/// The pages that differ between a node and a router.
+pub trait StatusPages: Send + Sync + 'static {
+    /// Says why the process should get no clients, if so.
+    fn check_readiness(&self) -> Result<(), String>;
+    fn format_nodes(&self) -> String;
+    fn format_metrics(&self) -> String;
+}
+
+impl StatusPages for Server {
+    fn check_readiness(&self) -> Result<(), String> {
+        self.check_own_readiness()
+    }
+
+    fn format_nodes(&self) -> String {
+        format_nodes_as_json(self)
+    }
+
+    fn format_metrics(&self) -> String {
+        prometheus::format_metrics(self)
+    }
+}
+
+pub async fn serve_http<B>(server: Arc<Server<B>>, listener: TcpListener)
+where
+    Server<B>: StatusPages,
+{
     let mut tasks = VecDeque::<JoinHandle<()>>::new();
     loop {
         let (stream, address) = accept_socket(&listener).await;
@@ -53,7 +80,10 @@ pub async fn serve_http(server: Arc<Server>, listener: TcpListener) {
     }
 }
 
-async fn serve_connection(server: Arc<Server>, stream: TcpStream) -> anyhow::Result<()> {
+async fn serve_connection<B>(server: Arc<Server<B>>, stream: TcpStream) -> anyhow::Result<()>
+where
+    Server<B>: StatusPages,
+{
     let socket = TokioIo::new(secure_socket(stream, server.settings.tls.as_ref()).await?);
     let service = hyper::service::service_fn(|request| {
         std::future::ready(Ok::<_, Infallible>(route_request(&server, &request)))
@@ -66,7 +96,10 @@ async fn serve_connection(server: Arc<Server>, stream: TcpStream) -> anyhow::Res
     Ok(builder.serve_connection(socket, service).await?)
 }
 
-fn route_request(server: &Server, request: &Request<Incoming>) -> Response<String> {
+fn route_request<B>(server: &Server<B>, request: &Request<Incoming>) -> Response<String>
+where
+    Server<B>: StatusPages,
+{
     let respond_ok = |content_type, body: &str| build_response(StatusCode::OK, content_type, body);
     match request.uri().path() {
         _ if ![Method::GET, Method::HEAD].contains(request.method()) => build_response(
@@ -75,7 +108,7 @@ fn route_request(server: &Server, request: &Request<Incoming>) -> Response<Strin
             "expected GET or HEAD\n",
         ),
         "/health" => respond_ok(PLAIN_TEXT, "ok\n"),
-        "/ready" => match server.check_own_readiness() {
+        "/ready" => match server.check_readiness() {
             Ok(()) => respond_ok(PLAIN_TEXT, "ready\n"),
             Err(reason) => build_response(
                 StatusCode::SERVICE_UNAVAILABLE,
@@ -97,10 +130,10 @@ fn route_request(server: &Server, request: &Request<Incoming>) -> Response<Strin
         }
         "/" => respond_ok("text/html; charset=utf-8", include_str!("status.html")),
         "/status.js" => respond_ok("text/javascript; charset=utf-8", include_str!("status.js")),
-        "/nodes" => respond_ok("application/json", &format_nodes_as_json(server)),
+        "/nodes" => respond_ok("application/json", &server.format_nodes()),
         "/metrics" => respond_ok(
             "text/plain; version=0.0.4; charset=utf-8",
-            &prometheus::format_metrics(server),
+            &server.format_metrics(),
         ),
         _ => build_response(
             StatusCode::NOT_FOUND,
@@ -110,7 +143,7 @@ fn route_request(server: &Server, request: &Request<Incoming>) -> Response<Strin
     }
 }
 
-fn is_authorized(server: &Server, headers: &HeaderMap) -> bool {
+fn is_authorized<B>(server: &Server<B>, headers: &HeaderMap) -> bool {
     let Some(password) = &server.settings.password else {
         return true;
     };

@@ -12,7 +12,7 @@ use vecgraft_model::{
 use vecgraft_store::ExecuteReads;
 
 #[derive(Default)]
-struct MetricsText(String);
+pub struct MetricsText(pub String);
 
 impl MetricsText {
     fn write_header(&mut self, name: &str, kind: &str, help: &str) {
@@ -30,7 +30,7 @@ impl MetricsText {
     }
 
     /// Writes a metric without labels. By Prometheus convention, only counters end in `_total`.
-    fn write_scalar(&mut self, name: &str, help: &str, value: impl Display) {
+    pub fn write_scalar(&mut self, name: &str, help: &str, value: impl Display) {
         self.write_header(
             name,
             if name.ends_with("_total") {
@@ -47,9 +47,17 @@ impl MetricsText {
 pub(super) fn format_metrics(server: &Server) -> String {
     let mut text = MetricsText::default();
     write_replication_metrics(&mut text, server);
-    write_resource_metrics(&mut text, server);
-    write_load_metrics(&mut text, &server.admission);
-    write_latency_histograms(&mut text, server);
+    write_process_metrics(&mut text, server);
+    let help = "Size of documents, vectors and indexes.";
+    text.write_scalar("memory_used_bytes", help, server.get_used_memory_bytes());
+    let help = "Value of --max-memory.";
+    text.write_scalar("memory_limit_bytes", help, server.settings.max_memory_bytes);
+    let help = "Searches that other nodes have answered for this one.";
+    text.write_scalar(
+        "forwarded_searches_total",
+        help,
+        server.forwarding.count_forwarded_searches(),
+    );
     for total in vecgraft_store::list_work_totals() {
         text.write_scalar(
             &format!("{}s_total", total.name),
@@ -151,23 +159,16 @@ fn write_replication_metrics(text: &mut MetricsText, server: &Server) {
     text.write_scalar("lag_seconds", help, status.lag_ms as f64 / 1e3);
 }
 
-fn write_resource_metrics(text: &mut MetricsText, server: &Server) {
+/// Writes the metrics that nodes and routers share.
+pub fn write_process_metrics<B>(text: &mut MetricsText, server: &Server<B>) {
+    write_load_metrics(text, &server.admission);
+    write_latency_histograms(text, server);
     let clients = &server.clients;
     for (name, help, value) in [
-        (
-            "memory_used_bytes",
-            "Size of documents, vectors and indexes.",
-            server.get_used_memory_bytes(),
-        ),
         (
             "memory_resident_bytes",
             "Resident size of the process.",
             machine::read_resident_bytes(),
-        ),
-        (
-            "memory_limit_bytes",
-            "Value of --max-memory.",
-            server.settings.max_memory_bytes,
         ),
         (
             "clients",
@@ -189,7 +190,7 @@ fn write_resource_metrics(text: &mut MetricsText, server: &Server) {
     }
 }
 
-fn write_latency_histograms(text: &mut MetricsText, server: &Server) {
+fn write_latency_histograms<B>(text: &mut MetricsText, server: &Server<B>) {
     let name = "command_duration_seconds";
     text.write_header(
         name,

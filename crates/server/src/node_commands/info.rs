@@ -8,11 +8,13 @@ use crate::sentinel::record_role_reply;
 use crate::server::Server;
 use bytes::Bytes;
 use std::fmt::Display;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use vecgraft_cluster::Node;
 use vecgraft_model::{NodeRole, NodeStatus, ServingState};
 use vecgraft_transport::split_address;
 
-type WriteSection = fn(&mut InfoText, &Server, &NodeStatus);
+pub type WriteSection<B = Arc<Node>, Status = NodeStatus> = fn(&mut InfoText, &Server<B>, &Status);
 
 const SECTIONS: [(&str, WriteSection); 7] = [
     ("Server", write_server_section),
@@ -24,10 +26,10 @@ const SECTIONS: [(&str, WriteSection); 7] = [
     ("Keyspace", write_keyspace_section),
 ];
 
-struct InfoText(String);
+pub struct InfoText(String);
 
 impl InfoText {
-    fn write_field(&mut self, name: &str, value: impl Display) {
+    pub fn write_field(&mut self, name: &str, value: impl Display) {
         let value = value.to_string().replace(char::is_control, " ");
         self.0 += &format!("{name}:{value}\r\n");
     }
@@ -38,31 +40,40 @@ pub(super) fn format_info(
     client: &Client,
     requested_sections: &[Bytes],
 ) -> String {
-    let is_requested = |name: &str| {
-        requested_sections
-            .iter()
-            .any(|section| section.eq_ignore_ascii_case(name.as_bytes()))
-    };
-    let includes_all = requested_sections.is_empty()
-        || ["all", "default", "everything"]
-            .into_iter()
-            .any(is_requested);
     let status = server.node.get_status();
-    if includes_all || is_requested("replication") {
+    if is_section_requested("replication", requested_sections) {
         record_role_reply(server, client, &status);
     }
-    let sections = SECTIONS
-        .iter()
-        .filter(|(name, _)| includes_all || is_requested(name));
+    format_sections(&SECTIONS, requested_sections, server, &status)
+}
+
+fn is_section_requested(name: &str, requested_sections: &[Bytes]) -> bool {
+    let is_listed = |name: &str| {
+        (requested_sections.iter()).any(|section| section.eq_ignore_ascii_case(name.as_bytes()))
+    };
+    requested_sections.is_empty()
+        || [name, "all", "default", "everything"]
+            .into_iter()
+            .any(is_listed)
+}
+
+pub fn format_sections<B, Status>(
+    sections: &[(&str, WriteSection<B, Status>)],
+    requested_sections: &[Bytes],
+    server: &Server<B>,
+    status: &Status,
+) -> String {
+    let sections =
+        (sections.iter()).filter(|(name, _)| is_section_requested(name, requested_sections));
     let texts = sections.map(|(name, write_section)| {
         let mut text = InfoText(format!("# {name}\r\n"));
-        write_section(&mut text, server, &status);
+        write_section(&mut text, server, status);
         text.0
     });
     texts.collect::<Vec<_>>().join("\r\n")
 }
 
-fn write_server_section(text: &mut InfoText, server: &Server, _: &NodeStatus) {
+pub fn write_server_section<B, Status>(text: &mut InfoText, server: &Server<B>, _: &Status) {
     text.write_field("vecgraft_version", env!("CARGO_PKG_VERSION"));
     text.write_field("redis_version", REDIS_VERSION);
     text.write_field("redis_mode", "standalone");
@@ -72,7 +83,7 @@ fn write_server_section(text: &mut InfoText, server: &Server, _: &NodeStatus) {
     text.write_field("thread_count", server.event_loops.len());
 }
 
-fn write_clients_section(text: &mut InfoText, server: &Server, _: &NodeStatus) {
+pub fn write_clients_section<B, Status>(text: &mut InfoText, server: &Server<B>, _: &Status) {
     text.write_field("connected_clients", server.clients.get_client_count());
     text.write_field("maxclients", server.settings.max_client_count);
     text.write_field("client_buffer_bytes", server.clients.get_buffer_bytes());
@@ -102,7 +113,8 @@ fn write_persistence_section(text: &mut InfoText, server: &Server, status: &Node
     }
 }
 
-fn write_stats_section(text: &mut InfoText, server: &Server, status: &NodeStatus) {
+/// Writes the statistics that nodes and routers share.
+pub fn write_process_statistics<B>(text: &mut InfoText, server: &Server<B>) {
     text.write_field(
         "total_connections_received",
         server.clients.get_accepted_count(),
@@ -117,7 +129,6 @@ fn write_stats_section(text: &mut InfoText, server: &Server, status: &NodeStatus
             server.sum_latencies(kind).get_count(),
         );
     }
-    text.write_field("searches_per_second", status.searches_per_second);
     let admission = &server.admission;
     text.write_field(
         "load",
@@ -130,6 +141,15 @@ fn write_stats_section(text: &mut InfoText, server: &Server, status: &NodeStatus
     );
     text.write_field("refused_search_count", admission.count_refused_searches());
     text.write_field("expired_search_count", admission.count_expired_searches());
+}
+
+fn write_stats_section(text: &mut InfoText, server: &Server, status: &NodeStatus) {
+    write_process_statistics(text, server);
+    text.write_field("searches_per_second", status.searches_per_second);
+    text.write_field(
+        "forwarded_search_count",
+        server.forwarding.count_forwarded_searches(),
+    );
     for total in vecgraft_store::list_work_totals() {
         text.write_field(&format!("{}_count", total.name), total.count);
     }

@@ -1,15 +1,15 @@
 //! Executes the commands that report on, or operate, the node and its cluster.
 
-mod info;
+pub mod info;
+pub mod process;
 
 use crate::clients::Client;
 use crate::sentinel;
 use crate::server::Server;
-use bytes::Bytes;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
-use vecgraft_model::{CommandError, GlobPattern, NodeRole, Position, Reply, ServingState};
+use std::time::Duration;
+use vecgraft_model::{CommandError, NodeRole, Position, Reply, ServingState};
 use vecgraft_protocol::{NodeCommand, build_map, build_text};
 use vecgraft_transport::split_address;
 
@@ -48,31 +48,12 @@ pub async fn execute_node_command(
                 server, &client, &sections,
             )));
         }
-        NodeCommand::ListClients => {
-            let clients = server.clients.list_clients();
-            return Ok(NodeReply::Text(
-                clients.iter().map(|client| client.format_line()).collect(),
-            ));
-        }
+        NodeCommand::ListClients => return Ok(NodeReply::Text(process::list_clients(server))),
         NodeCommand::ListNodes => return Ok(NodeReply::Text(format_nodes_as_json(server))),
-        NodeCommand::KillClient { client_id } => {
-            let client = server.clients.find_client(client_id);
-            Reply::Integer(
-                client
-                    .inspect(|client| client.request_close())
-                    .is_some()
-                    .into(),
-            )
-        }
+        NodeCommand::KillClient { client_id } => process::kill_client(server, client_id),
         NodeCommand::Role => describe_role(server, &client),
-        NodeCommand::Time => {
-            let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            Reply::Array(vec![
-                build_text(time.as_secs()),
-                build_text(time.subsec_micros()),
-            ])
-        }
-        NodeCommand::GetConfig { patterns } => get_config(server, &patterns),
+        NodeCommand::Time => process::get_time(),
+        NodeCommand::GetConfig { patterns } => process::get_config(server, &patterns),
         NodeCommand::ListModules => list_modules(),
         NodeCommand::Sentinel {
             query,
@@ -184,28 +165,4 @@ fn describe_role(server: &Server, client: &Client) -> Reply {
         build_text(link_state),
         position,
     ])
-}
-
-/// Reports the Redis parameters that have a counterpart here. `redis-benchmark` reads the first two.
-fn get_config(server: &Server, patterns: &[Bytes]) -> Reply {
-    let parameters = [
-        ("save", build_text("")),
-        ("appendonly", build_text("yes")),
-        ("appendfsync", build_text("always")),
-        ("databases", build_text(1)),
-        ("maxclients", build_text(server.settings.max_client_count)),
-        ("maxmemory", build_text(server.settings.max_memory_bytes)),
-        ("maxmemory-policy", build_text("noeviction")),
-        ("port", build_text(server.port)),
-    ];
-    // A pattern that is too long matches nothing.
-    let globs: Vec<_> = (patterns.iter())
-        .flat_map(|pattern| GlobPattern::compile_pattern(&pattern.to_ascii_lowercase()))
-        .collect();
-    let is_requested = |name: &str| globs.iter().any(|glob| glob.matches_text(name.as_bytes()));
-    build_map(
-        parameters
-            .into_iter()
-            .filter(|(name, _)| is_requested(name)),
-    )
 }

@@ -77,12 +77,20 @@ pub fn admit_request<'a>(
     let Some(ReadCommand::Search(search)) = find_single_read(request) else {
         return Ok(admission.admit_read(loop_index));
     };
+    admission.admit_search(
+        loop_index,
+        measure_arrival(requester, request),
+        search.timeout,
+    )
+}
+
+/// `request` must be the current one of `requester`.
+pub fn measure_arrival(requester: &impl Requester, request: &ReadRequest) -> Arrival {
     let request_bytes = request.encoded.first().map_or(0, |encoded| encoded.len());
-    let arrival = Arrival {
+    Arrival {
         pipeline_wait: requester.get_newest_arrival_time() - requester.get_arrival_time(),
         backlog_count: (requester.get_backlog_bytes().checked_div(request_bytes)).unwrap_or(0),
-    };
-    admission.admit_search(loop_index, arrival, search.timeout)
+    }
 }
 
 /// The inner error means that the node has not reached `min_position` in time.

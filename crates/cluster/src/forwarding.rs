@@ -1,0 +1,32 @@
+//! What the server needs of a node in order to forward requests, and to execute forwarded ones.
+
+use crate::Node;
+use std::sync::Arc;
+use vecgraft_model::{Lineage, Position};
+use vecgraft_transport::Transport;
+
+impl Node {
+    pub fn get_transport(&self) -> &Arc<Transport> {
+        &self.context.config.transport
+    }
+
+    pub fn get_applied_position(&self) -> Position {
+        self.context.local.get_cursor().position
+    }
+
+    /// Returns the history of the store, or else that of the data directory, or an empty one.
+    pub fn copy_history(&self) -> (Lineage, Position) {
+        let lifecycle = self.context.local.get_lifecycle();
+        let history = lifecycle.get_local_history();
+        history.map_or_else(Default::default, |(lineage, position)| {
+            (lineage.clone(), position)
+        })
+    }
+
+    /// Returns whether this node accepts writes in the leadership `nonce`.
+    pub fn is_leading(&self, nonce: u64) -> bool {
+        self.is_accepting_writes()
+            && (self.context.local.get_lifecycle().progress.lineage).get_latest_nonce()
+                == Some(nonce)
+    }
+}

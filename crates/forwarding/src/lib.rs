@@ -1,0 +1,27 @@
+//! Carries the requests of clients from routers and busy nodes to other nodes.
+//!
+//! ```text
+//! NodeWatcher ── reports ──► ClusterView ── targets ─┬─► LinkPool (one for each event loop) ─► any node
+//!                                                    └─► WriteRelay (one for each router) ──► primary
+//! ```
+//!
+//! Requests and replies are opaque bytes here: this crate knows neither RESP nor the store.
+
+mod link;
+mod nodes;
+mod reads;
+mod request;
+mod writes;
+
+pub use link::{LinkError, LinkKind, NodeIdentity, Target, WriteLinkRequest, accept_link};
+pub use nodes::{
+    ClusterView, ClusterWatcher, NodeReport, PeerWatcher, ReportHost, Routes, serve_reports,
+};
+pub use reads::{
+    BatchEnd, BatchReply, ForwardedRead, LinkPool, ReadBatch, ReadHost, ReadLink, ReplySender,
+    serve_reads,
+};
+pub use request::{EncodedRequest, EncodedResult, RequestOutcome};
+pub use writes::{
+    RelayedWrite, SubmitAction, SubmitCondition, WriteClient, WriteHost, WriteRelay, WriteServer,
+};

@@ -1,0 +1,100 @@
+//! Opens a connection of `Service::Forwarding`.
+//!
+//! Invariant: a link for reads or writes reaches only the process and the cluster that its
+//! [`Target`] names. The transport has compared the cluster names before.
+
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use vecgraft_model::{NodeAddress, NodeRole, Position};
+use vecgraft_transport::{PeerConnection, Service, Transport, TransportError};
+
+/// A link is closed once its peer has owed a message for this long.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// One run of a node's process in one cluster.
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq, Serialize, Deserialize)]
+pub struct NodeIdentity {
+    pub cluster_id: u64,
+    /// Random. A restart can change a node's history, so its earlier reports do not apply.
+    pub instance_id: u64,
+}
+
+/// A node that may receive requests, as of its last report.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Target {
+    pub address: NodeAddress,
+    pub identity: NodeIdentity,
+    pub role: NodeRole,
+    pub leadership_nonce: u64,
+    pub position: Position,
+    pub thread_count: u32,
+    /// The search work that it is offered, divided by its cores.
+    pub utilization: f32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WriteLinkRequest {
+    /// Random, and equal in all links of one run of a router.
+    pub router_id: u64,
+    /// Grows with each link of that router.
+    pub epoch: u64,
+    /// The link's writes are valid only in this leadership.
+    pub leadership_nonce: u64,
+    /// The router has no room for a larger reply to one transaction.
+    pub max_reply_bytes: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum LinkKind {
+    Reports,
+    Reads(NodeIdentity),
+    Writes(NodeIdentity, WriteLinkRequest),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("the node is {actual:x?}: expected {expected:x?}")]
+    IdentityMismatch {
+        expected: NodeIdentity,
+        actual: Option<NodeIdentity>,
+    },
+    #[error("the router has opened a later link")]
+    Superseded,
+    #[error("the peer sent a message that does not fit the state of the link")]
+    UnexpectedMessage,
+}
+
+impl LinkKind {
+    fn check_identity(&self, actual: Option<NodeIdentity>) -> Result<(), LinkError> {
+        match *self {
+            Self::Reads(expected) | Self::Writes(expected, _) if actual != Some(expected) => {
+                Err(LinkError::IdentityMismatch { expected, actual })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(crate) async fn open_link(
+    transport: &Transport,
+    address: &str,
+    kind: LinkKind,
+) -> Result<PeerConnection, LinkError> {
+    let mut connection = (transport.connect_to_any_node(address, Service::Forwarding)).await?;
+    connection.send(&kind).await?;
+    kind.check_identity(connection.receive_unless_idle(IDLE_TIMEOUT).await?)?;
+    Ok(connection)
+}
+
+/// Returns what the dialer of `connection` asks for. `identity` is `None` on a node without data.
+pub async fn accept_link(
+    connection: &mut PeerConnection,
+    identity: Option<NodeIdentity>,
+) -> Result<LinkKind, LinkError> {
+    let kind: LinkKind = connection.receive_unless_idle(IDLE_TIMEOUT).await?;
+    connection.send(&identity).await?;
+    kind.check_identity(identity)?;
+    Ok(kind)
+}

@@ -1,0 +1,142 @@
+//! Both sides of a link for reports.
+
+use crate::link::{IDLE_TIMEOUT, open_link};
+use crate::{LinkError, LinkKind, NodeIdentity, Target};
+use serde::{Deserialize, Serialize};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+use vecgraft_model::{HistoryPoint, Lineage, NodeStatus, Position, ServingState};
+use vecgraft_transport::{PeerConnection, Transport, TransportError};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A node that takes this much longer than its round trip to report counts as unreachable.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub instance_id: u64,
+    pub status: NodeStatus,
+    /// Empty on a node without data.
+    pub lineage: Arc<Lineage>,
+    /// The position that belongs to `lineage`.
+    pub position: Position,
+    /// False while it shuts down, or lags by more than an explicit `--ready-max-lag-ms`.
+    pub accepts_reads: bool,
+    pub thread_count: u32,
+    pub utilization: f32,
+}
+
+impl NodeReport {
+    /// Returns whether the node answers reads from a state of the history `lineage`.
+    pub(super) fn is_serving_history(&self, lineage: &Lineage) -> bool {
+        let position = self.position;
+        let is_on_history =
+            |nonce| lineage.is_applied_at(position, HistoryPoint { nonce, position });
+        self.status.state == ServingState::Serving
+            && self.lineage.get_cluster_id() == lineage.get_cluster_id()
+            && self.lineage.get_latest_nonce().is_some_and(is_on_history)
+    }
+
+    pub(super) fn create_target(&self) -> Option<Target> {
+        Some(Target {
+            address: self.status.address.clone(),
+            identity: NodeIdentity {
+                cluster_id: self.lineage.get_cluster_id()?,
+                instance_id: self.instance_id,
+            },
+            role: self.status.role,
+            leadership_nonce: self.lineage.get_latest_nonce()?,
+            position: self.position,
+            thread_count: self.thread_count.max(1),
+            utilization: self.utilization,
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReportRequest {
+    needs_nodes: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReportReply {
+    report: NodeReport,
+    /// `report.lineage` is left empty, because it equals that of the preceding reply.
+    repeats_lineage: bool,
+    nodes: Vec<NodeStatus>,
+}
+
+pub trait ReportHost {
+    fn create_report(&self) -> NodeReport;
+    fn list_nodes(&self) -> Vec<NodeStatus>;
+}
+
+pub async fn serve_reports(
+    host: &impl ReportHost,
+    mut connection: PeerConnection,
+) -> Result<Infallible, TransportError> {
+    let mut sent_nonce = None;
+    loop {
+        let ReportRequest { needs_nodes } = connection.receive().await?;
+        let mut report = host.create_report();
+        let nonce = report.lineage.get_latest_nonce();
+        let repeats_lineage = std::mem::replace(&mut sent_nonce, nonce) == nonce;
+        if repeats_lineage {
+            report.lineage = Arc::default();
+        }
+        let nodes = if needs_nodes {
+            host.list_nodes()
+        } else {
+            Vec::new()
+        };
+        let reply = ReportReply {
+            report,
+            repeats_lineage,
+            nodes,
+        };
+        connection.send_unless_idle(&reply, IDLE_TIMEOUT).await?;
+    }
+}
+
+pub(super) type PollResult = Result<(NodeReport, Vec<NodeStatus>), LinkError>;
+
+/// Polls the node at `address` for ever. A poll also gets the list of nodes if `needs_nodes` says so.
+pub(super) async fn watch_node(
+    transport: &Transport,
+    address: &str,
+    needs_nodes: impl Fn() -> bool,
+    handle_result: impl Fn(PollResult),
+) {
+    loop {
+        let Err::<Infallible, LinkError>(error) = async {
+            let mut connection = open_link(transport, address, LinkKind::Reports).await?;
+            let report_timeout = REPORT_TIMEOUT + connection.get_round_trip();
+            let mut lineage = Arc::default();
+            loop {
+                let needs_nodes = needs_nodes();
+                connection.send(&ReportRequest { needs_nodes }).await?;
+                let mut reply: ReportReply =
+                    match timeout(report_timeout, connection.receive()).await {
+                        Ok(reply) => reply?,
+                        Err(_) => {
+                            let timeout_ms = report_timeout.as_millis();
+                            handle_result(Err(TransportError::Idle { timeout_ms }.into()));
+                            connection.receive_unless_idle(IDLE_TIMEOUT).await?
+                        }
+                    };
+                match reply.repeats_lineage {
+                    true => reply.report.lineage = Arc::clone(&lineage),
+                    false => lineage = reply.report.lineage.clone(),
+                }
+                handle_result(Ok((reply.report, reply.nodes)));
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        .await;
+        handle_result(Err(error));
+        sleep(RECONNECT_DELAY).await;
+    }
+}

@@ -1,0 +1,205 @@
+use super::*;
+use vecgraft_model::{Leadership, ServingState};
+
+/// A nonce, a parent position, and whether the leadership was forced.
+type LeadershipModel = (u64, u64, bool);
+
+fn create_view() -> ClusterView {
+    ClusterView::new(&["a", "b", "c"].map(String::from))
+}
+
+fn create_report(
+    address: &str,
+    role: NodeRole,
+    history: &[LeadershipModel],
+    position: u64,
+) -> NodeReport {
+    let mut lineage = Lineage::default();
+    for &(nonce, parent_position, is_forced) in history {
+        lineage.push_leadership(Leadership {
+            nonce,
+            parent_position: Position(parent_position),
+            is_forced,
+        });
+    }
+    NodeReport {
+        status: NodeStatus {
+            address: address.into(),
+            role,
+            state: ServingState::Serving,
+            is_ready: true,
+            primary_address: Some("a".into()),
+            ..NodeStatus::default()
+        },
+        lineage: Arc::new(lineage),
+        position: Position(position),
+        accepts_reads: true,
+        ..NodeReport::default()
+    }
+}
+
+/// Records `reports`, and a failure of each other seed.
+fn record_reports(view: &mut ClusterView, reports: &[NodeReport]) {
+    for address in ["a", "b", "c"] {
+        let report = reports
+            .iter()
+            .find(|report| report.status.address == address);
+        view.record_result(address, report.cloned().ok_or_else(|| "refused".into()));
+    }
+}
+
+/// Returns the read targets, a colon and the primary.
+fn format_routes(view: &ClusterView) -> String {
+    let Routes {
+        read_targets,
+        primary,
+    } = view.select_routes();
+    let addresses = String::from_iter(read_targets.into_iter().map(|target| target.address));
+    format!("{addresses}:{}", primary.unwrap_or_default().address)
+}
+
+const FIRST: LeadershipModel = (1, 0, false);
+
+#[test]
+fn use_neither_of_two_clusters_at_the_start() {
+    let mut view = create_view();
+    let own = create_report("a", NodeRole::Primary, &[FIRST], 5);
+    let foreign = create_report("b", NodeRole::Primary, &[(9, 0, false)], 7);
+    view.record_result("a", Ok(own.clone()));
+    assert_eq!(format_routes(&view), ":");
+    record_reports(&mut view, &[own.clone(), foreign.clone()]);
+    assert_eq!(format_routes(&view), ":");
+    assert!(
+        view.describe_problem()
+            .unwrap()
+            .contains("several clusters")
+    );
+    // The failure of one does not show which one was meant.
+    record_reports(&mut view, &[foreign]);
+    assert_eq!(format_routes(&view), ":");
+    record_reports(
+        &mut view,
+        &[own, create_report("b", NodeRole::Voter, &[FIRST], 5)],
+    );
+    assert_eq!(format_routes(&view), "ab:a");
+}
+
+#[test]
+fn ignore_another_cluster_at_a_reused_address() {
+    let mut view = create_view();
+    record_reports(
+        &mut view,
+        &[create_report("a", NodeRole::Primary, &[FIRST], 5)],
+    );
+    record_reports(
+        &mut view,
+        &[create_report("a", NodeRole::Primary, &[(9, 0, false)], 70)],
+    );
+    assert_eq!(format_routes(&view), ":");
+    assert!(!view.claim_list("a", Instant::now()));
+    assert!(
+        view.describe_problem()
+            .unwrap()
+            .contains("a: it belongs to another cluster")
+    );
+}
+
+#[test]
+fn select_a_forced_primary_over_one_with_more_leaderships() {
+    let old_history = [FIRST, (2, 10, false), (3, 20, false), (4, 30, false)];
+    for [old_address, forced_address] in [["a", "b"], ["b", "a"]] {
+        let mut view = create_view();
+        let old = create_report(old_address, NodeRole::Primary, &old_history, 40);
+        let forced = create_report(
+            forced_address,
+            NodeRole::Primary,
+            &[FIRST, (5, 8, true)],
+            1000,
+        );
+        for _ in 0..2 {
+            record_reports(&mut view, &[old.clone(), forced.clone()]);
+            assert_eq!(
+                format_routes(&view),
+                format!("{forced_address}:{forced_address}")
+            );
+        }
+    }
+}
+
+#[test]
+fn select_the_successor_after_the_lineage_has_stopped_growing() {
+    let history = Vec::from_iter((1..=5000).map(|nonce| (nonce, nonce, false)));
+    let mut view = create_view();
+    let deposed = create_report("a", NodeRole::Primary, &history[..4999], 5000);
+    record_reports(&mut view, std::slice::from_ref(&deposed));
+    assert_eq!(format_routes(&view), "a:a");
+    record_reports(
+        &mut view,
+        &[
+            deposed,
+            create_report("b", NodeRole::Primary, &history, 5001),
+        ],
+    );
+    assert_eq!(format_routes(&view), "ab:b");
+}
+
+#[test]
+fn refuse_a_lone_primary_that_returns_with_an_old_disk() {
+    let mut view = create_view();
+    let replica = create_report("b", NodeRole::ReadReplica, &[FIRST], 100);
+    record_reports(&mut view, std::slice::from_ref(&replica));
+    let primary = create_report("a", NodeRole::Primary, &[FIRST, (2, 40, false)], 200);
+    record_reports(&mut view, &[primary, replica]);
+    assert_eq!(format_routes(&view), "b:");
+}
+
+#[test]
+fn use_the_most_current_nodes_without_a_primary() {
+    let mut view = create_view();
+    let mut reports = [("a", 90), ("b", 100), ("c", 100)].map(|(address, position)| {
+        let mut report = create_report(address, NodeRole::ReadReplica, &[FIRST], position);
+        report.status.is_ready = false;
+        report
+    });
+    record_reports(&mut view, &reports);
+    assert_eq!(format_routes(&view), "bc:");
+    reports[1].accepts_reads = false;
+    record_reports(&mut view, &reports[..2]);
+    assert_eq!(format_routes(&view), "a:");
+}
+
+#[test]
+fn fetch_the_list_from_a_voter_only_if_no_read_replica_is_polled() {
+    let (mut view, start_time) = (create_view(), Instant::now());
+    let primary = create_report("a", NodeRole::Primary, &[FIRST], 5);
+    record_reports(
+        &mut view,
+        &[
+            primary,
+            create_report("b", NodeRole::ReadReplica, &[FIRST], 5),
+        ],
+    );
+    let mut poll_nodes = |addresses: &[&'static str], poll_indexes: std::ops::Range<u32>| {
+        let times = poll_indexes.map(|index| start_time + index * Duration::from_millis(100));
+        let polls = times.flat_map(|now| addresses.iter().map(move |address| (*address, now)));
+        String::from_iter(
+            polls
+                .filter(|(address, now)| view.claim_list(address, *now))
+                .map(|poll| poll.0),
+        )
+    };
+    assert_eq!(poll_nodes(&["a", "b"], 0..9), "abbbb");
+    assert_eq!(poll_nodes(&["a"], 9..17), "aa");
+}
+
+#[test]
+fn forget_an_unreachable_replica_only_in_a_cluster_with_a_primary() {
+    let (mut view, now) = (create_view(), Instant::now());
+    let [primary, replica] = [("a", NodeRole::Primary), ("d", NodeRole::ReadReplica)]
+        .map(|(address, role)| create_report(address, role, &[FIRST], 5).status);
+    view.record_list(vec![primary.clone(), replica], now);
+    view.record_list(Vec::new(), now + ADDRESS_RETENTION);
+    assert_eq!(view.list_addresses().count(), 4);
+    view.record_list(vec![primary], now + ADDRESS_RETENTION);
+    assert_eq!(view.list_addresses().count(), 3);
+}

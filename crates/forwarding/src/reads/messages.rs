@@ -1,0 +1,73 @@
+//! Messages of a link for reads. Each frame is a list, and an empty list of replies is a heartbeat.
+
+use crate::{EncodedRequest, RequestOutcome};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+use vecgraft_model::{CommandError, Position};
+
+/// A node that owes a reply sends a frame at least this often.
+pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) type BatchId = u64;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ForwardedRead {
+    pub request: EncodedRequest,
+    pub is_transaction: bool,
+    pub min_position: Position,
+    /// From the read's arrival to that of the newest input of its connection.
+    pub pipeline_wait: Duration,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReadBatch {
+    pub reads: Arc<[ForwardedRead]>,
+    /// The longest wait for a `min_position`.
+    pub position_timeout: Duration,
+    /// What the sender has room for.
+    pub max_reply_bytes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum ReadMessage {
+    Execute(BatchId, ReadBatch),
+    /// The node answers with a frame, which ends the link's silence.
+    Cancel(BatchId),
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct BatchReply {
+    /// For the first reads of the batch.
+    pub outcomes: Vec<RequestOutcome>,
+    pub end: BatchEnd,
+    /// A position that the node has reached.
+    pub position: Position,
+    /// The time for which the batch waited for a `min_position`.
+    pub position_wait: Duration,
+}
+
+/// Why a reply has no outcome for the next read of its batch.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum BatchEnd {
+    /// No read is left, or the finished ones should not wait for the others.
+    #[default]
+    Finished,
+    /// The node did not reach `min_position` within `position_timeout`.
+    Behind,
+    /// The reply has this size, which exceeds what is left of `max_reply_bytes`.
+    ReplyTooLarge(usize),
+    /// The node does not serve or is overloaded. Another node may answer.
+    Refused(CommandError),
+}
+
+impl BatchReply {
+    /// Returns the latency that the sender adds to its sample of this reply.
+    pub(super) fn get_refusal_cost(&self) -> Duration {
+        const REFUSAL_COST: Duration = Duration::from_millis(20);
+        match self.end {
+            BatchEnd::Refused(_) => REFUSAL_COST,
+            _ => Duration::ZERO,
+        }
+    }
+}

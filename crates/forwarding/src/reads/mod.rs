@@ -1,0 +1,16 @@
+//! Reads on other nodes.
+//!
+//! A client's connection has one batch in flight. The receiver executes it in order, at or after the
+//! last position that the connection has seen, so the connection's positions never fall.
+
+mod link;
+mod messages;
+mod pool;
+mod selection;
+mod server;
+mod silence;
+
+pub use link::ReadLink;
+pub use messages::{BatchEnd, BatchReply, ForwardedRead, ReadBatch};
+pub use pool::LinkPool;
+pub use server::{ReadHost, ReplySender, serve_reads};

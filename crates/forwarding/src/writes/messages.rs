@@ -1,0 +1,33 @@
+//! Messages of a link for writes.
+
+use crate::{EncodedRequest, RequestOutcome};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The router sends the next one only after `WriteReply::EndOfRound`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Round {
+    /// One for each write that the primary holds, in order.
+    pub decisions: Vec<Decision>,
+    /// The decisions expire this long after the primary has ended the preceding round.
+    pub validity: Duration,
+    pub new_writes: Vec<EncodedRequest>,
+}
+
+/// The state of a write's client, after the end of the preceding round.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Decision {
+    /// The client's input is open.
+    Submit,
+    /// The client's input has ended, and it can have given up at most this long ago.
+    SubmitUnlessOverwritten(Duration),
+    Withdraw,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum WriteReply {
+    /// The primary has followed this many decisions, and needs new ones for the other writes.
+    EndOfRound { decided_count: usize },
+    /// For the oldest decided writes that were not withdrawn. An empty list is a heartbeat.
+    Outcomes(Vec<RequestOutcome>),
+}

@@ -1,0 +1,262 @@
+//! The writes of a router, from their submission to their outcomes. No I/O.
+//!
+//! From oldest to newest they are in `refused`, `submitted`, `confirmed`, `prepared` and `unsent`.
+
+use super::messages::{Decision, Round, WriteReply};
+use crate::{EncodedRequest, LinkError, RequestOutcome};
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+use vecgraft_model::CommandError;
+
+/// The longest wait for a primary that accepts writes, from a write's arrival.
+pub(super) const PRIMARY_TIMEOUT: Duration = Duration::from_secs(4);
+/// A write that has waited for a primary gets some reply within this time. After 5 s redis-py would
+/// send it again.
+const REPLY_TIMEOUT: Duration = Duration::from_millis(4500);
+/// How long decisions are valid, beyond two round trips. It doubles after each round without progress.
+const MIN_VALIDITY: Duration = Duration::from_millis(10);
+const MAX_VALIDITY_FACTOR: u32 = 128;
+/// A round takes further writes up to this size. A larger round would delay its own decisions.
+const MAX_ROUND_BYTES: usize = 1 << 20;
+/// Connections wait while the unsent writes have this size.
+const MAX_UNSENT_BYTES: usize = 8 << 20;
+
+pub trait WriteClient {
+    /// Returns whether the client has closed at least its sending side by now.
+    fn has_input_ended(&self) -> bool;
+    fn send_outcome(self, outcome: RequestOutcome);
+}
+
+pub struct RelayedWrite<Client> {
+    pub request: EncodedRequest,
+    pub arrival_time: Instant,
+    /// The client cannot have given up before this time.
+    pub conflict_start: Instant,
+    /// `None` once it has an outcome.
+    pub client: Option<Client>,
+}
+
+impl<Client: WriteClient> RelayedWrite<Client> {
+    fn send_outcome(&mut self, outcome: RequestOutcome) {
+        if let Some(client) = self.client.take() {
+            client.send_outcome(outcome);
+        }
+    }
+}
+
+pub(super) struct WriteQueue<Client> {
+    /// Not applied. They are sent again on the next link, unless a later write may have been applied.
+    refused: VecDeque<RelayedWrite<Client>>,
+    submitted: VecDeque<RelayedWrite<Client>>,
+    /// The decisions of the round in flight.
+    confirmed: VecDeque<(RelayedWrite<Client>, Decision)>,
+    prepared: VecDeque<RelayedWrite<Client>>,
+    unsent: VecDeque<RelayedWrite<Client>>,
+    unsent_bytes: usize,
+    has_round_in_flight: bool,
+    validity_factor: u32,
+    /// The last time at which no primary accepted writes.
+    outage_time: Option<Instant>,
+    /// The primary's reason, if it has caused the current outage.
+    refusal: Option<CommandError>,
+}
+
+impl<Client: WriteClient> WriteQueue<Client> {
+    pub fn new() -> Self {
+        Self {
+            refused: VecDeque::new(),
+            submitted: VecDeque::new(),
+            confirmed: VecDeque::new(),
+            prepared: VecDeque::new(),
+            unsent: VecDeque::new(),
+            unsent_bytes: 0,
+            has_round_in_flight: false,
+            validity_factor: 1,
+            outage_time: None,
+            refusal: None,
+        }
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.unsent_bytes < MAX_UNSENT_BYTES
+    }
+
+    pub fn push_write(&mut self, write: RelayedWrite<Client>) {
+        self.unsent_bytes += write.request.count_bytes();
+        self.unsent.push_back(write);
+    }
+
+    /// Returns whether closing the link would leave no outcome unknown.
+    pub fn is_settled(&self) -> bool {
+        self.submitted.is_empty() && self.confirmed.is_empty()
+    }
+
+    pub fn has_refused_writes(&self) -> bool {
+        !self.refused.is_empty()
+    }
+
+    pub fn start_round(&mut self, round_trip: Duration, now: Instant) -> Option<Round> {
+        let has_writes = !self.prepared.is_empty() || !self.unsent.is_empty();
+        if self.has_round_in_flight || self.has_refused_writes() || !has_writes {
+            return None;
+        }
+        self.has_round_in_flight = true;
+        while let Some(mut write) = self.prepared.pop_front() {
+            let decision = match write.client.as_ref().map(Client::has_input_ended) {
+                Some(false) => Decision::Submit,
+                Some(true) if self.outage_time < Some(write.arrival_time) => {
+                    Decision::SubmitUnlessOverwritten(now - write.conflict_start)
+                }
+                _ => {
+                    write.send_outcome(Err(self.describe_outage()));
+                    Decision::Withdraw
+                }
+            };
+            self.confirmed.push_back((write, decision));
+        }
+        let held_bytes: usize = (self.confirmed.iter())
+            .map(|(write, _)| write.request.count_bytes())
+            .sum();
+        let mut free_bytes = MAX_ROUND_BYTES.min((2 * MAX_ROUND_BYTES).saturating_sub(held_bytes));
+        while let Some(write) = self.unsent.pop_front() {
+            let byte_count = write.request.count_bytes();
+            if byte_count > free_bytes && !(self.confirmed.is_empty() && self.prepared.is_empty()) {
+                self.unsent.push_front(write);
+                break;
+            }
+            free_bytes = free_bytes.saturating_sub(byte_count);
+            self.unsent_bytes -= byte_count;
+            self.prepared.push_back(write);
+        }
+        Some(Round {
+            decisions: self
+                .confirmed
+                .iter()
+                .map(|(_, decision)| *decision)
+                .collect(),
+            validity: (MIN_VALIDITY + 2 * round_trip) * self.validity_factor,
+            new_writes: self
+                .prepared
+                .iter()
+                .map(|write| write.request.clone())
+                .collect(),
+        })
+    }
+
+    pub fn handle_reply(&mut self, reply: WriteReply) -> Result<(), LinkError> {
+        match reply {
+            WriteReply::EndOfRound { decided_count } => self.end_round(decided_count),
+            WriteReply::Outcomes(outcomes) => {
+                (outcomes.into_iter()).try_for_each(|outcome| self.handle_outcome(outcome))
+            }
+        }
+    }
+
+    fn end_round(&mut self, decided_count: usize) -> Result<(), LinkError> {
+        if !std::mem::take(&mut self.has_round_in_flight) || decided_count > self.confirmed.len() {
+            return Err(LinkError::UnexpectedMessage);
+        }
+        self.validity_factor = match decided_count == 0 && !self.confirmed.is_empty() {
+            true => (2 * self.validity_factor).min(MAX_VALIDITY_FACTOR),
+            false => (self.validity_factor / 2).max(1),
+        };
+        for (write, _) in self.confirmed.drain(decided_count..).rev() {
+            self.prepared.push_front(write);
+        }
+        let decided =
+            (self.confirmed.drain(..)).filter(|(_, decision)| *decision != Decision::Withdraw);
+        self.submitted.extend(decided.map(|(write, _)| write));
+        Ok(())
+    }
+
+    fn handle_outcome(&mut self, outcome: RequestOutcome) -> Result<(), LinkError> {
+        let mut write = self
+            .submitted
+            .pop_front()
+            .ok_or(LinkError::UnexpectedMessage)?;
+        match outcome {
+            Err(error)
+                if error.provokes_resend() || matches!(error, CommandError::NoReplicas(_)) =>
+            {
+                self.refusal = Some(error);
+                self.refused.push_back(write);
+            }
+            outcome => {
+                self.fail_refused_writes();
+                self.refusal = None;
+                write.send_outcome(outcome);
+            }
+        }
+        Ok(())
+    }
+
+    /// Sending them again would put them after a later write.
+    fn fail_refused_writes(&mut self) {
+        while let Some(mut write) = self.refused.pop_front() {
+            write.send_outcome(Err(self.describe_outage()));
+        }
+    }
+
+    /// Fails the writes that may have been applied, and keeps the others for the next link.
+    pub fn handle_link_end(&mut self) {
+        if !self.is_settled() {
+            self.fail_refused_writes();
+        }
+        let confirmed = self.confirmed.drain(..).map(|(write, _)| write);
+        for mut write in self.submitted.drain(..).chain(confirmed) {
+            write.send_outcome(Err(describe_unknown_outcome()));
+        }
+        for write in self.refused.drain(..).chain(self.prepared.drain(..)).rev() {
+            self.unsent_bytes += write.request.count_bytes();
+            self.unsent.push_front(write);
+        }
+        (self.has_round_in_flight, self.validity_factor) = (false, 1);
+    }
+
+    pub fn record_outage(&mut self, now: Instant) {
+        self.outage_time = Some(now);
+    }
+
+    /// Answers the writes that an outage has delayed for too long. A write that only waits for a slow
+    /// primary has no timeout, like one that was sent there directly.
+    pub fn expire_writes(&mut self, now: Instant) {
+        let outage_time = self.outage_time;
+        let has_expired = |write: &RelayedWrite<Client>, timeout| {
+            Some(write.arrival_time) <= outage_time && now >= write.arrival_time + timeout
+        };
+        let confirmed = self.confirmed.iter_mut().map(|(write, _)| write);
+        for write in self.submitted.iter_mut().chain(confirmed) {
+            if has_expired(write, REPLY_TIMEOUT) {
+                write.send_outcome(Err(describe_unknown_outcome()));
+            }
+        }
+        let error = self.describe_outage();
+        for write in (self.refused.iter_mut().chain(&mut self.prepared)).chain(&mut self.unsent) {
+            if has_expired(write, PRIMARY_TIMEOUT) {
+                write.send_outcome(Err(error.clone()));
+            }
+        }
+        self.unsent.retain(|write| write.client.is_some());
+        self.unsent_bytes = self
+            .unsent
+            .iter()
+            .map(|write| write.request.count_bytes())
+            .sum();
+    }
+
+    pub fn describe_outage(&self) -> CommandError {
+        match &self.refusal {
+            Some(error @ CommandError::NoReplicas(_)) => error.clone(),
+            _ => CommandError::NoReplicas(
+                "the router reaches no primary that accepts writes; the write was not applied"
+                    .into(),
+            ),
+        }
+    }
+}
+
+fn describe_unknown_outcome() -> CommandError {
+    CommandError::Timeout(
+        "the primary has not answered the router; the write may or may not take effect".into(),
+    )
+}

@@ -1,0 +1,188 @@
+//! Keeps a router's link to the primary, and drives its queue of writes.
+
+use super::queue::{PRIMARY_TIMEOUT, RelayedWrite, WriteClient, WriteQueue};
+use crate::link::{IDLE_TIMEOUT, open_link};
+use crate::{LinkError, LinkKind, Routes, Target, WriteLinkRequest};
+use parking_lot::Mutex;
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use tokio::sync::{Notify, watch};
+use tokio::time::sleep;
+use vecgraft_model::CommandError;
+use vecgraft_transport::{PeerConnection, Transport};
+
+/// Between checks of the timeouts, and between links.
+const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a former primary may take to send the outcomes that it owes.
+const SETTLE_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct WriteRelay<Client> {
+    queue: Mutex<WriteQueue<Client>>,
+    routes: watch::Receiver<Routes>,
+    /// A link to the current primary is open.
+    is_connected: AtomicBool,
+    queue_changed: Notify,
+    capacity_freed: Notify,
+}
+
+impl<Client: WriteClient> WriteRelay<Client> {
+    pub fn new(routes: watch::Receiver<Routes>) -> Self {
+        Self {
+            queue: Mutex::new(WriteQueue::new()),
+            routes,
+            is_connected: AtomicBool::new(false),
+            queue_changed: Notify::new(),
+            capacity_freed: Notify::new(),
+        }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.is_connected.load(Relaxed)
+    }
+
+    /// Await it before each [`Self::submit_write`]. It fails like a write that finds no primary.
+    pub async fn wait_for_capacity(&self, arrival_time: Instant) -> Result<(), CommandError> {
+        loop {
+            let capacity_freed = self.capacity_freed.notified();
+            if self.queue.lock().has_capacity() {
+                return Ok(());
+            }
+            if !self.is_connected() && arrival_time.elapsed() > PRIMARY_TIMEOUT {
+                return Err(self.queue.lock().describe_outage());
+            }
+            capacity_freed.await;
+        }
+    }
+
+    /// Writes take effect in the order of these calls.
+    pub fn submit_write(&self, write: RelayedWrite<Client>) {
+        self.queue.lock().push_write(write);
+        self.queue_changed.notify_one();
+    }
+
+    pub async fn relay_writes(&self, transport: &Transport, max_reply_bytes: usize) {
+        tokio::join!(
+            self.expire_writes(),
+            self.keep_connected(transport, max_reply_bytes)
+        );
+    }
+
+    async fn expire_writes(&self) {
+        loop {
+            sleep(TICK_INTERVAL).await;
+            let (mut queue, now) = (self.queue.lock(), Instant::now());
+            if !self.is_connected() {
+                queue.record_outage(now);
+            }
+            queue.expire_writes(now);
+            self.capacity_freed.notify_waiters();
+        }
+    }
+
+    async fn keep_connected(&self, transport: &Transport, max_reply_bytes: usize) {
+        let router_id = rand::random();
+        for epoch in 1.. {
+            let primary = self.wait_for_primary(|primary| primary.is_some()).await;
+            let primary = primary.expect("the condition requires a primary");
+            let request = WriteLinkRequest {
+                router_id,
+                epoch,
+                leadership_nonce: primary.leadership_nonce,
+                max_reply_bytes,
+            };
+            let kind = LinkKind::Writes(primary.identity, request);
+            let connection = tokio::select! {
+                connection = open_link(transport, &primary.address, kind) => connection,
+                _ = self.wait_for_primary(|current| !is_same_leadership(current, &primary)) => continue,
+            };
+            if let Err(error) = async { self.run_link(connection?, &primary).await }.await {
+                tracing::debug!(address = primary.address, %error, "the link for writes failed");
+            }
+            self.is_connected.store(false, Relaxed);
+            self.queue.lock().handle_link_end();
+            self.queue.lock().record_outage(Instant::now());
+            sleep(TICK_INTERVAL).await;
+        }
+    }
+
+    async fn wait_for_primary(
+        &self,
+        condition: impl Fn(Option<&Target>) -> bool,
+    ) -> Option<Target> {
+        let mut routes = self.routes.clone();
+        let routes = routes
+            .wait_for(|routes| condition(routes.primary.as_ref()))
+            .await;
+        match routes.map(|routes| routes.primary.clone()) {
+            Ok(primary) => primary,
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Returns once the link has failed, the primary has refused a write, or another node leads.
+    async fn run_link(
+        &self,
+        connection: PeerConnection,
+        primary: &Target,
+    ) -> Result<(), LinkError> {
+        let round_trip = connection.get_round_trip();
+        let (mut reader, mut writer) = connection.split();
+        let receive_replies = async {
+            loop {
+                let reply = reader.receive_unless_idle(IDLE_TIMEOUT).await?;
+                reader.shrink_buffers();
+                self.queue.lock().handle_reply(reply)?;
+                self.queue_changed.notify_one();
+            }
+        };
+        let send_rounds = async {
+            loop {
+                let round = {
+                    let mut queue = self.queue.lock();
+                    match self.is_connected() && !queue.has_refused_writes() {
+                        true => queue.start_round(round_trip, Instant::now()),
+                        false if queue.is_settled() => return Ok(()),
+                        false => None,
+                    }
+                };
+                match round {
+                    Some(round) => {
+                        self.capacity_freed.notify_waiters();
+                        writer.send(&round).await?;
+                        writer.shrink_buffers();
+                    }
+                    None => self.queue_changed.notified().await,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.wait_for_successor(primary) => Ok(()),
+            result = receive_replies => Result::<Infallible, _>::map(result, drop),
+            result = send_rounds => result,
+        }
+    }
+
+    /// Maintains `is_connected`. A primary that has only stopped reporting can still send outcomes.
+    async fn wait_for_successor(&self, primary: &Target) {
+        loop {
+            self.is_connected.store(true, Relaxed);
+            self.queue_changed.notify_one();
+            self.wait_for_primary(|current| !is_same_leadership(current, primary))
+                .await;
+            self.is_connected.store(false, Relaxed);
+            self.queue_changed.notify_one();
+            let next_primary = self.wait_for_primary(|current| current.is_some()).await;
+            if !is_same_leadership(next_primary.as_ref(), primary) {
+                return sleep(SETTLE_TIMEOUT).await;
+            }
+        }
+    }
+}
+
+fn is_same_leadership(current: Option<&Target>, primary: &Target) -> bool {
+    current.is_some_and(|current| {
+        (current.identity, current.leadership_nonce) == (primary.identity, primary.leadership_nonce)
+    })
+}

@@ -1,0 +1,127 @@
+//! The reads of one connection that wait to be sent to another node as a batch.
+
+use super::encoding::{decode_result, encode_request};
+use crate::admission::{Admission, Arrival, Ticket};
+use crate::reads::measure_arrival;
+use crate::reply_shape::{ReplyShape, count_reply_bytes};
+use crate::requester::{ReadRequest, Requester};
+use std::collections::VecDeque;
+use std::time::Duration;
+use vecgraft_forwarding::{ForwardedRead, ReadBatch, RequestOutcome};
+use vecgraft_model::{CommandError, Position, ReadCommand, SearchRequest};
+
+/// A batch runs on one core, so a longer one would delay its first replies.
+const MAX_BATCH_READ_COUNT: usize = 16;
+const MAX_BATCH_REQUEST_BYTES: usize = 256 << 10;
+/// A node sends a larger reply only once the connection has reserved its size.
+pub const BATCH_REPLY_BYTES: usize = 1 << 20;
+/// How long the first node may wait for a position. A healthy replica lags far less.
+pub const POSITION_TIMEOUT: Duration = Duration::from_millis(20);
+
+struct DeferredRead {
+    request: ReadRequest,
+    arrival: Arrival,
+    refusal: Option<CommandError>,
+}
+
+#[derive(Default)]
+pub struct DeferredReads {
+    reads: VecDeque<DeferredRead>,
+}
+
+impl ReadRequest {
+    /// Returns the search, unless the request is another read or a transaction.
+    pub fn get_single_search(&self) -> Option<&SearchRequest> {
+        match (&self.reads[..], &self.shape) {
+            ([ReadCommand::Search(search)], ReplyShape::Single { .. }) => Some(search),
+            _ => None,
+        }
+    }
+}
+
+impl DeferredReads {
+    pub fn is_empty(&self) -> bool {
+        self.reads.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        let commands = self.reads.iter().flat_map(|read| &read.request.encoded);
+        self.reads.len() >= MAX_BATCH_READ_COUNT
+            || commands.map(|command| command.len()).sum::<usize>() >= MAX_BATCH_REQUEST_BYTES
+    }
+
+    pub fn push_read(&mut self, requester: &impl Requester, request: &mut ReadRequest) {
+        self.reads.push_back(DeferredRead {
+            arrival: measure_arrival(requester, request),
+            request: std::mem::take(request),
+            refusal: None,
+        });
+    }
+
+    pub fn pop_read(&mut self) -> Option<ReadRequest> {
+        self.reads.pop_front().map(|read| read.request)
+    }
+
+    /// Answers the first searches if they have waited too long, and returns a batch of the following
+    /// reads, if any, with the tickets of its searches.
+    pub fn admit_batch<'a>(
+        &mut self,
+        admission: &'a Admission,
+        requester: &mut impl Requester,
+        min_position: Position,
+    ) -> Option<(ReadBatch, Vec<Ticket<'a>>)> {
+        let (mut reads, mut tickets) = (Vec::with_capacity(self.reads.len()), Vec::new());
+        while let Some(read) = self.reads.get_mut(reads.len()) {
+            if let (Some(search), None) = (read.request.get_single_search(), &read.refusal) {
+                let arrival = Arrival {
+                    // The backlog of the first search includes those of the others.
+                    backlog_count: read.arrival.backlog_count * usize::from(tickets.is_empty()),
+                    ..read.arrival
+                };
+                match admission.admit_search(requester.get_loop_index(), arrival, search.timeout) {
+                    Ok(ticket) => tickets.push(ticket),
+                    Err(error) => read.refusal = Some(error),
+                }
+            }
+            match &read.refusal {
+                None => reads.push(ForwardedRead {
+                    request: encode_request(&read.request.encoded, requester.get_resp_version()),
+                    is_transaction: matches!(read.request.shape, ReplyShape::Exec { .. }),
+                    min_position: min_position.max(read.request.min_position.unwrap_or_default()),
+                    pipeline_wait: read.arrival.pipeline_wait,
+                }),
+                Some(error) if reads.is_empty() => {
+                    requester.write_result(&read.request.shape, Err(error.clone()));
+                    self.reads.pop_front();
+                }
+                Some(_) => break,
+            }
+        }
+        let batch = ReadBatch {
+            reads: reads.into(),
+            position_timeout: POSITION_TIMEOUT,
+            max_reply_bytes: BATCH_REPLY_BYTES,
+        };
+        (!batch.reads.is_empty()).then_some((batch, tickets))
+    }
+
+    /// Makes `outcome` the reply to the first read, and returns that read. Fails with the size of the
+    /// reply if the connection has no room for it.
+    pub fn answer_read(
+        &mut self,
+        requester: &mut impl Requester,
+        outcome: RequestOutcome,
+    ) -> Result<ReadRequest, usize> {
+        let result = outcome.map(decode_result);
+        if let Ok(reply_bytes) = result.as_ref().map(count_reply_bytes)
+            && !requester.try_reserve_reply(reply_bytes)
+        {
+            return Err(reply_bytes);
+        }
+        let request = self
+            .pop_read()
+            .expect("a reply has at most one outcome for each read");
+        requester.write_result(&request.shape, result);
+        Ok(request)
+    }
+}

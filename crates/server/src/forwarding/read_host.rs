@@ -1,0 +1,255 @@
+//! Executes the batches of a link like the pipelines of clients, under the same admission and limits.
+
+use super::encoding::{
+    describe_malformed_request, encode_reply, encode_result, get_resp_version, parse_command,
+    recycle_search,
+};
+use super::state::LoopForwarding;
+use crate::reads::execute_reads;
+use crate::reply_shape::ReplyShape;
+use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
+use crate::server::Server;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+use tokio::task::JoinHandle;
+use vecgraft_forwarding::{
+    BatchEnd, BatchReply, EncodedResult, ForwardedRead, ReadBatch, ReadHost, ReplySender,
+};
+use vecgraft_model::{
+    CommandError, DataCommand, Position, ReadCommand, SearchResponse, TransactionResult,
+};
+use vecgraft_protocol::RespVersion;
+use vecgraft_store::ReplyCharge;
+
+/// A batch starts no further read after this time, so that slow reads do not hold back finished ones.
+const MAX_BATCH_DURATION: Duration = Duration::from_millis(20);
+
+pub(super) struct LinkReader {
+    pub server: Arc<Server>,
+    /// The event loop that reads and writes the link.
+    pub loop_index: usize,
+}
+
+/// Counts reads in `received_read_count` until it is dropped.
+struct ReceivedReads(Arc<LoopForwarding>, usize);
+
+impl Drop for ReceivedReads {
+    fn drop(&mut self) {
+        self.0.received_read_count.fetch_sub(self.1, Relaxed);
+    }
+}
+
+impl ReadHost for LinkReader {
+    type Charge = ReplyCharge;
+
+    fn spawn_batch(&self, batch: ReadBatch, sender: ReplySender<ReplyCharge>) -> JoinHandle<()> {
+        let (server, loop_index) = (self.server.clone(), self.select_event_loop());
+        let state = server.forwarding.event_loops[loop_index].clone();
+        state
+            .received_read_count
+            .fetch_add(batch.reads.len(), Relaxed);
+        let received_reads = ReceivedReads(state, batch.reads.len());
+        let mut requester = BatchRequester {
+            loop_index,
+            version: RespVersion::Resp2,
+            receive_time: Instant::now(),
+            pipeline_wait: Duration::ZERO,
+            reply: BatchReply::default(),
+            reply_bytes: 0,
+            max_reply_bytes: batch.max_reply_bytes,
+            charge: ReplyCharge::default(),
+        };
+        self.server.event_loops[loop_index]
+            .runtime
+            .spawn(async move {
+                // An error has set the end of the reply.
+                let _ = requester.execute_batch(&server, &batch).await;
+                drop(received_reads);
+                sender.send_reply(requester.reply, requester.charge);
+            })
+    }
+}
+
+impl LinkReader {
+    /// Prefers the link's own loop among equals, which saves two hand-overs between threads.
+    fn select_event_loop(&self) -> usize {
+        /// Converts the reads that wait for a loop, but are not in its queue yet, to a delay.
+        const READ_DURATION: Duration = Duration::from_micros(200);
+        let states = &self.server.forwarding.event_loops;
+        let estimate_delay = |&index: &usize| {
+            let read_count = states[index].received_read_count.load(Relaxed) as u32;
+            self.server.admission.estimate_queue_delay(index) + READ_DURATION * read_count
+        };
+        let indexes = (self.loop_index..states.len()).chain(0..self.loop_index);
+        (indexes
+            .clone()
+            .find(|index| estimate_delay(index).is_zero()))
+        .or_else(|| indexes.min_by_key(estimate_delay))
+        .expect("a node has an event loop")
+    }
+}
+
+struct BatchRequester {
+    loop_index: usize,
+    version: RespVersion,
+    receive_time: Instant,
+    pipeline_wait: Duration,
+    reply: BatchReply,
+    reply_bytes: usize,
+    max_reply_bytes: usize,
+    charge: ReplyCharge,
+}
+
+impl BatchRequester {
+    async fn execute_batch(
+        &mut self,
+        server: &Server,
+        batch: &ReadBatch,
+    ) -> Result<(), CloseReason> {
+        let mut first_reply_time = None;
+        for read in batch.reads.iter() {
+            if read.min_position > self.reply.position {
+                self.wait_for_position(server, read.min_position, batch.position_timeout)
+                    .await;
+            }
+            if self.reply.end != BatchEnd::Finished {
+                break;
+            }
+            (self.version, self.pipeline_wait) =
+                (get_resp_version(&read.request), read.pipeline_wait);
+            match parse_read(read) {
+                Ok(mut request) => {
+                    execute_reads(server, self, &mut request).await?;
+                    if let Some(ReadCommand::Search(search)) = request.reads.pop() {
+                        recycle_search(search);
+                    }
+                }
+                Err(error) => self.reply.outcomes.push(Err(error)),
+            }
+            if self.reply.end != BatchEnd::Finished
+                || first_reply_time.get_or_insert_with(Instant::now).elapsed() > MAX_BATCH_DURATION
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn wait_for_position(&mut self, server: &Server, position: Position, timeout: Duration) {
+        self.reply.position = server.node.get_applied_position();
+        if self.reply.position < position {
+            let start_time = Instant::now();
+            if Box::pin(server.node.wait_for_position(position, timeout))
+                .await
+                .is_err()
+            {
+                self.reply.end = BatchEnd::Behind;
+            }
+            self.reply.position = server.node.get_applied_position();
+            self.reply.position_wait += start_time.elapsed();
+        }
+    }
+
+    fn push_result(&mut self, result: EncodedResult) {
+        self.reply_bytes += result.count_bytes();
+        self.reply.position = self.reply.position.max(result.position);
+        self.reply.outcomes.push(Ok(result));
+    }
+}
+
+fn parse_read(read: &ForwardedRead) -> Result<ReadRequest, CommandError> {
+    let reads = read
+        .request
+        .commands
+        .iter()
+        .map(|encoded| match parse_command(encoded)? {
+            DataCommand::Read(read) => Ok(read),
+            DataCommand::Write(_) => Err(describe_malformed_request()),
+        });
+    let shape = match read.is_transaction {
+        true => ReplyShape::Exec {
+            reports_position: false,
+            slots: Vec::new(),
+        },
+        false => ReplyShape::PLAIN,
+    };
+    Ok(ReadRequest {
+        reads: reads.collect::<Result<_, _>>()?,
+        shape,
+        ..ReadRequest::default()
+    })
+}
+
+/// The sender applies the shape of each reply.
+impl Requester for BatchRequester {
+    fn get_loop_index(&self) -> usize {
+        self.loop_index
+    }
+
+    fn get_resp_version(&self) -> RespVersion {
+        self.version
+    }
+
+    fn get_arrival_time(&self) -> Instant {
+        self.receive_time - self.pipeline_wait
+    }
+
+    fn get_newest_arrival_time(&self) -> Instant {
+        self.receive_time
+    }
+
+    /// The sender's admission counts the backlog of its connections.
+    fn get_backlog_bytes(&self) -> usize {
+        0
+    }
+
+    fn get_written_position(&self) -> Position {
+        Position(0)
+    }
+
+    async fn wait_for<T: Send>(
+        &mut self,
+        _: WaitReason,
+        future: impl Future<Output = T> + Send,
+    ) -> Result<T, CloseReason> {
+        Ok(future.await)
+    }
+
+    fn try_reserve_reply(&mut self, byte_count: usize) -> bool {
+        let total_bytes = self.reply_bytes + byte_count;
+        total_bytes <= self.max_reply_bytes && self.charge.grow_to(total_bytes).is_ok()
+    }
+
+    async fn reserve_reply(&mut self, byte_count: usize) -> Result<bool, CloseReason> {
+        if self.reply_bytes + byte_count > self.max_reply_bytes {
+            self.reply.end = BatchEnd::ReplyTooLarge(byte_count);
+            return Err(CloseReason::CloseRequested);
+        }
+        Ok(self.try_reserve_reply(byte_count))
+    }
+
+    fn write_result(&mut self, _: &ReplyShape, result: Result<TransactionResult, CommandError>) {
+        match result {
+            Ok(result) => self.push_result(encode_result(result, self.version)),
+            Err(error @ CommandError::Loading(_)) => self.reply.end = BatchEnd::Refused(error),
+            // A later timeout has used up the client's time.
+            Err(error @ CommandError::Timeout(_))
+                if self.receive_time.elapsed() < MAX_BATCH_DURATION =>
+            {
+                self.reply.end = BatchEnd::Refused(error);
+            }
+            Err(error) => self.reply.outcomes.push(Err(error)),
+        }
+    }
+
+    fn write_search_response(&mut self, _: &ReplyShape, response: &SearchResponse) {
+        let reply = encode_reply(self.version, response.get_max_encoded_bytes(), |writer| {
+            writer.write_search_response(response)
+        });
+        self.push_result(EncodedResult {
+            position: response.position,
+            replies: vec![Ok(reply)],
+        });
+    }
+}

@@ -1,0 +1,172 @@
+//! Gives the searches of one connection to other nodes while its event loop has a queue.
+//!
+//! Invariant (P3, P4): a forwarded answer is one that this node could have given. Its position is at
+//! least this node's when the search was sent, and this node has reached it before the client sees it.
+//! After any failure the search runs here.
+
+use super::deferred_reads::DeferredReads;
+use crate::admission::Ticket;
+use crate::reads;
+use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
+use crate::server::Server;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+use vecgraft_forwarding::{ReadLink, RequestOutcome, Target};
+use vecgraft_model::{NodeRole, Position};
+
+/// The least load at which a node forwards.
+struct Threshold {
+    utilization: f32,
+    queue_delay: Duration,
+}
+
+const REPLICA_THRESHOLD: Threshold = Threshold {
+    utilization: 0.7,
+    queue_delay: Duration::from_millis(1),
+};
+const VOTER_THRESHOLD: Threshold = Threshold {
+    utilization: 0.4,
+    queue_delay: Duration::from_micros(200),
+};
+/// A node forwards at any utilization if its queue is this long: other processes can take its cores.
+const STARVED_QUEUE_DELAY: Duration = Duration::from_millis(5);
+/// A read replica below this utilization gets searches even if it seems slower by `SPARE_ALLOWANCE`.
+/// Each search that stays here also delays all others of this loop.
+const SPARE_UTILIZATION: f32 = 0.9;
+const SPARE_ALLOWANCE: Duration = Duration::from_millis(10);
+/// The longest wait for this node to reach the position of an answer.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(50);
+/// After such a timeout the event loop forwards nothing for this long.
+const LAG_BACKOFF: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct ForwardingSession {
+    deferred: DeferredReads,
+}
+
+impl ForwardingSession {
+    /// Writes the reply to `request`, or takes it and defers the reply to [`Self::flush_reads`].
+    pub async fn execute_reads(
+        &mut self,
+        server: &Server,
+        requester: &mut impl Requester,
+        request: &mut ReadRequest,
+    ) -> Result<(), CloseReason> {
+        let is_deferred = request.get_single_search().is_some()
+            && (!self.deferred.is_empty()
+                || select_link(server, requester.get_loop_index()).is_some());
+        if is_deferred {
+            self.deferred.push_read(requester, request);
+        }
+        if !self.deferred.is_empty() && (!is_deferred || self.deferred.is_full()) {
+            Box::pin(self.flush_reads(server, requester)).await?;
+        }
+        match is_deferred {
+            true => Ok(()),
+            false => reads::execute_reads(server, requester, request).await,
+        }
+    }
+
+    pub async fn flush_reads(
+        &mut self,
+        server: &Server,
+        requester: &mut impl Requester,
+    ) -> Result<(), CloseReason> {
+        while !self.deferred.is_empty() && self.forward_batch(server, requester).await? {}
+        while let Some(mut request) = self.deferred.pop_read() {
+            Box::pin(reads::execute_reads(server, requester, &mut request)).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether another node has answered any of the deferred searches.
+    async fn forward_batch(
+        &mut self,
+        server: &Server,
+        requester: &mut impl Requester,
+    ) -> Result<bool, CloseReason> {
+        let state = &server.forwarding.event_loops[requester.get_loop_index()];
+        let Some((link, position)) = select_link(server, requester.get_loop_index()) else {
+            return Ok(false);
+        };
+        let Some((batch, tickets)) =
+            self.deferred
+                .admit_batch(&server.admission, requester, position)
+        else {
+            return Ok(false);
+        };
+        let execution = async {
+            let mut outcomes = link.execute_batch(batch).await?.outcomes;
+            // An error, such as one about memory, may not hold for this node.
+            outcomes.truncate(outcomes.iter().map_while(get_answer_position).count());
+            let position = get_answer_position(outcomes.last()?)?;
+            let result = server
+                .node
+                .wait_for_position(position, CATCH_UP_TIMEOUT)
+                .await;
+            result
+                .inspect_err(|_| *state.lag_time.lock() = Some(Instant::now()))
+                .ok()?;
+            server.node.get_serving_store().is_ok().then_some(outcomes)
+        };
+        let reason = WaitReason::Execution { is_contended: true };
+        let outcomes = requester
+            .wait_for(reason, execution)
+            .await?
+            .unwrap_or_default();
+        tickets.into_iter().for_each(Ticket::finish);
+        let answers = outcomes
+            .into_iter()
+            .map_while(|outcome| self.deferred.answer_read(requester, outcome).ok());
+        let answered_count = answers.count() as u64;
+        state
+            .forwarded_search_count
+            .fetch_add(answered_count, Relaxed);
+        Ok(answered_count > 0)
+    }
+}
+
+fn get_answer_position(outcome: &RequestOutcome) -> Option<Position> {
+    let result = outcome.as_ref().ok()?;
+    result
+        .replies
+        .iter()
+        .all(Result::is_ok)
+        .then_some(result.position)
+}
+
+/// Returns a link on which a search would cost less than here, and this node's position.
+#[inline]
+fn select_link(server: &Server, loop_index: usize) -> Option<(Arc<ReadLink>, Position)> {
+    let threshold = match server.forwarding.is_voter.load(Relaxed) {
+        true => VOTER_THRESHOLD,
+        false => REPLICA_THRESHOLD,
+    };
+    let queue_delay = server.admission.estimate_queue_delay(loop_index);
+    if queue_delay < threshold.queue_delay
+        || (server.admission.get_load().utilization < threshold.utilization
+            && queue_delay < STARVED_QUEUE_DELAY)
+    {
+        return None;
+    }
+    let state = &server.forwarding.event_loops[loop_index];
+    state.needs_peers.store(true, Relaxed);
+    if state
+        .lag_time
+        .lock()
+        .is_some_and(|time| time.elapsed() < LAG_BACKOFF)
+    {
+        return None;
+    }
+    let get_max_cost = |target: &Target| {
+        let is_spare =
+            target.role == NodeRole::ReadReplica && target.utilization < SPARE_UTILIZATION;
+        queue_delay + SPARE_ALLOWANCE * u32::from(is_spare)
+    };
+    let position = server.node.get_serving_store().ok()?.get_cursor().position;
+    Some((
+        state.links.select_link_below(position, get_max_cost)?,
+        position,
+    ))
+}

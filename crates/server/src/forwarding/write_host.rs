@@ -1,0 +1,134 @@
+//! Submits the writes of a router through the same gate and conflict check as those of clients.
+
+use super::encoding::{encode_result, get_resp_version, parse_command};
+use crate::reply_shape::{count_reply_bytes, discard_large_replies};
+use crate::server::Server;
+use crate::write_gate::WritePermit;
+use crate::write_order::WriteScope;
+use futures_util::FutureExt;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Instant;
+use vecgraft_cluster::PendingWrite;
+use vecgraft_forwarding::{
+    EncodedRequest, RequestOutcome, SubmitAction, SubmitCondition, WriteHost, WriteLinkRequest,
+};
+use vecgraft_model::{CommandError, DataCommand, Transaction};
+use vecgraft_protocol::RespVersion;
+
+/// No client's id has this bit.
+const ROUTER_ID_BIT: u64 = 1 << 63;
+
+pub(super) struct LinkWriter<'a> {
+    server: &'a Server,
+    request: WriteLinkRequest,
+    /// The router has checked its connections against one another.
+    writer_id: u64,
+}
+
+pub(super) struct ParsedWrite {
+    transaction: Transaction,
+    scope: WriteScope,
+    byte_count: usize,
+    version: RespVersion,
+}
+
+pub(super) struct PendingLinkWrite {
+    write: PendingWrite,
+    version: RespVersion,
+    max_reply_bytes: usize,
+}
+
+impl<'a> LinkWriter<'a> {
+    pub fn new(server: &'a Server, request: WriteLinkRequest) -> Self {
+        Self {
+            server,
+            request,
+            writer_id: request.router_id | ROUTER_ID_BIT,
+        }
+    }
+
+    fn wrap_write(&self, write: PendingWrite, version: RespVersion) -> PendingLinkWrite {
+        PendingLinkWrite {
+            write,
+            version,
+            max_reply_bytes: self.request.max_reply_bytes,
+        }
+    }
+
+    fn refuse_write(&self, error: CommandError) -> PendingLinkWrite {
+        self.wrap_write(PendingWrite::from_error(error), RespVersion::Resp2)
+    }
+}
+
+impl WriteHost for LinkWriter<'_> {
+    type Write = Result<ParsedWrite, CommandError>;
+    type PendingWrite = PendingLinkWrite;
+    type Permit = WritePermit;
+
+    fn parse_write(&self, request: EncodedRequest) -> Self::Write {
+        let transaction: Transaction = request
+            .commands
+            .iter()
+            .map(parse_command)
+            .collect::<Result<_, _>>()?;
+        Ok(ParsedWrite {
+            scope: WriteScope::from_transaction(&transaction),
+            byte_count: request.count_bytes() + transaction.len() * size_of::<DataCommand>(),
+            version: get_resp_version(&request),
+            transaction,
+        })
+    }
+
+    async fn acquire_permit(&self) -> WritePermit {
+        self.server.node.wait_for_write_capacity().await;
+        self.server.write_gate.clone().acquire_permit().await
+    }
+
+    fn submit_write(
+        &self,
+        write: Self::Write,
+        condition: SubmitCondition,
+    ) -> Result<PendingLinkWrite, Self::Write> {
+        let write = match write {
+            Ok(write) if self.server.node.is_leading(self.request.leadership_nonce) => write,
+            Ok(_) => {
+                return Ok(
+                    self.refuse_write(CommandError::ReadOnly("the leadership has ended".into()))
+                );
+            }
+            Err(error) => return Ok(self.refuse_write(error)),
+        };
+        let mut recent_writes = self.server.recent_writes.lock();
+        let (start_time, now) = (condition.conflict_start, Instant::now());
+        let has_conflict = recent_writes.has_conflict(&write.scope, self.writer_id, start_time)
+            || recent_writes.has_purged_write(self.writer_id, start_time);
+        match condition.select_action(has_conflict, now) {
+            SubmitAction::AskAgain => Err(Ok(write)),
+            SubmitAction::Refuse(error) => Ok(self.refuse_write(error)),
+            SubmitAction::Submit => {
+                recent_writes.record_write(&write.scope, self.writer_id, now);
+                let pending = self.server.node.submit(write.transaction, write.byte_count);
+                Ok(self.wrap_write(pending, write.version))
+            }
+        }
+    }
+
+    fn finish_submissions(&self) {
+        if let Err(error) = self.server.accept_order.mark_queue() {
+            tracing::debug!(%error, "cannot read the accept queue");
+        }
+    }
+}
+
+impl Future for PendingLinkWrite {
+    type Output = RequestOutcome;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<RequestOutcome> {
+        let mut result = ready!(self.write.poll_unpin(context));
+        if result.as_ref().map_or(0, count_reply_bytes) > self.max_reply_bytes {
+            discard_large_replies(&mut result);
+        }
+        Poll::Ready(result.map(|result| encode_result(result, self.version)))
+    }
+}

@@ -1,0 +1,66 @@
+//! Executes the commands that report on a router or its cluster.
+
+use super::state::Router;
+use super::status::format_info;
+use crate::http::StatusPages;
+use crate::node_commands::{NodeReply, list_modules, process};
+use crate::server::Server;
+use std::time::{Duration, Instant};
+use vecgraft_model::{CommandError, Position, Reply};
+use vecgraft_protocol::{NodeCommand, build_text};
+
+const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) fn execute_router_command(
+    server: &Server<Router>,
+    command: NodeCommand,
+) -> Result<NodeReply, CommandError> {
+    Ok(NodeReply::Value(match command {
+        NodeCommand::Info { sections } => {
+            return Ok(NodeReply::Text(format_info(server, &sections)));
+        }
+        NodeCommand::ListClients => return Ok(NodeReply::Text(process::list_clients(server))),
+        NodeCommand::ListNodes => return Ok(NodeReply::Text(server.format_nodes())),
+        NodeCommand::KillClient { client_id } => process::kill_client(server, client_id),
+        NodeCommand::Time => process::get_time(),
+        NodeCommand::GetConfig { patterns } => process::get_config(server, &patterns),
+        NodeCommand::ListModules => list_modules(),
+        NodeCommand::Role => {
+            let position = server.node.cluster.lock_view().get_position();
+            Reply::Array(vec![
+                build_text("master"),
+                Reply::Integer(position.0 as i64),
+                Reply::Array(Vec::new()),
+            ])
+        }
+        NodeCommand::Shutdown => {
+            server.shutdown.cancel();
+            Reply::OK
+        }
+        _ => {
+            let primary = server.node.cluster.lock_view().select_routes().primary;
+            return Err(CommandError::Invalid(format!(
+                "this is a router: send the command to a node; the primary is {}",
+                primary.map_or("unknown".to_owned(), |target| target.address)
+            )));
+        }
+    }))
+}
+
+/// Executes `WAIT` for the write at `position`.
+pub(super) async fn wait_for_replicas(
+    router: &Router,
+    position: Position,
+    replica_count: usize,
+    timeout: Option<Duration>,
+) -> NodeReply {
+    let start_time = Instant::now();
+    loop {
+        let count = router.cluster.lock_view().count_replicas(position);
+        if count >= replica_count || timeout.is_some_and(|timeout| start_time.elapsed() >= timeout)
+        {
+            return NodeReply::Value(Reply::Integer(count as i64));
+        }
+        tokio::time::sleep(REPLICA_POLL_INTERVAL).await;
+    }
+}

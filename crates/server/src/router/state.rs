@@ -1,0 +1,56 @@
+//! What the connections of a router share, and the tasks that maintain it.
+
+use super::writes::WaitingClient;
+use crate::sentinel::SentinelEvent;
+use crate::server::Server;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::broadcast;
+use vecgraft_forwarding::{ClusterWatcher, WriteRelay};
+use vecgraft_model::NodeAddress;
+use vecgraft_transport::Transport;
+
+/// Other routers write too, so a router cannot date its new connections by its own writes alone.
+const ACCEPT_MARK_INTERVAL: Duration = Duration::from_millis(10);
+
+pub struct Router {
+    pub(super) transport: Arc<Transport>,
+    pub(super) cluster: Arc<ClusterWatcher>,
+    pub(super) writes: WriteRelay<WaitingClient>,
+    /// No event is ever sent: the address of a router does not change.
+    pub(super) events: broadcast::Sender<SentinelEvent>,
+}
+
+impl Router {
+    pub fn new(transport: Transport, seed_addresses: &[NodeAddress]) -> Self {
+        let cluster = ClusterWatcher::new(seed_addresses);
+        Self {
+            transport: Arc::new(transport),
+            writes: WriteRelay::new(cluster.watch_routes()),
+            cluster,
+            events: broadcast::Sender::new(1),
+        }
+    }
+}
+
+pub fn start_router_tasks(server: Arc<Server<Router>>) {
+    let Router {
+        transport, cluster, ..
+    } = &server.node;
+    (server.forwarding).follow_routes(&server.event_loops, transport, &cluster.watch_routes());
+    tokio::spawn(cluster.clone().watch_cluster(transport.clone()));
+    tokio::spawn(mark_accept_queue(server.clone()));
+    tokio::spawn(async move {
+        let (router, max_reply_bytes) = (&server.node, server.settings.max_client_memory_bytes);
+        router
+            .writes
+            .relay_writes(&router.transport, max_reply_bytes)
+            .await;
+    });
+}
+
+async fn mark_accept_queue(server: Arc<Server<Router>>) {
+    while server.accept_order.mark_queue().is_ok() {
+        tokio::time::sleep(ACCEPT_MARK_INTERVAL).await;
+    }
+}

@@ -1,0 +1,216 @@
+"""A router hides the faults of nodes from readers, and applies a write at most once and in time."""
+
+import contextlib
+import socket
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from functools import partial
+
+import pytest
+import redis
+
+from harness import Cluster, Node, Proxy, wait_until
+from harness.background import repeat_in_background
+from harness.products import build_search, load_products
+from harness.raw_client import ErrorReply, RawClient, encode_request
+from harness.router import Router, get_statistic, start_router
+
+SEARCH = encode_request(*build_search(5.1, 1))
+WRITER_COUNT = 4
+
+
+@contextlib.contextmanager
+def run_clients(
+    router: Router, client_count: int, run_step: Callable[[int, RawClient], bool]
+) -> Iterator[Callable[[], None]]:
+    """Yields a function that waits until `run_step` has succeeded five times on each connection."""
+    counts = [0] * client_count
+
+    def count_step(index: int, client: RawClient) -> None:
+        counts[index] += run_step(index, client)
+
+    def wait_for_progress() -> None:
+        old_counts = counts.copy()
+        wait_until(lambda: all(map(lambda n, o: n > o + 5, counts, old_counts)), "progress")
+
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(RawClient(router.port)) for _ in range(client_count)]
+        with repeat_in_background(*(partial(count_step, *pair) for pair in enumerate(clients))):
+            wait_for_progress()
+            yield wait_for_progress
+            wait_for_progress()
+
+
+def check_searches(_: int, client: RawClient) -> bool:
+    client.send_bytes(SEARCH * 3)
+    assert [client.read_reply() for _ in range(3)] == [[1, b"p:5"]] * 3
+    return True
+
+
+def start_proxied_replica(cluster: Cluster, primary: Node) -> tuple[Node, Proxy]:
+    replica = cluster.create_node(replica_of=primary.address)
+    proxy = cluster.create_proxy(replica)
+    return replica.start(advertise=proxy.address).wait_for_all_vectors(), proxy
+
+
+@pytest.mark.parametrize("fault", ["kill", "terminate", "pause", "cut off"])
+def test_fail_no_search_when_a_replica_fails(cluster: Cluster, primary: Node, fault: str) -> None:
+    load_products(primary)
+    replica, proxy = start_proxied_replica(cluster, primary)
+    router = start_router(cluster, primary, proxy)
+    inject_fault, repair_fault = {
+        "kill": (replica.kill, replica.start),
+        "terminate": (replica.terminate, replica.start),
+        "pause": (replica.pause, replica.resume),
+        "cut off": (proxy.pause, proxy.resume),
+    }[fault]
+
+    def wait_for_replica_searches() -> None:
+        count = get_statistic(replica, "search_count")
+        wait_until(lambda: get_statistic(replica, "search_count") > count + 50, "searches")
+
+    with run_clients(router, 4, check_searches) as wait_for_progress:
+        wait_for_replica_searches()
+        inject_fault()
+        wait_for_progress()
+        repair_fault()
+        wait_for_replica_searches()
+
+
+def test_search_without_a_primary_through_a_new_router(cluster: Cluster, primary: Node) -> None:
+    load_products(primary)
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    bounded_replica = cluster.start_replica(primary, ready_max_lag_ms=500).wait_for_all_vectors()
+    primary.kill()
+    wait_until(lambda: int(replica.get_info()["lag_ms"]) > 5500, "a lag beyond the default limit")
+    router = start_router(cluster, replica)
+    with run_clients(router, 2, check_searches):
+        pass
+    assert get_statistic(bounded_replica, "search_count") == 0
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "terminate", "failover"])
+def test_fail_only_writes_in_flight_when_the_primary_changes(cluster: Cluster, fault: str) -> None:
+    primary, *followers = cluster.start_voters()
+    router = start_router(cluster, primary, *followers)
+    outcomes = [Counter[str]() for _ in range(WRITER_COUNT)]
+
+    def increment_counter(index: int, client: RawClient) -> bool:
+        reply = client.execute("HINCRBY", index, "n", 1)
+        is_error = isinstance(reply, ErrorReply)
+        outcome = reply.message.split()[0] if is_error else "applied"
+        # On a starved machine, an election can outlast the router's wait.
+        if outcome != "NOREPLICAS" or time.monotonic() < fault_time + 3.5:
+            outcomes[index][outcome] += 1
+        return not is_error
+
+    fault_time = time.monotonic()
+    with run_clients(router, WRITER_COUNT, increment_counter):
+        fault_time = time.monotonic()
+        primary.execute("FAILOVER") if fault == "failover" else getattr(primary, fault)()
+        successor = cluster.wait_for_primary(followers)
+    for index, counts in enumerate(outcomes):
+        applied_count, unknown_count = counts.pop("applied"), counts.pop("TIMEOUT", 0)
+        assert not counts
+        assert unknown_count <= (fault in ("kill", "pause"))
+        assert 0 <= int(successor.execute("HGET", index, "n")) - applied_count <= unknown_count
+
+
+def test_apply_no_write_twice_for_a_stock_client_during_a_long_outage(cluster: Cluster) -> None:
+    primary, *followers = cluster.start_voters()
+    router = start_router(cluster, primary, *followers)
+    client = redis.Redis(port=router.port)
+    client.ping()
+    for follower in followers:
+        follower.pause()
+    wait_until(lambda: not primary.is_primary(), "the loss of the quorum")
+    # After a socket timeout, the client would reconnect and send the write again.
+    with pytest.raises(redis.ResponseError, match="NOREPLICAS"):
+        client.hincrby("counter", "n")
+    for follower in followers:
+        follower.resume()
+    cluster.wait_for_primary()
+    assert client.hincrby("counter", "n") == 1
+
+
+def test_drop_a_waiting_write_whose_client_has_left(cluster: Cluster, primary: Node) -> None:
+    router = start_router(cluster, primary)
+    primary.kill()
+    router.wait_for_nodes(0)
+    with RawClient(router.port) as client:
+        client.send_bytes(b"PING\nHSET abandoned f 1\n")
+        client.read_reply()
+    cluster.wait_for_primary([primary.start()])
+    router.execute("HSET", "later", "f", 1)
+    assert primary.execute("KEYS", "*") == [b"later"]
+
+
+def test_provoke_no_resend_of_a_pipeline_whose_cluster_fails(
+    cluster: Cluster, primary: Node
+) -> None:
+    router = start_router(cluster, primary)
+    with RawClient(router.port) as client:
+        client.send_bytes(b"HINCRBY k n 1\nHGET k")
+        assert client.read_reply() == 1
+        primary.kill()
+        client.send_bytes(b" n\nHINCRBY k n 1\n")
+        prefixes = [client.read_reply().message.split()[0] for _ in range(2)]
+    assert prefixes == ["LOADINGDATA", "NOREPLICAS"]
+
+
+@pytest.mark.parametrize("delay", ["paused router", "paused link"])
+@pytest.mark.parametrize("uses_second_router", [False, True])
+def test_keep_the_later_write_of_a_client_that_timed_out_on_another_path(
+    cluster: Cluster, delay: str, uses_second_router: bool
+) -> None:
+    primary, proxy = cluster.start_proxied_primary()
+    second_path = start_router(cluster, proxy) if uses_second_router else primary
+    second_path.execute("HSET", "order", "state", "first")
+    # Only the links of the next router pass both proxies.
+    link_proxy = cluster.create_proxy(primary)
+    proxy.target_port = link_proxy.port
+    router = start_router(cluster, proxy)
+    delayed = router if delay == "paused router" else link_proxy
+    with RawClient(router.port) as client:
+        client.execute("HSET", "other", "f", 1)
+        delayed.pause()
+        client.send_bytes(b"HSET order state old\n")
+        time.sleep(0.1)
+        client.socket.shutdown(socket.SHUT_WR)
+        second_path.execute("HSET", "order", "state", "new")
+        delayed.resume()
+        assert "not applied" in client.read_reply().message
+    assert primary.execute("HGET", "order", "state") == b"new"
+
+
+def test_count_every_increment_of_one_key_from_several_paths(
+    cluster: Cluster, primary: Node
+) -> None:
+    routers, values = [start_router(cluster, primary) for _ in range(2)], []
+
+    def increment_counter(_: int, client: RawClient | Node) -> bool:
+        values.append(client.execute("HINCRBY", "counter", "n", 1))
+        return True
+
+    with (
+        repeat_in_background(partial(increment_counter, 0, primary)),
+        run_clients(routers[0], 2, increment_counter),
+        run_clients(routers[1], 2, increment_counter),
+    ):
+        wait_until(lambda: len(values) > 300, "increments")
+    assert sorted(values) == list(range(1, len(values) + 1))
+
+
+def test_follow_a_forced_failover_and_leave_the_old_primary(cluster: Cluster) -> None:
+    primary, proxy = cluster.start_proxied_primary()
+    replica = cluster.start_replica(proxy).wait_for_all_vectors()
+    router = start_router(cluster, proxy, replica)
+    router.execute("HSET", "k", "f", "old")
+    router.execute("WAIT", 1, 0)
+    primary.kill()
+    wait_until(lambda: replica.get_info()["master_link_status"] == "down", "the lost primary")
+    replica.execute("FAILOVER", "FORCE")
+    primary.start()
+    router.execute("HSET", "k", "f", "new")
+    assert replica.execute("HGET", "k", "f") == router.connect().hget("k", "f") == b"new"
