@@ -3,6 +3,7 @@
 import json
 
 from harness import Cluster, Node, wait_until
+from harness.catalog import count_syncs, load_catalog
 
 REPLICA_COUNT = 18
 
@@ -26,3 +27,23 @@ def test_list_all_nodes_on_each_node_of_a_large_cluster(cluster: Cluster) -> Non
     primary.kill()
     replicas.pop(0).kill()
     wait_for_node_lists([*(voter for voter in voters if voter != primary), *replicas])
+
+
+def test_sync_each_replica_once_when_the_origin_and_two_replicas_die(cluster: Cluster) -> None:
+    proxies = cluster.start_proxied_voters()
+    voters = list(proxies)
+    catalog = load_catalog(voters[0])
+    for proxy in proxies.values():
+        proxy.bytes_per_second = 300_000
+    replicas = [cluster.start_replica(*proxies.values(), threads=1) for _ in range(8)]
+    for replica in replicas:
+        wait_until(lambda node=replica: count_syncs(node), "the start of a sync")  # type: ignore[misc]
+    origin = next(voter for voter in voters if "sending a snapshot" in voter.read_log())
+    for node in [origin, replicas.pop(0), replicas.pop()]:
+        node.kill()
+    for proxy in proxies.values():
+        proxy.bytes_per_second = None
+    primary = cluster.wait_for_primary([voter for voter in voters if voter != origin])
+    for replica in replicas:
+        catalog.assert_synced(primary, replica.wait_until_serving())
+        assert count_syncs(replica) == 1

@@ -38,13 +38,10 @@ def stop_after_checkpoint(node: Node, primary: Node, keys: StoredKeys) -> None:
     assert node.terminate() == 0
 
 
-@pytest.mark.parametrize("extension", ["links", "labels"])
-def test_rebuild_a_lone_primary_with_a_damaged_graph(
-    cluster: Cluster, primary: Node, extension: str
-) -> None:
+def test_rebuild_a_lone_primary_with_a_damaged_graph(cluster: Cluster, primary: Node) -> None:
     keys = StoredKeys(primary)
     stop_after_checkpoint(primary, primary, keys)
-    overwrite_bytes(find_file(primary, f"checkpoint/*.{extension}"), 1000)
+    overwrite_bytes(find_file(primary, "checkpoint/*.links"), 1000)
     keys.check_node(primary.start())
     assert primary.get_info()["rebuild_count"] == "1"
     keys.write_batches(cluster.wait_for_primary(), 3)

@@ -17,6 +17,7 @@ from stored_directory import (
     list_commands,
     list_tail_changes,
 )
+from stored_keys import find_file, overwrite_bytes
 
 from harness import Cluster, Node, wait_for_convergence
 from harness.search import execute_commands, search_knn
@@ -93,3 +94,18 @@ def test_open_a_stored_directory_with_another_shard_count(
     wait_for_convergence([primary, replica])
     check_documents(replica, documents)
     check_searches(replica, documents, "EF_RUNTIME 64", min_recall=0.95)
+
+
+def test_rebuild_the_graph_of_a_stored_directory_with_damaged_labels(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    changes = dict(list_checkpoint_changes() + list_tail_changes())
+    documents = {key: document for key, document in changes.items() if document}
+    primary = cluster.create_node()
+    shutil.unpack_archive(DIRECTORIES_PATH / "version-3.zip", tmp_path)
+    (tmp_path / "data").rename(primary.data_directory)
+    overwrite_bytes(find_file(primary, "checkpoint/*.labels"), 0, 1024)
+    cluster.wait_for_primary([primary.start()])
+    assert primary.get_info()["rebuild_count"] == "1"
+    check_documents(primary, documents)
+    check_searches(primary, documents)

@@ -2,11 +2,14 @@
 
 use crate::context::Context;
 use crate::local_state::Lifecycle;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
-use vecgraft_holder::{Holder, HolderClient, HolderHost, HolderServer, ReadHorizon, ReaderStatus};
+use vecgraft_holder::{
+    EXCLUDED_RANK, Holder, HolderClient, HolderHost, HolderServer, ReadHorizon, ReaderStatus,
+};
 use vecgraft_model::{LogIndex, NodeRole, NodeStatus, ServingState};
 use vecgraft_store::Store;
 use vecgraft_threads::roles;
@@ -16,6 +19,10 @@ use vecgraft_transport::IncomingPeer;
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 /// Exceeds the rank of every role.
 const DISK_RANK: u8 = 3;
+/// The read replicas to which one node keeps links.
+const MAX_REPLICA_HOLDER_COUNT: usize = 8;
+/// A node that reaches this many read replicas with vectors in memory keeps no link to a voter.
+const SUFFICIENT_REPLICA_HOLDER_COUNT: usize = 3;
 
 pub(crate) struct HolderService {
     server: Arc<HolderServer>,
@@ -59,9 +66,10 @@ pub(crate) fn accept_peer(context: &Arc<Context>, peer: IncomingPeer) {
     });
 }
 
-/// Keeps connections to all holders while the serving store has absent vectors.
+/// Keeps connections to holders while the serving store has absent vectors.
 pub(crate) async fn track_holders(context: Arc<Context>) {
     let (mut client, mut horizon) = (None, ReadHorizon::default());
+    let hasher = RandomState::new();
     loop {
         let store = HolderHost::get_serving_store(&*context);
         match store.as_ref().filter(|store| store.has_absent_vectors()) {
@@ -72,7 +80,11 @@ pub(crate) async fn track_holders(context: Arc<Context>) {
                 });
                 store.holders.get_or_init(|| client.clone());
                 client.set_status(ReaderStatus::describe_store(store, &mut horizon));
-                client.set_holders(&list_holders(context.list_nodes(), &context.config.address));
+                let mut nodes = context.list_nodes();
+                nodes.retain(|node| node.address != context.config.address);
+                client.set_holders(&select_holders(nodes, &hasher, |address| {
+                    client.is_connected(address)
+                }));
             }
             None => client.iter().for_each(|client| client.close_links()),
         }
@@ -90,19 +102,72 @@ pub(crate) async fn track_holders(context: Arc<Context>) {
 
 /// Vectors in memory come before vectors on disk. Among equals, read replicas come first and the
 /// primary last.
-fn list_holders(nodes: Vec<NodeStatus>, own_address: &str) -> Vec<Holder> {
-    let complete_nodes = nodes.into_iter().filter(|node| {
-        node.state == ServingState::Serving && node.has_all_vectors() && node.address != own_address
+fn get_rank(node: &NodeStatus) -> u8 {
+    let role_rank = match node.role {
+        NodeRole::ReadReplica => 0,
+        NodeRole::Voter => 1,
+        NodeRole::Primary => 2,
+    };
+    role_rank + DISK_RANK * u8::from(node.stores_vectors_on_disk)
+}
+
+/// `hasher` differs between nodes, so that they spread over the read replicas.
+fn select_holders(
+    mut nodes: Vec<NodeStatus>,
+    hasher: &RandomState,
+    is_connected: impl Fn(&str) -> bool,
+) -> Vec<Holder> {
+    nodes.retain(|node| node.state == ServingState::Serving && node.has_all_vectors());
+    nodes.sort_by_cached_key(|node| {
+        (
+            node.is_voter(),
+            get_rank(node),
+            hasher.hash_one(&node.address),
+        )
     });
-    Vec::from_iter(complete_nodes.map(|node| {
-        let role_rank = match node.role {
-            NodeRole::ReadReplica => 0,
-            NodeRole::Voter => 1,
-            NodeRole::Primary => 2,
+    let connected_replicas = (nodes.iter().take(MAX_REPLICA_HOLDER_COUNT))
+        .filter(|node| get_rank(node) == 0 && is_connected(&node.address));
+    let needs_voters = connected_replicas.count() < SUFFICIENT_REPLICA_HOLDER_COUNT;
+    Vec::from_iter(nodes.into_iter().enumerate().map(|(index, node)| {
+        let is_selected = match node.is_voter() {
+            true => needs_voters,
+            false => index < MAX_REPLICA_HOLDER_COUNT,
         };
         Holder {
-            rank: role_rank + DISK_RANK * u8::from(node.stores_vectors_on_disk),
+            rank: if is_selected {
+                get_rank(&node)
+            } else {
+                EXCLUDED_RANK
+            },
             address: node.address,
         }
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn select_a_few_replicas_and_the_voters_unless_enough_replicas_are_connected() {
+        for (replica_count, is_connected, expected_count) in
+            [(2, true, 5), (3, true, 3), (100, true, 8), (100, false, 11)]
+        {
+            let nodes = (0..replica_count + 3).map(|index| NodeStatus {
+                address: index.to_string(),
+                role: if index < 3 {
+                    NodeRole::Voter
+                } else {
+                    NodeRole::ReadReplica
+                },
+                state: ServingState::Serving,
+                local_vector_percent: 100,
+                ..NodeStatus::default()
+            });
+            let mut holders =
+                select_holders(nodes.collect(), &RandomState::new(), |_| is_connected);
+            holders.retain(|holder| holder.rank != EXCLUDED_RANK);
+            assert_eq!(holders.len(), expected_count);
+        }
+    }
 }

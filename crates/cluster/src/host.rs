@@ -94,13 +94,17 @@ impl Host for NodeHost {
 }
 
 impl TransferHost for NodeHost {
-    fn get_donor_store(&self) -> Option<Arc<Store>> {
+    fn get_complete_store(&self) -> Option<Arc<Store>> {
         self.context
             .local
             .get_lifecycle()
             .get_complete_store()
             .filter(|_| !self.context.get_consensus().is_force_pending())
             .cloned()
+    }
+
+    fn get_serving_store(&self) -> Option<Arc<Store>> {
+        (self.context.local.get_serving_store()).map(|store| store.clone())
     }
 
     fn list_nodes(&self) -> Vec<NodeStatus> {

@@ -137,6 +137,11 @@ impl HolderClient {
             .for_each(|set| set.set_holders(holders, &self.transport, &self.reader_status));
     }
 
+    pub fn is_connected(&self, address: &str) -> bool {
+        (self.link_sets.read()[0].list_connected_links())
+            .any(|known| known.link.status.address == address)
+    }
+
     pub fn close_links(&self) {
         (self.link_sets.write().iter_mut()).for_each(|set| set.links.clear());
     }

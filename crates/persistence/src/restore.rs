@@ -116,7 +116,7 @@ fn open_section_files(
     manifest: &CheckpointManifest,
 ) -> Result<Vec<(Section, BlockFile)>, PersistenceError> {
     let mut files = Vec::new();
-    for section in Section::ALL {
+    for section in Section::iterate_sections(&manifest.snapshot) {
         match BlockFile::open(&directory.join(section.get_file_name(manifest.id))) {
             Ok(file) => files.push((section, file)),
             Err(error) if section == Section::Documents => return Err(error.into()),

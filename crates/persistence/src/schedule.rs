@@ -14,7 +14,7 @@ const DISK_MODE_WRITE_RATIO: f64 = 1.0;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CheckpointCost {
-    /// Documents, labels and links, which go to new files.
+    /// Documents and links, which go to new files.
     pub section_bytes: u64,
     /// Changed blocks of the vectors that are in memory.
     pub dirty_vector_bytes: u64,

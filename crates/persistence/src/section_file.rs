@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use std::path::Path;
 use vecgraft_disk::{AlignedBuffer, BLOCK_BYTES, BlockFile};
-use vecgraft_store::ChunkId;
+use vecgraft_store::{ChunkId, Manifest};
 use vecgraft_vectors::SaveControl;
 
 /// Bytes in one write. A log fsync can be queued behind one such write.
@@ -16,6 +16,7 @@ const WRITE_BYTES: usize = 512 << 10;
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Section {
     Documents,
+    /// Only in checkpoints of versions 1 to 3.
     Labels,
     Links,
 }
@@ -23,10 +24,14 @@ pub(crate) enum Section {
 impl Section {
     pub const ALL: [Self; 3] = [Self::Documents, Self::Labels, Self::Links];
 
+    pub fn iterate_sections(snapshot: &Manifest) -> impl Iterator<Item = Self> {
+        (Self::ALL.into_iter()).filter(|section| *section != Self::Labels || snapshot.has_labels())
+    }
+
     /// Returns `None` for vectors, which have files of their own.
     pub fn find(chunk_id: ChunkId) -> Option<Self> {
         match chunk_id {
-            ChunkId::Documents { .. } => Some(Self::Documents),
+            ChunkId::Documents { .. } | ChunkId::KeyRange { .. } => Some(Self::Documents),
             ChunkId::Labels { .. } => Some(Self::Labels),
             ChunkId::Links { .. } => Some(Self::Links),
             ChunkId::Vectors { .. } | ChunkId::Codes { .. } | ChunkId::Checksums { .. } => None,

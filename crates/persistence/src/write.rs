@@ -75,7 +75,7 @@ fn write_sections(
 ) -> Result<(), PersistenceError> {
     let snapshot = &manifest.snapshot;
     let mut writers = Vec::new();
-    for section in Section::ALL {
+    for section in Section::iterate_sections(snapshot) {
         let mut chunk_ids = snapshot.list_chunks();
         chunk_ids.retain(|chunk_id| Section::find(*chunk_id) == Some(section));
         let estimated_bytes = chunk_ids

@@ -6,7 +6,7 @@
 //! Invariant: the store changes only in the final swap, after the new graphs have been verified.
 
 use crate::ledger::{ChunkLedger, ChunkState};
-use crate::{ChunkId, Manifest, SnapshotError};
+use crate::{ChunkId, KeyRank, Manifest, SnapshotError};
 use bytes::Bytes;
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -66,17 +66,18 @@ impl LinkLoader {
         let ChunkId::Links { table_id, .. } = chunk_id else {
             return Err(SnapshotError::UnknownChunk(chunk_id));
         };
-        self.ledger.load_once(chunk_id, 0, upper_bound, || {
-            if bytes.is_empty() {
-                return Ok(ChunkState::Dropped);
-            }
-            let result = self.graphs[&table_id].import_rows(slots, bytes);
-            result.map_err(|error| SnapshotError::MalformedChunk {
-                chunk_id,
-                reason: error.to_string(),
-            })?;
-            Ok(ChunkState::Loaded)
-        })
+        self.ledger
+            .load_once(chunk_id, KeyRank::default(), upper_bound, || {
+                if bytes.is_empty() {
+                    return Ok(ChunkState::Dropped);
+                }
+                let result = self.graphs[&table_id].import_rows(slots, bytes);
+                result.map_err(|error| SnapshotError::MalformedChunk {
+                    chunk_id,
+                    reason: error.to_string(),
+                })?;
+                Ok(ChunkState::Loaded)
+            })
     }
 
     /// Returns the entry that the store must have applied before it adopts the graphs.

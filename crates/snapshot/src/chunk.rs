@@ -1,17 +1,14 @@
 //! Names the chunks of a snapshot, and divides a section's rows into them.
 
-use crate::SnapshotError;
-use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use vecgraft_memory::CONTIGUOUS_ROW_COUNT;
 use vecgraft_model::TableId;
-use vecgraft_state::document::Document;
-use vecgraft_state::varint::{push_string, push_varint};
 
 /// Checkpoints store the variants' indexes.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub enum ChunkId {
+    /// Only in checkpoints of versions 1 to 3, like `Labels`. `KeyRange` replaces both.
     Documents {
         stripe_index: u32,
         chunk_index: u32,
@@ -38,26 +35,25 @@ pub enum ChunkId {
         table_id: TableId,
         chunk_index: u32,
     },
+    KeyRange {
+        stripe_index: u32,
+        chunk_index: u32,
+    },
 }
 
 impl ChunkId {
-    /// Returns true if the chunk holds document ids. All such chunks must come from the store that
-    /// issued the manifest; the others may come from any store that passes `check_manifest`.
-    pub fn is_origin_specific(self) -> bool {
-        matches!(self, Self::Documents { .. } | Self::Labels { .. })
-    }
-
     pub fn is_in_same_section(self, other: Self) -> bool {
         self.replace_index(0).0 == other.replace_index(0).0
             || matches!(
                 (self, other),
-                (Self::Documents { .. }, Self::Documents { .. })
+                (Self::KeyRange { .. }, Self::KeyRange { .. })
             )
     }
 
     /// Returns the chunk with `new_index` of the same extent, and the index of this one.
     pub(crate) fn replace_index(mut self, new_index: u32) -> (Self, u32) {
         let (Self::Documents { chunk_index, .. }
+        | Self::KeyRange { chunk_index, .. }
         | Self::Labels { chunk_index, .. }
         | Self::Links { chunk_index, .. }
         | Self::Vectors { chunk_index, .. }
@@ -69,71 +65,13 @@ impl ChunkId {
 
     pub fn get_table_id(self) -> Option<TableId> {
         match self {
-            Self::Documents { .. } => None,
+            Self::Documents { .. } | Self::KeyRange { .. } => None,
             Self::Labels { table_id, .. }
             | Self::Links { table_id, .. }
             | Self::Vectors { table_id, .. }
             | Self::Codes { table_id, .. }
             | Self::Checksums { table_id, .. } => Some(table_id),
         }
-    }
-}
-
-/// Selects the longest run of slots of a documents chunk that has at most `max_bytes` of documents.
-/// Any other chunk is small, and always read whole.
-#[derive(Clone, Copy, Debug)]
-pub struct ChunkPart {
-    /// Counted from the chunk's first slot.
-    pub first_offset: u32,
-    pub max_bytes: usize,
-    /// Selects instead `max_bytes` from this offset on in the entry of the first slot alone.
-    pub slice_offset: Option<usize>,
-}
-
-impl ChunkPart {
-    pub const WHOLE: Self = Self {
-        first_offset: 0,
-        max_bytes: usize::MAX,
-        slice_offset: None,
-    };
-
-    pub(crate) fn select_slots(self, slots: Range<u32>) -> Range<u32> {
-        slots.start.saturating_add(self.first_offset)..slots.end
-    }
-
-    /// Appends the entry of one slot to the part in `output`. Returns false if the part is full.
-    pub(crate) fn push_document(
-        self,
-        output: &mut Vec<u8>,
-        document: Option<Document>,
-    ) -> Result<bool, SnapshotError> {
-        let bytes = document.map_or(&[][..], Document::get_bytes);
-        if self.slice_offset.is_none() && output.len() + bytes.len() <= self.max_bytes {
-            push_string(output, bytes);
-            return Ok(true);
-        }
-        if !output.is_empty() {
-            return Ok(false);
-        }
-        let mut prefix = Vec::new();
-        push_varint(&mut prefix, bytes.len() as u64);
-        let Some(mut offset) = self.slice_offset else {
-            let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-            digest.update(&prefix);
-            digest.update(bytes);
-            return Err(SnapshotError::LargeDocument {
-                byte_count: prefix.len() + bytes.len(),
-                checksum: digest.finalize() as u32,
-            });
-        };
-        for piece in [&prefix, bytes] {
-            let remainder = piece.get(offset..).unwrap_or_default();
-            output.extend_from_slice(
-                &remainder[..remainder.len().min(self.max_bytes - output.len())],
-            );
-            offset = offset.saturating_sub(piece.len());
-        }
-        Ok(false)
     }
 }
 

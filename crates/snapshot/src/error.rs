@@ -1,6 +1,6 @@
 //! Failures of reading, loading and verifying a snapshot.
 
-use crate::ChunkId;
+use crate::{ChunkId, LargeDocument};
 use vecgraft_model::LogIndex;
 use vecgraft_state::CreateError;
 use vecgraft_vectors::VectorError;
@@ -17,9 +17,8 @@ pub enum SnapshotError {
     MalformedChunk { chunk_id: ChunkId, reason: String },
     #[error("chunk {0:?} has not been loaded")]
     MissingChunk(ChunkId),
-    /// Gives the size and the CRC-32C of the document with its length prefix.
-    #[error("the next document has {byte_count} bytes, which is more than max_bytes")]
-    LargeDocument { byte_count: usize, checksum: u32 },
+    #[error("the next document has {} bytes, which is more than max_bytes", .0.byte_count)]
+    LargeDocument(LargeDocument),
     #[error("applied_index is {applied_index}: the snapshot needs at least {required_index}")]
     Behind {
         applied_index: LogIndex,

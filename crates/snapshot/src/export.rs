@@ -1,29 +1,32 @@
 //! Reads manifests and chunks from a store that is being written.
 //!
-//! Invariant: tables are copied without a lock. Documents are copied by slot index, a few at a time
+//! Invariant: tables are copied without a lock. Documents are copied by key hash, a few at a time
 //! under the publish lock, so each is whole and an untouched one is never missed.
 
 use crate::chunk::Extent;
 use crate::manifest::{DocumentLayout, GraphLayout, ManifestData, Scope, TableLayout};
 use crate::sections::{LABEL_BYTES, export_table_chunk};
-use crate::{ChunkId, ChunkPart, GraphHeader, Manifest, SnapshotError};
+use crate::{ChunkId, ChunkPart, GraphHeader, KeyRank, Manifest, PartBounds, SnapshotError};
 use parking_lot::RwLockReadGuard;
-use std::ops::{Deref, Range};
+use std::ops::{ControlFlow, Deref, Range};
 use std::sync::Arc;
 use std::time::Duration;
+use vecgraft_memory::prefetch_bytes;
 use vecgraft_model::{HistoryRelation, LogIndex, TableId};
 use vecgraft_state::store::{State, Store};
 use vecgraft_state::table::Table;
 use vecgraft_vectors::VectorTable;
 
-/// Enough chunks that 32 relaying nodes spend little of the transfer waiting for their first ones.
+/// Enough chunks that relaying nodes spend little of the transfer waiting for their first ones.
 const TARGET_CHUNK_COUNT: u64 = 2048;
 const MIN_CHUNK_BYTES: u64 = 128 << 10;
 /// One huge page. Larger chunks would only cost memory per connection.
 const MAX_CHUNK_BYTES: u64 = 2 << 20;
 /// Documents are copied in runs of this size, each under one acquisition of the publish lock.
 const MAX_LOCKED_COPY_BYTES: usize = 16 << 10;
-const PREFETCH_SLOT_DISTANCE: u32 = 8;
+/// Documents of a key range whose cache misses overlap.
+const SCAN_DOCUMENT_COUNT: usize = 32;
+const PREFETCHED_DOCUMENT_BYTES: usize = 128;
 const LOCK_RETRY_DELAY: Duration = Duration::from_micros(50);
 
 /// Keeps a table's vectors alive, even after the table is dropped from its store.
@@ -45,18 +48,20 @@ pub trait ExportSnapshot {
     /// Like [`Self::begin_snapshot`], with chunks of at most about `chunk_bytes`.
     fn begin_snapshot_with(&self, chunk_bytes: u32) -> Manifest;
 
-    /// Returns a manifest with the same cursor, vector chunks and link chunks as `manifest`, whose
-    /// documents and labels are to come from this store.
-    fn reissue_manifest(&self, manifest: &Manifest) -> Result<Manifest, SnapshotError>;
+    /// Like [`Self::begin_snapshot`], for the first stage of a sync and with chunks that suit its size.
+    fn begin_first_stage(&self) -> Manifest {
+        let total_bytes = self.begin_snapshot().into_first_stage().get_total_bytes();
+        (self.begin_snapshot_with(choose_chunk_bytes(total_bytes))).into_first_stage()
+    }
 
-    /// Checks that this store can supply the vector and link chunks of another store's manifest:
+    /// Checks that this store can supply the chunks of another store's manifest:
     /// it has wholly applied the manifest's cursor, in the same history, to the same graph.
     fn check_manifest(&self, manifest: &Manifest) -> Result<(), SnapshotError>;
 
     /// Replaces `output` with a chunk, and returns its upper bound. The manifest must be this
     /// store's own or have passed [`Self::check_manifest`].
     ///
-    /// Read documents chunks on a thread of normal priority: they are copied under the publish
+    /// Read documents on a thread of normal priority: they are copied under the publish
     /// lock, and a thread that is preempted there delays `apply`.
     fn read_chunk(
         &self,
@@ -64,7 +69,9 @@ pub trait ExportSnapshot {
         chunk_id: ChunkId,
         output: &mut Vec<u8>,
     ) -> Result<LogIndex, SnapshotError> {
-        self.read_chunk_part(manifest, chunk_id, ChunkPart::WHOLE, output)
+        Ok(self
+            .read_chunk_part(manifest, chunk_id, ChunkPart::WHOLE, output)?
+            .upper_bound)
     }
 
     /// Like [`Self::read_chunk`]. Fails with [`SnapshotError::LargeDocument`] if not even the first
@@ -75,27 +82,22 @@ pub trait ExportSnapshot {
         chunk_id: ChunkId,
         part: ChunkPart,
         output: &mut Vec<u8>,
-    ) -> Result<LogIndex, SnapshotError>;
+    ) -> Result<PartBounds, SnapshotError>;
 
     fn get_vector_table(&self, table_id: TableId) -> Option<VectorTableHandle>;
 }
 
 impl ExportSnapshot for Store {
     fn begin_snapshot(&self) -> Manifest {
-        self.begin_snapshot_with(choose_chunk_bytes(self))
+        let tables = self.state.read().tables.clone();
+        let table_sizes = tables.iter().map(|table| {
+            u64::from(table.get_slot_count()) * (table.vectors.get_vector_bytes() as u64 + 128)
+        });
+        self.begin_snapshot_with(choose_chunk_bytes(table_sizes.sum()))
     }
 
     fn begin_snapshot_with(&self, chunk_bytes: u32) -> Manifest {
         describe_store(self, chunk_bytes)
-    }
-
-    fn reissue_manifest(&self, manifest: &Manifest) -> Result<Manifest, SnapshotError> {
-        self.check_manifest(manifest)?;
-        let documents = describe_documents(&self.state.read(), manifest.0.chunk_bytes as usize);
-        Ok(Manifest(Arc::new(ManifestData {
-            documents,
-            ..(*manifest.0).clone()
-        })))
     }
 
     fn check_manifest(&self, manifest: &Manifest) -> Result<(), SnapshotError> {
@@ -115,20 +117,26 @@ impl ExportSnapshot for Store {
         chunk_id: ChunkId,
         part: ChunkPart,
         output: &mut Vec<u8>,
-    ) -> Result<LogIndex, SnapshotError> {
+    ) -> Result<PartBounds, SnapshotError> {
         self.check_memory_damage()?;
         output.clear();
         let slots = manifest.get_slots(chunk_id)?;
+        let mut next_rank = None;
         match chunk_id {
-            ChunkId::Documents { stripe_index, .. } => {
-                if stripe_index as usize >= read_state_unqueued(self).keyspace.stripes.len() {
-                    return Err(SnapshotError::UnknownChunk(chunk_id));
-                }
-                export_documents(self, stripe_index, part.select_slots(slots), part, output)?;
+            ChunkId::KeyRange { stripe_index, .. } => {
+                next_rank = export_key_range(
+                    self,
+                    manifest.get_key_ranks(stripe_index, slots),
+                    part,
+                    output,
+                )?;
             }
             _ => export_table(self, manifest, chunk_id, slots, output)?,
         }
-        Ok(self.get_started_index())
+        Ok(PartBounds {
+            upper_bound: self.get_started_index(),
+            next_rank,
+        })
     }
 
     fn get_vector_table(&self, table_id: TableId) -> Option<VectorTableHandle> {
@@ -139,13 +147,7 @@ impl ExportSnapshot for Store {
     }
 }
 
-fn choose_chunk_bytes(store: &Store) -> u32 {
-    let tables = store.state.read().tables.clone();
-    let total_bytes: u64 = (tables.iter())
-        .map(|table| {
-            u64::from(table.get_slot_count()) * (table.vectors.get_vector_bytes() as u64 + 128)
-        })
-        .sum();
+fn choose_chunk_bytes(total_bytes: u64) -> u32 {
     let chunk_bytes = (total_bytes / TARGET_CHUNK_COUNT).next_power_of_two();
     chunk_bytes.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) as u32
 }
@@ -212,28 +214,46 @@ fn export_table(
     Ok(())
 }
 
-fn export_documents(
+/// Returns the `first_rank` of the next part, if there is one.
+fn export_key_range(
     store: &Store,
-    stripe_index: u32,
-    mut slots: Range<u32>,
+    ranks: Range<KeyRank>,
     part: ChunkPart,
     output: &mut Vec<u8>,
-) -> Result<(), SnapshotError> {
-    while !slots.is_empty() {
+) -> Result<Option<KeyRank>, SnapshotError> {
+    let ranks = ranks.start.max(part.first_rank)..ranks.end;
+    let mut cursor = ranks.start.get_key_hash();
+    while cursor < ranks.end.get_key_hash() {
         output.reserve(2 * MAX_LOCKED_COPY_BYTES);
         let end_offset = output.len() + MAX_LOCKED_COPY_BYTES;
         let state = read_state_unqueued(store);
-        let documents = state.keyspace.stripes[stripe_index as usize].get_documents();
-        while output.len() < end_offset
-            && let Some(slot_index) = slots.next()
-        {
-            documents.prefetch_document(slot_index.saturating_add(PREFETCH_SLOT_DISTANCE));
-            if !part.push_document(output, documents.get_document(slot_index))? {
-                return Ok(());
-            }
+        let mut documents = Vec::with_capacity(2 * SCAN_DOCUMENT_COUNT);
+        let location = state.keyspace.layout.locate_hash(cursor);
+        (state.keyspace.stripes[location.stripe_index as usize].get_documents())
+            .prefetch_buckets(location.stripe_hash, SCAN_DOCUMENT_COUNT);
+        let mut end = (state.keyspace).scan_documents(cursor, SCAN_DOCUMENT_COUNT, |document| {
+            let bytes = document.get_bytes();
+            prefetch_bytes(bytes.as_ptr(), bytes.len().min(PREFETCHED_DOCUMENT_BYTES));
+            documents.push((KeyRank::default(), document));
+        });
+        for (rank, document) in &mut documents {
+            *rank = KeyRank::from_document(*document);
         }
+        documents.retain(|(rank, _)| ranks.contains(rank) && rank.get_key_hash() >= cursor);
+        documents.sort_unstable_by_key(|(rank, _)| *rank);
+        for (rank, document) in documents {
+            if output.len() >= end_offset && rank.get_key_hash() > cursor {
+                end = rank.get_key_hash();
+                break;
+            }
+            if let ControlFlow::Break(next_rank) = part.push_document(output, rank, document)? {
+                return Ok(Some(next_rank));
+            }
+            cursor = rank.get_key_hash();
+        }
+        cursor = end;
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Takes the publish lock without queueing for it. A queued thread is handed the lock while it

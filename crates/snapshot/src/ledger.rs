@@ -3,7 +3,7 @@
 //! Invariants: a chunk takes effect once, however often it arrives, and a rejected chunk can be
 //! loaded again.
 
-use crate::{ChunkId, Manifest, SnapshotError};
+use crate::{ChunkId, ChunkPart, KeyRank, Manifest, SnapshotError};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,9 +11,9 @@ use vecgraft_model::LogIndex;
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum ChunkState {
-    /// The first `loaded_slot_count` slots of a documents chunk have been loaded.
+    /// The documents of a key range before `next_rank` have been loaded.
     Missing {
-        loaded_slot_count: u32,
+        next_rank: KeyRank,
     },
     Loaded,
     /// The table or its graph no longer existed at the source.
@@ -24,7 +24,7 @@ pub(crate) enum ChunkState {
 
 impl ChunkState {
     const UNTOUCHED: Self = Self::Missing {
-        loaded_slot_count: 0,
+        next_rank: ChunkPart::WHOLE.first_rank,
     };
 
     pub fn is_missing(self) -> bool {
@@ -49,12 +49,12 @@ impl ChunkLedger {
         }
     }
 
-    /// Runs `load` if exactly the slots before `first_offset` have been loaded. Returns true if
+    /// Runs `load` if exactly the documents before `first_rank` have been loaded. Returns true if
     /// that completed the chunk.
     pub fn load_once(
         &self,
         chunk_id: ChunkId,
-        first_offset: u32,
+        first_rank: KeyRank,
         upper_bound: LogIndex,
         load: impl FnOnce() -> Result<ChunkState, SnapshotError>,
     ) -> Result<bool, SnapshotError> {
@@ -65,7 +65,7 @@ impl ChunkLedger {
             .lock();
         if *state
             != (ChunkState::Missing {
-                loaded_slot_count: first_offset,
+                next_rank: first_rank,
             })
         {
             return Ok(false);
@@ -74,18 +74,6 @@ impl ChunkLedger {
         self.upper_bound.fetch_max(upper_bound, Ordering::SeqCst);
         *state = load()?;
         Ok(!state.is_missing())
-    }
-
-    /// Returns a ledger for the reissued `manifest`, which keeps the chunks that any donor can send.
-    pub fn restart_documents(&self, manifest: &Manifest) -> Self {
-        let mut ledger = Self::new(manifest);
-        *ledger.upper_bound.get_mut() = self.get_upper_bound();
-        for (&chunk_id, state) in &mut ledger.states {
-            if !chunk_id.is_origin_specific() {
-                *state.get_mut() = self.get_state(chunk_id);
-            }
-        }
-        ledger
     }
 
     pub fn get_state(&self, chunk_id: ChunkId) -> ChunkState {

@@ -9,18 +9,17 @@
 //! 5. [`Store::verify`](vecgraft_state::Store::verify) proves the result, or classifies the [`Damage`](vecgraft_state::Damage).
 //!
 //! ```text
-//! documents chunk = string(document)*   one per slot of the stripe; empty for a free slot
-//! labels chunk    = u64le*              one per node: the origin's document id, or zero
+//! key range chunk = string(document)*   the documents in a range of the key hash
 //! links chunk     = the graph's rows
 //! vectors chunk   = the vectors' bytes
 //! codes chunk     = the codes' bytes
 //! checksums chunk = u8[16]*             the fingerprint of each vector
 //! ```
 //!
-//! A document contains its key and its offset in the chunk gives its id, so a documents chunk is
-//! also the key-to-document-id map. Its size has no bound, so a sync moves it in [`ChunkPart`]s.
-//! An empty chunk of a table means that it, or the
-//! quantizer of a codes chunk, was dropped after S.
+//! A document contains its key and the ids of its nodes, so a key range is also the map from which the
+//! loader renumbers the labels. Its size has no bound, so a sync moves it in [`ChunkPart`]s.
+//!
+//! An empty chunk of a table means that it, or the quantizer of a codes chunk, was dropped after S.
 
 mod adopt;
 mod build_indexes;
@@ -29,6 +28,7 @@ mod document_packing;
 mod error;
 mod export;
 mod graph_header;
+mod key_range;
 mod ledger;
 mod load_documents;
 mod loader;
@@ -37,10 +37,11 @@ mod renumber;
 mod sections;
 
 pub use adopt::{AdoptGraph, LinkLoader};
-pub use chunk::{ChunkId, ChunkPart};
+pub use chunk::ChunkId;
 pub use document_packing::{pack_documents, unpack_documents};
 pub use error::SnapshotError;
 pub use export::{ExportSnapshot, VectorTableHandle};
 pub use graph_header::GraphHeader;
+pub use key_range::{ChunkPart, KeyRank, LargeDocument, PartBounds};
 pub use loader::{LoadedStore, Loader, LoaderOptions};
 pub use manifest::Manifest;

@@ -1,4 +1,4 @@
-//! Rehashes documents chunks into this store's stripes, and reproduces them for relaying.
+//! Rehashes documents into this store's stripes, and reproduces key ranges for relaying.
 //!
 //! Invariant: a chunk, or a part of one, is parsed completely before any stripe changes.
 //!
@@ -7,15 +7,17 @@
 
 use crate::build_indexes::IndexBuilder;
 use crate::renumber::{IdMap, OriginSlotAddress};
-use crate::{ChunkPart, Manifest, SnapshotError};
+use crate::{ChunkId, ChunkPart, KeyRank, Manifest, SnapshotError};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use std::ops::Range;
+use std::collections::HashMap;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::JoinHandle;
 use vecgraft_state::document::Document;
-use vecgraft_state::keyspace::{Keyspace, ShardLayout, SlotAddress};
+use vecgraft_state::keyspace::{DocumentId, KeyLocation, Keyspace, ShardLayout, SlotAddress};
+use vecgraft_state::table::{Table, find_table};
 use vecgraft_state::varint::take_string;
 use vecgraft_threads::roles::INDEX_BUILD;
 
@@ -25,53 +27,124 @@ const LOCKED_DOCUMENT_COUNT: usize = 1024;
 pub(crate) struct DocumentLoader {
     layout: ShardLayout,
     shared: Arc<IndexBuilder>,
-    id_map: IdMap,
-    missing_slot_count: AtomicUsize,
+    /// For each key range, the slots of its documents in their order.
+    slot_runs: Mutex<HashMap<ChunkId, Vec<SlotRun>>>,
+    missing_chunk_count: AtomicUsize,
     index_threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+#[derive(Clone)]
+struct SlotRun {
+    stripe_index: u32,
+    slots: Range<u32>,
 }
 
 struct ParsedDocument<'a> {
     document: Document<'a>,
-    stripe_hash: u32,
+    location: KeyLocation,
+    /// Zero in a key range.
     origin_slot_index: u32,
 }
 
 impl DocumentLoader {
     pub fn new(layout: ShardLayout, manifest: &Manifest) -> Self {
-        let id_map = IdMap::new(manifest);
+        let chunk_ids = manifest.list_chunks().into_iter();
+        let chunk_count = chunk_ids.filter(|id| id.get_table_id().is_none()).count();
         Self {
             layout,
             shared: Arc::new(IndexBuilder::new(layout, manifest.0.catalog.clone())),
-            missing_slot_count: AtomicUsize::new(id_map.get_entry_count()),
-            id_map,
+            slot_runs: Mutex::default(),
+            missing_chunk_count: AtomicUsize::new(chunk_count),
             index_threads: Mutex::default(),
         }
     }
 
-    /// Loads `slots`, or at least the first of them if `is_part`, and returns the end of those that
-    /// it loaded. It must load each slot at most once.
+    /// Loads a documents chunk of versions 1 to 3, and adds its documents to `id_map`. Call it once
+    /// for each chunk.
     pub fn load_slots(
         &self,
-        origin_stripe_index: u32,
+        stripe_index: u32,
         slots: Range<u32>,
-        is_part: bool,
-        bytes: &[u8],
-    ) -> Result<u32, String> {
-        let (documents, end) = self.parse_chunk(slots.clone(), is_part, bytes)?;
-        let slot_count = (slots.start..end).len();
-        for (stripe_index, documents) in (0..).zip(&documents) {
-            for batch in documents.chunks(LOCKED_DOCUMENT_COUNT) {
-                self.append_documents(origin_stripe_index, stripe_index, batch);
+        mut bytes: &[u8],
+        id_map: &IdMap,
+    ) -> Result<(), String> {
+        // Each list keeps the origin's order, which is close to the order of the nodes.
+        let mut stripe_documents = Vec::new();
+        stripe_documents.resize_with(self.shared.stripes.len(), Vec::new);
+        for origin_slot_index in slots {
+            let malformed = || format!("slot {origin_slot_index} does not hold a valid document");
+            let document_bytes = take_string(&mut bytes).ok_or_else(malformed)?;
+            if document_bytes.is_empty() {
+                continue;
+            }
+            let document = Document::parse(document_bytes).ok_or_else(malformed)?;
+            if self.is_described_by_catalog(document) {
+                let location = self.layout.locate_key(document.get_key());
+                stripe_documents[location.stripe_index as usize].push(ParsedDocument {
+                    document,
+                    location,
+                    origin_slot_index,
+                });
             }
         }
-        if self
-            .missing_slot_count
-            .fetch_sub(slot_count, Ordering::AcqRel)
-            == slot_count
-        {
+        if !bytes.is_empty() {
+            return Err(format!("{} bytes follow the last document", bytes.len()));
+        }
+        for documents in stripe_documents {
+            self.append_documents(&documents, |parsed, id| {
+                let address = SlotAddress {
+                    stripe_index,
+                    slot_index: parsed.origin_slot_index,
+                };
+                id_map.insert_id(OriginSlotAddress(address), id);
+            });
+        }
+        self.finish_chunk();
+        Ok(())
+    }
+
+    /// Loads the next part of a key range, which covers `ranks`, and points the labels of its
+    /// documents' nodes at them. Call [`Self::finish_chunk`] after the last part.
+    pub fn load_key_range(
+        &self,
+        chunk_id: ChunkId,
+        ranks: Range<KeyRank>,
+        mut bytes: &[u8],
+        tables: &[Arc<Table>],
+    ) -> Result<(), String> {
+        let (mut documents, mut last_rank, byte_count) = (Vec::new(), None, bytes.len());
+        while !bytes.is_empty() {
+            let offset = byte_count - bytes.len();
+            let document = (take_string(&mut bytes).and_then(Document::parse))
+                .ok_or_else(|| format!("offset {offset} does not hold a valid document"))?;
+            let rank = KeyRank::from_document(document);
+            if !ranks.contains(&rank) || last_rank.replace(rank) >= Some(rank) {
+                return Err(format!("the key at offset {offset} is out of order"));
+            }
+            if self.is_described_by_catalog(document) {
+                documents.push(ParsedDocument {
+                    document,
+                    location: self.layout.locate_hash(rank.get_key_hash()),
+                    origin_slot_index: 0,
+                });
+            }
+        }
+        let runs = self.append_documents(&documents, |parsed, id| {
+            set_labels(tables, parsed.document, id);
+        });
+        (self.slot_runs.lock().entry(chunk_id).or_default()).extend(runs);
+        Ok(())
+    }
+
+    pub fn finish_chunk(&self) {
+        if self.missing_chunk_count.fetch_sub(1, Ordering::AcqRel) == 1 {
             self.start_index_threads();
         }
-        Ok(end)
+    }
+
+    /// Derived state cannot describe a document from a later catalog. The redo writes it.
+    fn is_described_by_catalog(&self, document: Document) -> bool {
+        document.get_catalog_version() <= self.shared.catalog.version
     }
 
     /// `finish` does the work of a thread that cannot start.
@@ -84,117 +157,82 @@ impl DocumentLoader {
         *self.index_threads.lock() = (0..thread_count).filter_map(spawn_thread).collect();
     }
 
-    /// Returns the documents of each stripe in the origin's order, which is close to the order of
-    /// the nodes. Stripes are ranges of the key hash, so one chunk touches few of them.
-    /// The second result is the end of the slots that `bytes` covers.
-    fn parse_chunk<'a>(
-        &self,
-        slots: Range<u32>,
-        is_part: bool,
-        mut bytes: &'a [u8],
-    ) -> Result<(Vec<Vec<ParsedDocument<'a>>>, u32), String> {
-        let mut documents = Vec::new();
-        documents.resize_with(self.shared.stripes.len(), Vec::new);
-        for origin_slot_index in slots.clone() {
-            if is_part && bytes.is_empty() && origin_slot_index > slots.start {
-                return Ok((documents, origin_slot_index));
-            }
-            let malformed = || format!("slot {origin_slot_index} does not hold a valid document");
-            let document_bytes = take_string(&mut bytes).ok_or_else(malformed)?;
-            if document_bytes.is_empty() {
-                continue;
-            }
-            let document = Document::parse(document_bytes).ok_or_else(malformed)?;
-            // Derived state cannot describe a document from a later catalog. The redo writes it.
-            if document.get_catalog_version() <= self.shared.catalog.version {
-                let location = self.layout.locate_key(document.get_key());
-                documents[location.stripe_index as usize].push(ParsedDocument {
-                    document,
-                    stripe_hash: location.stripe_hash,
-                    origin_slot_index,
-                });
-            }
-        }
-        match bytes.len() {
-            0 => Ok((documents, slots.end)),
-            byte_count => Err(format!("{byte_count} bytes follow the last document")),
-        }
-    }
-
     fn append_documents(
         &self,
-        origin_stripe_index: u32,
-        stripe_index: u32,
-        batch: &[ParsedDocument],
-    ) {
-        let mut stripe = self.shared.stripes[stripe_index as usize].write();
-        let mut rows = self.shared.appended_rows[stripe_index as usize].lock();
-        for parsed in batch {
-            let slot_index =
-                stripe.append_document(&self.shared.catalog, parsed.stripe_hash, parsed.document);
-            rows.push_document(parsed.document, slot_index);
-            let origin_address = OriginSlotAddress(SlotAddress {
-                stripe_index: origin_stripe_index,
-                slot_index: parsed.origin_slot_index,
-            });
-            let id = self.layout.get_document_id(SlotAddress {
-                stripe_index,
-                slot_index,
-            });
-            self.id_map.insert_id(origin_address, id);
-        }
-    }
-
-    /// Appends a part of a loaded chunk. Of the slots of a key that arrived twice, one may be empty.
-    pub fn export_part(
-        &self,
-        stripe_index: u32,
-        slots: Range<u32>,
-        part: ChunkPart,
-        output: &mut Vec<u8>,
-    ) -> Result<(), SnapshotError> {
-        let addresses: Vec<Option<SlotAddress>> = slots
-            .map(|slot_index| {
-                OriginSlotAddress(SlotAddress {
+        documents: &[ParsedDocument],
+        record_id: impl Fn(&ParsedDocument, DocumentId),
+    ) -> Vec<SlotRun> {
+        let append_batch = |batch: &[ParsedDocument]| {
+            let stripe_index = batch[0].location.stripe_index;
+            let mut stripe = self.shared.stripes[stripe_index as usize].write();
+            let mut rows = self.shared.appended_rows[stripe_index as usize].lock();
+            let first_slot_index = stripe.get_documents().get_slot_count();
+            for parsed in batch {
+                let (catalog, stripe_hash) = (&self.shared.catalog, parsed.location.stripe_hash);
+                let slot_index = stripe.append_document(catalog, stripe_hash, parsed.document);
+                rows.push_document(parsed.document, slot_index);
+                let address = SlotAddress {
                     stripe_index,
                     slot_index,
-                })
-            })
-            .map(|address| Some(self.layout.get_slot_address(self.id_map.find_id(address)?)))
-            .collect();
-        for batch in addresses.chunks(LOCKED_DOCUMENT_COUNT) {
-            // Locks are taken in ascending order, and a writer holds only one.
-            let mut indexes: Vec<_> = batch
-                .iter()
-                .flatten()
-                .map(|slot| slot.stripe_index)
-                .collect();
-            indexes.sort_unstable();
-            indexes.dedup();
-            let stripes: Vec<_> = indexes
-                .iter()
-                .map(|&index| self.shared.stripes[index as usize].read())
-                .collect();
-            for address in batch {
-                let document = address.and_then(|address| {
-                    let stripe = &stripes[indexes.binary_search(&address.stripe_index).ok()?];
-                    stripe.get_documents().get_document(address.slot_index)
-                });
-                if !part.push_document(output, document)? {
-                    return Ok(());
+                };
+                record_id(parsed, self.layout.get_document_id(address));
+            }
+            SlotRun {
+                stripe_index,
+                slots: first_slot_index..stripe.get_documents().get_slot_count(),
+            }
+        };
+        documents
+            .chunk_by(|left, right| left.location.stripe_index == right.location.stripe_index)
+            .flat_map(|documents| documents.chunks(LOCKED_DOCUMENT_COUNT))
+            .map(append_batch)
+            .collect()
+    }
+
+    /// Appends a part of a loaded key range. Returns the `first_rank` of the next part, if any.
+    pub fn export_key_range(
+        &self,
+        chunk_id: ChunkId,
+        part: ChunkPart,
+        output: &mut Vec<u8>,
+    ) -> Result<Option<KeyRank>, SnapshotError> {
+        let runs = self.slot_runs.lock().get(&chunk_id).cloned();
+        for run in runs.unwrap_or_default() {
+            let stripe = self.shared.stripes[run.stripe_index as usize].read();
+            for document in (run.slots).filter_map(|slot| stripe.get_documents().get_document(slot))
+            {
+                let rank = KeyRank::from_document(document);
+                if rank >= part.first_rank
+                    && let ControlFlow::Break(rank) = part.push_document(output, rank, document)?
+                {
+                    return Ok(Some(rank));
                 }
             }
         }
-        Ok(())
+        Ok(None)
     }
 
-    pub fn finish(self) -> (Keyspace, IdMap) {
+    pub fn finish(self) -> Keyspace {
         let tasks = (0..rayon::current_num_threads()).into_par_iter();
         tasks.with_max_len(1).for_each(|_| self.shared.run_tasks());
         for thread in self.index_threads.into_inner() {
             thread.join().expect("building indexes must not panic");
         }
         let shared = Arc::into_inner(self.shared).expect("the index threads have ended");
-        (shared.finish_keyspace(self.layout), self.id_map)
+        shared.finish_keyspace(self.layout)
     }
+}
+
+/// A document that refers to a later slot, or to the node of another document, was written after S.
+/// The redo then sets the label.
+#[inline]
+fn set_labels(tables: &[Arc<Table>], document: Document, id: DocumentId) {
+    document.get_vector_references().for_each(|reference| {
+        if let Some(table) = find_table(tables, reference.table_id)
+            && reference.node_id.0 < table.get_slot_count()
+        {
+            let label = table.labels.get_cell(reference.node_id.to_index());
+            label.store(id.to_label(), Ordering::Relaxed);
+        }
+    });
 }

@@ -4,11 +4,16 @@
 
 use crate::ledger::{ChunkLedger, ChunkState};
 use crate::load_documents::DocumentLoader;
+use crate::manifest::Scope;
+use crate::renumber::IdMap;
 use crate::sections::{
     check_byte_count, export_table_chunk, import_checksums, import_labels, import_vector_bytes,
     import_vectors,
 };
-use crate::{ChunkId, ChunkPart, Manifest, SnapshotError, VectorTableHandle};
+use crate::{
+    ChunkId, ChunkPart, GraphHeader, KeyRank, Manifest, PartBounds, SnapshotError,
+    VectorTableHandle,
+};
 use bytes::Bytes;
 use std::sync::{Arc, OnceLock};
 use vecgraft_graph::{Graph, GraphError};
@@ -43,10 +48,12 @@ pub struct LoadedStore {
 pub struct Loader {
     store_options: StoreOptions,
     options: LoaderOptions,
-    layout: ShardLayout,
     manifest: Manifest,
     ledger: ChunkLedger,
     documents: DocumentLoader,
+    /// Present if the manifest lists labels.
+    id_map: Option<IdMap>,
+    graph_headers: Vec<GraphHeader>,
     tables: Vec<Arc<Table>>,
     /// The first reason for which the graphs must be rebuilt.
     graph_damage: OnceLock<String>,
@@ -110,7 +117,7 @@ impl Loader {
         if !manifest.0.has_shared_graph {
             graph_damage.get_or_init(|| "the snapshot has no links".to_owned());
         }
-        let mut tables = Vec::new();
+        let (mut tables, mut graph_headers) = (Vec::new(), Vec::new());
         // Each header is freed before the next graph takes its memory.
         let mut headers = manifest.take_graph_headers().into_iter().map(Bytes::from);
         for (entry, table_layout) in manifest.0.catalog.tables.iter().zip(&manifest.0.tables) {
@@ -121,15 +128,20 @@ impl Loader {
                     Ok(graph) => table.graph.store(Some(Arc::new(graph))),
                     Err(error) => _ = graph_damage.set(error.to_string()),
                 }
+                graph_headers.push(match &*table.graph.load() {
+                    Some(graph) => GraphHeader::Captured(Arc::new(graph.capture_header())),
+                    None => header.into(),
+                });
             }
             tables.push(Arc::new(table));
         }
         Ok(Self {
             store_options,
             options,
-            layout,
             ledger: ChunkLedger::new(&manifest),
             documents: DocumentLoader::new(layout, &manifest),
+            id_map: (manifest.0.scope == Scope::CompleteWithLabels).then(|| IdMap::new(&manifest)),
+            graph_headers,
             manifest,
             tables,
             graph_damage,
@@ -140,10 +152,15 @@ impl Loader {
         !self.ledger.get_state(chunk_id).is_missing()
     }
 
-    /// Returns the `first_offset` of the chunk's next part, or `None` if the chunk is loaded.
-    pub fn find_next_offset(&self, chunk_id: ChunkId) -> Option<u32> {
+    /// Returns the headers that the manifest had, for another loader.
+    pub fn get_graph_headers(&self) -> &[GraphHeader] {
+        &self.graph_headers
+    }
+
+    /// Returns the `first_rank` of the chunk's next part, or `None` if the chunk is loaded.
+    pub fn find_next_rank(&self, chunk_id: ChunkId) -> Option<KeyRank> {
         match self.ledger.get_state(chunk_id) {
-            ChunkState::Missing { loaded_slot_count } => Some(loaded_slot_count),
+            ChunkState::Missing { next_rank } => Some(next_rank),
             _ => None,
         }
     }
@@ -162,7 +179,11 @@ impl Loader {
         upper_bound: LogIndex,
         bytes: &[u8],
     ) -> Result<bool, SnapshotError> {
-        self.load_bytes(chunk_id, None, upper_bound, bytes)
+        let bounds = PartBounds {
+            upper_bound,
+            next_rank: None,
+        };
+        self.load_chunk_part(chunk_id, KeyRank::default(), bounds, bytes)
     }
 
     /// Loads the output of `read_chunk_part` if it is the chunk's next part. Returns true if that
@@ -170,38 +191,37 @@ impl Loader {
     pub fn load_chunk_part(
         &self,
         chunk_id: ChunkId,
-        first_offset: u32,
-        upper_bound: LogIndex,
-        bytes: &[u8],
-    ) -> Result<bool, SnapshotError> {
-        self.load_bytes(chunk_id, Some(first_offset), upper_bound, bytes)
-    }
-
-    /// Without a `part_offset`, `bytes` must be the whole chunk.
-    fn load_bytes(
-        &self,
-        chunk_id: ChunkId,
-        part_offset: Option<u32>,
-        upper_bound: LogIndex,
+        first_rank: KeyRank,
+        bounds: PartBounds,
         bytes: &[u8],
     ) -> Result<bool, SnapshotError> {
         let slots = self.manifest.get_slots(chunk_id)?;
-        let first_offset = part_offset.unwrap_or(0);
         let malformed = |reason| SnapshotError::MalformedChunk { chunk_id, reason };
         self.ledger
-            .load_once(chunk_id, first_offset, upper_bound, || {
+            .load_once(chunk_id, first_rank, bounds.upper_bound, || {
                 let graph_result = match chunk_id {
                     ChunkId::Documents { stripe_index, .. } => {
-                        let missing_slots = slots.start + first_offset..slots.end;
-                        let end = (self.documents)
-                            .load_slots(stripe_index, missing_slots, part_offset.is_some(), bytes)
+                        let id_map = self.id_map.as_ref().expect("the manifest lists labels");
+                        (self
+                            .documents
+                            .load_slots(stripe_index, slots, bytes, id_map))
+                        .map_err(malformed)?;
+                        return Ok(ChunkState::Loaded);
+                    }
+                    ChunkId::KeyRange { stripe_index, .. } => {
+                        let ranks = self.manifest.get_key_ranks(stripe_index, slots);
+                        let end = bounds
+                            .next_rank
+                            .map_or(ranks.end, |rank| rank.min(ranks.end));
+                        let ranks = ranks.start.max(first_rank)..end;
+                        (self.documents)
+                            .load_key_range(chunk_id, ranks, bytes, &self.tables)
                             .map_err(malformed)?;
-                        return Ok(match end == slots.end {
-                            true => ChunkState::Loaded,
-                            false => ChunkState::Missing {
-                                loaded_slot_count: end - slots.start,
-                            },
-                        });
+                        if let Some(next_rank) = bounds.next_rank {
+                            return Ok(ChunkState::Missing { next_rank });
+                        }
+                        self.documents.finish_chunk();
+                        return Ok(ChunkState::Loaded);
                     }
                     _ if bytes.is_empty() => return Ok(ChunkState::Dropped),
                     ChunkId::Vectors { table_id, .. } => {
@@ -255,11 +275,12 @@ impl Loader {
         let ChunkId::Vectors { table_id, .. } = chunk_id else {
             return Err(SnapshotError::UnknownChunk(chunk_id));
         };
-        self.ledger.load_once(chunk_id, 0, upper_bound, || {
-            let graph = self.get_graph(table_id);
-            import_vectors(self.get_table(table_id), graph.as_deref(), slots, fill)?;
-            Ok(ChunkState::Loaded)
-        })
+        self.ledger
+            .load_once(chunk_id, KeyRank::default(), upper_bound, || {
+                let graph = self.get_graph(table_id);
+                import_vectors(self.get_table(table_id), graph.as_deref(), slots, fill)?;
+                Ok(ChunkState::Loaded)
+            })
     }
 
     /// Reproduces a loaded chunk for another loader, as [`crate::ExportSnapshot::read_chunk`] would.
@@ -268,7 +289,9 @@ impl Loader {
         chunk_id: ChunkId,
         output: &mut Vec<u8>,
     ) -> Result<LogIndex, SnapshotError> {
-        self.read_chunk_part(chunk_id, ChunkPart::WHOLE, output)
+        Ok(self
+            .read_chunk_part(chunk_id, ChunkPart::WHOLE, output)?
+            .upper_bound)
     }
 
     /// The counterpart of [`crate::ExportSnapshot::read_chunk_part`].
@@ -277,22 +300,24 @@ impl Loader {
         chunk_id: ChunkId,
         part: ChunkPart,
         output: &mut Vec<u8>,
-    ) -> Result<LogIndex, SnapshotError> {
+    ) -> Result<PartBounds, SnapshotError> {
         output.clear();
+        let mut next_rank = None;
         let slots = self.manifest.get_slots(chunk_id)?;
         match (self.ledger.get_state(chunk_id), chunk_id) {
             (ChunkState::Missing { .. } | ChunkState::Damaged, _) => {
                 return Err(SnapshotError::MissingChunk(chunk_id));
             }
             (ChunkState::Dropped, _) => {}
-            (_, ChunkId::Documents { stripe_index, .. }) => {
-                self.documents
-                    .export_part(stripe_index, part.select_slots(slots), part, output)?;
+            (_, ChunkId::Documents { .. } | ChunkId::Labels { .. }) => {
+                return Err(SnapshotError::UnknownChunk(chunk_id));
+            }
+            (_, ChunkId::KeyRange { .. }) => {
+                next_rank = self.documents.export_key_range(chunk_id, part, output)?;
             }
             (
                 _,
-                ChunkId::Labels { table_id, .. }
-                | ChunkId::Links { table_id, .. }
+                ChunkId::Links { table_id, .. }
                 | ChunkId::Vectors { table_id, .. }
                 | ChunkId::Codes { table_id, .. }
                 | ChunkId::Checksums { table_id, .. },
@@ -308,20 +333,10 @@ impl Loader {
                 )?;
             }
         }
-        Ok(self.ledger.get_upper_bound())
-    }
-
-    /// Discards documents and labels, to load them from the store that reissued the manifest.
-    /// The other sections stay loaded.
-    pub fn restart_documents(&mut self, reissued_manifest: Manifest) -> Result<(), SnapshotError> {
-        if reissued_manifest.get_cursor() != self.manifest.get_cursor() {
-            return Err(SnapshotError::OtherHistory);
-        }
-        Arc::make_mut(&mut self.manifest.0).documents = reissued_manifest.0.documents.clone();
-        self.ledger = self.ledger.restart_documents(&self.manifest);
-        let documents = DocumentLoader::new(self.layout, &self.manifest);
-        drop_in_background(std::mem::replace(&mut self.documents, documents));
-        Ok(())
+        Ok(PartBounds {
+            upper_bound: self.ledger.get_upper_bound(),
+            next_rank,
+        })
     }
 
     /// Renumbers the labels. A missing documents, vectors or checksums chunk is an error; missing
@@ -331,22 +346,25 @@ impl Loader {
             let error = SnapshotError::MissingChunk(chunk_id);
             if matches!(
                 chunk_id,
-                ChunkId::Documents { .. } | ChunkId::Vectors { .. } | ChunkId::Checksums { .. }
+                ChunkId::Documents { .. }
+                    | ChunkId::KeyRange { .. }
+                    | ChunkId::Vectors { .. }
+                    | ChunkId::Checksums { .. }
             ) {
                 return Err(error);
             }
             self.graph_damage.get_or_init(|| error.to_string());
         }
-        let (keyspace, id_map) = self.documents.finish();
+        let keyspace = self.documents.finish();
         if self.options.fail_renumbering {
             self.graph_damage
                 .get_or_init(|| "the failpoint made renumbering fail".to_owned());
-        } else {
+        } else if let Some(id_map) = &self.id_map {
             self.tables
                 .iter()
                 .for_each(|table| id_map.renumber_labels(table));
         }
-        drop_in_background(id_map);
+        drop_in_background(self.id_map);
         let graph_damage = self.graph_damage.get();
         graph_damage.inspect(|reason| tracing::warn!(reason, "the snapshot's graph is unusable"));
         let (cursor, catalog) = (self.manifest.get_cursor(), self.manifest.0.catalog.clone());

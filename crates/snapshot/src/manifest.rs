@@ -8,7 +8,7 @@
 
 use crate::chunk::Extent;
 use crate::sections::CHECKSUM_BYTES;
-use crate::{ChunkId, GraphHeader, SnapshotError};
+use crate::{ChunkId, GraphHeader, KeyRank, SnapshotError};
 use serde::{Deserialize, Serialize, Serializer};
 use std::ops::Range;
 use std::sync::Arc;
@@ -54,18 +54,20 @@ pub(crate) struct GraphLayout {
 /// Selects the chunks of a manifest. Version 1 stores the first two as a `bool`.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Scope {
-    /// Documents, labels, links and vectors. The loader computes codes and checksums.
-    Complete,
+    /// A checkpoint of versions 1 to 3: like `Complete`, with documents and labels instead of key ranges.
+    CompleteWithLabels,
     LinksOnly,
     /// Like `Complete`, with codes and checksums for the vectors of each table that has codes.
     FirstStage,
     /// The second stage, which any store with all vectors can supply, whatever its graph.
     VectorsOnly,
+    /// Key ranges, links and vectors. The loader computes codes and checksums.
+    Complete,
 }
 
 impl Scope {
     pub fn has_documents(self) -> bool {
-        matches!(self, Self::Complete | Self::FirstStage)
+        !matches!(self, Self::LinksOnly | Self::VectorsOnly)
     }
 }
 
@@ -122,9 +124,15 @@ impl Manifest {
                 .collect();
             keys.sort_by_key(|&(index, stripe_index)| (index, stripe_index % 4, stripe_index));
             chunk_ids.extend(keys.into_iter().map(|(chunk_index, stripe_index)| {
-                ChunkId::Documents {
-                    stripe_index,
-                    chunk_index,
+                match self.has_labels() {
+                    true => ChunkId::Documents {
+                        stripe_index,
+                        chunk_index,
+                    },
+                    false => ChunkId::KeyRange {
+                        stripe_index,
+                        chunk_index,
+                    },
                 }
             }));
         }
@@ -141,6 +149,20 @@ impl Manifest {
             .locate_chunk(chunk_id)
             .ok_or(SnapshotError::UnknownChunk(chunk_id))?
             .1)
+    }
+
+    /// Returns the keys of the key range that has `slots`. The slots of a stripe stand for equal parts
+    /// of its hashes.
+    pub(crate) fn get_key_ranks(&self, stripe_index: u32, slots: Range<u32>) -> Range<KeyRank> {
+        let slot_count = self.0.documents.stripes[stripe_index as usize].row_count;
+        let get_rank = |slot| {
+            let stripe_hash = (u64::from(slot) << u32::BITS) / u64::from(slot_count);
+            KeyRank::from_key_hash(
+                self.get_origin_layout()
+                    .get_first_hash(stripe_index, stripe_hash),
+            )
+        };
+        get_rank(slots.start)..get_rank(slots.end)
     }
 
     /// Exact except for documents, which count with the mean size in their stripe. The estimates of all chunks add up to [`Self::get_total_bytes`].
@@ -207,6 +229,10 @@ impl Manifest {
     fn iterate_graph_headers(&mut self) -> impl Iterator<Item = &mut GraphHeader> {
         let tables = Arc::make_mut(&mut self.0).tables.iter_mut();
         tables.filter_map(|table| Some(&mut table.graph.as_mut()?.header))
+    }
+
+    pub fn has_labels(&self) -> bool {
+        self.0.scope == Scope::CompleteWithLabels
     }
 
     pub fn is_vectors_only(&self) -> bool {
@@ -327,7 +353,9 @@ impl Manifest {
             _ if self.is_vectors_only() && !matches!(chunk_id, ChunkId::Vectors { .. }) => None,
             ChunkId::Links { table_id, .. } => Some(find_table(table_id)?.graph.as_ref()?.links),
             _ if self.0.scope == Scope::LinksOnly => None,
-            ChunkId::Documents { stripe_index, .. } => {
+            ChunkId::Documents { .. } | ChunkId::Labels { .. } if !self.has_labels() => None,
+            ChunkId::KeyRange { .. } if self.has_labels() => None,
+            ChunkId::Documents { stripe_index, .. } | ChunkId::KeyRange { stripe_index, .. } => {
                 self.0.documents.stripes.get(stripe_index as usize).copied()
             }
             ChunkId::Labels { table_id, .. } => Some(find_table(table_id)?.labels),

@@ -1,4 +1,5 @@
-//! Renumbers labels in place, from the origin's document ids to this store's.
+//! Renumbers the labels of a checkpoint of versions 1 to 3 in place, from the origin's document ids to
+//! this store's. Its documents chunks have one entry for each slot, so they give the origin's ids.
 //!
 //! Links hold node ids and are never rewritten. The only temporary memory is the [`IdMap`], of
 //! 8 bytes per document.
@@ -46,17 +47,13 @@ impl IdMap {
         }
     }
 
-    pub fn get_entry_count(&self) -> usize {
-        self.stripe_offsets[self.stripe_offsets.len() - 1]
-    }
-
     pub fn insert_id(&self, address: OriginSlotAddress, id: DocumentId) {
         self.find_entry(address)
             .inspect(|entry| entry.store(id.to_label(), Relaxed));
     }
 
     #[inline]
-    pub fn find_id(&self, address: OriginSlotAddress) -> Option<DocumentId> {
+    fn find_id(&self, address: OriginSlotAddress) -> Option<DocumentId> {
         DocumentId::from_label(self.find_entry(address)?.load(Relaxed))
     }
 

@@ -27,9 +27,6 @@ pub(crate) fn export_table_chunk(
     let is_within = |slot_count| (slots.end <= slot_count).then_some(());
     is_within(table.get_slot_count()).ok_or(SnapshotError::UnknownChunk(chunk_id))?;
     match (chunk_id, graph) {
-        (ChunkId::Labels { .. }, _) => {
-            (table.labels).export_bytes(slots.start as usize..slots.end as usize, output);
-        }
         (ChunkId::Links { .. }, Some(graph)) => {
             is_within(graph.get_counts().slot_count)
                 .ok_or(SnapshotError::UnknownChunk(chunk_id))?;
@@ -47,7 +44,8 @@ pub(crate) fn export_table_chunk(
             let fingerprints = slots.map(|slot| table.vectors.peek_fingerprint(NodeId(slot)));
             output.extend(fingerprints.flat_map(<[u8; CHECKSUM_BYTES]>::from));
         }
-        (ChunkId::Links { .. } | ChunkId::Codes { .. } | ChunkId::Documents { .. }, _) => {}
+        (ChunkId::Links { .. } | ChunkId::Codes { .. }, None)
+        | (ChunkId::Documents { .. } | ChunkId::Labels { .. } | ChunkId::KeyRange { .. }, _) => {}
     }
     Ok(())
 }

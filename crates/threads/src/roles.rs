@@ -46,8 +46,6 @@ pub const LOG_OUTPUT: Role = Role("log-output", Normal, Dynamic);
 pub(crate) const SPAWNER: Role = Role("spawner", Normal, Fixed(1));
 /// Copies documents for a sync under the publish lock, on half of the cores and at most 8.
 pub const TRANSFER_EXPORT: Role = Role("transfer-export", Normal, PerCore(|n| n.div_ceil(2).min(8)));
-/// Measures round trips, to which a wait for a core would add.
-pub const TRANSFER_PACER: Role = Role("transfer-pacer", Normal, Fixed(1));
 /// One incoming connection, which issues a manifest, relays chunks or becomes `TRANSFER_DONOR`.
 /// A chunk stays in one core's cache, and blocking delays no other connection.
 pub const TRANSFER_SERVE: Role = Role("transfer-serve", Normal, Dynamic);

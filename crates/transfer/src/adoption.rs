@@ -1,7 +1,7 @@
 //! Fetches only the links of the shared graph, for a store that has exact documents and vectors.
 
 use crate::protocol::JoinRequest;
-use crate::round::ChunkSink;
+use crate::sink::ChunkSink;
 use crate::{Fetch, Transfer, TransferError};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -32,13 +32,13 @@ impl Transfer {
         self: &Arc<Self>,
         store: Arc<Store>,
     ) -> Result<(), TransferError> {
-        let mut swarm = self.join_swarm(JoinRequest::Links, None).await?;
+        let swarm = self.join_swarm(JoinRequest::Links).await?;
         // The manifest's cursor is before or after the store's, depending on which node lags.
         let manifest_index = swarm.grant.manifest.get_cursor().log_index;
         let _lease = self
             .log
             .acquire_lease(manifest_index.min(store.get_cursor().log_index).max(1));
-        let loader = LinkLoader::new(swarm.receive_manifest().await?)?;
+        let loader = LinkLoader::new(swarm.fetch_manifest(&self.transport).await?)?;
         let fetch = Fetch::new(self.clone(), swarm, ChunkSink::Links(Box::new(loader)));
         let ChunkSink::Links(loader) = fetch.fill_sink().await? else {
             unreachable!("the fetch was created with a link loader");

@@ -1,5 +1,5 @@
 //! Chunk buffers that the connections between members share. A member has a connection to and from
-//! every other one, and few of them carry a chunk at a time.
+//! each peer, and few of them carry a chunk at a time.
 
 use crate::unfair_mutex::UnfairMutex;
 

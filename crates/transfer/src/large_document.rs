@@ -2,20 +2,19 @@
 //!
 //! The sender announces the checksum that the document has at one instant, and then copies it slice
 //! by slice. If the slices have another checksum, a log entry after the manifest has changed the
-//! slot. The receiver then loads a free slot, and its redo writes the document.
+//! document. The receiver then skips it, and its redo writes it.
 
 use crate::TransferError;
 use crate::buffer_pool::MAX_PART_BYTES;
 use crate::protocol::{
     Payload, RECEIVE_TIMEOUT, SEND_TIMEOUT, receive_chunk_bytes, send_chunk_bytes,
 };
+use crate::receive_window::ReceiveWindow;
 use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
 use vecgraft_model::LogIndex;
+use vecgraft_store::LargeDocument;
 use vecgraft_transport::{PeerConnection, TransportError};
-
-/// The entry of a documents chunk for a free slot: an empty string.
-const FREE_SLOT_ENTRY: &[u8] = &[0];
 
 /// Follows the bytes of a large document.
 #[derive(Serialize, Deserialize)]
@@ -24,26 +23,25 @@ struct Trailer {
     has_changed: bool,
 }
 
-/// `read_slice(offset, buffer)` copies up to `MAX_PART_BYTES` of the slot's current entry, and
+/// `read_slice(offset, buffer)` copies up to `MAX_PART_BYTES` of the document's current entry, and
 /// returns their upper bound.
 pub async fn send_large_document(
     connection: &mut PeerConnection,
-    payload: Payload,
+    document: LargeDocument,
     buffer: &mut Vec<u8>,
-    get_max_burst_bytes: impl Fn() -> usize,
     read_slice: impl Fn(usize, &mut Vec<u8>) -> Result<LogIndex, TransferError>,
 ) -> Result<(), TransferError> {
-    let byte_count = payload.byte_count as usize;
+    let byte_count = document.byte_count;
     let (mut digest, mut upper_bound) = (Digest::new(CrcAlgorithm::Crc32Iscsi), 0);
     for offset in (0..byte_count).step_by(MAX_PART_BYTES) {
         upper_bound = read_slice(offset, buffer)?;
         buffer.resize(MAX_PART_BYTES.min(byte_count - offset), 0);
         digest.update(buffer);
-        send_chunk_bytes(connection, buffer, get_max_burst_bytes()).await?;
+        send_chunk_bytes(connection, buffer).await?;
     }
     let trailer = Trailer {
         upper_bound,
-        has_changed: digest.finalize() != u64::from(payload.checksum),
+        has_changed: digest.finalize() != u64::from(document.checksum),
     };
     Ok(connection.send_unless_idle(&trailer, SEND_TIMEOUT).await?)
 }
@@ -51,11 +49,17 @@ pub async fn send_large_document(
 /// Returns the entry to load, and its upper bound.
 pub async fn receive_large_document(
     connection: &mut PeerConnection,
-    payload: Payload,
+    window: &mut ReceiveWindow,
+    document: LargeDocument,
     record_progress: impl Fn(),
 ) -> Result<(Vec<u8>, LogIndex), TransferError> {
     let mut entry = Vec::new();
-    let result = receive_chunk_bytes(connection, payload, &mut entry, record_progress).await;
+    let payload = Payload {
+        byte_count: document.byte_count as u64,
+        checksum: document.checksum,
+    };
+    let result =
+        receive_chunk_bytes(connection, window, payload, &mut entry, record_progress).await;
     let mismatch = match result {
         Ok(_) => None,
         Err(error @ TransferError::Transport(TransportError::ChecksumMismatch { .. })) => {
@@ -65,7 +69,7 @@ pub async fn receive_large_document(
     };
     let trailer: Trailer = connection.receive_unless_idle(RECEIVE_TIMEOUT).await?;
     match mismatch {
-        _ if trailer.has_changed => Ok((FREE_SLOT_ENTRY.to_vec(), trailer.upper_bound)),
+        _ if trailer.has_changed => Ok((Vec::new(), trailer.upper_bound)),
         Some(error) => Err(error),
         None => Ok((entry, trailer.upper_bound)),
     }

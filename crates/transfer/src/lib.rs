@@ -1,8 +1,7 @@
 //! Moves a snapshot's chunks from serving nodes to syncing nodes.
 //!
-//! * The *origin* is the serving node that issued the manifest. Documents and labels depend on its
-//!   shard layout, so no other serving node can supply them.
-//! * A *donor* is any serving node on the same history. It supplies every other chunk.
+//! * The *origin* is the serving node that issued the manifest. It introduces the members to each other.
+//! * A *donor* is any serving node on the same history, the origin included. It supplies every chunk.
 //! * A *relay* is a syncing node. It supplies every chunk that it has loaded.
 //! * A *swarm* is one manifest and the syncing nodes, its *members*, that share it.
 //!
@@ -14,23 +13,25 @@
 
 mod adoption;
 mod buffer_pool;
-mod connection_budget;
-mod delay_probe;
+mod chunk_sender;
+mod chunk_source;
 mod error;
 mod fetch;
+mod join;
 mod large_document;
-mod pacer;
+mod member;
 mod packing;
+mod planning;
 mod protocol;
-mod rate_controller;
-mod round;
-mod schedule;
+mod receive_window;
 mod scrub;
 mod second_stage;
 mod serve;
+mod sink;
 mod swarm;
 mod transfer;
 mod unfair_mutex;
+mod vector_installer;
 mod worker;
 
 pub use error::TransferError;

@@ -1,4 +1,4 @@
-//! Leaves the unused high bits of links and labels off the wire. Both are 32-bit words, of which a
+//! Leaves the unused high bits of links off the wire. They are 32-bit words, of which a
 //! table of 20 million slots needs 25.
 //!
 //! ```text
@@ -16,7 +16,7 @@ const BLOCK_WORD_COUNT: usize = BitPacker4x::BLOCK_LEN;
 const BLOCK_BYTES: usize = BLOCK_WORD_COUNT * size_of::<u32>();
 
 pub fn is_packable(chunk_id: ChunkId) -> bool {
-    matches!(chunk_id, ChunkId::Links { .. } | ChunkId::Labels { .. })
+    matches!(chunk_id, ChunkId::Links { .. })
 }
 
 /// Replaces `chunk` by its packed form, in place. A chunk in which a word needs all 32 bits is left

@@ -1,19 +1,22 @@
 //! Messages of the transfer service. The transport's wire version covers them.
 //!
 //! ```text
-//! join connection:        Hello::Join -> JoinReply, followed by the graph headers of a grant,
-//!                         then () each HEARTBEAT_INTERVAL until the member is finished
+//! join connection:        Hello::Join -> JoinReply, then from a tracked member
+//!                         () each HEARTBEAT_INTERVAL until it is finished
+//! header connection:      Hello::GraphHeaders -> for each graph a HeaderReply and the header's bytes
 //! chunk connection:       Hello::Read -> ReadReply, after `NeedsManifest`: Manifest -> ReadReply,
 //!                         then repeatedly
 //!                         ChunkRequest -> ChunkReply, followed by the chunk's bytes if it has any
 //! scrub connection:       Hello::Scrub -> ScrubReply
-//! probe connection:       Hello::Probe, then repeatedly the receiver's rate: u64 -> ()
 //! ```
 //!
-//! Every manifest in a message is an outline. A `JoinReply` and a graph header's `Payload` are sent as
+//! Every manifest in a message is an outline. A `JoinReply` and a `HeaderReply` are sent as
 //! `Some`, after a `None` for each `HEARTBEAT_INTERVAL` for which the sender is busy with them.
 
 use crate::TransferError;
+use crate::planning::member_list::Introduction;
+use crate::planning::{SourceRole, SwarmId};
+use crate::receive_window::ReceiveWindow;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::future::Future;
@@ -22,8 +25,8 @@ use std::pin::pin;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::task::AbortOnDropHandle;
-use vecgraft_model::{LogIndex, NodeAddress};
-use vecgraft_store::{ChunkId, Manifest, SnapshotError};
+use vecgraft_model::NodeAddress;
+use vecgraft_store::{ChunkId, KeyRank, LargeDocument, Manifest, PartBounds, SnapshotError};
 use vecgraft_transport::{PeerConnection, TransportError};
 
 /// A receiver abandons a connection on which no byte has arrived for this long.
@@ -33,8 +36,6 @@ pub const SEND_TIMEOUT: Duration = Duration::from_secs(15);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The receive buffer grows by at most this much ahead of the bytes that have arrived.
 const MAX_BUFFER_GROWTH_BYTES: usize = 4 << 20;
-
-pub type SwarmId = u64;
 
 #[derive(Serialize, Deserialize)]
 pub enum Hello {
@@ -48,11 +49,12 @@ pub enum Hello {
     },
     /// The sender loaded a snapshot that was damaged although every chunk passed its checksum.
     Scrub,
-    /// The sender is a donor that measures the queue on its link.
-    Probe,
+    GraphHeaders {
+        swarm_id: SwarmId,
+    },
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum JoinRequest {
     /// Asks for a recent first-stage manifest, shared with the other nodes that are syncing now.
     Snapshot,
@@ -60,44 +62,46 @@ pub enum JoinRequest {
     Links,
     /// Asks for a manifest that lists vectors only, shared with other nodes if `is_shared`.
     Vectors { is_shared: bool },
-    /// Asks the node to become the origin of a manifest whose origin was lost.
-    Resume(Manifest),
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct JoinGrant {
     pub swarm_id: SwarmId,
     pub manifest: Manifest,
-    /// Each follows as a `Payload` and its bytes. There are none unless the member loads graphs anew.
+    /// There are none unless the member loads graphs anew.
     pub graph_header_count: usize,
-    /// The members that joined earlier. Later ones introduce themselves with [`Hello::Read`].
-    pub members: Vec<NodeAddress>,
+    pub introduction: Introduction,
 }
 
 pub type JoinReply = Result<JoinGrant, Refusal>;
+pub type HeaderReply = Result<Payload, Refusal>;
 pub type ScrubReply = Result<(), Refusal>;
 
 #[derive(Serialize, Deserialize)]
 pub enum ReadReply {
-    Accepted(SourceRole),
+    /// The members from which a relay fetches. It precedes the relay's decision.
+    Peers(Vec<NodeAddress>),
+    Accepted(ReadGrant),
     /// The node is neither the origin nor a member of the swarm, and serves no other connection of it.
     NeedsManifest,
     Refused(Refusal),
 }
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
-pub enum SourceRole {
-    Origin,
-    Donor,
-    Relay,
+#[derive(Serialize, Deserialize)]
+pub struct ReadGrant {
+    pub role: SourceRole,
+    /// The connection's round trip without the queue on the sender's link.
+    pub base_round_trip: Duration,
+    /// As in a [`ChunkReply`].
+    pub announced_indexes: Vec<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("it is not serving")]
     NotServing,
-    #[error("it has reached its limit of {max_connection_count} chunk connections")]
-    Busy { max_connection_count: usize },
+    #[error("it has reached its limit of receivers; retry_delay is {retry_delay:?}")]
+    Busy { retry_delay: Duration },
     /// The node's state cannot supply this manifest or chunk, or not yet.
     #[error("{0}")]
     Unavailable(String),
@@ -110,30 +114,38 @@ impl From<SnapshotError> for Refusal {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct ChunkRequest {
-    /// `None` only asks what a relay has acquired, and keeps the connection open.
-    pub chunk_id: Option<ChunkId>,
-    /// The slots of a documents chunk that the receiver has already.
-    pub first_offset: u32,
+pub enum ChunkRequest {
+    Part(PartRequest),
+    /// Waits briefly for a relay to load a chunk, and keeps the connection open.
+    Poll,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PartRequest {
+    pub chunk_id: ChunkId,
+    /// The chunk's index in the transfer order.
+    pub chunk_index: u32,
+    /// The receiver has the documents of a key range before this rank.
+    pub first_rank: KeyRank,
+    pub needs_offer: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct ChunkReply {
-    /// Chunks that a relay has loaded since its last reply, as indexes into the transfer order.
-    pub acquired_indexes: Vec<u32>,
+    /// The chunks that a relay has loaded since its last reply, or that a donor offers.
+    pub announced_indexes: Vec<u32>,
     pub chunk: Result<Option<ChunkHeader>, Refusal>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum ChunkHeader {
-    /// A chunk, or a part of a documents chunk.
+    /// A chunk, or a part of a key range.
     Part {
-        /// The bytes hold no effect of a later log entry.
-        upper_bound: LogIndex,
+        bounds: PartBounds,
         payload: Payload,
     },
-    /// The next slot of a documents chunk alone. See `large_document.rs`.
-    LargeDocument(Payload),
+    /// The next document of a key range alone. See `large_document.rs`.
+    LargeDocument(LargeDocument),
 }
 
 /// Describes raw bytes that follow a message.
@@ -183,12 +195,10 @@ pub fn keep_membership(mut connection: PeerConnection) -> AbortOnDropHandle<()> 
 /// Receives a reply that heartbeats may precede.
 pub async fn receive_after_heartbeats<Reply: DeserializeOwned>(
     connection: &mut PeerConnection,
-    record_progress: impl Fn(),
 ) -> Result<Reply, TransferError> {
     loop {
-        match connection.receive_unless_idle(RECEIVE_TIMEOUT).await? {
-            Some(reply) => return Ok(reply),
-            None => record_progress(),
+        if let Some(reply) = connection.receive_unless_idle(RECEIVE_TIMEOUT).await? {
+            return Ok(reply);
         }
     }
 }
@@ -204,11 +214,9 @@ pub fn describe_content(manifest: &Manifest) -> &'static str {
 pub async fn send_chunk_bytes(
     connection: &mut PeerConnection,
     mut bytes: &[u8],
-    max_burst_bytes: usize,
 ) -> Result<(), TransferError> {
     while !bytes.is_empty() {
-        let burst = &bytes[..bytes.len().min(max_burst_bytes)];
-        match limit_duration(SEND_TIMEOUT, connection.write_burst(burst)).await? {
+        match limit_duration(SEND_TIMEOUT, connection.write(bytes)).await? {
             0 => return Err(TransportError::Closed.into()),
             written_bytes => bytes = &bytes[written_bytes..],
         }
@@ -219,6 +227,7 @@ pub async fn send_chunk_bytes(
 /// Reads and checks the bytes that `payload` describes. `buffer` never shrinks, so it is zeroed once.
 pub async fn receive_chunk_bytes<'buffer>(
     connection: &mut PeerConnection,
+    window: &mut ReceiveWindow,
     payload: Payload,
     buffer: &'buffer mut Vec<u8>,
     record_progress: impl Fn(),
@@ -232,7 +241,10 @@ pub async fn receive_chunk_bytes<'buffer>(
         }
         match limit_duration(RECEIVE_TIMEOUT, connection.read(&mut buffer[offset..end])).await? {
             0 => return Err(TransportError::Closed.into()),
-            read_bytes => offset += read_bytes,
+            read_bytes => {
+                offset += read_bytes;
+                window.record_bytes(connection, read_bytes)?;
+            }
         }
         record_progress();
     }

@@ -3,11 +3,12 @@
 //! The receiver's digests cannot tell which chunk was wrong, so it asks every donor to check its
 //! own memory. A damaged one then refuses to send chunks. See `journal/damaged-donors.md`.
 
-use crate::protocol::{Hello, RECEIVE_TIMEOUT, Refusal, ScrubReply};
+use crate::protocol::{Hello, RECEIVE_TIMEOUT, ScrubReply};
 use crate::{Transfer, TransferError};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
+use vecgraft_model::NodeStatus;
 use vecgraft_store::SnapshotError;
 use vecgraft_transport::Service;
 
@@ -18,7 +19,7 @@ impl Transfer {
     /// Asks every serving node to check its memory, and waits for the results.
     pub async fn scrub_donors(self: &Arc<Self>) {
         let mut requests = JoinSet::new();
-        for address in self.list_donors(false) {
+        for NodeStatus { address, .. } in self.list_serving_nodes() {
             let transfer = self.clone();
             requests.spawn(async move {
                 if let Err(error) = transfer.request_scrub(&address).await {
@@ -40,7 +41,7 @@ impl Transfer {
 
     /// Blocks the calling thread. Requests that arrive during a scrub share its result.
     pub(crate) fn scrub_store(&self) -> ScrubReply {
-        let store = self.host.get_donor_store().ok_or(Refusal::NotServing)?;
+        let store = self.get_donor_store(false)?;
         let Some(_guard) = self.scrub_lock.try_lock() else {
             drop(self.scrub_lock.lock());
             return Ok(store.check_memory_damage().map_err(SnapshotError::from)?);

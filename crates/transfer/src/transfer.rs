@@ -1,33 +1,32 @@
 //! A node's entry point for sending and fetching snapshots.
 
-use crate::pacer::Pacer;
-use crate::protocol::{
-    Hello, JoinGrant, JoinReply, JoinRequest, RECEIVE_TIMEOUT, receive_after_heartbeats,
-    receive_chunk_bytes,
-};
-use crate::round::{ChunkSink, Round};
-use crate::serve::{COPY_BUDGET_BYTES, MAX_DONOR_CONNECTION_COUNT, serve_peer};
+use crate::member::Member;
+use crate::planning::SwarmId;
+use crate::planning::admission::Admission;
+use crate::protocol::{JoinRequest, Refusal};
+use crate::receive_window::SendPaths;
+use crate::serve::{COPY_BUDGET_BYTES, serve_peer};
+use crate::sink::ChunkSink;
 use crate::swarm::SwarmRegistry;
+use crate::unfair_mutex::UnfairMutex;
 use crate::{Fetch, TransferError};
-use bytes::Bytes;
 use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
-use tokio::sync::Semaphore;
+use tokio::sync::{RwLock, Semaphore};
 use vecgraft_log::Log;
-use vecgraft_model::{NodeAddress, NodeRole, NodeStatus, ServingState, SyncProgress};
+use vecgraft_model::{NodeAddress, NodeStatus, SyncProgress};
 use vecgraft_store::{Loader, LoaderOptions, Manifest, SnapshotError, Store, StoreOptions};
 use vecgraft_threads::roles;
-use vecgraft_transport::{IncomingPeer, PeerConnection, Service, Transport};
+use vecgraft_transport::{IncomingPeer, Transport};
 
-/// A node that lags more is the last choice: the log after its manifest may be purged elsewhere.
-const MAX_PREFERRED_LAG_MS: u64 = 2000;
-
-/// What a transfer needs from its node. Both methods are called often and must not block.
+/// What a transfer needs from its node. The methods are called often and must not block.
 pub trait TransferHost: Send + Sync {
     /// Returns the store if it is verified and has all vectors.
-    fn get_donor_store(&self) -> Option<Arc<Store>>;
+    fn get_complete_store(&self) -> Option<Arc<Store>>;
+    /// Returns the store if it serves reads. It may lack vectors.
+    fn get_serving_store(&self) -> Option<Arc<Store>>;
     fn list_nodes(&self) -> Vec<NodeStatus>;
 }
 
@@ -37,36 +36,19 @@ pub struct Transfer {
     pub(crate) log: Arc<Log>,
     pub(crate) host: Arc<dyn TransferHost>,
     pub(crate) swarms: SwarmRegistry,
-    pub(crate) connection_permits: Arc<Semaphore>,
+    /// One for each stage, so that nodes which serve already take no slot from those that do not.
+    admissions: [UnfairMutex<Admission>; 2],
+    pub(crate) send_paths: SendPaths,
+    /// Until then this node counts as sending a first stage.
+    pub(crate) first_stage_deadline: UnfairMutex<Instant>,
     /// One permit for each byte.
     pub(crate) copy_budget: Semaphore,
     pub(crate) document_export_pool: rayon::ThreadPool,
-    pub(crate) pacer: Pacer,
     pub(crate) scrub_lock: Mutex<()>,
-    /// The latest round, and when its fetch began.
-    round: Mutex<(Weak<Round>, Instant)>,
-}
-
-pub(crate) struct JoinedSwarm {
-    pub origin_address: NodeAddress,
-    pub grant: JoinGrant,
-    pub connection: PeerConnection,
-}
-
-impl JoinedSwarm {
-    /// Receives the graph headers that follow the grant, and returns its manifest with them.
-    pub async fn receive_manifest(&mut self) -> Result<Manifest, TransferError> {
-        let mut headers = Vec::new();
-        for _ in 0..self.grant.graph_header_count {
-            let payload = receive_after_heartbeats(&mut self.connection, || {}).await?;
-            let mut header = Vec::new();
-            receive_chunk_bytes(&mut self.connection, payload, &mut header, || {}).await?;
-            headers.push(Bytes::from(header).into());
-        }
-        let mut manifest = self.grant.manifest.clone();
-        manifest.put_graph_headers(headers);
-        Ok(manifest)
-    }
+    /// Held exclusively from a request for a snapshot until its graph headers can be relayed.
+    pub(crate) join_lock: RwLock<()>,
+    /// The state of the latest fetch.
+    pub(crate) member: Mutex<Weak<Member>>,
 }
 
 impl Transfer {
@@ -79,17 +61,19 @@ impl Transfer {
     ) -> Arc<Self> {
         let export_pool = roles::TRANSFER_EXPORT.create_pool();
         Arc::new(Self {
-            pacer: Pacer::start(transport.clone()).expect("cannot start the pacer thread"),
             address,
             transport,
             log,
             host,
             swarms: SwarmRegistry::default(),
-            connection_permits: Arc::new(Semaphore::new(MAX_DONOR_CONNECTION_COUNT)),
+            admissions: std::array::from_fn(|_| UnfairMutex::new(Admission::for_donor())),
+            send_paths: SendPaths::default(),
+            first_stage_deadline: UnfairMutex::new(Instant::now()),
             copy_budget: Semaphore::new(COPY_BUDGET_BYTES),
             document_export_pool: export_pool.expect("cannot start the document export threads"),
             scrub_lock: Mutex::default(),
-            round: Mutex::new((Weak::new(), Instant::now())),
+            join_lock: RwLock::default(),
+            member: Mutex::default(),
         })
     }
 
@@ -113,13 +97,14 @@ impl Transfer {
         store_options: StoreOptions,
         loader_options: LoaderOptions,
     ) -> Result<Fetch, TransferError> {
-        let mut swarm = self.join_swarm(JoinRequest::Snapshot, None).await?;
+        let _guard = self.join_lock.write().await;
+        let swarm = self.join_swarm(JoinRequest::Snapshot).await?;
         let result = swarm.grant.manifest.check_memory_limit(&store_options);
         if !matches!(result, Err(SnapshotError::InsufficientMemory { required_bytes, .. }) if required_bytes <= loader_options.min_memory_limit_bytes)
         {
             result?;
         }
-        let manifest = swarm.receive_manifest().await?;
+        let manifest = swarm.fetch_manifest(&self.transport).await?;
         let loader = Loader::new(store_options, loader_options, manifest)?;
         Ok(Fetch::new(
             self.clone(),
@@ -130,90 +115,30 @@ impl Transfer {
 
     /// Returns the progress of the fetch that is running, if any.
     pub fn get_progress(&self) -> Option<SyncProgress> {
-        let round = self.get_round()?;
+        let member = self.get_member()?;
         Some(SyncProgress {
-            received_bytes: round.loaded_bytes.load(Relaxed),
-            total_bytes: round.manifest.get_total_bytes(),
-            elapsed_ms: self.round.lock().1.elapsed().as_millis() as u64,
+            received_bytes: member.loaded_bytes.load(Relaxed),
+            total_bytes: member.manifest.get_total_bytes(),
+            elapsed_ms: member.start_time.elapsed().as_millis() as u64,
         })
     }
 
-    pub(crate) fn get_round(&self) -> Option<Arc<Round>> {
-        self.round
-            .lock()
-            .0
-            .upgrade()
-            .filter(|round| !round.has_ended())
+    fn get_member(&self) -> Option<Arc<Member>> {
+        (self.member.lock().upgrade()).filter(|member| !member.has_left())
     }
 
-    pub(crate) fn publish_round(&self, round: &Arc<Round>, start_time: Instant) {
-        *self.round.lock() = (Arc::downgrade(round), start_time);
+    pub(crate) fn find_member(&self, swarm_id: SwarmId) -> Option<Arc<Member>> {
+        self.get_member()
+            .filter(|member| member.swarm_id == swarm_id)
     }
 
-    /// Lists serving nodes with all vectors, in order of preference as the origin. Nodes that start together see the
-    /// same order, so they meet in one swarm. Voters come first because they are never behind
-    /// for long and the set rarely changes; among them the primary, the busiest, comes last.
-    pub(crate) fn list_donors(&self, needs_graph: bool) -> Vec<NodeAddress> {
-        let mut nodes = self.host.list_nodes();
-        nodes.retain(|node| {
-            node.state == ServingState::Serving
-                && node.has_all_vectors()
-                && (node.holds_shared_graph || !needs_graph)
-                && node.address != self.address
-        });
-        let get_rank = |node: &NodeStatus| match node.role {
-            _ if node.lag_ms > MAX_PREFERRED_LAG_MS => 3,
-            NodeRole::Voter => 0,
-            NodeRole::Primary => 1,
-            NodeRole::ReadReplica => 2,
-        };
-        nodes.sort_by(|left, right| {
-            (get_rank(left), &left.address).cmp(&(get_rank(right), &right.address))
-        });
-        nodes.into_iter().map(|node| node.address).collect()
+    pub(crate) fn get_donor_store(&self, needs_vectors: bool) -> Result<Arc<Store>, Refusal> {
+        (self.host.get_complete_store())
+            .or_else(|| self.host.get_serving_store().filter(|_| !needs_vectors))
+            .ok_or(Refusal::NotServing)
     }
 
-    /// Joins at the first serving node that accepts. `suspect_address` is tried last.
-    pub(crate) async fn join_swarm(
-        &self,
-        request: JoinRequest,
-        suspect_address: Option<&str>,
-    ) -> Result<JoinedSwarm, TransferError> {
-        let needs_graph = !matches!(request, JoinRequest::Vectors { .. });
-        let hello = Hello::Join {
-            address: self.address.clone(),
-            request,
-        };
-        let mut addresses = self.list_donors(needs_graph);
-        addresses.sort_by_key(|address| Some(address.as_str()) == suspect_address);
-        let mut last_error = match needs_graph {
-            true => TransferError::NoDonor,
-            false => TransferError::NoVectorDonor,
-        };
-        for address in addresses {
-            match self.join_swarm_at(&address, &hello).await {
-                Ok(swarm) => return Ok(swarm),
-                Err(error) => {
-                    tracing::debug!(address, %error, "cannot obtain a manifest");
-                    last_error = error;
-                }
-            }
-        }
-        Err(last_error)
-    }
-
-    async fn join_swarm_at(
-        &self,
-        address: &str,
-        hello: &Hello,
-    ) -> Result<JoinedSwarm, TransferError> {
-        let mut connection = self.transport.connect(address, Service::Transfer).await?;
-        connection.send_unless_idle(hello, RECEIVE_TIMEOUT).await?;
-        let reply: JoinReply = receive_after_heartbeats(&mut connection, || {}).await?;
-        Ok(JoinedSwarm {
-            origin_address: address.to_owned(),
-            grant: reply?,
-            connection,
-        })
+    pub(crate) fn get_admission(&self, manifest: &Manifest) -> &UnfairMutex<Admission> {
+        &self.admissions[usize::from(manifest.is_vectors_only())]
     }
 }

@@ -81,24 +81,8 @@ impl PeerConnection {
         (reader, Framed::new(write_half))
     }
 
-    pub fn open_control(&self) -> io::Result<SocketControl> {
-        Ok(SocketControl(self.get_socket().try_clone()?.into()))
-    }
-
-    /// Like `write`, but without TLS the kernel sends these bytes apart from later ones. Otherwise
-    /// it sends up to 64 KiB at once, however low the connection's rate.
-    pub async fn write_burst(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let Either::Left(socket) = &self.stream else {
-            return self.write(bytes).await;
-        };
-        let flags = libc::MSG_EOR | libc::MSG_NOSIGNAL;
-        let send = || SockRef::from(socket).send_with_flags(bytes, flags);
-        socket.async_io(tokio::io::Interest::WRITABLE, send).await
-    }
-
-    pub fn is_loopback(&self) -> bool {
-        let address = self.get_socket().peer_addr().ok();
-        (address.and_then(|address| address.as_socket())).is_some_and(|a| a.ip().is_loopback())
+    pub fn get_control(&self) -> SocketControl<'_> {
+        SocketControl(self.get_socket())
     }
 
     /// Returns the TCP socket, for setting options.

@@ -1,8 +1,9 @@
-//! Reads what the kernel has measured on a TCP connection, and limits its sending rate.
+//! Reads what the kernel has measured on a TCP connection, and limits its receive window.
 #![allow(unsafe_code)]
 
+use socket2::SockRef;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 /// The value of `tcpi_state` while neither side has closed or reset the connection.
@@ -18,19 +19,19 @@ struct TcpInfo {
     unacked: u32,
     _before_rtt: [u32; 10],
     rtt_us: u32,
-    _before_bytes_acked: [u32; 12],
-    bytes_acked: u64,
-    _before_notsent_bytes: [u32; 4],
-    notsent_bytes: u32,
+    _before_advmss: [u32; 3],
+    advmss: u32,
+    _before_min_rtt: [u32; 15],
+    min_rtt_us: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct TcpStatistics {
     /// A moving average.
     pub round_trip_time: Duration,
-    pub acknowledged_bytes: u64,
-    /// Written to the socket and not yet sent.
-    pub unsent_bytes: u32,
+    pub min_round_trip_time: Duration,
+    /// The largest segment that this side accepts.
+    pub segment_bytes: u32,
     /// False once the peer has closed at least its sending side, or has reset the connection.
     pub is_established: bool,
     /// Of a listening socket: the established connections that wait for `accept`.
@@ -55,32 +56,34 @@ impl TcpStatistics {
         })?;
         Ok(Self {
             round_trip_time: Duration::from_micros(info.rtt_us.into()),
-            unsent_bytes: info.notsent_bytes,
-            acknowledged_bytes: info.bytes_acked,
+            // The kernel reports all ones before its first sample.
+            min_round_trip_time: Duration::from_micros(info.min_rtt_us.min(info.rtt_us).into()),
+            segment_bytes: info.advmss,
             is_established: info.state == TCP_ESTABLISHED,
             accept_queue_length: info.unacked,
         })
     }
 }
 
-/// A second descriptor of a connection, for use on any thread. It keeps the connection open.
-pub struct SocketControl(pub(crate) OwnedFd);
+pub struct SocketControl<'a>(pub(crate) SockRef<'a>);
 
-impl SocketControl {
+impl SocketControl<'_> {
     pub fn read_statistics(&self) -> io::Result<TcpStatistics> {
-        TcpStatistics::read_from_socket(&self.0)
+        TcpStatistics::read_from_socket(&*self.0)
     }
 
-    /// Makes the kernel space out the connection's packets. `u64::MAX` removes the limit.
-    pub fn set_max_rate(&self, bytes_per_second: u64) -> io::Result<()> {
-        // SAFETY: The descriptor is open, and the kernel reads the 8 bytes of `bytes_per_second`.
+    /// Bounds the bytes that the other side may have in flight, but not those that wait in the
+    /// receive buffer. The kernel replaces the limit whenever it enlarges that buffer.
+    pub fn limit_receive_window(&self, byte_count: u32) -> io::Result<()> {
+        let value = libc::c_int::try_from(byte_count).unwrap_or(libc::c_int::MAX);
+        // SAFETY: The descriptor is open, and the kernel reads only the bytes of `value`.
         check_status(unsafe {
             libc::setsockopt(
                 self.0.as_raw_fd(),
-                libc::SOL_SOCKET,
-                libc::SO_MAX_PACING_RATE,
-                (&raw const bytes_per_second).cast(),
-                size_of::<u64>() as libc::socklen_t,
+                libc::IPPROTO_TCP,
+                libc::TCP_WINDOW_CLAMP,
+                (&raw const value).cast(),
+                size_of_val(&value) as libc::socklen_t,
             )
         })
     }
@@ -96,24 +99,16 @@ fn check_status(status: libc::c_int) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
 
     #[test]
-    fn report_the_bytes_that_the_peer_has_acknowledged() {
+    fn report_the_segment_size_and_round_trips_of_loopback() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut dialer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let mut acceptor = listener.accept().unwrap().0;
-        acceptor.write_all(&[0; 1000]).unwrap();
-        dialer.read_exact(&mut [0; 1000]).unwrap();
-        // The reply carries the acknowledgement.
-        dialer.write_all(&[0]).unwrap();
-        acceptor.read_exact(&mut [0]).unwrap();
-        let control = SocketControl(acceptor.into());
-        control.set_max_rate(1 << 40).unwrap();
+        let dialer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let control = SocketControl(SockRef::from(&dialer));
+        control.limit_receive_window(u32::MAX).unwrap();
         let statistics = control.read_statistics().unwrap();
-        assert_eq!(statistics.acknowledged_bytes, 1000);
-        assert_eq!(statistics.unsent_bytes, 0);
-        assert!(statistics.round_trip_time > Duration::ZERO);
+        assert!((1000..1 << 16).contains(&statistics.segment_bytes));
+        assert!(statistics.min_round_trip_time > Duration::ZERO);
     }
 }

@@ -87,7 +87,7 @@ fn keep_the_last_checkpoint_and_write_a_complete_one_after_an_error_at_each_step
             assert_eq!(node.checkpoints.get_latest(), previous_info);
             let failed_copy = copy_data_directory(directory.path());
             node.write_checkpoint();
-            assert_eq!(list_checkpoint_files(directory.path()).len(), 5);
+            assert_eq!(list_checkpoint_files(directory.path()).len(), 4);
             for copy in [failed_copy, copy_data_directory(directory.path())] {
                 workload.check_store(&Node::start(copy.path(), 5, mode).unwrap().store);
             }
@@ -148,6 +148,6 @@ fn leave_the_checkpoint_intact_while_a_store_of_another_history_is_written() {
         );
         let copy = copy_data_directory(directory.path());
         workload.check_store(&Node::start(copy.path(), 4, mode).unwrap().store);
-        assert_eq!(list_checkpoint_files(copy.path()).len(), 5);
+        assert_eq!(list_checkpoint_files(copy.path()).len(), 4);
     }
 }

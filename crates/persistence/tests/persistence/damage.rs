@@ -46,16 +46,14 @@ fn check_damaged_copies(suffix: &str, check: impl Fn(&Path, Mode, &Workload)) {
 }
 
 #[test]
-fn rebuild_the_graph_after_damage_to_links_or_labels() {
-    for suffix in ["links", "labels"] {
-        check_damaged_copies(suffix, |directory, mode, workload| {
-            let node = Node::load(directory, 6, mode).unwrap();
-            assert!(matches!(node.store.verify(), Err(Damage::Graph(_))));
-            node.store.rebuild_graphs();
-            node.store.verify().unwrap();
-            workload.check_store(&node.store);
-        });
-    }
+fn rebuild_the_graph_after_damage_to_links() {
+    check_damaged_copies("links", |directory, mode, workload| {
+        let node = Node::load(directory, 6, mode).unwrap();
+        assert!(matches!(node.store.verify(), Err(Damage::Graph(_))));
+        node.store.rebuild_graphs();
+        node.store.verify().unwrap();
+        workload.check_store(&node.store);
+    });
 }
 
 #[test]

@@ -21,7 +21,7 @@ fn restart_repeatedly_with_other_shard_counts_and_storage_modes() {
         let info = node.write_checkpoint();
         assert_eq!(info.cursor, node.store.get_cursor());
         assert!((2..=info.cursor.log_index).contains(&node.log.get_bounds().first_index));
-        assert_eq!(list_checkpoint_files(directory.path()).len(), 5);
+        assert_eq!(list_checkpoint_files(directory.path()).len(), 4);
         workload.write_batches(6);
         let expected_cursor = node.store.get_cursor();
         drop(node);

@@ -224,6 +224,15 @@ impl DocumentTable {
         (u64::from(stripe_hash) | (bucket_width - 1)) + 1
     }
 
+    /// Prefetches the first two slots of about `bucket_count` buckets from `stripe_hash` on, for
+    /// [`Self::scan_bucket`].
+    pub fn prefetch_buckets(&self, stripe_hash: u32, bucket_count: usize) {
+        let step = 1 << (31 - self.buckets.len().ilog2());
+        let end = u64::from(stripe_hash) + ((bucket_count << 32) / self.buckets.len()) as u64;
+        let hashes = (u64::from(stripe_hash)..end.min(1 << 32)).step_by(step);
+        prefetch_lookups(hashes.map(|hash| (self, hash as u32)));
+    }
+
     #[inline]
     pub(crate) fn prefetch_slot(&self, slot_index: u32) {
         if let Some(slot) = self.slots.get(slot_index as usize) {

@@ -95,7 +95,7 @@ impl ShardLayout {
     }
 
     #[inline]
-    pub(crate) fn locate_hash(self, hash: KeyHash) -> KeyLocation {
+    pub fn locate_hash(self, hash: KeyHash) -> KeyLocation {
         let scaled_hash = hash.0 * self.get_stripe_count() as u64;
         KeyLocation {
             stripe_index: (scaled_hash >> HASH_BITS) as u32,
@@ -104,7 +104,7 @@ impl ShardLayout {
     }
 
     /// Returns the least hash that is located at or after `stripe_hash`, which may be 2^32.
-    pub(crate) fn get_first_hash(self, stripe_index: u32, stripe_hash: u64) -> KeyHash {
+    pub fn get_first_hash(self, stripe_index: u32, stripe_hash: u64) -> KeyHash {
         let scaled_hash =
             (u64::from(stripe_index) << HASH_BITS) + (stripe_hash << (HASH_BITS - 32));
         KeyHash(scaled_hash.div_ceil(self.get_stripe_count() as u64))

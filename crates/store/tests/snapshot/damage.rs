@@ -3,6 +3,7 @@
 use crate::source::{Source, create_options};
 use crate::{CHUNK_BYTES, create_loader, create_rebuilt_store, finish_and_redo, read_chunk};
 use rand::RngExt;
+use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_store::{
     ChunkId, Damage, ExportSnapshot, Loader, LoaderOptions, Manifest, SnapshotError, Store,
 };
@@ -29,6 +30,10 @@ fn copy_with_damage(
 fn assert_rebuild_recovers(damage: impl FnMut(ChunkId, &mut Vec<u8>) -> bool) {
     let mut source = Source::new(1, 4, 600);
     let store = copy_with_damage(&mut source, damage);
+    assert_rebuild_repairs(&mut source, store);
+}
+
+fn assert_rebuild_repairs(source: &mut Source, store: Store) {
     let verification = store.verify();
     assert!(
         matches!(verification, Err(Damage::Graph(_))),
@@ -61,11 +66,7 @@ fn damage_chunk(
 }
 
 fn is_documents(chunk_id: ChunkId) -> bool {
-    matches!(chunk_id, ChunkId::Documents { .. })
-}
-
-fn is_labels(chunk_id: ChunkId) -> bool {
-    matches!(chunk_id, ChunkId::Labels { .. })
+    matches!(chunk_id, ChunkId::KeyRange { .. })
 }
 
 fn is_links(chunk_id: ChunkId) -> bool {
@@ -73,20 +74,33 @@ fn is_links(chunk_id: ChunkId) -> bool {
 }
 
 #[test]
-fn rebuild_when_the_id_map_is_damaged() {
-    // Moving the first document to the end gives every document of the chunk another id.
-    assert_rebuild_recovers(damage_chunk(is_documents, |bytes| {
-        let first_document_bytes = 1 + bytes[0] as usize;
-        bytes.rotate_left(first_document_bytes);
-    }));
+fn refuse_documents_that_are_out_of_order_or_in_another_key_range() {
+    let source = Source::new(1, 4, 600);
+    let manifest = source.store.begin_snapshot_with(CHUNK_BYTES);
+    let (loader, chunk_ids) = (create_loader(7, &manifest), manifest.list_chunks());
+    let (upper_bound, bytes) = read_chunk(&source.store, &manifest, chunk_ids[0]);
+    let (first, others) = bytes.split_at(1 + bytes[0] as usize);
+    for (chunk_id, bytes) in [
+        (chunk_ids[0], [others, first].concat()),
+        (chunk_ids[0], [first, first, others].concat()),
+        (chunk_ids[1], bytes.clone()),
+    ] {
+        let result = loader.load_chunk(chunk_id, upper_bound, &bytes);
+        assert!(matches!(result, Err(SnapshotError::MalformedChunk { .. })));
+    }
 }
 
 #[test]
 fn rebuild_when_a_label_is_damaged() {
-    assert_rebuild_recovers(damage_chunk(is_labels, |bytes| bytes[..8].fill(0)));
-    assert_rebuild_recovers(damage_chunk(is_labels, |bytes| bytes[..8].fill(0xff)));
-    assert_rebuild_recovers(damage_chunk(is_labels, |bytes| bytes.copy_within(8..16, 0)));
-    assert_rebuild_recovers(damage_chunk(is_labels, |bytes| bytes.truncate(9)));
+    let replacements: [fn(u64) -> u64; 3] = [|_| 0, |_| u64::MAX, |other_label| other_label];
+    for get_replacement in replacements {
+        let mut source = Source::new(1, 4, 600);
+        let store = copy_with_damage(&mut source, |_, _| true);
+        let table = store.state.read().tables[0].clone();
+        let label = get_replacement(table.labels.get_cell(1).load(Relaxed));
+        table.labels.get_cell(0).store(label, Relaxed);
+        assert_rebuild_repairs(&mut source, store);
+    }
 }
 
 #[test]
@@ -107,9 +121,12 @@ fn refuse_a_damaged_vector() {
 
 #[test]
 fn refuse_a_damaged_or_lost_document() {
-    assert_data_damage(damage_chunk(is_documents, |bytes| bytes[2] ^= 1));
     assert_data_damage(damage_chunk(is_documents, |bytes| {
-        bytes.splice(..1 + bytes[0] as usize, [0]);
+        let last_offset = bytes[0] as usize;
+        bytes[last_offset] ^= 1;
+    }));
+    assert_data_damage(damage_chunk(is_documents, |bytes| {
+        bytes.drain(..1 + bytes[0] as usize);
     }));
 }
 

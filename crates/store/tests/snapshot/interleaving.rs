@@ -26,7 +26,7 @@ fn commit_random_changes(source: &mut Source) {
 pub fn load_with_faults(loader: &Loader, chunk_id: ChunkId, upper_bound: u64, bytes: &[u8]) {
     if matches!(
         chunk_id,
-        ChunkId::Documents { .. } | ChunkId::Vectors { .. } | ChunkId::Checksums { .. }
+        ChunkId::KeyRange { .. } | ChunkId::Vectors { .. } | ChunkId::Checksums { .. }
     ) && bytes.len() > 1
     {
         loader
@@ -54,7 +54,7 @@ fn copy_chunks(
     let route_count = source.random.random_range(2..=3);
     for &chunk_id in chunk_ids {
         commit_random_changes(source);
-        let uses_origin = chunk_id.is_origin_specific() || source.random.random();
+        let uses_origin = source.random.random();
         let store = if uses_origin { origin } else { donor };
         if source.random.random_bool(0.3) {
             source.update_replica(store);
@@ -78,15 +78,13 @@ fn run_seed(seed: u64) {
     let origin = source.store.clone();
     let donor = Store::create(create_options(donor_shard_count)).unwrap();
     source.update_replica(&donor);
-    let mut manifest = origin.begin_snapshot_with(CHUNK_BYTES / 4);
+    let manifest = origin.begin_snapshot_with(CHUNK_BYTES / 4);
     donor.check_manifest(&manifest).unwrap();
-    let mut relay = create_loader(relay_shard_count, &manifest);
-    let mut replica = create_loader((seed as u32 * 37) % MAX_SHARD_COUNT + 1, &manifest);
+    let relay = create_loader(relay_shard_count, &manifest);
+    let replica = create_loader((seed as u32 * 37) % MAX_SHARD_COUNT + 1, &manifest);
 
     let mut chunk_ids = manifest.list_chunks();
     chunk_ids.shuffle(&mut source.random);
-    let loses_origin = seed.is_multiple_of(3);
-    chunk_ids.truncate(chunk_ids.len() / if loses_origin { 2 } else { 1 });
     copy_chunks(
         &mut source,
         [&origin, &donor],
@@ -94,26 +92,6 @@ fn run_seed(seed: u64) {
         &chunk_ids,
         [&relay, &replica],
     );
-    if loses_origin {
-        manifest = donor.reissue_manifest(&manifest).unwrap();
-        relay.restart_documents(manifest.clone()).unwrap();
-        replica.restart_documents(manifest.clone()).unwrap();
-        let mut missing_ids = manifest.list_chunks();
-        missing_ids.retain(|&chunk_id| !replica.is_chunk_loaded(chunk_id));
-        assert!(
-            missing_ids
-                .iter()
-                .all(|id| id.is_origin_specific() || !chunk_ids.contains(id))
-        );
-        missing_ids.shuffle(&mut source.random);
-        copy_chunks(
-            &mut source,
-            [&donor, &donor],
-            &manifest,
-            &missing_ids,
-            [&relay, &replica],
-        );
-    }
 
     for loader in [relay, replica] {
         let store = finish_and_redo(loader, &source);

@@ -68,39 +68,36 @@ async fn load_each_part_of_a_documents_chunk_once() {
     .unwrap();
     let (mut bytes, mut large_count) = (Vec::new(), 0);
     for chunk_id in manifest.list_chunks() {
-        while let Some(first_offset) = loader.find_next_offset(chunk_id) {
-            let read_part = |slice_offset, output: &mut Vec<u8>| {
+        while let Some(first_rank) = loader.find_next_rank(chunk_id) {
+            let read_part = |first_rank, slice_offset, output: &mut Vec<u8>| {
                 let part = ChunkPart {
-                    first_offset,
+                    first_rank,
                     max_bytes: MAX_BYTES,
                     slice_offset,
                 };
-                let upper_bound = source
+                let bounds = source
                     .store
                     .read_chunk_part(&manifest, chunk_id, part, output)?;
                 // The length prefix of the last document is not counted.
                 assert!(
-                    output.len() <= MAX_BYTES + 2 || !matches!(chunk_id, ChunkId::Documents { .. })
+                    output.len() <= MAX_BYTES + 2 || !matches!(chunk_id, ChunkId::KeyRange { .. })
                 );
-                Ok(upper_bound)
+                Ok(bounds)
             };
-            let upper_bound = match read_part(None, &mut bytes) {
-                Err(SnapshotError::LargeDocument {
-                    byte_count,
-                    checksum,
-                }) => {
+            let bounds = match read_part(first_rank, None, &mut bytes) {
+                Err(SnapshotError::LargeDocument(document)) => {
                     large_count += 1;
                     let mut slice = Vec::new();
-                    while bytes.len() < byte_count {
-                        read_part(Some(bytes.len()), &mut slice).unwrap();
+                    while bytes.len() < document.byte_count {
+                        read_part(document.rank, Some(bytes.len()), &mut slice).unwrap();
                         bytes.extend_from_slice(&slice);
                     }
-                    assert_eq!(crc_fast::crc32_iscsi(&bytes), checksum);
-                    source.get_last_index()
+                    assert_eq!(crc_fast::crc32_iscsi(&bytes), document.checksum);
+                    document.get_bounds(source.get_last_index())
                 }
                 result => result.unwrap(),
             };
-            let load_part = || loader.load_chunk_part(chunk_id, first_offset, upper_bound, &bytes);
+            let load_part = || loader.load_chunk_part(chunk_id, first_rank, bounds, &bytes);
             assert_eq!(load_part().unwrap(), loader.is_chunk_loaded(chunk_id));
             assert!(!load_part().unwrap());
         }
@@ -154,7 +151,7 @@ async fn send_no_graph_header_to_a_donor() {
     let header_bytes = Bytes::from(headers[0].clone()).len() as u64;
     assert!(header_bytes > 50_000, "header_bytes {header_bytes}");
     let cluster = Cluster::start_with(source, 2).await;
-    // The other donor then also gets a request to reissue the manifest.
+    // The other donor then also sends the documents.
     cluster.donors[0].plan_fault(Fault::ChunkRefusal, 0);
     let replica = cluster.network.start_node(None).await;
     let fetch = replica.begin_fetch(7).await.unwrap();
@@ -164,6 +161,25 @@ async fn send_no_graph_header_to_a_donor() {
         received_bytes < header_bytes,
         "received_bytes {received_bytes}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn send_the_graph_headers_to_three_members_which_relay_them() {
+    let mut source = Source::with_dimension(1, 4, 2000, 256);
+    source.finish_background_work();
+    let cluster = Cluster::start_with(source, 1).await;
+    let (mut members, mut sent_byte_counts) = (Vec::new(), Vec::new());
+    for _ in 0..16 {
+        let member = cluster.network.start_node(None).await;
+        members.push((member.begin_fetch(3).await.unwrap(), member));
+        sent_byte_counts.push(cluster.donors[0].get_sent_bytes());
+    }
+    assert!(
+        sent_byte_counts[15] < 4 * sent_byte_counts[0],
+        "{sent_byte_counts:?}"
+    );
+    let (fetch, _member) = members.pop().unwrap();
+    assert_eq!(fetch.run().await.unwrap().store.verify(), Ok(()));
 }
 
 #[test]

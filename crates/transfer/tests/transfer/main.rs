@@ -10,7 +10,7 @@ mod source;
 use node::{Fault, Network, Node};
 use source::{Source, create_options};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use vecgraft_log::LogEntry;
 use vecgraft_store::{
     Damage, ExportSnapshot, LoadedStore, LoaderOptions, SnapshotError, Store, StoreOptions,
@@ -102,48 +102,55 @@ async fn finish_from_other_donors_when_the_origin_dies_or_stalls() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn keep_loaded_chunks_when_the_only_donor_is_replaced() {
-    let mut cluster = Cluster::start(1).await;
-    cluster.donors[0].plan_fault(Fault::Death, cluster.total_bytes * 3 / 4);
-    let replica = cluster.network.start_node(None).await;
-    let fetch = replica.begin_fetch(7).await.unwrap();
-    let manifest = fetch.get_manifest().clone();
-    let origin_specific_ids = manifest
-        .list_chunks()
-        .into_iter()
-        .filter(|id| id.is_origin_specific());
-    let origin_specific_bytes: u64 = origin_specific_ids
-        .map(|id| manifest.estimate_chunk_bytes(id))
-        .sum();
-    let run = tokio::spawn(fetch.run());
-    let get_received_bytes = || replica.transfer.get_progress().unwrap().received_bytes;
-    while get_received_bytes() < cluster.total_bytes / 3 {
-        tokio::task::yield_now().await;
+    // Documents come first, and are about a third of the bytes.
+    for percent in [15, 50] {
+        let mut cluster = Cluster::start(1).await;
+        let fault_bytes = cluster.total_bytes * percent / 100;
+        cluster.donors[0].plan_fault(Fault::Death, fault_bytes);
+        let replica = cluster.network.start_node(None).await;
+        let run = tokio::spawn(replica.begin_fetch(7).await.unwrap().run());
+        while cluster.donors[0].get_sent_bytes() < fault_bytes {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        let store = Arc::new(Store::create(create_options(9)).unwrap());
+        cluster.source.update_replica(&store);
+        let kept_bytes = replica.transfer.get_progress().unwrap().received_bytes;
+        let new_donor = cluster.network.start_node(Some(store)).await;
+        cluster.assert_exact_copy(run.await.unwrap().unwrap());
+        assert_eq!(new_donor.get_join_count(), 0);
+        assert!(kept_bytes > 0 && new_donor.get_sent_bytes() < cluster.total_bytes - kept_bytes);
     }
-    let kept_bytes = get_received_bytes() - origin_specific_bytes;
-    let store = Arc::new(Store::create(create_options(9)).unwrap());
-    cluster.source.update_replica(&store);
-    let new_donor = cluster.network.start_node(Some(store)).await;
-    cluster.assert_exact_copy(run.await.unwrap().unwrap());
-    assert!(new_donor.get_sent_bytes() < cluster.total_bytes - kept_bytes / 2);
 }
 
-/// Each join keeps a thread on the origin for 10 s.
 #[tokio::test(flavor = "multi_thread")]
-async fn rejoin_at_most_once_a_second_while_the_origin_refuses_chunk_connections() {
+async fn join_once_while_the_origin_refuses_chunk_connections() {
     let mut cluster = Cluster::start(1).await;
-    let origin = &cluster.donors[0];
-    origin.plan_fault(Fault::ChunkRefusal, 0);
+    cluster.donors[0].plan_fault(Fault::ChunkRefusal, 0);
     let replica = cluster.network.start_node(None).await;
-    let start_time = Instant::now();
     let run = tokio::spawn(replica.begin_fetch(7).await.unwrap().run());
-    while origin.get_join_count() < 4 {
+    while cluster.donors[0].get_read_count() < 6 {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    // The first join, the first rejoin, and two intervals.
-    let elapsed = start_time.elapsed();
-    assert!(elapsed >= Duration::from_secs(2), "elapsed {elapsed:?}");
-    origin.end_fault();
+    cluster.donors[0].end_fault();
     cluster.assert_exact_copy(run.await.unwrap().unwrap());
+    assert_eq!(cluster.donors[0].get_join_count(), 1);
+}
+
+/// The origin admits four members at a time.
+#[tokio::test(flavor = "multi_thread")]
+async fn wait_for_a_busy_origin_when_no_member_reaches_another() {
+    let mut cluster = Cluster::start_with(Source::new(1, 4, 2000), 1).await;
+    let mut members = Vec::new();
+    for _ in 0..10 {
+        let member = cluster.network.start_node(None).await;
+        member.plan_fault(Fault::Death, 0);
+        members.push((member.begin_fetch(3).await.unwrap(), member));
+    }
+    let runs = (members.into_iter()).map(|(fetch, node)| (tokio::spawn(fetch.run()), node));
+    for (run, _node) in Vec::from_iter(runs) {
+        cluster.assert_exact_copy(run.await.unwrap().unwrap());
+    }
+    assert_eq!(cluster.donors[0].get_join_count(), 10);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -16,8 +16,8 @@ use vecgraft_store::{LoaderOptions, Store};
 use vecgraft_transfer::{Fetch, Transfer, TransferError, TransferHost};
 use vecgraft_transport::Transport;
 
-/// The dialer's first message follows its preamble, nonce and proof, and a frame header.
-const HELLO_OFFSET: u64 = 6 + 16 + 32 + 8;
+/// The dialer's first message follows its preamble, nonce, proof and empty cluster name, and a frame header.
+const HELLO_OFFSET: u64 = 6 + 16 + 32 + 9 + 8;
 const JOIN_TAG: u8 = 0;
 const READ_TAG: u8 = 1;
 
@@ -29,7 +29,7 @@ pub enum Fault {
     Stall,
     /// Flips one bit, once.
     Corruption,
-    /// Closes every chunk connection, as a node at its connection limit does, and no other.
+    /// Closes every chunk connection, and no other.
     ChunkRefusal,
     /// Limits the rate of each connection.
     Throttling { bytes_per_second: u32 },
@@ -39,6 +39,7 @@ pub enum Fault {
 struct Link {
     sent_bytes: AtomicU64,
     join_count: AtomicU64,
+    read_count: AtomicU64,
     received_bytes: AtomicU64,
     exempts_new_connections: AtomicBool,
     /// A fault, and the value of `sent_bytes` from which it applies.
@@ -51,7 +52,13 @@ struct Host {
 }
 
 impl TransferHost for Host {
-    fn get_donor_store(&self) -> Option<Arc<Store>> {
+    fn get_complete_store(&self) -> Option<Arc<Store>> {
+        self.store
+            .clone()
+            .filter(|store| !store.has_absent_vectors())
+    }
+
+    fn get_serving_store(&self) -> Option<Arc<Store>> {
         self.store.clone()
     }
 
@@ -84,19 +91,20 @@ impl Network {
             listener.local_addr().unwrap(),
             link.clone(),
         ));
-        if store.is_some() {
+        if let Some(store) = &store {
             let mut nodes = self.nodes.lock();
-            let role = if nodes.is_empty() {
-                NodeRole::Voter
-            } else {
-                NodeRole::ReadReplica
+            let role = match nodes.is_empty() {
+                true => NodeRole::Voter,
+                false if store.has_absent_vectors() => NodeRole::ReadReplica,
+                // A primary ranks after the origin, whatever their addresses.
+                false => NodeRole::Primary,
             };
             nodes.push(NodeStatus {
                 address: address.clone(),
                 role,
                 state: ServingState::Serving,
                 holds_shared_graph: true,
-                local_vector_percent: 100,
+                local_vector_percent: store.get_local_vector_percent(),
                 ..NodeStatus::default()
             });
         }
@@ -136,6 +144,11 @@ impl Node {
 
     pub fn get_join_count(&self) -> u64 {
         self.link.join_count.load(SeqCst)
+    }
+
+    /// Counts the attempts to open a chunk connection.
+    pub fn get_read_count(&self) -> u64 {
+        self.link.read_count.load(SeqCst)
     }
 
     pub fn exempt_new_connections(&self) {
@@ -203,6 +216,7 @@ async fn forward_bytes(
         tokio::io::copy(&mut handshake, &mut server_writer).await?;
         let tag = client_reader.read_u8().await?;
         link.join_count.fetch_add((tag == JOIN_TAG).into(), SeqCst);
+        link.read_count.fetch_add((tag == READ_TAG).into(), SeqCst);
         if tag == READ_TAG && matches!(*link.fault.lock(), Some((Fault::ChunkRefusal, _))) {
             return Ok(0);
         }

@@ -107,3 +107,13 @@ async fn relay_vectors_between_members() {
     );
     (replicas.iter()).for_each(|(_, store)| cluster.source.assert_equal_state(store));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fetch_a_first_stage_from_a_replica_without_vectors() {
+    let cluster = start_cluster(1).await;
+    let (_, store) = load_first_stage(&cluster).await;
+    let _donor = cluster.network.start_node(Some(store.clone())).await;
+    cluster.donors[0].plan_fault(Fault::ChunkRefusal, 0);
+    let (_, copy) = load_first_stage(&cluster).await;
+    assert_eq!(copy.get_cursor(), store.get_cursor());
+}

@@ -1,0 +1,175 @@
+//! The sending side of a chunk connection.
+//!
+//! Invariant: no lock and no reference to a store is held while bytes are sent, so a stalled
+//! receiver costs one thread and one chunk buffer, and only until the send timeout.
+
+use crate::buffer_pool::MAX_PART_BYTES;
+use crate::chunk_source::ChunkSource;
+use crate::large_document::send_large_document;
+use crate::packing::{is_packable, pack_chunk};
+use crate::planning::SwarmId;
+use crate::planning::schedule::OFFER_COUNT;
+use crate::protocol::{
+    ChunkHeader, ChunkReply, ChunkRequest, PartRequest, Payload, ReadGrant, ReadReply, Refusal,
+    SEND_TIMEOUT, send_chunk_bytes,
+};
+use crate::{Transfer, TransferError};
+use std::time::{Duration, Instant};
+use tokio::time::sleep;
+use vecgraft_store::{ChunkId, ChunkPart, SnapshotError};
+use vecgraft_transport::PeerConnection;
+
+/// `TC_PRIO_BULK`, which `pfifo_fast`, `prio` and `fq` map to their lowest band.
+const BULK_SOCKET_PRIORITY: u32 = 2;
+/// A relay that is polled looks for new chunks at this interval, so that one reply announces several.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(5);
+/// A poll is answered after this many intervals at the latest, because the receiver may then have
+/// a failed or overdue request to repeat.
+const MAX_POLL_INTERVAL_COUNT: usize = 6;
+/// A second stage yields this node's link for this long after each chunk of a first stage.
+const FIRST_STAGE_TIMEOUT: Duration = Duration::from_millis(100);
+/// It then pauses for this multiple of the time that its last chunk took, so it keeps a share.
+const SECOND_STAGE_PAUSE_FACTOR: u32 = 8;
+/// A third of the receiver's timeout.
+const MAX_SECOND_STAGE_PAUSE: Duration = Duration::from_secs(1);
+
+pub async fn serve_chunks(
+    transfer: &Transfer,
+    mut connection: PeerConnection,
+    address: &str,
+    swarm_id: SwarmId,
+) -> Result<(), TransferError> {
+    let source = ChunkSource::admit_receiver(transfer, &mut connection, address, swarm_id).await;
+    if let Err(TransferError::Refused(refusal)) = source {
+        return Ok(connection.send(&ReadReply::Refused(refusal)).await?);
+    }
+    let mut source = source?;
+    let statistics = connection.get_control().read_statistics()?;
+    let path = transfer.send_paths.add_path(statistics.min_round_trip_time);
+    let grant = ReadGrant {
+        role: source.get_role(),
+        base_round_trip: path.base_round_trip,
+        announced_indexes: source.take_announcement(OFFER_COUNT),
+    };
+    (connection.send_unless_idle(&ReadReply::Accepted(grant), SEND_TIMEOUT)).await?;
+    if let Err(error) = connection.get_socket().set_priority(BULK_SOCKET_PRIORITY) {
+        tracing::debug!(%error, "cannot lower the priority of a transfer socket");
+    }
+    let (mut buffer, mut send_time) = (Vec::new(), Instant::now());
+    loop {
+        let request = match connection.receive_unless_idle(SEND_TIMEOUT).await? {
+            ChunkRequest::Part(request) => request,
+            ChunkRequest::Poll => {
+                answer_poll(&mut connection, &mut source).await?;
+                send_time = Instant::now();
+                continue;
+            }
+        };
+        path.record_round_trip(connection.get_control().read_statistics()?.round_trip_time);
+        prioritize_first_stages(transfer, &source, send_time.elapsed()).await;
+        send_time = Instant::now();
+        if let Some(member) = source.get_member() {
+            buffer = member.relay_buffers.take_buffer();
+        }
+        send_part(&mut connection, &mut source, &request, &mut buffer).await?;
+        if let Some(member) = source.get_member() {
+            (member.relay_buffers).return_buffer(std::mem::take(&mut buffer));
+        }
+    }
+}
+
+/// Delays a chunk for a node that serves already, while this node also supplies one that does not.
+async fn prioritize_first_stages(
+    transfer: &Transfer,
+    source: &ChunkSource<'_>,
+    last_duration: Duration,
+) {
+    if !source.manifest.is_vectors_only() {
+        *transfer.first_stage_deadline.lock() = Instant::now() + FIRST_STAGE_TIMEOUT;
+    } else if Instant::now() < *transfer.first_stage_deadline.lock() {
+        sleep((SECOND_STAGE_PAUSE_FACTOR * last_duration).min(MAX_SECOND_STAGE_PAUSE)).await;
+    }
+}
+
+async fn answer_poll(
+    connection: &mut PeerConnection,
+    source: &mut ChunkSource<'_>,
+) -> Result<(), TransferError> {
+    let mut announced_indexes = Vec::new();
+    for _ in 0..MAX_POLL_INTERVAL_COUNT {
+        sleep(ANNOUNCEMENT_INTERVAL).await;
+        announced_indexes = source.take_announcement(0);
+        if !announced_indexes.is_empty() {
+            break;
+        }
+    }
+    let reply = ChunkReply {
+        announced_indexes,
+        chunk: source.check_availability().map(|()| None),
+    };
+    connection.send_unless_idle(&reply, SEND_TIMEOUT).await?;
+    Ok(reply.chunk.map(drop)?)
+}
+
+async fn send_part(
+    connection: &mut PeerConnection,
+    source: &mut ChunkSource<'_>,
+    request: &PartRequest,
+    buffer: &mut Vec<u8>,
+) -> Result<(), TransferError> {
+    let chunk = (source.check_availability()).and_then(|()| read_part(source, request, buffer));
+    source
+        .receiver
+        .record_chunk(request.chunk_index, buffer.len());
+    let reply = ChunkReply {
+        announced_indexes: source.take_announcement((request.needs_offer && chunk.is_ok()).into()),
+        chunk: chunk.clone().map(Some),
+    };
+    connection.send_unless_idle(&reply, SEND_TIMEOUT).await?;
+    let ChunkHeader::LargeDocument(document) = chunk? else {
+        return send_chunk_bytes(connection, buffer).await;
+    };
+    let read_slice = |offset, buffer: &mut Vec<u8>| {
+        let part = ChunkPart {
+            first_rank: document.rank,
+            max_bytes: MAX_PART_BYTES,
+            slice_offset: Some(offset),
+        };
+        let bounds = source.read_chunk(request.chunk_id, part, buffer)?;
+        source
+            .receiver
+            .record_chunk(request.chunk_index, buffer.len());
+        Ok(bounds.upper_bound)
+    };
+    send_large_document(connection, document, buffer, read_slice).await
+}
+
+/// Fills `buffer` with the bytes to send, unless they are a large document.
+fn read_part(
+    source: &ChunkSource,
+    request: &PartRequest,
+    buffer: &mut Vec<u8>,
+) -> Result<ChunkHeader, Refusal> {
+    let part = ChunkPart {
+        first_rank: request.first_rank,
+        max_bytes: MAX_PART_BYTES,
+        slice_offset: None,
+    };
+    let bounds = match source.read_chunk(request.chunk_id, part, buffer) {
+        Ok(bounds) => bounds,
+        Err(TransferError::Snapshot(SnapshotError::LargeDocument(document))) => {
+            return Ok(ChunkHeader::LargeDocument(document));
+        }
+        Err(TransferError::Refused(refusal)) => return Err(refusal),
+        Err(error) => return Err(Refusal::Unavailable(error.to_string())),
+    };
+    if is_packable(request.chunk_id) {
+        pack_chunk(buffer);
+    } else if matches!(request.chunk_id, ChunkId::KeyRange { .. }) {
+        let mut packed = Vec::with_capacity(buffer.len());
+        vecgraft_store::pack_documents(buffer, &mut packed);
+        *buffer = packed;
+    }
+    let payload = Payload::describe_bytes(buffer);
+    Ok(ChunkHeader::Part { bounds, payload })
+}

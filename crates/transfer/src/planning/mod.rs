@@ -1,0 +1,41 @@
+//! The decisions of a swarm. They do no I/O and read no clock, so a simulation can run them for a
+//! thousand members. See `journal/swarm-of-any-size.md`.
+
+pub mod admission;
+pub mod connection_budget;
+pub mod member_list;
+pub mod schedule;
+#[cfg(test)]
+mod simulation;
+pub mod sources;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+
+/// A complete member relays until its receivers are complete too, but for at most the time of its
+/// fetch divided by this. It sends nothing while it redoes the log, so without that no member would
+/// pass on the swarm's last chunk.
+pub const RELAY_TIME_DIVISOR: u32 = 10;
+
+pub type SwarmId = u64;
+/// Identifies a node among the sources of one member.
+pub type SourceIndex = usize;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub enum SourceRole {
+    Donor,
+    Relay,
+}
+
+impl SourceRole {
+    /// Returns the requests that a connection with a short round trip keeps pending.
+    pub fn get_pipeline_depth(self) -> usize {
+        match self {
+            // It copies the next chunk, and the link carries that, while the receiver loads the last.
+            Self::Donor => 2,
+            // It sends faster than it acquires chunks, and a waiting request could go to another.
+            Self::Relay => 1,
+        }
+    }
+}
