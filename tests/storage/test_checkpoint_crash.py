@@ -8,8 +8,8 @@ from stored_keys import StoredKeys
 
 from harness import Cluster, Node, wait_for_convergence
 
-# A manifest, three section files and one vector file.
-CHECKPOINT_FILE_COUNT = 5
+# A manifest, two section files and one vector file.
+CHECKPOINT_FILE_COUNT = 4
 
 
 def count_checkpoint_files(node: Node) -> int:

@@ -1,0 +1,66 @@
+# A swarm of any size
+
+## Problem
+
+On separate machines, 100 replicas that started together raised the write p99 from 26 to 252 ms in one run. In another they caused an
+election and 5,219 failed writes. [The earlier swarm](snapshot-distribution.md) had these costs for each joiner:
+
+- a lasting join connection, a chunk connection and a probe connection on the origin, each with a thread;
+- the graph headers from the origin, which hold the quantizers;
+- a connection to every other member, and a further copy from the origin for each 32 members;
+- all documents again from another voter, the primary included, once the origin had refused it for 100 ms.
+
+Commit 7eba2d3 had a design for this, on an older protocol. Its version of `snapshot-distribution.md` and of `sync-yields-to-clients.md`
+has its measurements. This entry keeps its admission, its random graph and its receive window, and says what differs.
+
+## Design
+
+| Part | Rule | Why |
+|---|---|---|
+| Join | One short connection. Four *tracked* members keep theirs. | They pin the log, and tell the origin that the swarm is alive. With a timer instead, a replica that retries at its memory limit would renew an outdated manifest for good. |
+| Graph headers | From the member's parent in a ternary tree by join order, else from its ancestors | A member encodes them from its own graphs, one at a time, so [no manifest is buffered](bug-46-sync-kills-donor.md). |
+| Documents | [By key range](documents-by-key-range.md) | A lost origin is a donor that fails. The code that replaced it is gone, and with it the question whether it is lost. |
+| Admission | A donor supplies four members of a swarm. Refused ones get retry times 50 ms apart. | A busy voter counts as chosen, so members never try a second one. |
+| Offers | Each reply of a donor names a chunk that it has not offered before. | An offer is only a hint. A new donor's cursor jumps behind the first chunk that it is asked for. |
+| Peers | 4 to 8, and a relay admits 10 | See below. |
+| Read replicas first | Also those without vectors supply a first stage. Tracked members try a voter beside them, and keep it if it sends twice their chunks. | No status tells whether a replica's link is slow. The trial counts chunks, so it is short on any link. |
+| Stages | A node that sends a first stage pauses after each chunk of a second one, for eight times that chunk's time. | In waves, 7eba2d3's donors were busy relaying vectors. |
+| Receive window | Replaces the pacer, its probes and its controller | 7eba2d3 gave every connection the sender's least round trip, which throttles a distant receiver. A new connection now subtracts only the queue that all others see, and at most 20 ms. |
+
+## What the simulation found
+
+`transfer/src/planning` has no I/O, and `simulation.rs` runs it on max-min fair links with 800 chunks. Times are those of the slowest
+member, as multiples of a lone node's.
+
+| Version | 100 members | 1,000 members |
+|---|---|---|
+| Four dialed peers, and relays admit 12, as in 7eba2d3 | 1.79 | 1.92 |
+| One more peer for each 8 chunks of backlog, up to 12; relays admit 16 | 1.25 to 1.78 | 2.50 |
+| The same with 16 chunks, and a complete member relays until its receivers are complete | 1.26 to 1.30 | 1.42 |
+| **8 chunks, up to 8 peers, and relays admit 10** | 1.23 to 1.27 | 1.37 |
+
+Ranges cover eight seeds, and the other cells one.
+
+- **A member with four crowded peers got less than half of its link,** for the whole transfer. No peer was slower than the others, so
+  the review dropped none.
+- **The last chunk hardly spread.** Whoever received it was complete and left. I first took that for a clique of early members, and
+  tuned the degrees without effect. A rule that ends the relaying after 30 ms without a request has the same fault on a slow host, so
+  only the bound of a tenth of the fetch remains.
+
+## Polls, lists and holders
+
+- The primary sent each node the list of all nodes, which is quadratic: by calculation 9 MB/s at 300 nodes. It also spread a burst of
+  requests over a second, during which a new replica knew no donor. Above 16 nodes the list now travels down the stream tree. A poll
+  beyond the budget of 1.5 MB/s gets the voters and eight replicas at once.
+- Read replicas share 500 polls a second, down to one in 400 ms each. `lag_ms` is then too low by up to that interval.
+- A node without vectors keeps links to at most eight replicas, and to the voters only until it reaches three replicas that hold them.
+
+**Not built: relaying polls and holder requests through the tree.** So the primary keeps one connection for each replica, and each
+voter one or more for each replica that lacks vectors while no replica holds them. A poll carries the quorum's confirmation and the
+node's claims, which a relay would have to vouch for. A relayed holder request would cross up to six replicas of one core.
+
+## The question for separate machines
+
+On one shared machine, 100 replicas compete for cores with each other and with the voters, so it cannot tell the time-to-serve of
+replicas that each have a core and a link of 400 Mbit/s, nor the write p99 of voters that have their own cores. Those two figures, for
+300,000 × 768 at 2,000 writes/s, need 100 machines. Whether 300 joiners cause an election needs 300, because their memory exceeds one.
