@@ -11,9 +11,9 @@ FROM debian:bookworm-slim
 RUN useradd --system --uid 10001 vecgraft && install -d -o vecgraft /data
 COPY --from=build /source/target/release/vecgraft /usr/local/bin/vecgraft
 USER 10001
-# This address requires VECGRAFT_PASSWORD_FILE or VECGRAFT_INSECURE_NO_AUTH=true.
-# The node announces the container's IP address. Set VECGRAFT_ADVERTISE if others dial it by a name
-# or through a published port.
+# This address requires VECGRAFT_CLUSTER_NAME, and VECGRAFT_PASSWORD_FILE or VECGRAFT_INSECURE_NO_AUTH=true.
+# A voter or a lone primary also needs a stable VECGRAFT_ADVERTISE, and a new cluster `vecgraft init`.
+# Without VECGRAFT_ADVERTISE, a read replica announces the container's IP address.
 ENV VECGRAFT_BIND=0.0.0.0 VECGRAFT_DATA_DIR=/data VECGRAFT_HTTP_PORT=8080 VECGRAFT_LOG_FORMAT=json
 VOLUME /data
 EXPOSE 6379 8080

@@ -1,7 +1,20 @@
 # UNTESTED: these manifests have never been applied to a Kubernetes cluster.
 #
 # Three voters, and read replicas that scale with their CPU use. They need the image of the
-# Dockerfile, and a Secret `vecgraft` with the key `password`.
+# Dockerfile, and a Secret `vecgraft` with the key `password`. Once the three voters run:
+#
+#   kubectl exec vecgraft-voter-0 -- vecgraft init --address 127.0.0.1:6379
+#
+# Never put that command in a hook or a Job that repeats: after a loss of all volumes, it would
+# create an empty cluster. A pod that has lost its volume rejoins without it.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: vecgraft
+data:
+  # Give each cluster, and each restore of a backup, its own name.
+  VECGRAFT_CLUSTER_NAME: products-1
+---
 apiVersion: v1
 kind: Service
 metadata:
@@ -21,7 +34,7 @@ metadata:
 spec:
   serviceName: vecgraft-voter
   replicas: 3
-  # A cluster forms only once all its voters run.
+  # `vecgraft init`, and a restart of the whole cluster, need all voters running.
   podManagementPolicy: Parallel
   selector:
     matchLabels: { app: vecgraft, role: voter }
@@ -42,6 +55,8 @@ spec:
       containers:
         - name: vecgraft
           image: vecgraft:0.4.0
+          envFrom:
+            - configMapRef: { name: vecgraft }
           env:
             - name: POD_NAME
               valueFrom: { fieldRef: { fieldPath: metadata.name } }
@@ -105,6 +120,8 @@ spec:
       containers:
         - name: vecgraft
           image: vecgraft:0.4.0
+          envFrom:
+            - configMapRef: { name: vecgraft }
           env:
             # Without VECGRAFT_ADVERTISE, a replica announces the pod's IP address.
             - name: VECGRAFT_REPLICA_OF

@@ -100,3 +100,21 @@ def test_replace_stored_vectors_only_with_an_explicit_first_id(primary, tmp_path
     assert primary.get_digest() == expected_digest
     assert run_vecgraft(f"{command} --first-id 0", tmp_path).returncode == 0
     assert primary.execute("HGET", "doc:2500", "v") == matrix[2500].tobytes()
+
+
+def test_refuse_a_redirect_to_another_cluster(cluster, tmp_path):
+    path = write_matrix(tmp_path / "a.fbin", np.ones((3, 4), "<f4"))
+    primary, proxy = cluster.start_proxied_primary()
+    replica = cluster.start_replica(primary).wait_until_serving()
+    unrelated = cluster.start_primary()
+    command = f"import {path} --address {replica.address}"
+
+    proxy.target_port = unrelated.port
+    result = run_vecgraft(command, tmp_path)
+    assert result.returncode == 1
+    assert "leads to another cluster" in result.stderr
+    assert unrelated.execute("DBSIZE") == 0
+
+    proxy.target_port = primary.port
+    assert run_vecgraft(command, tmp_path).returncode == 0
+    assert primary.execute("DBSIZE") == 3

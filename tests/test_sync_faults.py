@@ -87,7 +87,7 @@ def test_keep_the_loaded_chunks_when_a_donor_fails(
     proxies = [cluster.create_proxy(voter) for voter in voters]
     for voter, proxy in zip(voters, proxies, strict=True):
         voter.start(advertise=proxy.address, voters=",".join(p.address for p in proxies))
-    primary = cluster.wait_for_primary([voter.wait_until_serving() for voter in voters])
+    primary = cluster.initialize_voters(voters)[0]
     catalog = Catalog(primary, 40_000, 256)
     wait_for_convergence(voters)
 

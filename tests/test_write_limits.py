@@ -59,9 +59,7 @@ def test_commit_and_stream_large_record_over_slow_links(cluster):
     proxies = [cluster.create_proxy(voter) for voter in voters]
     for voter, proxy in zip(voters, proxies, strict=True):
         voter.start(advertise=proxy.address, voters=",".join(proxy.address for proxy in proxies))
-    for voter in voters:
-        voter.wait_until_serving()
-    primary = cluster.wait_for_primary()
+    primary = cluster.initialize_voters(voters)[0]
     replica = cluster.start_replica(*proxies).wait_until_serving()
     leadership_count = primary.get_info()["leadership_count"]
     for proxy in proxies:

@@ -201,11 +201,15 @@ def test_keep_an_empty_node_at_a_superseded_address_out_of_the_forced_cluster(
     force_failover(cluster, forced)
     reused, other = primary, cluster.create_node()
     voters = f"{reused.address},{other.address}" if is_voter else None
-    reused.start(voters=voters, replica_of=None if is_voter else other.address)
+    reused.start(
+        cluster_name="other", voters=voters, replica_of=None if is_voter else other.address
+    )
     # The forced node announces itself to the lost primary four times a second.
     time.sleep(1)
 
-    other.start(voters=voters)
+    cluster.initialize_voters(
+        [other.start(cluster_name="other", voters=voters)] + [reused] * is_voter
+    )
 
     for node in (reused, other):
         assert node.wait_until_serving().execute("EXISTS", "key") == 0

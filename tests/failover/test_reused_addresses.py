@@ -1,6 +1,7 @@
 """A node without data meets another cluster at an address that its own cluster has used."""
 
 import os
+import resource
 import select
 import shutil
 import socket
@@ -11,12 +12,10 @@ from failover_load import change_voters, force_failover, replace_disk, try_write
 from harness import Cluster, Node, Proxy, wait_for_convergence, wait_until
 
 PAUSE_BYTES = 2 << 20
-# A node whose first probe times out, as it can on an overloaded machine, counts as stopped.
-MAX_START_COUNT = 3
 PREAMBLE_SERVICE_OFFSET = 4
 CONSENSUS_SERVICE = b"\x01"
 KNOWN_CLUSTER_REASON = "another cluster than this node's data directory"
-AMBIGUITY_REASON = "while its other seeds are silent, the node equals a replica of that primary"
+NAME_REASON = "it has --cluster-name foreign"
 
 
 def write_key(cluster: Cluster, nodes: list[Node], key: str) -> None:
@@ -46,61 +45,6 @@ def stop_without_checkpoint(replica: Node, voter: Node | Proxy) -> None:
     """Leaves the directory of an unfinished sync."""
     stop_with_checkpoint(replica, voter)
     shutil.rmtree(replica.data_directory / "checkpoint")
-
-
-@pytest.mark.parametrize("has_backup", [False, True])
-def test_keep_a_restored_voter_out_of_a_formation_of_the_original(
-    cluster: Cluster, has_backup: bool
-) -> None:
-    original, reused = cluster.start_voters([4, 3])
-    wait_for_voters(cluster.nodes)
-    original.execute("BACKUP", "nightly")
-    write_key(cluster, cluster.nodes, "later")
-    original.kill()
-    replace_disk(reused, None)
-    added, last = cluster.create_node(), cluster.create_node()
-    backup = reused if has_backup else added
-    shutil.copytree(original.data_directory / "backups" / "nightly", backup.data_directory)
-    addresses = ",".join(node.address for node in (added, reused, last))
-    for node in (added, reused):
-        node.start(voters=addresses)
-    backup.wait_until_loaded()
-
-    assert_refusal(original.start(), "did not take part")
-
-    original.kill()
-    wait_for_voters([added, reused, last.start(voters=addresses)])
-    assert reused.execute("EXISTS", "later") == 0
-
-
-@pytest.mark.parametrize(
-    ("seed_host", "are_voters_running"),
-    [
-        ("127.0.0.1", True),
-        ("localhost", True),
-        pytest.param("127.0.0.1", False, marks=pytest.mark.xfail(reason=AMBIGUITY_REASON)),
-    ],
-)
-def test_follow_the_cluster_that_most_seeds_belong_to(
-    cluster: Cluster, seed_host: str, are_voters_running: bool
-) -> None:
-    voters = cluster.start_voters([4] * 4)
-    wait_for_voters(voters)
-    write_key(cluster, voters, "own")
-    foreign = cluster.start_primary()
-    stopped = voters[:2] if are_voters_running else voters
-    for node in voters:
-        node.kill()
-    for node in voters[len(stopped) :]:
-        node.start()
-    seeds = ",".join(f"{seed_host}:{node.port}" for node in (foreign, *voters))
-
-    replica = cluster.create_node(replica_of=seeds).start()
-
-    assert_refusal(replica, "another cluster")
-    for node in stopped:
-        node.start()
-    assert replica.wait_until_serving().execute("EXISTS", "own") == 1
 
 
 def test_remember_the_cluster_without_a_checkpoint(cluster: Cluster) -> None:
@@ -189,36 +133,23 @@ def test_remember_a_force_without_a_checkpoint(cluster: Cluster, primary: Node) 
     assert replica.wait_until_serving().execute("EXISTS", "forced") == 1
 
 
-@pytest.mark.parametrize("has_new_seed", [False, True])
-def test_follow_the_successor_of_a_cluster_without_a_checkpoint(
-    cluster: Cluster, primary: Node, has_new_seed: bool
-) -> None:
-    replica = cluster.create_node(replica_of=f"localhost:{primary.port}").start()
-    stop_without_checkpoint(replica, primary)
-    replace_disk(primary, None)
-    successor = cluster.create_node() if has_new_seed else primary
-    write_key(cluster, [successor.start()], "new")
-
-    replica.start(replica_of=f"localhost:{successor.port}")
-
-    assert replica.wait_until_serving().execute("EXISTS", "new") == 1
-
-
 def test_advertise_no_other_cluster_on_an_emptied_voter(cluster: Cluster) -> None:
-    survivor, emptied, stopped, reused = cluster.start_voters([4] * 4)
+    survivor, emptied, stopped, reused = cluster.start_voters([4] * 4, cluster_name="own")
     voters = [survivor, emptied, stopped]
     wait_for_voters(cluster.nodes)
     replace_disk(reused, None)
     change_voters(cluster, voters, "REMOVE", reused)
     write_key(cluster, voters, "own")
-    foreign = cluster.start_primary()
-    reused.start(voters=None, replica_of=foreign.address).wait_until_serving()
+    foreign = cluster.start_primary(cluster_name="foreign")
+    reused.start(
+        cluster_name="foreign", voters=None, replica_of=foreign.address
+    ).wait_until_serving()
     for node in voters:
         node.kill()
     replace_disk(emptied, None)
     survivor.start()
 
-    assert_refusal(emptied.start(), "another cluster")
+    assert_refusal(emptied.start(), NAME_REASON)
 
     replica = cluster.start_replica(emptied)
     wait_until(lambda: emptied.execute("SENTINEL", "SENTINELS", "vecgraft"), "another voter")
@@ -251,45 +182,6 @@ def test_find_the_voters_through_a_seed_while_another_cluster_answers(cluster: C
     assert reused.is_primary()
 
 
-def start_replica_in_tie(cluster: Cluster, *seeds: Node) -> Node:
-    """Returns an empty replica that has refused each of `seeds` because of another."""
-
-    def has_refused_seeds() -> bool:
-        return all(f"name {seed.address}, which" in replica.read_log() for seed in seeds)
-
-    def has_decided() -> bool:
-        return has_refused_seeds() or replica.get_info()["state"] == "serving"
-
-    for _ in range(MAX_START_COUNT):
-        replica = cluster.start_replica(*seeds)
-        wait_until(has_decided, "a tie or a sync")
-        if has_refused_seeds():
-            return replica
-        replica.kill()
-    raise AssertionError(f"each of {MAX_START_COUNT} replicas followed a cluster despite the tie")
-
-
-def test_follow_a_primary_once_a_tie_has_ended(cluster: Cluster, primary: Node) -> None:
-    write_key(cluster, [primary], "own")
-    foreign = cluster.start_primary()
-    replica = start_replica_in_tie(cluster, primary, foreign)
-
-    foreign.kill()
-
-    assert replica.wait_until_serving().execute("EXISTS", "own") == 1
-
-
-def test_follow_a_new_seed_after_a_second_restart(cluster: Cluster, primary: Node) -> None:
-    replica = cluster.create_node(replica_of=f"localhost:{primary.port}").start()
-    stop_without_checkpoint(replica, primary)
-    primary.kill()
-    successor = cluster.create_node()
-    replica.start(replica_of=successor.address).kill()
-    write_key(cluster, [successor.start()], "new")
-
-    assert replica.start().wait_until_serving().execute("EXISTS", "new") == 1
-
-
 def test_follow_moved_voters_through_an_unchanged_seed(cluster: Cluster) -> None:
     voters = cluster.start_voters([4, 3])
     wait_for_voters(voters)
@@ -297,25 +189,21 @@ def test_follow_moved_voters_through_an_unchanged_seed(cluster: Cluster) -> None
     seed = cluster.create_proxy(voters[0])
     replica = cluster.start_replica(seed)
     stop_without_checkpoint(replica, voters[0])
+    wait_for_convergence(voters)
     moved_voters = [cluster.create_node(shards=voter.flags["shards"]) for voter in voters]
     for voter, moved in zip(voters, moved_voters, strict=True):
         voter.kill()
         voter.data_directory.rename(moved.data_directory)
-    seed.target_port = cluster.start_group(moved_voters)[1].port
+    for moved in moved_voters:
+        moved.start(voters=",".join(node.address for node in moved_voters))
+    force_failover(moved_voters[0].wait_until_loaded())
+    seed.target_port = moved_voters[1].port
 
     assert replica.start().wait_until_serving().execute("EXISTS", "own") == 1
 
 
-@pytest.mark.parametrize(
-    "voter_count",
-    [
-        2,
-        pytest.param(
-            1, marks=pytest.mark.xfail(reason="the silent seed could cause a tie", strict=False)
-        ),
-    ],
-)
-def test_probe_no_seed_that_cannot_change_the_majority(cluster: Cluster, voter_count: int) -> None:
+@pytest.mark.parametrize("voter_count", [1, 2])
+def test_serve_without_a_probe_of_a_silent_seed(cluster: Cluster, voter_count: int) -> None:
     voters = cluster.start_voters([4] * voter_count)
     wait_for_voters(voters)
     with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -330,100 +218,142 @@ def test_probe_no_seed_that_cannot_change_the_majority(cluster: Cluster, voter_c
                 )
 
 
-def start_clusters_with_shared_address(cluster: Cluster) -> tuple[Node, Node, Node]:
-    """Returns a voter, a lone primary at the address of another voter, and that one's replica."""
-    *voters, reused = cluster.start_voters()
-    wait_for_voters(cluster.nodes)
-    replace_disk(reused, None)
-    # The original must not reach the node before it has a cluster of its own.
-    for voter in voters:
-        voter.pause()
-    write_key(cluster, [reused.start(voters=None)], "new")
-    member = cluster.start_replica(reused).wait_until_serving()
-    write_key(cluster, [reused], "later")
-    wait_for_convergence([reused, member])
-    for voter in voters:
-        voter.resume()
-    return voters[0], reused, member
-
-
-def test_count_the_replica_of_a_new_cluster_at_a_listed_address(cluster: Cluster) -> None:
-    original, _, member = start_clusters_with_shared_address(cluster)
-
-    assert start_replica_in_tie(cluster, original, member).get_info()["state"] != "serving"
-
-
-@pytest.mark.xfail(reason="a majority of listed voters is not probed", strict=False)
-def test_count_a_listed_address_for_the_cluster_that_runs_there(cluster: Cluster) -> None:
-    seeds = start_clusters_with_shared_address(cluster)
-
-    for _ in range(8):
-        replica = cluster.start_replica(*seeds)
-        assert replica.wait_until_serving().execute("EXISTS", "new") == 1
-        replica.kill()
-
-
-@pytest.mark.xfail(reason=AMBIGUITY_REASON, strict=False)
-def test_count_a_distant_seed(cluster: Cluster, primary: Node) -> None:
-    _, proxy = cluster.start_proxied_primary()
-    proxy.round_trip_s = 0.35
-
-    assert_refusal(cluster.start_replica(primary, proxy), "another cluster")
-
-
-@pytest.mark.xfail(reason=AMBIGUITY_REASON, strict=False)
 @pytest.mark.parametrize("has_served", [False, True])
 def test_keep_a_replica_with_an_unfinished_sync_from_a_reused_seed(
     cluster: Cluster, has_served: bool
 ) -> None:
-    primary, proxy = cluster.start_proxied_primary()
+    primary, proxy = cluster.start_proxied_primary(cluster_name="own")
     primary.execute("HSET", "own", "field", os.urandom(3 * PAUSE_BYTES))
     if not has_served:
         proxy.pause_byte_count = PAUSE_BYTES
-    foreign = cluster.create_node()
-    replica = cluster.start_replica(proxy, foreign, failpoints="second-stage")
+    foreign = cluster.create_node(cluster_name="foreign")
+    replica = cluster.start_replica(proxy, foreign, cluster_name="own", failpoints="second-stage")
     wait_until(lambda: proxy.forwarded_byte_count >= PAUSE_BYTES, "the transfer")
     if has_served:
         replica.wait_until_serving()
     for node in (replica, primary):
         node.kill()
     shutil.rmtree(replica.data_directory / "checkpoint", ignore_errors=True)
-    cluster.wait_for_primary([foreign.start()])
+    cluster.initialize_voters([foreign.start()])
 
-    assert_refusal(replica.start(), "another cluster")
+    assert_refusal(replica.start(), NAME_REASON)
 
 
-def test_stay_with_a_running_primary_despite_a_new_seed(cluster: Cluster) -> None:
-    primary, proxy = cluster.start_proxied_primary()
+@pytest.mark.parametrize("seed_host", ["127.0.0.1", "localhost"])
+@pytest.mark.parametrize("own_name", ["own", None])
+def test_follow_only_the_named_cluster_although_most_seeds_belong_to_another(
+    cluster: Cluster, own_name: str | None, seed_host: str
+) -> None:
+    primary, proxy = cluster.start_proxied_primary(cluster_name=own_name)
     write_key(cluster, [primary], "own")
-    # The other cluster's primary answers first.
-    proxy.round_trip_s = 0.03
-    foreign = cluster.start_primary()
+    foreign = cluster.start_voters([4, 3], cluster_name="foreign")
+    primary.kill()
+    proxy.round_trip_s = 0.35
+    seeds = ",".join(f"{seed_host}:{port}" for port in (*(n.port for n in foreign), proxy.port))
 
-    def has_kept_cluster() -> bool:
-        replica = cluster.start_replica(primary)
-        stop_without_checkpoint(replica, proxy)
-        replica.start(replica_of=foreign.address)
-        return bool(replica.wait_until_serving().execute("EXISTS", "own"))
+    replica = cluster.create_node(cluster_name=own_name, replica_of=seeds).start()
 
-    assert any(has_kept_cluster() for _ in range(MAX_START_COUNT))
+    assert_refusal(replica, NAME_REASON)
+    primary.start()
+    assert replica.wait_until_serving().execute("EXISTS", "own") == 1
 
 
-def test_stay_with_a_cluster_that_has_a_voter_but_no_primary(cluster: Cluster) -> None:
+def test_keep_empty_nodes_out_of_another_cluster_that_lists_their_address(cluster: Cluster) -> None:
+    *foreign, reused = cluster.start_voters(cluster_name="foreign")
+    wait_for_voters(cluster.nodes)
+    primary = cluster.start_primary(cluster_name="own")
+    write_key(cluster, [primary], "own")
+    seed = cluster.start_replica(primary).wait_for_all_vectors()
+    primary.kill()
+    replace_disk(reused, None)
+    log_level = "info,openraft=off,vecgraft_consensus=debug"
+    reused.start(cluster_name="own", voters=None, replica_of=seed.address, log_level=log_level)
+    wait_until(lambda: NAME_REASON in reused.read_log(), "a connection from the other cluster")
+    replica = cluster.start_replica(reused, *foreign)
+    assert_refusal(replica, NAME_REASON)
+
+    primary.start()
+
+    for node in (reused, replica):
+        assert node.wait_until_serving().execute("EXISTS", "own") == 1
+
+
+def test_create_a_cluster_at_the_aliases_that_a_forced_primary_contacts(cluster: Cluster) -> None:
+    voters = cluster.start_voters(cluster_name="foreign")
+    write_key(cluster, voters, "foreign")
+    aliases = [f"localhost:{voter.port}" for voter in voters]
+    forced = cluster.create_node(cluster_name="foreign", replica_of=",".join(aliases))
+    forced.start().wait_for_all_vectors()
+    for voter in voters:
+        replace_disk(voter, None)
+    force_failover(forced)
+    log_level = "info,openraft=off,vecgraft_consensus=debug"
+    for voter, alias in zip(voters, aliases, strict=True):
+        voter.start(
+            cluster_name="own", advertise=alias, voters=",".join(aliases), log_level=log_level
+        )
+    wait_until(
+        lambda: all(NAME_REASON in voter.read_log() for voter in voters),
+        "a connection from the forced primary",
+    )
+
+    cluster.initialize_voters(voters)
+
+    assert [voter.execute("DBSIZE") for voter in voters] == [0, 0, 0]
+
+
+@pytest.mark.parametrize("primary_state", ["leading", "leaderless", "paused", "replaced"])
+def test_stay_with_the_cluster_without_a_checkpoint_despite_a_new_seed(
+    cluster: Cluster, primary_state: str
+) -> None:
+    """The two clusters have no names, so only their ids separate them."""
     primary, follower = voters = cluster.start_voters([4, 3])
     wait_for_voters(voters)
-    write_key(cluster, voters, "own")
-    replicas = [cluster.start_replica(primary) for _ in range(MAX_START_COUNT)]
-    for replica in replicas:
-        stop_without_checkpoint(replica, follower)
+    replica = cluster.start_replica(primary)
+    stop_without_checkpoint(replica, follower)
+    if primary_state != "leading":
+        follower.kill()
+    if primary_state == "paused":
+        primary.pause()
+    if primary_state == "replaced":
+        replace_disk(primary, None)
+    foreign = primary if primary_state == "replaced" else cluster.create_node()
+    write_key(cluster, [foreign.start(voters=None)], "foreign")
+
+    for _ in range(2):
+        replica.restart(replica_of=foreign.address)
+        if primary_state == "leading":
+            assert replica.wait_until_serving().execute("EXISTS", "foreign") == 0
+        else:
+            assert_refusal(replica, KNOWN_CLUSTER_REASON)
+
+    replace_disk(replica, None)
+    assert replica.start().wait_until_serving().execute("EXISTS", "foreign") == 1
+
+
+@pytest.mark.parametrize("foreign_name", ["foreign", "own"])
+def test_advertise_no_node_of_another_cluster_whose_log_has_failed(
+    cluster: Cluster, foreign_name: str
+) -> None:
+    foreign = [cluster.create_node(cluster_name=foreign_name) for _ in range(3)]
+    for node in foreign:
+        node.command_prefix = ["sh", "-c", 'trap "" XFSZ && exec "$@"', "sh"]
+    failed = cluster.start_group(foreign)[1]
+    wait_for_voters(foreign)
+    assert failed.process is not None
+    resource.prlimit(failed.process.pid, resource.RLIMIT_FSIZE, (0, 0))
+    write_key(cluster, foreign, "foreign")
+    failed.wait_for_detail("log has failed")
+    primary = cluster.start_primary(cluster_name="own")
+    seed = cluster.start_replica(primary).wait_for_all_vectors()
+    replica = cluster.create_node(cluster_name="own", replica_of=seed.address)
+    if foreign_name == "own":
+        stop_without_checkpoint(replica.start(), primary)
     primary.kill()
-    foreign = cluster.wait_for_primary([cluster.create_node().start()])
 
-    def has_refused(replica: Node) -> bool:
-        try:
-            assert_refusal(replica.start(replica_of=foreign.address), KNOWN_CLUSTER_REASON)
-        except AssertionError:
-            return False
-        return True
+    replica.start(replica_of=f"{seed.address},{failed.address}")
 
-    assert any(map(has_refused, replicas))
+    assert_refusal(replica, KNOWN_CLUSTER_REASON if foreign_name == "own" else NAME_REASON)
+    for query in ("REPLICAS", "SENTINELS"):
+        reply = str(replica.execute("SENTINEL", query, "vecgraft"))
+        assert not any(node.address in reply for node in foreign)

@@ -7,10 +7,18 @@ from harness import Cluster, Node, wait_for_convergence, wait_until
 
 
 def start_second_cluster(
-    cluster: Cluster, founder_count: int, disk: str, has_current_flags: bool = False
+    cluster: Cluster,
+    founder_count: int,
+    disk: str,
+    has_current_flags: bool = False,
+    **flags: object,
 ) -> tuple[list[Node], list[Node]]:
     """Returns the restarted founders and the paused other voters."""
-    founders = cluster.start_voters([4, 3]) if founder_count == 2 else [cluster.start_primary()]
+    founders = (
+        cluster.start_voters([4, 3], **flags)
+        if founder_count == 2
+        else [cluster.start_primary(**flags)]
+    )
     images = [copy_disk(node) if disk == "old" else None for node in founders]
     added = [cluster.start_replica(founders[0]) for _ in range(founder_count + 1)]
     for node in added:
@@ -29,8 +37,7 @@ def start_second_cluster(
 
 
 @pytest.mark.parametrize("restarts_others", [False, True])
-@pytest.mark.parametrize("disk", ["empty", "old"])
-@pytest.mark.parametrize("founder_count", [1, 2])
+@pytest.mark.parametrize(("founder_count", "disk"), [(1, "empty"), (1, "old"), (2, "old")])
 def test_end_a_second_cluster_once_the_other_voters_reach_it(
     cluster: Cluster, founder_count: int, disk: str, restarts_others: bool
 ) -> None:
@@ -96,9 +103,18 @@ def test_restart_without_a_removed_voter_that_the_flag_still_names(
     cluster.wait_for_primary([primary.restart(voters=f"{primary.address},{removed.address}")])
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="a founder that no voter reaches sees only a first start"
-)
-def test_acknowledge_no_write_in_a_second_cluster(cluster: Cluster) -> None:
-    founders, _ = start_second_cluster(cluster, 1, "empty")
-    assert try_write(cluster.wait_for_primary(founders)) != "OK"
+@pytest.mark.parametrize(("founder_count", "cluster_name"), [(1, "shop"), (2, None)])
+def test_form_no_second_cluster_of_empty_founders(
+    cluster: Cluster, founder_count: int, cluster_name: str | None
+) -> None:
+    founders, added = start_second_cluster(
+        cluster, founder_count, "empty", cluster_name=cluster_name
+    )
+
+    for node in founders:
+        assert try_write(node.wait_for_detail("INIT")) != "OK"
+
+    for node in added:
+        node.resume()
+    wait_for_voters(cluster.nodes)
+    assert [node.execute("KEYS", "*") for node in founders] == [[b"durable"]] * founder_count

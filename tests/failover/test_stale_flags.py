@@ -8,8 +8,6 @@ from failover_load import change_voters, force_failover, replace_disk, try_write
 from harness import Cluster, Node, wait_for_convergence, wait_until
 from harness.released_state import write_released_state
 
-AMBIGUITY_REASON = "alone, the empty node equals an emptied voter that was removed"
-
 
 def test_form_no_group_of_first_voters_that_have_exchanged_their_disks(cluster: Cluster) -> None:
     founders = cluster.start_voters([4, 3])
@@ -29,7 +27,8 @@ def test_form_no_group_of_first_voters_that_have_exchanged_their_disks(cluster: 
     for node, directory in zip(founders, directories, strict=True):
         node.start(data_dir=directory)
 
-    wait_until(lambda: added[0].address in founders[0].get_info().get("detail", ""), "the wait")
+    for node in founders:
+        assert try_write(node.wait_for_detail("was written at the address")) == "READONLY"
     for node in added:
         node.start()
     wait_for_voters(cluster.nodes)
@@ -93,19 +92,18 @@ def test_keep_a_voter_of_a_restored_cluster_at_an_address_that_the_original_list
     assert "claimant" not in reused.read_log()
 
 
-@pytest.mark.parametrize(
-    "is_peer_running", [True, pytest.param(False, marks=pytest.mark.xfail(reason=AMBIGUITY_REASON))]
-)
+@pytest.mark.parametrize("is_peer_running", [True, False])
 def test_keep_an_emptied_voter_from_another_primary_at_a_removed_address(
     cluster: Cluster, is_peer_running: bool
 ) -> None:
-    *voters, reused = cluster.start_voters([4] * 4)
+    *voters, reused = cluster.start_voters([4] * 4, cluster_name="own")
     wait_for_voters(cluster.nodes)
     replace_disk(reused, None)
     change_voters(cluster, voters, "REMOVE", reused)
     wait_until(lambda: try_write(cluster.wait_for_primary(voters), "own") == "OK", "a write")
     wait_for_convergence(voters)
-    cluster.wait_for_primary([reused.start(voters=None)]).execute("HSET", "foreign", "field", 1)
+    cluster.initialize_voters([reused.start(cluster_name="foreign", voters=None)])
+    reused.execute("HSET", "foreign", "field", 1)
     primary = cluster.wait_for_primary(voters)
     emptied = next(node for node in voters if node is not primary)
     replace_disk(emptied, None)

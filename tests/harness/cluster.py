@@ -29,16 +29,21 @@ class Cluster:
 
     def start_primary(self, **flags: object) -> Node:
         """Starts a lone primary and waits until it accepts writes."""
-        return self.wait_for_primary([self.create_node(**flags).start()])
+        return self.initialize_voters([self.create_node(**flags).start()])[0]
 
     def start_proxied_primary(self, **flags: object) -> tuple[Node, Proxy]:
         """Clients reach the primary directly, and other nodes through the proxy."""
         primary = self.create_node(**flags)
         proxy = self.create_proxy(primary)
-        return self.wait_for_primary([primary.start(advertise=proxy.address)]), proxy
+        return self.initialize_voters([primary.start(advertise=proxy.address)])[0], proxy
 
     def start_replica(self, *upstreams: Node | Proxy, **flags: object) -> Node:
-        """Starts a read replica. It may still be syncing: see `Node.wait_until_serving`."""
+        """Starts a read replica with the cluster name of the first of `upstreams`.
+
+        It may still be syncing: see `Node.wait_until_serving`.
+        """
+        if isinstance(upstreams[0], Node):
+            flags.setdefault("cluster_name", upstreams[0].flags.get("cluster_name"))
         addresses = ",".join(upstream.address for upstream in upstreams)
         return self.create_node(replica_of=addresses, **flags).start()
 
@@ -50,6 +55,12 @@ class Cluster:
         """Like `start_voters`, for nodes from `create_node`."""
         for voter in voters:
             voter.start(voters=",".join(voter.address for voter in voters))
+        return self.initialize_voters(voters)
+
+    def initialize_voters(self, voters: Sequence[Node]) -> list[Node]:
+        """Creates a cluster of running `voters`, which then serve. The primary is first."""
+        if voters[0].flags.get("voters") or voters[0].flags.get("cluster_name"):
+            wait_until(lambda: try_init(voters[0]), "INIT")
         for voter in voters:
             voter.wait_until_serving()
         primary = self.wait_for_primary(voters)
@@ -62,9 +73,7 @@ class Cluster:
         addresses = ",".join(proxy.address for proxy in proxies.values())
         for voter, proxy in proxies.items():
             voter.start(advertise=proxy.address, voters=addresses)
-        for voter in voters:
-            voter.wait_until_serving()
-        primary = self.wait_for_primary(voters)
+        primary = self.initialize_voters(voters)[0]
         return {primary: proxies[primary]} | proxies
 
     def wait_for_primary(self, nodes: Sequence[Node] | None = None, timeout_s: float = 60) -> Node:
@@ -89,6 +98,16 @@ class Cluster:
         release_ports()
         crashed += [node.address for node in self.nodes if "panicked at" in node.read_log()]
         assert not crashed, f"nodes crashed: {crashed}"
+
+
+def try_init(voter: Node) -> bool:
+    """Returns False if another voter has not answered, as on an overloaded machine."""
+    try:
+        return bool(voter.execute("INIT") == b"OK")
+    except redis.ResponseError as error:
+        if "are unreachable" in str(error) or "did not take part" in str(error):
+            return False
+        raise
 
 
 def wait_for_convergence(nodes: Sequence[Node], timeout_s: float = 60) -> int:

@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
-from harness.released_state import write_released_state
 
 FORMATION_TIMEOUT_S = 10
 
@@ -48,60 +47,6 @@ def test_form_no_group_of_a_stale_voter_an_old_disk_and_a_removed_voter(
     assert new_primary is None or new_primary.execute("EXISTS", "acknowledged") == 1
 
 
-@pytest.mark.xfail(reason="an earlier release has recorded nothing of its checkpoint", strict=False)
-def test_restore_or_refuse_a_released_backup_in_a_released_directory_of_its_cluster(
-    cluster: Cluster,
-) -> None:
-    """The first voter of a grown cluster already has the flags of a restore."""
-    restored = cluster.start_primary()
-    for _ in range(2):
-        restored.execute("VOTER", "ADD", "127.0.0.1", cluster.start_replica(restored).port)
-    primary = cluster.wait_for_primary()
-    primary.execute("HSET", "key", "field", 1)
-    primary.execute("BACKUP", "nightly")
-    primary.execute("FLUSHALL")
-    wait_for_convergence(cluster.nodes)
-    restored.kill()
-    write_released_state(restored, [restored])
-    for name in ("log", "checkpoint"):
-        shutil.rmtree(restored.data_directory / name)
-    shutil.copytree(
-        primary.data_directory / "backups" / "nightly",
-        restored.data_directory,
-        # Earlier releases wrote backups without this file.
-        ignore=shutil.ignore_patterns("consensus.state"),
-        dirs_exist_ok=True,
-    )
-
-    restored.spawn()
-
-    try:
-        wait_until(
-            lambda: not restored.is_running() or restored.get_info()["state"] == "serving",
-            "an exit or a serving node",
-            FORMATION_TIMEOUT_S,
-        )
-        assert not restored.is_running() or restored.execute("EXISTS", "key") == 1
-    finally:
-        restored.kill()
-
-
-@pytest.mark.xfail(reason="a block-level clone has the inode of its original", strict=False)
-def test_make_no_second_primary_of_a_clone_while_the_promoted_original_is_down(
-    cluster: Cluster, primary: Node
-) -> None:
-    promoted = cluster.start_replica(primary).wait_for_all_vectors()
-    primary.kill()
-    wait_until(lambda: "no primary" in promoted.get_info().get("detail", ""), "a lost primary")
-    promoted.execute("FAILOVER", "FORCE")
-    cluster.wait_for_primary([promoted]).kill()
-    clone = cluster.create_node(replica_of=primary.address)
-    promoted.data_directory.rename(clone.data_directory)
-    shutil.copytree(clone.data_directory, promoted.data_directory)
-
-    assert not find_primary([clone.start()])
-
-
 @pytest.mark.xfail(reason="no reachable node knows of the later write", strict=False)
 def test_serve_no_old_data_on_a_lone_primary_before_its_replica_arrives(
     cluster: Cluster, primary: Node, tmp_path: Path
@@ -118,21 +63,6 @@ def test_serve_no_old_data_on_a_lone_primary_before_its_replica_arrives(
     (tmp_path / "image").rename(primary.data_directory)
 
     assert not find_primary([primary.start()]) or primary.execute("EXISTS", "acknowledged") == 1
-
-
-@pytest.mark.xfail(reason="the replica may be left over from a former cluster", strict=False)
-def test_serve_no_empty_data_on_a_lone_primary_that_its_replica_reaches(
-    cluster: Cluster, primary: Node
-) -> None:
-    replica = cluster.start_replica(primary).wait_for_all_vectors()
-    primary.execute("HSET", "acknowledged", "field", 1)
-    wait_for_convergence(cluster.nodes)
-    primary.kill()
-    shutil.rmtree(primary.data_directory)
-    primary.start()
-    wait_until(lambda: "keeps its data" in replica.get_info().get("detail", ""), "the refusal")
-
-    assert not find_primary([primary]) or primary.execute("EXISTS", "acknowledged") == 1
 
 
 @pytest.mark.xfail(reason="the old disk knows the flag's voters as removed ones", strict=False)

@@ -80,10 +80,11 @@ def test_keep_files_of_an_unknown_history_aside(cluster: Cluster, primary: Node)
     for name in ("checkpoint/manifest", "checkpoint.history"):
         overwrite_bytes(replica.data_directory / name, 20)
     primary.kill()
-    shutil.rmtree(primary.data_directory)
-    cluster.wait_for_primary([primary.start()])
+    cluster.wait_for_primary([primary.start(data_dir=cluster.directory / "empty")])
+    replica.start().wait_for_detail("another cluster")
+    primary.restart(data_dir=primary.data_directory)
 
-    assert replica.start().wait_until_serving().execute("DBSIZE") == 0
+    keys.check_node(replica)
 
     [abandoned_directory] = replica.data_directory.glob("abandoned/*")
     restored = cluster.create_node()

@@ -308,7 +308,9 @@ def test_commit_no_entry_in_a_force_that_damage_prevents(cluster: Cluster, patte
         voter.kill()
     # An empty voter lets the others resume without the uncommitted entry.
     image = damaged.data_directory.rename(cluster.directory / "image")
-    cluster.start_group(voters)
+    for voter in voters:
+        voter.start()
+    cluster.wait_for_primary([voter.wait_until_serving() for voter in voters])
     wait_until(lambda: damaged.get_info()["voter_state"] == "voting", "a third voter")
     damaged.kill()
     for voter in others:

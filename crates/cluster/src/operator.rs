@@ -30,6 +30,16 @@ impl Context {
 }
 
 impl Node {
+    /// Creates a cluster of this node and its `--voters`.
+    pub async fn initialize_cluster(&self) -> Result<(), CommandError> {
+        let result = self.context.get_consensus().initialize_cluster().await;
+        result.map_err(|error| self.describe_operator_error(error))?;
+        // The client's next command is usually a write.
+        let has_primary = || (self.list_nodes().iter()).any(|node| node.role == NodeRole::Primary);
+        self.poll_until(TAKEOVER_TIMEOUT, has_primary).await;
+        Ok(())
+    }
+
     /// Hands leadership to `target`, or to any voter that is caught up, and returns its address.
     pub async fn fail_over(
         &self,

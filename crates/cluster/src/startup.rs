@@ -15,9 +15,7 @@ use parking_lot::Mutex;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
-use vecgraft_consensus::{
-    Consensus, ConsensusConfig, Role, UnmarkedCheckpoint, is_lone_primary, mark_backup,
-};
+use vecgraft_consensus::{Consensus, ConsensusConfig, Role, is_lone_primary, mark_backup};
 use vecgraft_disk::{list_file_names, restrict_new_files_to_owner};
 use vecgraft_log::{FsyncMode, Log, LogError, LogOptions, is_segment_file_name};
 use vecgraft_persistence::{Checkpoints, LOG_DIRECTORY, create_disk_storage};
@@ -50,20 +48,7 @@ impl Node {
         let initial_bounds = log.get_bounds();
         let has_complete_log = initial_bounds.first_index == 1 && initial_bounds.last_index > 0;
         let checkpoint = checkpoints.as_ref().and_then(Checkpoints::get_latest);
-        let unmarked_id = checkpoint.and_then(|checkpoint| checkpoint.unmarked_id);
-        let is_unmarked = unmarked_id.is_some()
-            || checkpoints
-                .as_ref()
-                .is_some_and(Checkpoints::has_unknown_manifest);
-        let consensus_config = ConsensusConfig {
-            unmarked_checkpoint: is_unmarked.then(|| UnmarkedCheckpoint {
-                id: unmarked_id,
-                starts_log: checkpoint.is_some_and(|checkpoint| {
-                    initial_bounds.first_index == checkpoint.cursor.log_index.max(1)
-                }),
-            }),
-            ..get_consensus_config(&config)
-        };
+        let consensus_config = get_consensus_config(&config);
         let is_alone = is_lone_primary(&consensus_config, Some(&log))?;
         let redo_until = checkpoint.map_or(0, |checkpoint| checkpoint.redo_until);
         // Each start appends entries, which would in time pass for the missing ones.
@@ -197,7 +182,8 @@ fn get_consensus_config(config: &NodeConfig) -> ConsensusConfig {
         seed_addresses: config.seed_addresses.clone(),
         directory: config.data_directory.clone(),
         requires_durable: config.requires_durable,
-        unmarked_checkpoint: None,
+        initializes_itself: config.is_lone_primary()
+            && config.transport.get_cluster_name().is_none(),
     }
 }
 

@@ -110,14 +110,8 @@ impl Announcer {
                 addresses.extend(context.config.seed_addresses.iter().cloned());
             }
             let probe_address = async |address: String| {
-                let request = Request::Probe(None);
-                let mut result = context.call_peer(&address, request, PROBE_TIMEOUT).await;
                 // An alias stays a former voter, because it may lead to another node later.
-                if let Some(advertised) = context.network.find_advertised_address(&address) {
-                    let request = Request::Probe(None);
-                    result = context.call_peer(&advertised, request, PROBE_TIMEOUT).await;
-                }
-                if let Ok(Response::State(peer)) = result {
+                if let Ok(peer) = context.probe_any_node(&address).await {
                     self.handle_other_node(&own, &peer).await;
                 }
             };

@@ -3,7 +3,6 @@
 use crate::cached_log::CachedLog;
 use crate::context::{Command, Context, Environment};
 use crate::durable_state::DurableState;
-use crate::empty_node::check_peer_cluster;
 use crate::fork::{check_primary, describe_fork};
 use crate::identity::{add_logged_voters, check_cluster_id, resolve_start};
 use crate::leadership;
@@ -165,19 +164,24 @@ impl Consensus {
         durable.pending_cluster_id.filter(|_| durable.is_backup)
     }
 
-    /// Returns what another node passes to `check_peer_cluster`, or `None` if the log is unreadable.
+    /// Returns what another node passes to `check_primary`, or `None` if the log is unreadable.
     pub async fn read_peer_state(&self) -> Option<PeerState> {
         self.context.read_peer_state().await.ok()
     }
 
-    /// Returns why a host without a lineage must neither follow nor advertise `peer`. With
-    /// `is_loading`, it may still find one on its disk. May probe the nodes in the flags.
-    pub async fn check_peer_cluster(
-        &self,
-        peer: &PeerState,
-        is_loading: bool,
-    ) -> Result<(), String> {
-        check_peer_cluster(&self.context, peer, is_loading).await
+    /// Returns the `PeerState::get_cluster_id` to which the data directory is bound. Unlike a
+    /// lineage, it needs neither a checkpoint nor a readable log.
+    pub fn get_bound_cluster_id(&self) -> Option<u64> {
+        let durable = self.context.get_durable_state();
+        // The commit that a fenced node knows of is that of a group that was formed by mistake.
+        let commit = durable.known_commit.filter(|_| !durable.is_fenced);
+        commit.map(|commit| commit.history.cluster_id)
+    }
+
+    /// Creates a cluster of the configured voters, unless one of them knows of a cluster.
+    /// `Role::Leader` follows shortly on one of them.
+    pub async fn initialize_cluster(&self) -> Result<(), OperatorError> {
+        crate::initialization::initialize_cluster(&self.context).await
     }
 
     /// Returns the nodes that this leader contacts in vain, each with the latest error.

@@ -21,14 +21,12 @@ use crate::session::Session;
 use crate::status::{ConsensusConfig, ConsensusStatus, ForceMode, ForcedHistory, Role};
 use crate::storage::StateFile;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
 use std::io;
 use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::Instant;
 use vecgraft_model::NodeAddress;
 
 /// A node that does not describe itself within this time is taken to be unreachable.
@@ -42,8 +40,7 @@ pub enum Command {
     },
     ContactLeader(Box<PeerState>),
     HandleClaim(Box<PeerState>),
-    /// With the state of the original.
-    FenceClone(Box<PeerState>),
+    CreateCluster(oneshot::Sender<Result<(), OperatorError>>),
     FenceLonePrimary {
         leadership_id: u64,
         replica: Box<PeerState>,
@@ -99,8 +96,6 @@ pub struct VolatileState {
     pub discovered_voters: Addresses,
     /// A lone primary was restarted with several `--voters`.
     pub ignores_flags: bool,
-    /// The latest answer, and its time, of each node that this one has probed while it had no data.
-    pub named_nodes: BTreeMap<NodeAddress, (PeerState, Instant)>,
     /// What to report while the node has no session that knows better.
     pub leader_address: Option<NodeAddress>,
     pub voters: Addresses,
@@ -200,6 +195,7 @@ impl Context {
         state.pending_force.take_if(|_| !self.is_force_pending());
         update(&mut state);
         state.is_log_committed &= !state.is_voter;
+        state.moved_from.take_if(|_| state.is_voter);
         if state != *self.durable.lock() {
             state_file.write_state(state.encode()).await?;
             *self.durable.lock() = state;
@@ -280,6 +276,9 @@ impl Context {
             announced_voters: durable.announced_voters.clone(),
             is_restored,
             is_backup: is_restored && durable.is_backup,
+            has_backup_name: durable.cluster_name.is_some()
+                && durable.cluster_name == durable.backup_cluster_name,
+            has_moved: durable.moved_from.is_some(),
             known_commit,
             witnessed_cluster_id: durable.witnessed_cluster_id,
             history: last_header.map(|header| header.history),
@@ -320,29 +319,14 @@ impl Context {
         extract_peer_state(address, self.call_peer(address, request, timeout).await)
     }
 
-    /// Returns `address`, or the advertised one if a call has shown that it is an alias from the
-    /// `--replica-of` of this node. A voter's address is no alias: it leads
-    /// elsewhere only by a stale DNS record.
-    pub fn resolve_seed(&self, address: &str) -> NodeAddress {
-        let durable = self.durable.lock();
-        let is_seed = durable.seed_addresses.contains(address);
-        let may_be_alias = is_seed && !durable.seen_voters.contains(address);
-        (self.network.find_advertised_address(address))
-            .filter(|advertised| may_be_alias && *advertised != durable.address)
-            .unwrap_or_else(|| address.to_owned())
-    }
-
-    /// Like `fetch_peer_state`, but `address` may be an alias in `--replica-of`.
-    pub async fn fetch_seed_state(
-        &self,
-        address: &str,
-        create_request: impl Fn() -> Request,
-    ) -> Result<PeerState, String> {
-        let result = (self.fetch_peer_state(address, create_request(), PROBE_TIMEOUT)).await;
-        let advertised = self.resolve_seed(address);
-        match result.is_ok() || advertised == address {
-            true => result,
-            false => (self.fetch_peer_state(&advertised, create_request(), PROBE_TIMEOUT)).await,
+    /// Probes whichever node answers at `address`, which may be an alias as in `--replica-of`.
+    pub async fn probe_any_node(&self, address: &str) -> Result<PeerState, String> {
+        let result = (self.fetch_peer_state(address, Request::Probe(None), PROBE_TIMEOUT)).await;
+        match self.network.find_advertised_address(address) {
+            Some(advertised) if result.is_err() && advertised != self.config.address => {
+                (self.fetch_peer_state(&advertised, Request::Probe(None), PROBE_TIMEOUT)).await
+            }
+            _ => result,
         }
     }
 

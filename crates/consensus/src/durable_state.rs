@@ -13,7 +13,6 @@ use crate::entry::Header;
 use crate::known_commit::KnownCommit;
 use crate::membership::{Addresses, list_addresses};
 use crate::released_state::ReleasedState;
-use crate::storage::DirectoryId;
 use crc_fast::crc32_iscsi;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -53,23 +52,27 @@ pub struct DurableState {
     pub pending_cluster_id: Option<u64>,
     /// The log belongs to a group that voters formed by mistake, so it counts for nothing.
     pub is_fenced: bool,
-    /// `--replica-of` of the latest start.
-    pub seed_addresses: Addresses,
-    /// The directory that held this state at the latest start.
-    pub directory_id: Option<DirectoryId>,
     /// Only the stream appends to the log, so its entries are committed beyond the stored commit
     /// index too. Never true on a voter.
     pub is_log_committed: bool,
     /// The first `--voters`, and all voters that the node has known of since.
     pub seen_voters: Addresses,
-    /// The id of the latest `UnmarkedCheckpoint` on which a node has started here, or 0.
-    /// `None` in a state of version 1, and until a start could read the manifest.
-    pub adopted_checkpoint_id: Option<u64>,
     pub clock: ClusterClock,
     /// `--cluster-name` of the latest start.
     pub cluster_name: Option<String>,
     /// The name of the cluster that wrote the backup on which this directory began.
     pub backup_cluster_name: Option<String>,
+    /// Set from a start at another address until a primary admits the node or it is forced. Never
+    /// set on a voter.
+    pub moved_from: Option<FormerRole>,
+}
+
+/// The fields of `DurableState` that apply again if a moved directory returns to `address`.
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub struct FormerRole {
+    pub address: NodeAddress,
+    pub configured_voters: Addresses,
+    pub is_voter: bool,
 }
 
 /// What undoes a `FAILOVER FORCE` whose history has no record yet.
@@ -111,10 +114,8 @@ impl DurableState {
     pub fn has_essential_change(&self, stored: Self) -> bool {
         *self
             != Self {
-                directory_id: self.directory_id,
                 is_log_committed: stored.is_log_committed || self.is_log_committed,
                 seen_voters: self.seen_voters.clone(),
-                adopted_checkpoint_id: stored.adopted_checkpoint_id.or(self.adopted_checkpoint_id),
                 clock: self.clock,
                 ..stored
             }
@@ -200,11 +201,8 @@ impl From<ReleasedState> for DurableState {
             is_backup: state.is_backup,
             pending_cluster_id: state.pending_cluster_id,
             is_fenced: state.is_fenced,
-            seed_addresses: state.seed_addresses,
-            directory_id: state.directory_id,
             is_log_committed: state.is_log_committed,
             seen_voters: state.seen_voters,
-            adopted_checkpoint_id: state.adopted_checkpoint_id,
             clock: state.clock,
             ..Self::default()
         }

@@ -32,15 +32,6 @@ pub enum StartError {
     )]
     ReplicaDirectory { directory: PathBuf },
     #[error(
-        "{directory} belongs to the voter {address} of {voters:?}, which must not become a lone \
-         primary by a restart: start it at that address, or send FAILOVER FORCE to a voter"
-    )]
-    VoterDirectory {
-        directory: PathBuf,
-        address: NodeAddress,
-        voters: Vec<NodeAddress>,
-    },
-    #[error(
         "{path} is damaged or missing, and the log does not name this node as a voter: start it \
          with --replica-of or --voters, or delete that file and the file `lock` beside it to \
          start a new cluster on this data"
@@ -51,11 +42,6 @@ pub enum StartError {
          to restore a backup, copy it into an empty directory"
     )]
     MixedBackup { directory: PathBuf },
-    #[error(
-        "{directory} belongs to one of several voters, but may hold a backup: to rejoin, start it \
-        with --voters; to restore a backup, copy it into an empty directory"
-    )]
-    PossibleBackup { directory: PathBuf },
     #[error("cannot load the consensus state")]
     Storage(#[from] std::io::Error),
 }

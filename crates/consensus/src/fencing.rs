@@ -1,29 +1,21 @@
 //! Ends a group that voters have formed by mistake.
 //!
-//! The first voters of a cluster that has grown can return with empty or old disks, on which they
+//! The first voters of a cluster that has grown can return with old disks, on which they
 //! are the only voters. They cannot tell that from an ordinary start. The others *claim* them: by a
 //! leader's announcement, or by `Request::Claim` if they would form a group but for those voters.
-//! A lone primary with an old disk is claimed by a read replica that holds its later writes. A clone
-//! of a promoted primary stops once it finds the original.
+//! A lone primary with an old disk is claimed by a read replica that holds its later writes.
 //!
 //! Invariant: a fenced node neither leads, votes nor answers reads, and keeps its files. The side
 //! that names the other as a voter wins; a term would not tell, since either can be higher.
 
-use crate::context::{Command, Context, PROBE_TIMEOUT};
-use crate::durable_state::DurableState;
+use crate::context::{Context, PROBE_TIMEOUT};
 use crate::formation_rules::check_logs;
 use crate::log_relation::{LogRelation, compare_log};
 use crate::message::Request;
 use crate::peer_state::PeerState;
 use crate::status::Role;
 use crate::supervisor::Supervisor;
-use futures_util::future::join_all;
 use std::io;
-use std::sync::Arc;
-use std::time::Duration;
-use tokio::time::sleep;
-
-const FORMER_ADDRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// True if `node` is a voter for `claimant`, but `claimant` is none for `node`.
 pub fn is_claimed(node: &PeerState, claimant: &PeerState) -> bool {
@@ -58,45 +50,7 @@ pub async fn send_claims<'a>(
     }
 }
 
-/// True if the node is a promoted primary whose directory seems to have moved to its address.
-pub fn may_be_clone(state: &DurableState) -> bool {
-    state.configured_voters.is_empty() && state.restored_until.is_some() && !state.is_backup
-}
-
-/// True if `own` is the only voter of a history in which `peer` leads without it.
-fn is_clone(own: &PeerState, peer: &PeerState) -> bool {
-    own.is_alone()
-        && peer.is_leading()
-        && peer.history == own.history
-        && !peer.voters.contains(&own.address)
-}
-
-/// A block-level clone passes for a moved directory, so the node keeps probing its former addresses.
-pub async fn watch_former_addresses(context: Arc<Context>) {
-    while may_be_clone(&context.get_durable_state()) {
-        sleep(FORMER_ADDRESS_INTERVAL).await;
-        let Some(own) = (context.read_peer_state().await.ok()).filter(PeerState::is_alone) else {
-            continue;
-        };
-        let addresses = context.get_durable_state().announced_voters;
-        let probes = (addresses.iter())
-            .map(|address| context.fetch_peer_state(address, Request::Probe(None), PROBE_TIMEOUT));
-        let mut peers = join_all(probes).await.into_iter().flatten();
-        if let Some(original) = peers.find(|peer| is_clone(&own, peer)) {
-            context.send_repeated_command(Command::FenceClone(original.into()));
-        }
-    }
-}
-
 impl Supervisor {
-    pub async fn fence_clone(&mut self, original: &PeerState) -> io::Result<()> {
-        let own = self.context.read_peer_state().await?;
-        match is_clone(&own, original) {
-            true => self.fence_node(&own, original).await,
-            false => Ok(()),
-        }
-    }
-
     /// Fences this node if its log contradicts that of `claimant`.
     pub async fn handle_claim(&mut self, claimant: &PeerState) -> io::Result<()> {
         let context = self.context.clone();
@@ -105,14 +59,12 @@ impl Supervisor {
             context.get_durable_state(),
         );
         let is_mistake = match own.conflicts_with(claimant.history) {
-            // Only the flags start a cluster by mistake; a restore, a move or `VOTER ADD` is deliberate.
-            // A node that has fetched its data from a leader no longer knows how its cluster began.
+            // Only a cluster that no command has created can be the result of a lost disk.
             true => {
-                durable.configured_voters.contains(&own.address)
+                context.config.initializes_itself
+                    && own.is_alone()
                     && durable.restored_until.is_none()
                     && !durable.has_been_read_replica()
-                    && (durable.announced_voters.is_empty()
-                        || own.voters.is_subset(&claimant.voters))
             }
             false => compare_log(&context, &own, claimant).await? == LogRelation::Diverged,
         };
@@ -142,7 +94,7 @@ impl Supervisor {
     pub async fn fence_node(&mut self, own: &PeerState, claimant: &PeerState) -> io::Result<()> {
         tracing::error!(
             claimant.address,
-            "the claimant shows that this node has an old, empty or cloned disk; it stops serving"
+            "the claimant shows that this node has an old or empty disk; it stops serving"
         );
         self.stop_session().await;
         let update = self.context.update_durable_state(|state| {

@@ -12,7 +12,7 @@ use crate::entry::{
 };
 use crate::error::OperatorError;
 use crate::fork::describe_fork;
-use crate::formation_rules::has_running_quorum;
+use crate::formation_rules::{check_backup_name, has_running_quorum};
 use crate::membership::create_membership;
 use crate::message::Inspection;
 use crate::peer_state::PeerState;
@@ -176,6 +176,7 @@ impl Supervisor {
             let reason = "FAILOVER FORCE needs a node started with --data-dir";
             return Err(OperatorError::Refused(reason.to_owned()));
         }
+        check_backup_name(&own).map_err(OperatorError::Refused)?;
         // An empty node would only supersede the data of the others with nothing.
         if !has_complete_copy(&context) || own.commit_log_id.is_none() {
             return Err(describe_incomplete_copy());

@@ -11,7 +11,6 @@
 
 use crate::context::{Context, PROBE_TIMEOUT};
 use crate::durable_state::DurableState;
-use crate::empty_node::check_empty_node;
 use crate::entry::{
     Header, History, StoredMembership, create_log_id, get_generation, get_next_generation_term,
 };
@@ -39,11 +38,6 @@ impl Supervisor {
     /// Step 1 at a participant.
     pub async fn prepare_formation(&mut self, formation: &Formation) -> io::Result<PeerState> {
         let (term, history) = (formation.term, Some(formation.history));
-        let own = self.context.read_peer_state().await?;
-        if let Some(coordinator) = formation.coordinator.as_ref().filter(|_| own.is_voter) {
-            (check_empty_node(&self.context, &own, coordinator).await).map_err(io::Error::other)?;
-        }
-        // The probes of that check take time, in which the term may rise.
         let own = self.context.read_peer_state().await?;
         if self.context.get_durable_state().is_fenced {
             return Ok(own.hide_log());
@@ -109,7 +103,6 @@ impl Supervisor {
             is_from_backup: own.is_backup && continued_id.is_none(),
             restored_until: (own.last_log_id.filter(|_| continued_id.is_none()))
                 .map(|log_id| (log_id.leader_id.term, log_id.index)),
-            coordinator: continued_id.map(|_| own.clone()),
         };
         self.release_log().await;
         if !peers.is_empty() || formation.is_from_backup {

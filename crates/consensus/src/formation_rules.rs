@@ -4,7 +4,7 @@
 //! majority of the coordinator's voters, and half of them are witnesses, so one of those reports it.
 
 use crate::entry::SessionId;
-use crate::membership::{Addresses, is_raft_quorum};
+use crate::membership::is_raft_quorum;
 use crate::peer_state::PeerState;
 use crate::raft_clock::scale_timeout;
 use std::cmp::Reverse;
@@ -62,8 +62,6 @@ pub fn check_formation(
         (
             node.get_log_rank(),
             is_member,
-            // The others still wait for its old address.
-            node.has_moved(),
             is_elected,
             !node.needs_following,
             Reverse(node.address.clone()),
@@ -73,26 +71,6 @@ pub fn check_formation(
         Some(peer) => Err(format!("waiting for {} to start an election", peer.address)),
         None => Ok(()),
     }
-}
-
-/// Returns the nodes that have replaced `silent_voters`: the flags of `own` name them instead, and
-/// each runs on a directory of this history that has moved.
-pub fn find_moved_voters<'a>(
-    own: &PeerState,
-    configured_voters: &Addresses,
-    silent_voters: impl Iterator<Item = &'a String>,
-    other_nodes: &[PeerState],
-) -> Option<Vec<PeerState>> {
-    let find_moved_voter = |address: &String| {
-        let node = other_nodes.iter().find(|node| node.address == *address)?;
-        (node.is_voter && node.has_moved() && node.history == own.history).then(|| node.clone())
-    };
-    let new_addresses = configured_voters.difference(&own.voters);
-    let moved_voters: Vec<_> = new_addresses.map(find_moved_voter).collect::<Option<_>>()?;
-    let silent_voters: Addresses = silent_voters.cloned().collect();
-    let are_replaced =
-        silent_voters.len() == moved_voters.len() && silent_voters.is_disjoint(configured_voters);
-    are_replaced.then_some(moved_voters)
 }
 
 /// Returns why `own` and `peers` may not be all the voters of their cluster. `other_nodes` are the
@@ -118,7 +96,7 @@ pub fn check_other_voters(
             node.address
         ));
     }
-    // Two of five voters may return with empty or old disks, on which they are the only voters.
+    // Two of five voters may return with old disks, on which they are the only voters.
     match peers {
         [peer] if !own.counts_as_voter(peer) && uptime < scale_timeout(ANNOUNCEMENT_PERIOD) => {
             Err("waiting briefly for a primary that has added other voters".to_owned())
@@ -197,24 +175,17 @@ pub fn check_commits<'a>(
 }
 
 fn check_witnesses(own: &PeerState, peers: &[PeerState], cluster_id: u64) -> Result<(), String> {
+    // A lone primary has adopted its address, and its log names the former one.
+    if own.is_restored && !own.is_backup && own.is_alone() {
+        return Ok(());
+    }
     let is_witness = |address: &&String| {
         (peers.iter().chain([own]))
             .any(|node| node.address == **address && node.is_witness(cluster_id))
     };
-    let moved_nodes: Vec<_> = (peers.iter().chain([own]))
-        .filter(|node| node.has_moved() && node.history == own.history)
-        .collect();
     for addresses in &own.address_sets {
         let (witnesses, others): (Vec<_>, Vec<_>) = addresses.iter().partition(is_witness);
-        // Each moved directory stands for its former address. One that is at another voter's
-        // address, although that voter has not moved, is taken for a copy.
-        let moved_count = match moved_nodes[..] {
-            [node] if addresses.contains(&node.address) => 0,
-            _ => (moved_nodes.iter())
-                .filter(|node| !witnesses.contains(&&node.address))
-                .count(),
-        };
-        if 2 * (witnesses.len() + moved_count) < addresses.len() {
+        if 2 * witnesses.len() < addresses.len() {
             return Err(format!(
                 "the voters {others:?} have lost their logs, so this node's log may be stale; waiting for a primary, or for FAILOVER FORCE"
             ));
@@ -223,15 +194,33 @@ fn check_witnesses(own: &PeerState, peers: &[PeerState], cluster_id: u64) -> Res
     Ok(())
 }
 
-fn check_new_cluster(own: &PeerState, peers: &[PeerState]) -> Result<(), String> {
+/// Says why no new cluster can include `node`, for which `PeerState::knows_cluster` holds.
+pub fn describe_member(node: &PeerState) -> String {
+    format!(
+        "{} already belongs to a cluster; if that has no primary, start the voters that have its log, or restore a backup into empty directories",
+        node.address
+    )
+}
+
+/// Fails if a new cluster on the backup of `node` would have the name of the original.
+pub fn check_backup_name(node: &PeerState) -> Result<(), String> {
+    match node.is_backup && node.has_backup_name {
+        true => Err(format!(
+            "{} holds a backup of the cluster with this name, but a restore is a new cluster: start its nodes with another --cluster-name",
+            node.address
+        )),
+        false => Ok(()),
+    }
+}
+
+/// Returns why `own` and `peers` must not be the voters of a new cluster.
+pub fn check_new_cluster(own: &PeerState, peers: &[PeerState]) -> Result<(), String> {
     for node in peers.iter().chain([own]) {
         let address = &node.address;
-        // Entry 1 alone is that of an interrupted first formation.
-        if node.known_commit.is_some() || (own.last_log_id.is_none() && node.last_index > 1) {
-            return Err(format!(
-                "{address} has belonged to a cluster of which no voter has a usable log; start a voter that has one, or restore a backup into an empty directory"
-            ));
+        if node.knows_cluster() {
+            return Err(describe_member(node));
         }
+        check_backup_name(node)?;
         let cluster_ids = node.history.zip(own.history);
         if own.is_backup
             && node.is_backup

@@ -6,6 +6,7 @@
 use crate::admission::admit_voter;
 use crate::context::{Command, Context};
 use crate::entry::{Entry, SessionId};
+use crate::initialization::request_creation;
 use crate::leadership::confirm_commit_index;
 use crate::message::{AppendOutcome, RaftRequest, Request, Response};
 use crate::survey::inspect_node;
@@ -78,6 +79,7 @@ async fn dispatch_request(context: &Context, request: Request) -> HandlerResult 
             );
             Response::State(receiver.await??.into())
         }
+        Request::CreateCluster => Response::Outcome(request_creation(context).await),
         Request::RemoveVoters(addresses) => {
             // This node was elected just now, and must commit in its term before it changes voters.
             confirm_commit_index(context).await?;
@@ -198,7 +200,7 @@ pub(crate) mod tests {
             voters: vec!["node".into()],
             directory: None,
             seed_addresses: Vec::new(),
-            requires_durable: false,
+            initializes_itself: true,
             ..ConsensusConfig::default()
         };
         let transport = Arc::new(Transport::new(None, None));

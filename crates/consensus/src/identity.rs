@@ -1,16 +1,17 @@
 //! Decides at a start which cluster a data directory belongs to, and in which role.
 //!
 //! Invariant: flags only initialize a directory. What it has stored wins over them, except that a
-//! lone primary may become a read replica, and a read replica one of several voters.
+//! lone primary may become a read replica, and a read replica one of several voters. At another
+//! address a directory may be a clone, so it starts as a read replica.
 
 use crate::cached_log::CachedLog;
-use crate::durable_state::{DurableState, locate_entry};
+use crate::durable_state::{DurableState, FormerRole, locate_entry};
 use crate::entry::Header;
 use crate::error::StartError;
 use crate::known_commit::KnownCommit;
 use crate::membership::{Addresses, list_addresses};
 use crate::status::ConsensusConfig;
-use crate::storage::{STATE_FILE_NAME, read_directory_id, read_state_file, write_state_file};
+use crate::storage::{STATE_FILE_NAME, read_state_file, write_state_file};
 use std::io;
 use std::path::Path;
 use vecgraft_log::Log;
@@ -41,14 +42,22 @@ pub fn create_backup_state(last_header: Option<&Header>) -> DurableState {
     }
 }
 
-/// Returns true if the node will start as the only voter, and so has no other node to fetch its
-/// data from. `log` is `None` if it cannot be opened. Blocks, and changes no file.
+/// Returns true if the node will start as the only voter, or waits to be forced as one after a move,
+/// and so has no other node to fetch its data from. `log` is `None` if it cannot be opened. Blocks,
+/// and changes no file.
 pub fn is_lone_primary(config: &ConsensusConfig, log: Option<&Log>) -> Result<bool, StartError> {
     let stored_bytes = config.directory.as_deref().map(read_state_file);
     let stored_bytes = stored_bytes.transpose()?.flatten();
     let last_header = log.and_then(|log| read_last_header(log).ok()?);
     let state = resolve_start(stored_bytes.as_deref(), config, last_header.as_ref())?;
-    Ok(state.is_lone_primary(last_header.as_ref()))
+    let was_alone = (state.moved_from.as_ref()).is_some_and(|former| {
+        former.is_voter
+            && state
+                .list_voters(last_header.as_ref())
+                .iter()
+                .eq([&former.address])
+    });
+    Ok(state.is_lone_primary(last_header.as_ref()) || (was_alone && config.voters.len() == 1))
 }
 
 fn read_last_header(log: &Log) -> io::Result<Option<Header>> {
@@ -69,16 +78,12 @@ pub fn resolve_start(
     last_header: Option<&Header>,
 ) -> Result<DurableState, StartError> {
     let configured_voters = validate_voters(config)?;
-    let checkpoint_id = (config.unmarked_checkpoint).map_or(Some(0), |checkpoint| checkpoint.id);
     let initial = DurableState {
-        adopted_checkpoint_id: checkpoint_id,
         cluster_name: config.cluster_name.clone(),
         address: config.address.clone(),
         is_voter: !configured_voters.is_empty(),
         seen_voters: configured_voters.clone(),
         configured_voters,
-        seed_addresses: config.seed_addresses.iter().cloned().collect(),
-        directory_id: config.directory.as_deref().and_then(read_directory_id),
         ..DurableState::default()
     };
     let directory = config.directory.clone().unwrap_or_default();
@@ -87,18 +92,6 @@ pub fn resolve_start(
         None | Some(None) => return recreate_state(initial, &directory, last_header),
         Some(Some(state)) => state,
     };
-    // A backup without a state was copied over this directory.
-    let adopted_id = state.adopted_checkpoint_id;
-    let imported_checkpoint = (config.unmarked_checkpoint).filter(|_| {
-        adopted_id
-            .zip(checkpoint_id)
-            .is_some_and(|(left, right)| left != right)
-    });
-    match imported_checkpoint {
-        Some(checkpoint) if checkpoint.starts_log => state = create_backup_state(last_header),
-        Some(_) => return Err(StartError::MixedBackup { directory }),
-        None => state.adopted_checkpoint_id = adopted_id.or(initial.adopted_checkpoint_id),
-    }
     let restored_until = last_header.map(locate_entry);
     if state.address.is_empty() {
         if restored_until.is_none()
@@ -118,6 +111,7 @@ pub fn resolve_start(
     let has_joined = state.known_commit.is_some()
         || last_header.is_some_and(|header| !state.is_restored(header));
     let stored_name = std::mem::replace(&mut state.cluster_name, config.cluster_name.clone());
+    let is_unnamed = stored_name.is_none();
     if let Some(expected) = stored_name.filter(|name| Some(name) != config.cluster_name.as_ref())
         && has_joined
     {
@@ -131,97 +125,68 @@ pub fn resolve_start(
     if state.seen_voters.is_empty() {
         state.seen_voters.clone_from(&state.configured_voters);
     }
-    let was_lone_primary = state.is_lone_primary(last_header);
-    // Voters with one unchanged list of addresses have only exchanged their disks. That list may be
-    // older than the stored membership, so it must not start a new group.
-    if initial.configured_voters.len() > 1 && initial.configured_voters == state.configured_voters {
-        state.address.clone_from(&initial.address);
-    }
     let has_moved = state.address != initial.address;
-    let has_new_flags = has_moved || state.configured_voters != initial.configured_voters;
-    if initial.configured_voters.len() == 1 && has_new_flags && !was_lone_primary {
-        if !state.is_voter {
-            return Err(StartError::ReplicaDirectory { directory });
-        }
-        if has_moved {
-            let voters = state.list_voters(last_header).into_iter().collect();
-            return Err(StartError::VoterDirectory {
-                directory,
-                address: state.address,
-                voters,
-            });
-        }
-        // A state of version 1 cannot tell a backup from a recent sync, and these are the flags of a
-        // restore.
-        if adopted_id.is_none() && config.unmarked_checkpoint.is_some_and(|c| c.starts_log) {
-            return Err(StartError::PossibleBackup { directory });
-        }
+    let was_voter = state.is_voter || (state.moved_from.as_ref()).is_some_and(|role| role.is_voter);
+    let has_lone_flags = initial.configured_voters.len() == 1;
+    if has_lone_flags && state.configured_voters != initial.configured_voters && !was_voter {
+        return Err(StartError::ReplicaDirectory { directory });
     }
     if has_moved {
-        return Ok(resolve_move(state, initial, last_header));
+        if !has_joined {
+            state.announced_voters.clear();
+        } else if is_unnamed && has_lone_flags && state.is_lone_primary(last_header) {
+            adopt_address(&mut state, &initial.address, last_header);
+        } else {
+            record_move(&mut state, &initial.address);
+        }
+        state.address = initial.address;
+        state.seen_voters.extend(initial.seen_voters);
+        state.witnessed_cluster_id = None;
     }
     // A voter of a group stays one until its leader says otherwise, whatever the flags.
-    let is_new = last_header.is_none() && state.known_commit.is_none();
-    if has_new_flags && !state.is_fenced && (!state.is_voter || was_lone_primary || is_new) {
+    if state.configured_voters != initial.configured_voters
+        && !state.is_fenced
+        && state.moved_from.is_none()
+        && (!state.is_voter || !has_joined || state.is_lone_primary(last_header))
+    {
         state.is_voter = initial.is_voter;
     }
     state.configured_voters = initial.configured_voters;
-    state.seed_addresses = initial.seed_addresses;
-    state.directory_id = initial.directory_id;
+    assert!(
+        !state.is_voter || state.moved_from.is_none(),
+        "a state with moved_from must not have is_voter"
+    );
     Ok(state)
 }
 
-/// Returns the state of a directory that was moved, or copied, to the address of `initial`.
-fn resolve_move(
-    mut state: DurableState,
-    initial: DurableState,
-    last_header: Option<&Header>,
-) -> DurableState {
-    let was_lone_primary = state.is_lone_primary(last_header);
-    // The original of a copy may return, and other flags than before the promotion show that the
-    // directory is meant to seed a replica.
-    let is_copy = (state.directory_id).is_some_and(|id| Some(id) != initial.directory_id);
-    // A state of version 1 has recorded neither its directory nor its seeds.
-    let has_unknown_seeds = state.directory_id.is_none() && state.seed_addresses.is_empty();
-    let is_promoted = was_lone_primary
-        && !is_copy
-        && !initial.is_voter
-        && state.configured_voters.is_empty()
-        && (has_unknown_seeds || state.seed_addresses == initial.seed_addresses)
-        && !initial.seed_addresses.contains(&state.address);
-    let is_lone_primary = is_promoted || (was_lone_primary && initial.configured_voters.len() == 1);
-    if initial.is_voter || is_promoted {
-        // The membership in the log names other addresses.
-        state.is_backup &= last_header.is_some_and(|header| state.is_restored(header));
-        state.restored_until = last_header.map(locate_entry);
-        let own_commit = last_header.filter(|_| is_lone_primary && !state.is_backup);
-        let commit = state
-            .known_commit
-            .or(own_commit.map(KnownCommit::from_header));
-        // A group at new addresses is a new cluster, but only on a log.
-        state.known_commit = commit.filter(|_| is_lone_primary || last_header.is_none());
-        state.announced_voters.clear();
-        if let Some(commit) = &mut state.known_commit {
-            commit.voters.clone_from(&initial.configured_voters);
-            commit.voters.insert(initial.address.clone());
+/// Makes a directory a read replica at `address`, unless that is the address that it has moved from.
+fn record_move(state: &mut DurableState, address: &str) {
+    let former = state.moved_from.take().unwrap_or_else(|| FormerRole {
+        address: state.address.clone(),
+        configured_voters: state.configured_voters.clone(),
+        is_voter: state.is_voter,
+    });
+    match former.address == address {
+        true => {
+            (state.is_voter, state.configured_voters) = (
+                former.is_voter && !state.is_fenced,
+                former.configured_voters,
+            )
         }
-        if is_promoted {
-            // If a primary still answers at the old address, this is a copy and will follow it.
-            state.announced_voters.insert(state.address);
-        } else if !is_lone_primary {
-            state.abandoned_ids = Default::default();
-            state.released_voters.clear();
-        }
+        false => (state.is_voter, state.moved_from) = (false, Some(former)),
     }
-    DurableState {
-        address: initial.address,
-        is_voter: initial.is_voter || is_promoted,
-        seen_voters: &state.seen_voters | &initial.configured_voters,
-        configured_voters: initial.configured_voters,
-        seed_addresses: initial.seed_addresses,
-        directory_id: initial.directory_id,
-        witnessed_cluster_id: None,
-        ..state
+}
+
+/// Makes `address` the only voter of a lone primary's directory. This serves a directory without a
+/// cluster name, which has declared no address either: that of an earlier release, or of one machine.
+fn adopt_address(state: &mut DurableState, address: &str, last_header: Option<&Header>) {
+    // The membership in the log names the former address.
+    state.restored_until = last_header.map(locate_entry);
+    state.is_backup = false;
+    state.announced_voters.clear();
+    state.known_commit = (state.known_commit.take()).or(last_header.map(KnownCommit::from_header));
+    if let Some(commit) = &mut state.known_commit {
+        commit.voters = [address.to_owned()].into();
     }
 }
 
@@ -270,6 +235,7 @@ pub fn check_cluster_id(
         None => {
             stored.announced_voters.is_empty()
                 && stored.restored_until.is_none()
+                && stored.moved_from.is_none()
                 && !stored.configured_voters.is_empty()
                 && !stored
                     .list_voters(Some(commit_header))
@@ -307,39 +273,6 @@ mod tests {
     use super::*;
     use crate::entry::{History, StoredMembership, create_log_id};
     use crate::membership::create_membership;
-
-    #[test]
-    fn keep_a_moved_promoted_primary_whose_state_has_recorded_no_seeds() {
-        let config = ConsensusConfig {
-            address: "new".into(),
-            voters: Vec::new(),
-            seed_addresses: vec!["seed".into()],
-            directory: Some("absent".into()),
-            requires_durable: false,
-            ..ConsensusConfig::default()
-        };
-        let log_id = create_log_id(1, 1, 1);
-        let membership = create_membership([(1, "old".to_owned())].into(), [1].into());
-        let header = Header {
-            log_id,
-            history: History {
-                cluster_id: 7,
-                id: 1,
-            },
-            ancestry: Default::default(),
-            membership: StoredMembership::new(Some(log_id), membership),
-        };
-        for (stored_seed, is_voter_expected) in [(None, true), (Some("other"), false)] {
-            let stored = DurableState {
-                address: "old".into(),
-                is_voter: true,
-                seed_addresses: stored_seed.into_iter().map(String::from).collect(),
-                ..DurableState::default()
-            };
-            let state = resolve_start(Some(&stored.encode()), &config, Some(&header)).unwrap();
-            assert_eq!(state.is_voter, is_voter_expected, "seed {stored_seed:?}");
-        }
-    }
 
     #[test]
     fn accept_a_commit_that_names_only_the_former_address_of_a_moved_voter() {

@@ -6,7 +6,7 @@
 //!
 //! - [`admission`]: a leader with a quorum replaces the voter's old id by a membership change.
 //! - [`formation`]: without such a leader, all voters end their sessions, and the one with the
-//!   latest log starts a new group. The first start of a cluster, each start of a lone primary
+//!   latest log starts a new group. `INIT` ([`initialization`]), each start of a lone primary
 //!   and a forced failover are formations too.
 //!
 //! [`rejoin`] chooses between them. Raft never moves snapshots: a voter whose log cannot
@@ -26,7 +26,6 @@ mod context;
 mod control_channels;
 mod disk_health;
 mod durable_state;
-mod empty_node;
 mod entry;
 mod error;
 mod fencing;
@@ -34,12 +33,11 @@ mod forced_failover;
 mod fork;
 mod formation;
 mod formation_rules;
-#[cfg(test)]
-mod formation_rules_tests;
 mod handler;
 mod handover;
 mod host;
 mod identity;
+mod initialization;
 mod known_commit;
 mod leadership;
 mod log_relation;
@@ -74,6 +72,4 @@ pub use host::{Host, LogEnd};
 pub use identity::{is_lone_primary, mark_backup};
 pub use peer_state::PeerState;
 pub use proposal::Origin;
-pub use status::{
-    ConsensusConfig, ConsensusStatus, ForceMode, ForcedHistory, Role, UnmarkedCheckpoint,
-};
+pub use status::{ConsensusConfig, ConsensusStatus, ForceMode, ForcedHistory, Role};

@@ -1,7 +1,7 @@
 //! The supervisor's task: it moves the node toward its role, and executes commands in between.
 
 use crate::context::{Command, Context};
-use crate::fencing::may_be_clone;
+use crate::durable_state::FormerRole;
 use crate::formation::MIN_PREPARE_TIMEOUT;
 use crate::session::TICK_INTERVAL;
 use crate::supervisor::Supervisor;
@@ -16,9 +16,6 @@ const FENCED_DETAIL: &str = "this voter returned with an old or empty disk and f
 const OLD_DISK_DETAIL: &str = "this primary has an old disk: a read replica holds acknowledged \
     writes that it lacks; send FAILOVER FORCE to the node whose data must survive, and the other \
     nodes keep theirs in abandoned/";
-const CLONE_DETAIL: &str = "this primary has stopped, because another runs on a copy of its data \
-    directory at its former address; empty this directory and name that primary in --replica-of, or \
-    stop that primary and send FAILOVER FORCE to this node";
 const IGNORED_FLAGS_DETAIL: &str =
     "--voters is ignored, because this node is a lone primary already; use VOTER ADD";
 
@@ -56,7 +53,9 @@ pub async fn run_supervisor(context: Arc<Context>, mut commands: mpsc::Receiver<
                     drop(supervisor.handle_announcement(&leader).await)
                 }
                 Command::HandleClaim(claimant) => drop(supervisor.handle_claim(&claimant).await),
-                Command::FenceClone(original) => drop(supervisor.fence_clone(&original).await),
+                Command::CreateCluster(reply) => {
+                    drop(reply.send(supervisor.create_cluster().await))
+                }
                 Command::FenceLonePrimary {
                     leadership_id,
                     replica,
@@ -72,6 +71,20 @@ pub async fn run_supervisor(context: Arc<Context>, mut commands: mpsc::Receiver<
             }
         }
     }
+}
+
+/// Returns what a moved directory waits for, unless it is a read replica's or follows a primary.
+fn describe_move(context: &Context, moved_from: Option<FormerRole>) -> Option<String> {
+    let former =
+        moved_from.filter(|former| former.is_voter || !context.config.voters.is_empty())?;
+    (!context.host.get_state().may_stop_following).then(|| {
+        format!(
+            "the data directory was written at the address {}, so this node neither leads nor votes; \
+             advertise that address again, send VOTER ADD to the primary, or send FAILOVER FORCE to \
+             this node if no primary can return",
+            former.address
+        )
+    })
 }
 
 impl Supervisor {
@@ -99,9 +112,8 @@ impl Supervisor {
             let durable = context.get_durable_state();
             return Ok(match durable.is_fenced {
                 true if durable.announced_voters.is_empty() => OLD_DISK_DETAIL.to_owned(),
-                true if may_be_clone(&durable) => CLONE_DETAIL.to_owned(),
                 true => FENCED_DETAIL.to_owned(),
-                false => String::new(),
+                false => describe_move(&context, durable.moved_from).unwrap_or_default(),
             });
         }
         if let Some(session) = context.get_session() {

@@ -38,6 +38,8 @@ pub enum Request {
         end: LogEnd,
         includes_uncommitted: bool,
     },
+    /// A voter that has received `INIT` asks the coordinator. Answered with `Response::Outcome`.
+    CreateCluster,
     /// Answered with `Response::Pong`.
     Ping,
 }
@@ -67,8 +69,6 @@ pub struct Formation {
     pub is_from_backup: bool,
     /// Term and index of the last entry that a new cluster takes over from its former one.
     pub restored_until: Option<(u64, LogIndex)>,
-    /// `None` for a new cluster, all of whose voters have the same `--voters`.
-    pub coordinator: Option<PeerState>,
 }
 
 #[derive(Serialize, Deserialize)]

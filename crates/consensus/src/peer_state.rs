@@ -29,6 +29,10 @@ pub struct PeerState {
     /// The log came from a backup or another node.
     pub is_restored: bool,
     pub is_backup: bool,
+    /// The node has the `--cluster-name` of the cluster that wrote its backup.
+    pub has_backup_name: bool,
+    /// The directory was written at another address, and no primary has admitted it since.
+    pub has_moved: bool,
     /// The latest commit that the node knows of, from its log or from another node.
     pub known_commit: Option<KnownCommit>,
     /// As in `DurableState`.
@@ -94,8 +98,15 @@ impl PeerState {
         (self.get_history_id(), self.last_log_id)
     }
 
-    pub fn has_moved(&self) -> bool {
-        self.is_restored && !self.is_backup
+    /// False if the directory is empty or holds only a backup.
+    pub fn knows_cluster(&self) -> bool {
+        self.known_commit.is_some() || self.is_fenced || (self.last_index > 0 && !self.is_restored)
+    }
+
+    /// Returns the id in the entry headers of this node's cluster.
+    pub fn get_cluster_id(&self) -> Option<u64> {
+        let history = self.known_commit.as_ref().map(|commit| commit.history);
+        history.or(self.history).map(|history| history.cluster_id)
     }
 
     pub fn holds_entry_of(&self, cluster_id: u64) -> bool {
@@ -106,9 +117,11 @@ impl PeerState {
     }
 
     /// True if this node would report each change of the voters of `cluster_id` that it has
-    /// acknowledged, unless its disk is old. A node that has lost its log proves nothing.
+    /// acknowledged, unless its disk is old. A node that has lost its log, or has that of another
+    /// address, proves nothing.
     pub fn is_witness(&self, cluster_id: u64) -> bool {
-        self.holds_entry_of(cluster_id) || self.witnessed_cluster_id == Some(cluster_id)
+        (self.holds_entry_of(cluster_id) && !self.has_moved)
+            || self.witnessed_cluster_id == Some(cluster_id)
     }
 
     /// True if `address` is a voter according to the latest commit that this node knows of.

@@ -1,12 +1,10 @@
 //! A voter without a leader: it finds one and obeys its verdict, or else starts a formation.
 
 use crate::context::PROBE_TIMEOUT;
-use crate::empty_node::check_empty_node;
 use crate::fencing::{is_claimed, send_claims};
 use crate::fork::record_siblings;
-use crate::formation_rules::{
-    check_commits, check_formation, check_other_voters, find_moved_voters,
-};
+use crate::formation_rules::{check_commits, check_formation, check_other_voters};
+use crate::membership::Addresses;
 use crate::message::{Request, Response, Verdict};
 use crate::network::describe_failure;
 use crate::peer_state::PeerState;
@@ -22,6 +20,8 @@ use tokio::time::Instant;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Exceeds two rounds of probes.
 const MAX_PROBE_GAP: Duration = Duration::from_secs(2);
+const INIT_DETAIL: &str = "this node belongs to no cluster yet; it waits for the primary of an \
+    existing one, or for INIT (vecgraft init) to create a new one";
 
 impl Supervisor {
     /// Joins a leader if one is reachable, and otherwise forms a group if this node should.
@@ -44,13 +44,14 @@ impl Supervisor {
         );
         addresses.extend(context.volatile.lock().discovered_voters.iter().cloned());
         // A seed may have been forced without knowing of this node, so it would never announce that.
-        let seed_addresses = &durable.seed_addresses - &addresses;
+        let seed_addresses =
+            &Addresses::from_iter(context.config.seed_addresses.clone()) - &addresses;
         addresses.extend(seed_addresses.iter().cloned());
         addresses.remove(&own.address);
         let probe_peer = async |address: String| {
             let request = Request::Probe(own.knows_voter(&address).then(|| own.address.clone()));
             let result = match seed_addresses.contains(&address) {
-                true => (context.fetch_seed_state(&address, || Request::Probe(None))).await,
+                true => context.probe_any_node(&address).await,
                 false => (context.fetch_peer_state(&address, request, PROBE_TIMEOUT)).await,
             };
             (address, result)
@@ -100,7 +101,7 @@ impl Supervisor {
                         false => other_nodes.push(peer),
                     }
                 }
-                Err(reason) if is_required => failures.push((address, reason)),
+                Err(reason) if is_required => failures.push(format!("{address} ({reason})")),
                 Err(_) if unseen_voters.contains(&address) => silent_unseen_voters.push(address),
                 Err(_) => {}
             }
@@ -115,12 +116,6 @@ impl Supervisor {
         }
         seeds.iter().for_each(discover_later_voters);
         context.volatile.lock().leader_address = None;
-        let silent_voters = failures.iter().map(|(address, _)| address);
-        let flags = &durable.configured_voters;
-        if let Some(moved_peers) = find_moved_voters(&own, flags, silent_voters, &other_nodes) {
-            peers.extend(moved_peers);
-            failures.clear();
-        }
         // Voters that were unreachable or paused, this one included, could not elect a leader.
         if !failures.is_empty() || previous_probe_time.elapsed() > scale_timeout(MAX_PROBE_GAP) {
             self.progressed_at = Instant::now();
@@ -139,11 +134,15 @@ impl Supervisor {
         if let Some(error) = refusal.filter(|_| !refusing_leaders.is_empty()) {
             return Err(error);
         }
+        failures.sort();
+        let has_cluster = peers.iter().chain([&own]).any(PeerState::knows_cluster);
+        if !has_cluster && !context.config.initializes_itself {
+            return Ok(match failures.is_empty() {
+                true => INIT_DETAIL.to_owned(),
+                false => format!("{INIT_DETAIL}; unreachable voters: {}", failures.join(", ")),
+            });
+        }
         if !failures.is_empty() {
-            failures.sort();
-            let failures: Vec<_> = (failures.iter())
-                .map(|(address, reason)| format!("{address} ({reason})"))
-                .collect();
             return Ok(format!(
                 "no primary is reachable; waiting for an election, for FAILOVER FORCE, or for the voters {}",
                 failures.join(", ")
@@ -205,7 +204,6 @@ impl Supervisor {
         if durable.is_fenced && own.history == leader.history {
             return Ok(String::new());
         }
-        (check_empty_node(&context, &own, leader).await).map_err(io::Error::other)?;
         if own.supersedes(leader.history) {
             return Err(io::Error::other(format!(
                 "FAILOVER FORCE abandoned the history of the primary {address}"

@@ -3,9 +3,9 @@
 use crate::cluster_clock::ClusterClock;
 use crate::known_commit::KnownCommit;
 use crate::membership::Addresses;
-use crate::storage::DirectoryId;
 use serde::Deserialize;
 use std::io;
+use std::time::SystemTime;
 use vecgraft_model::{LogIndex, NodeAddress};
 
 /// The encoded defaults of the fields that version 2 has appended to version 1.
@@ -28,11 +28,11 @@ pub struct ReleasedState {
     pub is_backup: bool,
     pub pending_cluster_id: Option<u64>,
     pub is_fenced: bool,
-    pub seed_addresses: Addresses,
-    pub directory_id: Option<DirectoryId>,
+    _seed_addresses: Addresses,
+    _directory_id: Option<(u64, Option<SystemTime>)>,
     pub is_log_committed: bool,
     pub seen_voters: Addresses,
-    pub adopted_checkpoint_id: Option<u64>,
+    _adopted_checkpoint_id: Option<u64>,
     pub clock: ClusterClock,
 }
 

@@ -18,16 +18,8 @@ pub struct ConsensusConfig {
     pub directory: Option<PathBuf>,
     /// Makes `Consensus::check_write_quorum` fail while the node is the only voter.
     pub requires_durable: bool,
-    pub unmarked_checkpoint: Option<UnmarkedCheckpoint>,
-}
-
-/// A checkpoint that no node has marked as its own: that of a backup or of an earlier release.
-#[derive(Clone, Copy, Debug)]
-pub struct UnmarkedCheckpoint {
-    /// `None` if the manifest cannot be read, so that not even the lack of a mark is certain.
-    pub id: Option<u64>,
-    /// The log begins at the checkpoint, as that of a backup does.
-    pub starts_log: bool,
+    /// The node creates a cluster without `Consensus::initialize_cluster` if it knows of none.
+    pub initializes_itself: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]

@@ -4,12 +4,9 @@
 //! `max_unsynced_bytes` behind. The free space comes from `statvfs`, which does no I/O on a local disk.
 
 use futures_util::future::BoxFuture;
-use serde::{Deserialize, Serialize};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
 use tokio::task::spawn_blocking;
 use vecgraft_log::{Log, LogBounds, LogEntry, LogError};
 use vecgraft_model::LogIndex;
@@ -146,22 +143,6 @@ impl StateFile for DiskStateFile {
         let write_file = move || directory.map_or(Ok(()), |path| write_state_file(&path, &bytes));
         Box::pin(async { spawn_blocking(write_file).await? })
     }
-}
-
-/// Survives a rename and another mount, but no copy of the files.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
-pub struct DirectoryId {
-    inode: u64,
-    /// Tells the roots of two file systems apart. Some file systems do not store it.
-    creation_time: Option<SystemTime>,
-}
-
-pub fn read_directory_id(directory: &Path) -> Option<DirectoryId> {
-    let metadata = directory.metadata().ok()?;
-    Some(DirectoryId {
-        inode: metadata.ino(),
-        creation_time: (metadata.created().ok()).filter(|time| *time > SystemTime::UNIX_EPOCH),
-    })
 }
 
 pub fn read_state_file(directory: &Path) -> io::Result<Option<Vec<u8>>> {

@@ -7,7 +7,6 @@ use crate::announcement::run_announcements;
 use crate::context::Context;
 use crate::disk_health::watch_disk;
 use crate::entry::SessionId;
-use crate::fencing::watch_former_addresses;
 use crate::leadership::run_leadership;
 use crate::monitor::{monitor_session, run_pings};
 use crate::runtime::Task;
@@ -60,7 +59,6 @@ impl Supervisor {
             Task::spawn(run_leadership(context.clone(), session.clone())),
             Task::spawn(run_announcements(context.clone(), session.clone())),
             Task::spawn(watch_disk(context.clone(), session.clone())),
-            Task::spawn(watch_former_addresses(context.clone())),
         ];
         Ok(session)
     }

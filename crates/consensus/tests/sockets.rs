@@ -68,7 +68,7 @@ impl Node {
             voters: voters.to_vec(),
             directory: Some(directory.to_owned()),
             seed_addresses: Vec::new(),
-            requires_durable: false,
+            initializes_itself: voters.len() == 1,
             ..ConsensusConfig::default()
         };
         let log = Log::open(directory.join("log"), LogOptions::default()).unwrap();
@@ -150,6 +150,9 @@ async fn start_group(directory: &Path, voter_count: usize) -> Vec<Node> {
                 .await
                 .unwrap(),
         );
+    }
+    if voter_count > 1 {
+        nodes[0].consensus.initialize_cluster().await.unwrap();
     }
     nodes
 }

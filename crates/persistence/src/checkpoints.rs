@@ -83,16 +83,6 @@ impl Checkpoints {
         self.latest_history.lock().clone()
     }
 
-    /// Returns true if there is a checkpoint whose manifest could not be read at the start.
-    pub fn has_unknown_manifest(&self) -> bool {
-        self.get_latest().is_none()
-            && self
-                .directory
-                .join(MANIFEST_NAME)
-                .try_exists()
-                .unwrap_or(true)
-    }
-
     /// Returns true if there is a checkpoint, but neither of the files that hold its history is intact.
     pub fn has_unknown_history(&self) -> bool {
         self.latest_history.lock().is_none() && self.directory.join(MANIFEST_NAME).exists()

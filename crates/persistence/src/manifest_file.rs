@@ -48,8 +48,6 @@ pub struct CheckpointInfo {
     pub byte_count: u64,
     /// The part of `byte_count` that is freed when the checkpoint is replaced.
     pub section_bytes: u64,
-    /// The checkpoint's id, if it is part of a backup or an earlier release wrote it.
-    pub unmarked_id: Option<u64>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -103,7 +101,6 @@ impl CheckpointManifest {
         CheckpointInfo {
             cursor: self.snapshot.get_cursor(),
             redo_until: self.redo_until,
-            unmarked_id: (!self.is_in_place).then_some(self.id),
             byte_count: self.snapshot.get_total_bytes(),
             section_bytes: self.chunks.iter().map(|chunk| chunk.1.byte_count).sum(),
         }

@@ -3,6 +3,7 @@
 mod cluster;
 mod demo;
 mod import;
+mod init;
 mod status;
 
 use clap::Parser;
@@ -22,6 +23,8 @@ enum Command {
     Server(Box<vecgraft_server::ServerOptions>),
     /// Run one address for a cluster: reads go to the least loaded node, writes to the primary
     Router(Box<vecgraft_server::RouterOptions>),
+    /// Create a cluster from a running voter and its --voters, once in the cluster's life
+    Init(vecgraft_bench::client::ConnectionOptions),
     /// Run a cluster on this machine until Ctrl-C
     Cluster(cluster::ClusterOptions),
     /// Load vectors, then add a replica with another shard count under load
@@ -76,6 +79,7 @@ fn main() -> ExitCode {
             start_allocator_purges();
             vecgraft_server::run_router(*options)
         }
+        Command::Init(options) => init::run_init(&options),
         Command::Cluster(options) => cluster::run_cluster(options),
         Command::Demo(options) => demo::run_demo(options),
         Command::Import(options) => import::run_import(options),

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::time::{sleep, sleep_until};
 use vecgraft_consensus::{LogEnd, PeerState, Role};
-use vecgraft_lifecycle::{POLL_INTERVAL, PrimaryView, State};
+use vecgraft_lifecycle::{POLL_INTERVAL, PrimaryView};
 use vecgraft_model::{HistoryRelation, NodeAddress, NodeRole, Position};
 use vecgraft_transport::{PeerConnection, Service, TransportError};
 
@@ -47,6 +47,11 @@ enum PollError {
     )]
     OtherCluster,
     #[error(
+        "it belongs to another cluster than this node's data directory: empty that directory to \
+         follow it"
+    )]
+    OtherDirectory,
+    #[error(
         "it has an old disk and has stopped serving; this node keeps its data: send FAILOVER FORCE \
          to the node whose data must survive"
     )]
@@ -73,6 +78,8 @@ struct PrimaryLink {
 pub(crate) async fn run_client(context: Arc<Context>) {
     let mut status = context.get_consensus().watch_status();
     let mut candidates = BTreeSet::from_iter(context.config.seed_addresses.iter().cloned());
+    // The log of a moved directory names only former addresses.
+    candidates.extend(context.config.voters.iter().cloned());
     // Outlasts a probe of consensus that times out, so that a sync over a slow link continues.
     let mut last_leader_address = None;
     loop {
@@ -162,6 +169,18 @@ async fn find_primary(
     }
 }
 
+/// Fails if this node has no lineage to compare, and its directory is bound to another cluster id
+/// than `peer_id`.
+fn check_bound_cluster(context: &Context, peer_id: Option<u64>) -> Result<(), PollError> {
+    let ids = peer_id.zip(context.get_consensus().get_bound_cluster_id());
+    match ids.is_some_and(|(peer_id, own_id)| peer_id != own_id)
+        && get_cluster_id(context).is_none()
+    {
+        true => Err(PollError::OtherDirectory),
+        false => Ok(()),
+    }
+}
+
 /// Returns the addresses that `redirect` names.
 fn record_redirect(
     context: &Context,
@@ -231,7 +250,6 @@ async fn probe_node(
     };
     let poll = Poll {
         needs_nodes: true,
-        needs_peer_state: get_cluster_id(context).is_none(),
         address: Some(context.config.address.clone()),
         ..Poll::default()
     };
@@ -351,29 +369,20 @@ impl PrimaryLink {
         // The local history is read first, so it is never ahead of the reply of its own primary.
         let lifecycle = context.local.get_lifecycle();
         let history = (lifecycle.get_local_history()).map(|(l, position)| (l.clone(), position));
-        let is_loading = lifecycle.state == State::Restoring;
         drop(lifecycle);
         let send_time = Instant::now();
         self.connection.send(poll).await?;
         let idle_timeout = POLL_TIMEOUT + self.round_trip;
-        let check_peer = async |peer| {
-            let check = context
-                .get_consensus()
-                .check_peer_cluster(&peer, is_loading);
-            check.await.map_err(PollError::ForeignPeer)
-        };
         let reply = match self.connection.receive_unless_idle(idle_timeout).await? {
-            PollReply::Redirect(mut redirect) => {
-                if let Some(peer) = redirect.peer_state.take() {
-                    check_peer(peer).await?;
-                }
+            PollReply::Redirect(redirect) => {
+                check_bound_cluster(context, redirect.bound_cluster_id)?;
                 return Err(PollError::Redirected(redirect));
             }
             PollReply::Primary(reply) => *reply,
         };
         self.round_trip = self.round_trip.min(send_time.elapsed());
-        if poll.needs_peer_state {
-            check_peer(reply.peer_state.clone().ok_or(PollError::Unconfirmed)?).await?;
+        if let Some(primary) = &reply.peer_state {
+            check_bound_cluster(context, primary.get_cluster_id())?;
         }
         // Without a cluster id, only consensus can tell the primary of this voter from that of
         // another cluster. It contacts no leader while the log has failed.

@@ -12,8 +12,6 @@ pub(super) struct Poll {
     /// Absent until the node has accepted the primary's history.
     pub report: Option<Report>,
     pub needs_nodes: bool,
-    /// The sender has no lineage by which to recognize its cluster.
-    pub needs_peer_state: bool,
     /// The sender's address, in the first poll on a connection.
     pub address: Option<NodeAddress>,
     /// Queries that the node received, for search-effort calibration.
@@ -93,8 +91,8 @@ pub(super) struct Redirect {
     pub cluster_id: Option<u64>,
     /// The node was the only voter until a read replica's `Claim`.
     pub has_old_disk: bool,
-    /// Absent unless the poll has `needs_peer_state`.
-    pub peer_state: Option<PeerState>,
+    /// For a node without a lineage to compare `cluster_id` with.
+    pub bound_cluster_id: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -48,10 +48,6 @@ pub(crate) async fn answer_polls(
 async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: Poll) -> PollReply {
     let topology = &context.topology;
     context.get_consensus().record_nodes(&poll.address);
-    let read_peer_state = async |is_needed| match is_needed {
-        true => context.get_consensus().read_peer_state().await,
-        false => None,
-    };
     let get_history = || {
         let Role::Leader { first_index, .. } = context.get_role() else {
             return None;
@@ -108,12 +104,15 @@ async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: 
             status,
             voters: if is_empty { Vec::new() } else { voters },
             cluster_id,
-            peer_state: read_peer_state(poll.needs_peer_state).await,
+            bound_cluster_id: context.get_consensus().get_bound_cluster_id(),
         }));
     };
     let nonce = lineage.get_latest_nonce();
     let is_new_leadership = peer.sent_nonce.replace(nonce) != Some(nonce);
-    let peer_state = read_peer_state(is_new_leadership).await;
+    let peer_state = match is_new_leadership {
+        true => context.get_consensus().read_peer_state().await,
+        false => None,
+    };
     if let Some(store) = context.local.get_serving_store() {
         store.add_query_samples(poll.query_samples);
     }

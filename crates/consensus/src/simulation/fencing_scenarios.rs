@@ -1,12 +1,10 @@
 //! Two primaries at once, and the claims that stop one of them.
 
-use super::disk::DiskImage;
 use super::formation_scenarios::{OBSERVATION_PERIOD, add_voter, remove_voter};
 use super::identity_scenarios::{
-    change_config, crash_nodes, force_node, resume_writes, set_voter_flags, stop_writes,
+    change_config, crash_nodes, force_node, resume_writes, stop_writes,
 };
 use super::scenarios::{create_settings, expect_no_writes, run_scenario};
-use super::scheduler::run_simulation;
 use super::world::World;
 use crate::handler::handle_request;
 use crate::message::Request;
@@ -117,29 +115,6 @@ fn number_a_forced_history_by_the_time_of_the_last_primary() {
 }
 
 #[test]
-fn stop_a_clone_once_the_promoted_original_returns() {
-    let scenario = async {
-        let world = World::start(create_settings(1, 2));
-        world.check_recovery(0).await;
-        stop_writes(&world).await;
-        crash_nodes(&world);
-        force_node(&world, 1).await;
-        world.crash_node(1);
-        world.replace_disk(2, world.copy_disk(1));
-        for node in [2, 2, 1] {
-            // The clone and the original commit different entries, which is a known violation.
-            *world.checker.lock() = Default::default();
-            world.crash_node(node);
-            world.start_node(node);
-            sleep(OBSERVATION_PERIOD).await;
-            assert_eq!(list_leading_nodes(&world), [node]);
-        }
-        assert!(is_fenced(&world, 2));
-    };
-    run_simulation(0, scenario).unwrap();
-}
-
-#[test]
 fn fence_a_lone_primary_only_for_writes_that_its_address_has_committed() {
     run_scenario(create_settings(1, 0), |world, _| async move {
         let Some(Role::Leader { leadership_id, .. }) = world.get_role(0) else {
@@ -158,14 +133,14 @@ fn fence_a_lone_primary_only_for_writes_that_its_address_has_committed() {
     });
 }
 
-/// Claims `node` for another cluster, whose voters are the claimant and `voters`.
+/// Claims `node` for another cluster, whose voters are the claimant, node 2, and `voters`.
 async fn send_foreign_claim(world: &World, node: usize, voters: &[usize]) {
     let addresses = voters.iter().map(|voter| world.addresses[*voter].clone());
-    let voters = addresses.chain(["claimant".to_owned()]).collect();
+    let voters = addresses.chain(["node2".to_owned()]).collect();
     let claim = world.call_node(node, |consensus| {
         Box::pin(async move {
             let mut claimant = consensus.context.read_peer_state().await.unwrap();
-            (claimant.address, claimant.voters) = ("claimant".to_owned(), voters);
+            (claimant.address, claimant.voters) = ("node2".to_owned(), voters);
             let commit = claimant.known_commit.as_mut().unwrap();
             commit.history.cluster_id ^= 1;
             commit.voters.clone_from(&claimant.voters);
@@ -175,34 +150,6 @@ async fn send_foreign_claim(world: &World, node: usize, voters: &[usize]) {
     });
     claim.await.unwrap();
     sleep(OBSERVATION_PERIOD).await;
-}
-
-#[test]
-fn ignore_another_cluster_on_a_voter_that_was_added_or_has_fetched_its_data() {
-    run_scenario(create_settings(2, 1), |world, _| async move {
-        add_voter(&world, 2).await;
-        set_voter_flags(&world, &[0, 1, 2]);
-        world.crash_node(2);
-        world.end_faults();
-        world.check_recovery(0).await;
-        send_foreign_claim(&world, 2, &[0, 1, 2]).await;
-        assert!(!is_fenced(&world, 2), "an added voter is fenced");
-
-        world.replace_disk(0, DiskImage::default());
-        world.end_faults();
-        world.check_recovery(0).await;
-        send_foreign_claim(&world, 0, &[0]).await;
-        assert!(
-            !is_fenced(&world, 0),
-            "a voter that has fetched its data is fenced"
-        );
-        send_foreign_claim(&world, 0, &[0, 1, 2]).await;
-        assert!(
-            is_fenced(&world, 0),
-            "a group of the claimant's voters goes on"
-        );
-        world.replace_disk(0, DiskImage::default());
-    });
 }
 
 #[test]
@@ -225,4 +172,26 @@ fn follow_a_forced_seed_that_has_never_heard_of_this_voter() {
         assert_eq!(list_leading_nodes(&world), [1]);
         resume_writes(&world).await;
     });
+}
+
+#[test]
+fn yield_to_another_cluster_only_as_a_lone_primary_that_has_initialized_itself() {
+    async fn claim_founder<const GROWS: bool>(world: Arc<World>, _: usize) {
+        if GROWS {
+            add_voter(&world, 1).await;
+            send_foreign_claim(&world, 1, &[0, 1]).await;
+            assert!(!is_fenced(&world, 1), "an added voter is fenced");
+        }
+        send_foreign_claim(&world, 0, &[0, 1]).await;
+        let is_fence_expected = !GROWS && world.settings.cluster_name.is_none();
+        assert_eq!(is_fenced(&world, 0), is_fence_expected);
+        if is_fence_expected {
+            force_node(&world, 0).await;
+        }
+    }
+    let mut settings = create_settings(1, 2);
+    run_scenario(settings, claim_founder::<false>);
+    settings.cluster_name = None;
+    run_scenario(settings, claim_founder::<false>);
+    run_scenario(settings, claim_founder::<true>);
 }

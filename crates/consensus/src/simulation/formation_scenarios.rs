@@ -97,6 +97,8 @@ async fn restart_an_empty_founder_whose_peers_were_replaced(world: Arc<World>, _
     replace_voter(&world, 1, 3).await;
     replace_voter(&world, 2, 4).await;
     restart_first_voters(&world, &[0, 1, 2]).await;
+    let result = world.send_init(0).await.unwrap();
+    assert!(result.is_err(), "safety: INIT has created a second cluster");
 }
 
 #[test]

@@ -1,12 +1,10 @@
 //! Restarts on directories that are old, moved or copied, and with flags that have changed.
 
-use super::disk::DiskImage;
 use super::formation_scenarios::{OBSERVATION_PERIOD, add_voter, remove_voter};
 use super::scenarios::{create_settings, expect_no_writes, run_scenario};
 use super::world::World;
-use crate::identity::create_backup_state;
-use crate::storage::{EntryLog, read_directory_id};
-use crate::{ConsensusConfig, UnmarkedCheckpoint};
+use crate::ConsensusConfig;
+use crate::storage::EntryLog;
 use futures_util::FutureExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,14 +44,8 @@ pub fn set_voter_flags(world: &World, voters: &[usize]) {
     world.faults.lock().changed_flags.extend(flags);
 }
 
-fn take_backup(world: &World, node: usize) -> DiskImage {
-    let mut image = world.copy_disk(node);
-    image.update_state(|state| *state = create_backup_state(None));
-    image
-}
-
 /// Starts `nodes`, and checks that no group appends to their logs.
-async fn expect_unchanged_logs(world: &Arc<World>, nodes: &[usize]) {
+pub async fn expect_unchanged_logs(world: &Arc<World>, nodes: &[usize]) {
     let get_last_index = |node: &usize| world.disks[*node].get_bounds().last_index;
     let expected_indexes: Vec<_> = nodes.iter().map(get_last_index).collect();
     nodes.iter().for_each(|node| world.start_node(*node));
@@ -126,27 +118,6 @@ fn form_no_group_of_founders_that_have_exchanged_their_disks() {
     });
 }
 
-/// Moves the directory of `source`, and gives its address to an empty read replica.
-fn move_directory(world: &World, source: usize, target: usize) {
-    world.replace_disk(target, world.copy_disk(source));
-    world.replace_disk(source, DiskImage::default());
-    world.faults.lock().changed_flags.insert(source, Vec::new());
-}
-
-#[test]
-fn resume_if_only_an_unmoved_voter_has_the_latest_log() {
-    run_scenario(create_settings(3, 2), |world, leader| async move {
-        move_directory(&world, (leader + 1) % 3, 3);
-        move_directory(&world, (leader + 2) % 3, 4);
-        sleep(SETTLING_PERIOD).await;
-        world.crash_node(leader);
-        let voters = [leader, 3, 4];
-        set_voter_flags(&world, &voters);
-        voters.iter().for_each(|node| world.start_node(*node));
-        world.wait_for_writes(1).await;
-    });
-}
-
 #[test]
 fn stay_the_primary_with_flags_that_were_updated_before_the_force() {
     run_scenario(create_settings(2, 0), |world, leader| async move {
@@ -168,90 +139,10 @@ fn stay_the_primary_with_flags_that_were_updated_before_the_force() {
     });
 }
 
-#[test]
-fn make_no_primary_of_a_copy_while_the_promoted_original_is_down() {
-    run_scenario(create_settings(1, 2), |world, _| async move {
-        stop_writes(&world).await;
-        crash_nodes(&world);
-        force_node(&world, 1).await;
-        world.crash_node(1);
-        let (mut image, directory) = (world.copy_disk(1), tempfile::tempdir().unwrap());
-        image.update_state(|state| state.directory_id = read_directory_id(directory.path()));
-        world.replace_disk(2, image);
-        expect_unchanged_logs(&world, &[2]).await;
-        resume_writes(&world).await;
-    });
-}
-
 /// Starts all nodes, and writes again once only one of them leads.
 pub async fn resume_writes(world: &Arc<World>) {
     world.end_faults();
     sleep(OBSERVATION_PERIOD).await;
     assert_eq!(world.list_leaders().len(), 1);
     world.faults.lock().is_writing = true;
-}
-
-#[test]
-fn keep_a_backup_out_of_the_original_cluster_that_lists_its_address() {
-    async fn start_backup<const HAS_STATE: bool>(world: Arc<World>, leader: usize) {
-        let node = (leader + 1) % 3;
-        world.crash_node(node);
-        world.crash_node(3);
-        if HAS_STATE {
-            world.replace_disk(node, take_backup(&world, leader));
-        } else {
-            change_config(&world, node, |config| {
-                let (id, starts_log) = (7, true);
-                config.unmarked_checkpoint = Some(UnmarkedCheckpoint {
-                    id: Some(id),
-                    starts_log,
-                });
-            });
-        }
-        world
-            .faults
-            .lock()
-            .changed_flags
-            .insert(node, vec![node, 3]);
-        expect_unchanged_logs(&world, &[node]).await;
-        // With the original's flags, the backup seeds its voter.
-        world.crash_node(node);
-        world.faults.lock().changed_flags.clear();
-    }
-    run_scenario(create_settings(3, 1), start_backup::<true>);
-    run_scenario(create_settings(3, 1), start_backup::<false>);
-}
-
-#[test]
-fn form_no_group_on_the_backups_of_two_clusters() {
-    run_scenario(create_settings(2, 0), |world, _| async move {
-        let other_world = World::start(create_settings(1, 0));
-        other_world.wait_for_writes(3).await;
-        crash_nodes(&other_world);
-        crash_nodes(&world);
-        let images = [0, 1].map(|node| world.copy_disk(node));
-        world.replace_disk(0, take_backup(&world, 0));
-        world.replace_disk(1, take_backup(&other_world, 0));
-        expect_unchanged_logs(&world, &[0, 1]).await;
-        for (node, image) in images.into_iter().enumerate() {
-            world.replace_disk(node, image);
-        }
-    });
-}
-
-#[test]
-fn keep_an_empty_voter_of_a_backup_out_of_the_original_cluster() {
-    run_scenario(create_settings(3, 2), |world, leader| async move {
-        let (node, image) = ((leader + 1) % 3, world.copy_disk(3));
-        world.crash_node(4);
-        world.replace_disk(node, DiskImage::default());
-        world.replace_disk(3, take_backup(&world, leader));
-        set_voter_flags(&world, &[node, 3, 4]);
-        world.start_node(3);
-        sleep(SETTLING_PERIOD).await;
-        expect_unchanged_logs(&world, &[node]).await;
-        world.crash_node(node);
-        world.replace_disk(3, image);
-        world.faults.lock().changed_flags.clear();
-    });
 }

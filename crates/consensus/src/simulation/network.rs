@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use vecgraft_transport::check_cluster_name;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -174,6 +175,7 @@ fn falsify_response(world: &World, mut response: Response) -> Response {
     if let (Some(defect), Response::State(state)) = (world.settings.defect, &mut response) {
         match defect {
             Defect::TrustEmptyNodes => state.witnessed_cluster_id = world.checker.lock().cluster_id,
+            Defect::TrustMovedDirectories => state.has_moved = false,
             Defect::IgnoreKnownCommits => state.known_commit = None,
             Defect::BootstrapWithReplicas if state.voters.is_empty() => {
                 state.is_voter = true;
@@ -209,7 +211,14 @@ async fn exchange_calls(
         while world.get_process(target).is_some() && !world.is_reachable(source.node, target) {
             sleep(draw_duration(50..500)).await;
         }
-        let process = world.get_process(target)?;
+        let process = world.find_listener(target)?;
+        if world.settings.defect != Some(Defect::IgnoreClusterName) {
+            check_cluster_name(
+                world.settings.cluster_name,
+                process.world.settings.cluster_name,
+            )
+            .ok()?;
+        }
         Some((process.id, process.consensus.get()?.context.clone()))
     };
     let (process_id, context) = timeout(CONNECT_TIMEOUT, handshake)

@@ -5,6 +5,7 @@
 
 use super::disk::{DiskCondition, DiskImage};
 use super::majority::check_intact_majority;
+use super::name_scenarios::{Neighbor, run_neighbor};
 use super::scheduler::{
     ROOT_PROCESS, draw_bool, draw_duration, draw_number, get_elapsed, run_simulation, spawn_in,
 };
@@ -60,6 +61,7 @@ impl FaultInjector {
         if draw_bool(0.1) {
             world.faults.lock().stopped_nodes.clear();
         }
+        self.inject_identity_fault(node, other);
         let action_count = match self.profile {
             Profile::Replacement => 36,
             _ => 28,
@@ -124,6 +126,32 @@ impl FaultInjector {
             [0..20, 0..300, 0..1500, 0..3000][draw_number(0..4)].clone(),
         ))
         .await;
+    }
+
+    /// These must have no effect on the cluster, so they accompany the other faults.
+    fn inject_identity_fault(&self, node: usize, other: usize) {
+        let world = self.world.clone();
+        match draw_number(0..20) {
+            0 => world.spawn_init(other),
+            1 if is_read_replica(&world, other) => self.clone_disk(node, other),
+            2 if world.faults.lock().neighbor.strong_count() == 0 => {
+                let kind = [Neighbor::Empty, Neighbor::New, Neighbor::SameName][draw_number(0..3)];
+                world.crash_node(other);
+                spawn_in(ROOT_PROCESS, async move {
+                    run_neighbor(&world, &[other], kind, draw_duration(500..4000)).await;
+                });
+            }
+            _ => {}
+        }
+    }
+
+    /// A directory that returns to its former address would be an old disk, so it is not cloned.
+    fn clone_disk(&self, source: usize, target: usize) {
+        let process = self.world.get_process(source).filter(|_| source != target);
+        let state = process.and_then(|p| Some(p.consensus.get()?.context.get_durable_state()));
+        if state.is_some_and(|state| state.moved_from.is_none()) {
+            self.world.clone_disk(source, target);
+        }
     }
 
     /// An operator command could remove a member of the majority.
@@ -217,6 +245,7 @@ impl FaultInjector {
             1 | 2 if !images.is_empty() && self.profile != Profile::Replacement => {
                 world.replace_disk(node, images[draw_number(0..images.len())].clone())
             }
+            3 => self.clone_disk(draw_number(world.list_nodes()), node),
             5..=7 => {
                 let mut image = world.copy_disk(node);
                 match draw_number(0..5) {
@@ -353,6 +382,7 @@ async fn run_random_faults(defect: Option<Defect>) -> String {
             _ => &[Damage::Graph, Damage::Data],
         },
         defect,
+        ..Settings::default()
     };
     tracing::info!(?profile, ?settings);
     let world = World::start(settings);

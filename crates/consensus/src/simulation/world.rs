@@ -4,7 +4,10 @@ use super::checker::{Checker, decode_header};
 use super::disk::{Disk, DiskCondition, DiskImage};
 use super::host::Process;
 use super::network::Endpoint;
-use super::scheduler::{self, create_id, draw_bool, get_elapsed, run_in, spawn_in};
+use super::scheduler::{
+    self, ROOT_PROCESS, create_id, draw_bool, draw_duration, draw_number, get_elapsed, run_in,
+    spawn_in,
+};
 use super::store::Damage;
 use crate::cached_log::CachedLog;
 use crate::context::Environment;
@@ -12,7 +15,7 @@ use crate::entry::get_generation;
 use crate::runtime::spawn_detached;
 use crate::session::Session;
 use crate::storage::EntryLog;
-use crate::{Consensus, ConsensusConfig, ProposeError, Role};
+use crate::{Consensus, ConsensusConfig, OperatorError, ProposeError, Role};
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,10 +44,19 @@ pub enum Defect {
     IgnoreKnownCommits,
     /// Empty read replicas count as the voters of a new cluster.
     BootstrapWithReplicas,
+    /// The handshake accepts any cluster name.
+    IgnoreClusterName,
+    /// Empty voters form a cluster without `INIT`.
+    InitializeWithoutCommand,
+    /// A lone primary's directory leads at any address.
+    LeadAtAnotherAddress,
+    /// A directory at another address counts as a witness.
+    TrustMovedDirectories,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
+    pub cluster_name: Option<&'static str>,
     pub voter_count: usize,
     pub replica_count: usize,
     pub retained_entry_count: u64,
@@ -59,6 +71,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            cluster_name: Some("blue"),
             voter_count: 3,
             replica_count: 0,
             retained_entry_count: 100_000,
@@ -86,6 +99,8 @@ pub struct Faults {
     pub stopped_nodes: BTreeSet<usize>,
     /// The `voters` flag of each node that no longer has its first one.
     pub changed_flags: BTreeMap<usize, Vec<usize>>,
+    /// Another cluster, whose nodes answer at the addresses at which this one has no process.
+    pub neighbor: Weak<World>,
     /// Applied to the configuration of a node at each start.
     pub config_changes: BTreeMap<usize, fn(&mut ConsensusConfig)>,
 }
@@ -133,7 +148,34 @@ impl World {
             processes: Mutex::new((0..node_count).map(|_| Weak::new()).collect()),
         });
         world.end_faults();
+        spawn_in(ROOT_PROCESS, world.clone().initialize_cluster());
         world
+    }
+
+    /// Sends `INIT` to random voters, without waiting for its replies, until an entry is committed.
+    async fn initialize_cluster(self: Arc<Self>) {
+        while self.settings.voter_count > 0 && self.checker.lock().cluster_id.is_none() {
+            self.spawn_init(draw_number(0..self.settings.voter_count));
+            sleep(draw_duration(if draw_bool(0.5) { 0..10 } else { 0..200 })).await;
+        }
+    }
+
+    pub async fn send_init(&self, node: usize) -> Option<Result<(), OperatorError>> {
+        (self.call_node(node, |consensus| Box::pin(consensus.initialize_cluster()))).await
+    }
+
+    pub fn spawn_init(self: &Arc<Self>, node: usize) {
+        let world = self.clone();
+        spawn_in(ROOT_PROCESS, async move {
+            let result = world.send_init(node).await;
+            tracing::info!(node, ?result, "FAULT: INIT");
+        });
+    }
+
+    /// Returns the process of this cluster or of its neighbor that listens at the address of `node`.
+    pub fn find_listener(&self, node: usize) -> Option<Arc<Process>> {
+        let neighbor = self.faults.lock().neighbor.upgrade();
+        (self.get_process(node)).or_else(|| neighbor?.get_process(node))
     }
 
     pub fn list_nodes(&self) -> std::ops::Range<usize> {
@@ -188,7 +230,9 @@ impl World {
             directory: Some("simulated".into()),
             seed_addresses: Vec::new(),
             requires_durable: self.settings.requires_durable,
-            ..ConsensusConfig::default()
+            cluster_name: self.settings.cluster_name.map(Into::into),
+            initializes_itself: (self.settings.cluster_name.is_none() && voters.len() == 1)
+                || self.settings.defect == Some(Defect::InitializeWithoutCommand),
         };
         if let Some(change_config) = self.faults.lock().config_changes.get(&node) {
             change_config(&mut config);
@@ -242,6 +286,15 @@ impl World {
 
     pub fn copy_disk(&self, node: usize) -> DiskImage {
         self.disks[node].image.lock().copy_after_crash()
+    }
+
+    /// Gives `target` a copy of the disk of `source`.
+    pub fn clone_disk(&self, source: usize, target: usize) {
+        let mut image = self.copy_disk(source);
+        if self.settings.defect == Some(Defect::LeadAtAnotherAddress) {
+            image.update_state(|state| state.cluster_name = None);
+        }
+        self.replace_disk(target, image);
     }
 
     pub fn replace_disk(&self, node: usize, image: DiskImage) {

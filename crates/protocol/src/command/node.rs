@@ -43,6 +43,8 @@ pub enum NodeCommand {
         replica_count: usize,
         timeout: Option<Duration>,
     },
+    /// `INIT`: creates the cluster.
+    Initialize,
     Failover {
         target: Option<NodeAddress>,
     },
@@ -102,6 +104,7 @@ pub(super) fn parse_node_command(
         "BACKUP" => NodeCommand::Backup {
             name: arguments.take_word("backup name")?,
         },
+        "INIT" => NodeCommand::Initialize,
         "SAVE" => NodeCommand::Save,
         "SHUTDOWN" => NodeCommand::Shutdown,
         "CLIENT" | "CONFIG" | "MODULE" | "VOTER" => {

@@ -69,6 +69,7 @@ pub async fn execute_node_command(
                     .await as i64,
             )
         }
+        NodeCommand::Initialize => node.initialize_cluster().await.map(|()| Reply::OK)?,
         NodeCommand::Failover { target } => {
             // Like `CLIENT KILL`, the demotion spares the connection that causes it.
             client.expects_primary.store(false, Relaxed);

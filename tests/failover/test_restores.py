@@ -1,0 +1,138 @@
+"""`INIT` creates a new cluster from backups, also at addresses that the original lists."""
+
+import shutil
+
+import pytest
+import redis
+from failover_load import replace_disk, try_write, wait_for_voters
+
+from harness import Cluster, Node, wait_for_convergence, wait_until
+
+
+def replace_disk_with_backup(node: Node, has_state: bool = True) -> None:
+    """Releases before 0.3.0 wrote backups without a consensus state."""
+    image = node.data_directory.with_name("image")
+    shutil.move(node.data_directory / "backups" / "nightly", image)
+    if not has_state:
+        (image / "consensus.state").unlink()
+    replace_disk(node, image)
+
+
+@pytest.mark.parametrize("has_state", [True, False])
+def test_restore_a_backup_only_by_init(cluster: Cluster, has_state: bool) -> None:
+    node = cluster.start_primary(cluster_name="original")
+    node.execute("HSET", "key", "field", 1)
+    original_id = node.get_info()["cluster_id"]
+    node.execute("BACKUP", "nightly")
+    replace_disk_with_backup(node, has_state)
+
+    for _ in range(2):
+        node.restart(cluster_name="restored").wait_for_detail("INIT")
+        assert try_write(node) != "OK"
+    assert node.execute("INIT") == b"OK"
+
+    assert cluster.wait_for_primary().execute("EXISTS", "key") == 1
+    assert node.get_info()["cluster_id"] != original_id
+
+
+def test_refuse_to_restore_a_backup_under_its_own_name(cluster: Cluster) -> None:
+    node = cluster.start_primary(cluster_name="original")
+    node.execute("HSET", "key", "field", 1)
+    node.execute("BACKUP", "nightly")
+    replace_disk_with_backup(node)
+    empty = cluster.create_node(cluster_name="original")
+    for voter in (node, empty):
+        voter.start(voters=f"{node.address},{empty.address}")
+    node.wait_until_loaded()
+
+    for receiver, command in [(node, "INIT"), (empty, "INIT"), (node, "FAILOVER FORCE")]:
+        with pytest.raises(redis.ResponseError, match="another --cluster-name"):
+            receiver.execute(*command.split())
+
+    voters = [voter.restart(cluster_name="restored") for voter in (empty, node)]
+    assert cluster.initialize_voters(voters)[0].execute("EXISTS", "key") == 1
+
+
+def test_resume_after_each_voter_is_restored_from_its_own_backup(cluster: Cluster) -> None:
+    voters = cluster.start_voters()
+    for number, voter in enumerate(voters):
+        for field in range(3):
+            cluster.wait_for_primary().execute("HSET", number, field, "value")
+        wait_for_convergence(voters)
+        voter.execute("BACKUP", "nightly")
+    for voter in voters:
+        replace_disk_with_backup(voter)
+
+    cluster.start_group(voters)
+    wait_for_voters(voters)
+    assert try_write(cluster.wait_for_primary()) == "OK"
+    wait_for_convergence(voters)
+    assert voters[0].execute("EXISTS", *range(len(voters))) == len(voters)
+
+
+def test_refuse_the_backups_of_two_clusters(cluster: Cluster) -> None:
+    voters = [cluster.start_primary() for _ in range(2)]
+    for voter in voters:
+        voter.execute("BACKUP", "nightly")
+        replace_disk_with_backup(voter)
+
+    with pytest.raises(redis.ResponseError, match="backup of another cluster"):
+        cluster.start_group(voters)
+
+
+@pytest.mark.parametrize("has_backup_at_new_address", [False, True])
+@pytest.mark.parametrize("reused_count", [1, 2])
+def test_keep_restored_voters_out_of_the_original_that_lists_their_addresses(
+    cluster: Cluster, reused_count: int, has_backup_at_new_address: bool
+) -> None:
+    voters = cluster.start_voters([4] * (2 * reused_count + 1), cluster_name="original")
+    wait_for_voters(voters)
+    originals, reused = voters[:-reused_count], voters[-reused_count:]
+    originals[0].execute("HSET", "earlier", "field", 1)
+    originals[0].execute("BACKUP", "nightly")
+    for node in reused:
+        replace_disk(node, None)
+    wait_until(lambda: try_write(cluster.wait_for_primary(originals), "later") == "OK", "a write")
+    added = cluster.create_node()
+    backup = added if has_backup_at_new_address else reused[0]
+    shutil.copytree(originals[0].data_directory / "backups" / "nightly", backup.data_directory)
+    restored = [*reused, added]
+    flags = {"cluster_name": "restored", "voters": ",".join(node.address for node in restored)}
+    for node in reused:
+        node.start(**flags, log_level="info,openraft=off,vecgraft_consensus=debug")
+    wait_until(
+        lambda: all("--cluster-name original" in node.read_log() for node in reused),
+        "a connection from the original",
+    )
+
+    added.start(**flags)
+    wait_for_voters(cluster.initialize_voters(restored))
+    for node in restored:
+        node.kill()
+    wait_for_voters([node.start() for node in restored])
+
+    assert [node.execute("KEYS", "*") for node in restored] == [[b"earlier"]] * len(restored)
+    wait_until(lambda: try_write(cluster.wait_for_primary(originals)) == "OK", "a write")
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_keep_a_restored_voter_out_of_a_formation_of_the_original(
+    cluster: Cluster, has_backup: bool
+) -> None:
+    original, reused = cluster.start_voters([4, 3], cluster_name="original")
+    wait_for_voters(cluster.nodes)
+    original.execute("BACKUP", "nightly")
+    wait_until(lambda: try_write(cluster.wait_for_primary(), "later") == "OK", "a write")
+    original.kill()
+    replace_disk(reused, None)
+    restored = [cluster.create_node(), reused, cluster.create_node()]
+    backup = reused if has_backup else restored[0]
+    shutil.copytree(original.data_directory / "backups" / "nightly", backup.data_directory)
+    for node in restored:
+        node.start(cluster_name="restored", voters=",".join(voter.address for voter in restored))
+
+    original.start().wait_for_detail("--cluster-name restored")
+
+    wait_for_voters(cluster.initialize_voters(restored))
+    assert reused.execute("EXISTS", "later") == 0
+    assert original.get_info()["state"] != "serving"
