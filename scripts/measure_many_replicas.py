@@ -85,6 +85,8 @@ def create_machine(arguments: argparse.Namespace, index: int) -> Machine:
 
 async def run_machines(arguments: argparse.Namespace) -> None:
     machines = [create_machine(arguments, index) for index in arguments.indexes]
+    if arguments.uses_namespaces:
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-LOCAL_VOTER_CORE_COUNT:])
     await asyncio.gather(*(machine.run_cases(list_cases(arguments)) for machine in machines))
 
 

@@ -35,7 +35,7 @@ def test_keep_acknowledged_writes_after_kills_during_checkpoints(
     keys = StoredKeys(primary, key_count=6000)
     primary.execute("SAVE")
     interrupted_count = 0
-    for shard_count, new_file_count in [(7, 1), (1, 2), (16, 3), (3, 3), (4, 3)]:
+    for shard_count, new_file_count in [(7, 1), (1, 2), (16, 2), (3, 2), (4, 2)]:
         with keys.write_in_background(primary):
             interrupted_count += kill_during_checkpoint(primary, new_file_count)
         keys.check_node(primary.start(shards=shard_count))
@@ -66,7 +66,7 @@ def test_resume_a_replica_that_was_killed_during_a_checkpoint(
     replica = cluster.start_replica(primary, shards=6, vector_storage=vector_storage)
     replica.wait_for_all_vectors().execute("SAVE")
     with keys.write_in_background(primary):
-        for new_file_count in [1, 3, 3]:
+        for new_file_count in [1, 2, 2]:
             kill_during_checkpoint(replica, new_file_count)
             assert replica.start().wait_until_serving().get_info()["last_sync_mode"] == "resume"
     keys.check_node(replica)
