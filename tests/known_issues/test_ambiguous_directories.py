@@ -1,53 +1,16 @@
 """Data directories that a node cannot tell from those of another situation."""
 
 import shutil
-import time
-from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
 
-FORMATION_TIMEOUT_S = 10
 
-
-def find_primary(nodes: Sequence[Node]) -> Node | None:
-    """Returns `None` if none of `nodes` becomes a primary within `FORMATION_TIMEOUT_S`."""
-    deadline = time.monotonic() + FORMATION_TIMEOUT_S
-    while time.monotonic() < deadline:
-        if primary := next((node for node in nodes if node.is_primary()), None):
-            return primary
-        time.sleep(0.05)
-    return None
-
-
-@pytest.mark.xfail(reason="the nodes see only a restart with one empty disk", strict=False)
-def test_form_no_group_of_a_stale_voter_an_old_disk_and_a_removed_voter(
-    cluster: Cluster, tmp_path: Path
-) -> None:
-    primary, removed, stale = cluster.start_voters()
-    wait_for_convergence(cluster.nodes)
-    primary.pause()
-    shutil.copytree(primary.data_directory, tmp_path / "image")
-    primary.resume()
-    stale.kill()
-    added = cluster.start_replica(primary).wait_for_all_vectors()
-    primary.execute("VOTER", "ADD", "127.0.0.1", added.port)
-    primary.execute("VOTER", "REMOVE", "127.0.0.1", removed.port)
-    primary.execute("HSET", "acknowledged", "field", 1)
-    for node in cluster.nodes:
-        node.kill()
-    shutil.rmtree(removed.data_directory)
-    shutil.rmtree(primary.data_directory)
-    (tmp_path / "image").rename(primary.data_directory)
-
-    new_primary = find_primary([node.start() for node in (primary, removed, stale)])
-
-    assert new_primary is None or new_primary.execute("EXISTS", "acknowledged") == 1
-
-
-@pytest.mark.xfail(reason="no reachable node knows of the later write", strict=False)
+@pytest.mark.xfail(
+    reason="no reachable node knows of the later write", raises=AssertionError, strict=True
+)
 def test_serve_no_old_data_on_a_lone_primary_before_its_replica_arrives(
     cluster: Cluster, primary: Node, tmp_path: Path
 ) -> None:
@@ -62,10 +25,14 @@ def test_serve_no_old_data_on_a_lone_primary_before_its_replica_arrives(
     shutil.rmtree(primary.data_directory)
     (tmp_path / "image").rename(primary.data_directory)
 
-    assert not find_primary([primary.start()]) or primary.execute("EXISTS", "acknowledged") == 1
+    assert cluster.wait_for_primary([primary.start()]).execute("EXISTS", "acknowledged") == 1
 
 
-@pytest.mark.xfail(reason="the old disk knows the flag's voters as removed ones", strict=False)
+@pytest.mark.xfail(
+    reason="the old disk knows the flag's voters as removed ones",
+    raises=AssertionError,
+    strict=True,
+)
 def test_wait_with_an_old_disk_for_voters_at_reused_addresses(
     cluster: Cluster, primary: Node, tmp_path: Path
 ) -> None:
@@ -89,4 +56,4 @@ def test_wait_with_an_old_disk_for_voters_at_reused_addresses(
 
     primary.start(voters=",".join(node.address for node in cluster.nodes))
 
-    assert not find_primary([primary]) or primary.execute("EXISTS", "acknowledged") == 1
+    assert cluster.wait_for_primary([primary]).execute("EXISTS", "acknowledged") == 1

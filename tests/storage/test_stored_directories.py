@@ -109,3 +109,22 @@ def test_rebuild_the_graph_of_a_stored_directory_with_damaged_labels(
     assert primary.get_info()["rebuild_count"] == "1"
     check_documents(primary, documents)
     check_searches(primary, documents)
+
+
+@pytest.mark.parametrize("is_backup", [False, True])
+@pytest.mark.parametrize("archive_path", ARCHIVE_PATHS, ids=lambda path: path.stem)
+def test_open_a_stored_directory_under_a_cluster_name(
+    cluster: Cluster, archive_path: Path, tmp_path: Path, is_backup: bool
+) -> None:
+    shutil.unpack_archive(archive_path, tmp_path)
+    primary = cluster.create_node(cluster_name="shop", data_dir=tmp_path / "data")
+    if is_backup:
+        for name in ("consensus.state", "lock"):
+            (tmp_path / "data" / name).unlink()
+        primary.start().wait_for_detail("INIT").execute("INIT")
+    else:
+        primary.start()
+
+    changes = dict(list_checkpoint_changes() + list_tail_changes())
+    documents = {key: document for key, document in changes.items() if document}
+    check_documents(cluster.wait_for_primary(), documents)
