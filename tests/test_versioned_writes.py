@@ -66,6 +66,14 @@ def test_keep_the_version_of_an_expired_key(primary):
     assert (primary.execute("TTL", "k"), primary.execute("SCAN", 0)) == (-2, [b"0", []])
 
 
+def test_remove_a_tombstone_after_the_retention(cluster):
+    primary = cluster.start_primary(version_retention_seconds=1)
+    _, empty_digest = primary.get_digest()
+    primary.execute("WITHVERSION", 9, "DEL", "k")
+    wait_until(lambda: primary.get_digest()[1] == empty_digest, "an empty store")
+    assert primary.execute("WITHVERSION", 1, "HSET", "k", "f", 1) == 1
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_message"),
     [

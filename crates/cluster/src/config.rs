@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use vecgraft_model::NodeAddress;
+use vecgraft_store::VersionRetention;
 use vecgraft_transport::Transport;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -32,6 +33,7 @@ pub struct NodeConfig {
     pub memory_limit_bytes: u64,
     /// Log bytes kept for returning replicas beyond what recovery needs, or the log's default.
     pub log_retention_bytes: Option<u64>,
+    pub version_retention: VersionRetention,
     /// Failpoint: makes label renumbering fail, which forces a rebuild.
     pub fails_renumbering: bool,
     /// The failpoint `second-stage`.

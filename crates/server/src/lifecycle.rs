@@ -16,6 +16,7 @@ use crate::settings::Settings;
 use crate::write_order::{AcceptOrder, RecentWrites};
 use crate::{ServerOptions, balancer, http, sentinel};
 use anyhow::Context;
+use futures_util::FutureExt;
 use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -48,14 +49,18 @@ pub fn run_server(options: ServerOptions) -> anyhow::Result<()> {
 pub fn run_router(options: RouterOptions) -> anyhow::Result<()> {
     let resolve_settings = || Settings::resolve_for_router(&options.process);
     let start = async |settings| start_router(&options, settings).await;
-    run_process(&options.process, resolve_settings, start, drain_clients)
+    let stop = async |server: &Server<_>| {
+        drain_clients(server).await;
+        Ok(())
+    };
+    run_process(&options.process, resolve_settings, start, stop)
 }
 
 fn run_process<B>(
     options: &ProcessOptions,
     resolve_settings: impl FnOnce() -> anyhow::Result<Settings>,
     start: impl AsyncFnOnce(Settings) -> anyhow::Result<Arc<Server<B>>>,
-    stop: impl AsyncFnOnce(&Server<B>),
+    stop: impl AsyncFnOnce(&Server<B>) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     install_log_subscriber(options)?;
     let result = resolve_settings().and_then(|settings| {
@@ -87,7 +92,7 @@ fn install_log_subscriber(options: &ProcessOptions) -> anyhow::Result<()> {
 
 async fn serve_until_shutdown<B>(
     start: impl Future<Output = anyhow::Result<Arc<Server<B>>>>,
-    stop: impl AsyncFnOnce(&Server<B>),
+    stop: impl AsyncFnOnce(&Server<B>) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -98,7 +103,7 @@ async fn serve_until_shutdown<B>(
         () = server.shutdown.cancelled() => {}
     }
     tracing::info!("shutting down");
-    stop(&server).await;
+    stop(&server).await?;
     tracing::info!(
         undrained_client_count = server.clients.get_client_count(),
         "stopped"
@@ -116,6 +121,7 @@ async fn start_node(options: &ServerOptions, settings: Settings) -> anyhow::Resu
     let server = start_server(&options.process, settings, start_backend).await?;
     tokio::spawn(sentinel::publish_events(server.clone()));
     tokio::spawn(watch_resident_memory(server.clone()));
+    tokio::spawn(shut_down_at_fatal_error(server.clone()));
     tokio::spawn(report_searches(server.clone()));
     if !options.no_forwarding {
         tokio::spawn(maintain_peers(server.clone()));
@@ -215,7 +221,12 @@ async fn report_searches(server: Arc<Server>) {
     }
 }
 
-async fn stop_node(server: &Server) {
+async fn shut_down_at_fatal_error(server: Arc<Server>) {
+    server.node.wait_for_fatal_error().await;
+    server.shutdown.cancel();
+}
+
+async fn stop_node(server: &Server) -> anyhow::Result<()> {
     let status = server.node.get_status();
     if status.role == NodeRole::Primary && status.is_durable {
         let _pause = server.pause_writes().await;
@@ -232,6 +243,8 @@ async fn stop_node(server: &Server) {
     {
         tracing::warn!(timeout = ?HANDOVER_TIMEOUT, "leaving the cluster timed out");
     }
+    let fatal_error = server.node.wait_for_fatal_error().now_or_never();
+    fatal_error.map_or(Ok(()), |message| anyhow::bail!("{message}"))
 }
 
 async fn drain_clients<B>(server: &Server<B>) {

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::path::PathBuf;
+use vecgraft_store::VersionRetention;
 use vecgraft_transport::parse_cluster_name;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, clap::ValueEnum)]
@@ -77,6 +78,16 @@ pub struct ServerOptions {
     /// Log kept beyond the last checkpoint, so that replicas can resume without a snapshot [default: 1gb]
     #[arg(long, env = "VECGRAFT_LOG_RETENTION", value_name = "SIZE", value_parser = parse_byte_count)]
     pub log_retention: Option<u64>,
+
+    /// Time for which a deleted or expired key keeps its WITHVERSION version
+    #[arg(
+        long,
+        env = "VECGRAFT_VERSION_RETENTION_SECONDS",
+        value_name = "SECONDS",
+        default_value_t = VersionRetention::default().0.as_secs() as u32,
+        value_parser = clap::value_parser!(u32).range(1..)
+    )]
+    pub version_retention_seconds: u32,
 
     /// Lag above which /ready fails and Sentinel discovery omits a replica [default: 5000, but
     /// without a primary the most current read replicas stay ready]

@@ -11,6 +11,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use vecgraft_cluster::NodeConfig;
+use vecgraft_store::VersionRetention;
 use vecgraft_threads::get_core_count;
 use vecgraft_transport::{TlsConfig, Transport};
 
@@ -156,6 +157,9 @@ impl Settings {
             },
             memory_limit_bytes: self.max_memory_bytes,
             log_retention_bytes: options.log_retention,
+            version_retention: VersionRetention(Duration::from_secs(
+                options.version_retention_seconds.into(),
+            )),
             fails_renumbering: options.failpoints.contains(&Failpoint::Renumber),
             delays_second_stage: options.failpoints.contains(&Failpoint::SecondStage),
             transport: Arc::new(transport),

@@ -113,6 +113,7 @@ impl<'a> Pipeline<'a> {
             last_reply_time: Instant::now(),
             report_time: Instant::now(),
         };
+        pipeline.planner.version_retention = pipeline.context.config.version_retention;
         let nonce = rand::random();
         let new_cluster = new_cluster_id.map(|cluster_id| Maintenance::BeginCluster { cluster_id });
         let leadership = Maintenance::BeginLeadership { nonce, is_forced };
