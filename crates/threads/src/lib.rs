@@ -8,8 +8,6 @@ mod priority;
 #[rustfmt::skip]
 pub mod roles;
 
-pub use priority::LongTimeSlice;
-
 use priority::Priority;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::cell::Cell;
@@ -19,6 +17,10 @@ use std::sync::LazyLock;
 use std::thread::{self, JoinHandle, Scope, ScopedJoinHandle};
 use std::time::Duration;
 use tokio::runtime::{self, Handle, Runtime};
+
+/// Exceeds the tasks that one poll wakes. With tokio's default of 61, a task that hands the turn to the
+/// next search would wait behind newly ready sockets each time.
+const MAX_TASKS_PER_SOCKET_POLL: u32 = 4096;
 
 /// Started before the first thread becomes `Background`.
 static SPAWNER: LazyLock<io::Result<ThreadPool>> = LazyLock::new(|| roles::SPAWNER.create_pool());
@@ -68,7 +70,8 @@ impl ThreadRole {
         // The thread comes first, because dropping a runtime in an asynchronous caller panics.
         let (sender, receiver) = std::sync::mpsc::channel::<Runtime>();
         self.spawn(move || receiver.recv().map_or((), |runtime| runtime.block_on(task)))?;
-        let runtime = self.build_runtime(&mut runtime::Builder::new_current_thread())?;
+        let mut builder = runtime::Builder::new_current_thread();
+        let runtime = self.build_runtime(builder.event_interval(MAX_TASKS_PER_SOCKET_POLL))?;
         let handle = runtime.handle().clone();
         sender
             .send(runtime)

@@ -1,7 +1,7 @@
 //! Shares an event loop between its searches and its sockets.
 //!
 //! Only the connection that has the loop's turn executes searches. The others read their sockets, so
-//! every search has an arrival time, and a write or a key read waits for one time slice at most.
+//! every search has an arrival time, and a write or a key read waits behind few searches.
 
 use super::queue::Turn;
 use super::ticket::Ticket;
@@ -10,13 +10,17 @@ use std::time::{Duration, Instant};
 use tokio::task;
 use vecgraft_model::CommandError;
 
-/// The search time after which a loop polls its sockets. A pipeline keeps the turn for as long, so
-/// that its replies share a system call.
+/// A pipeline keeps the turn for this long, so that its replies share a system call.
 const TIME_SLICE: Duration = Duration::from_micros(400);
+/// Between two polls of the sockets, searches get this multiple of the time that the last one took, within
+/// the two bounds. Refusals thus cannot crowd out the searches, and more requests share a system call.
+const SEARCH_TIME_RATIO: u32 = 4;
+const MIN_SEARCH_BUDGET: Duration = Duration::from_micros(200);
+const MAX_SEARCH_BUDGET: Duration = Duration::from_millis(10);
 
 thread_local! {
-    /// Since a search last let the loop poll its sockets.
-    static SEARCH_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// The time that searches may take before the loop polls its sockets.
+    static SEARCH_BUDGET: Cell<Duration> = const { Cell::new(MIN_SEARCH_BUDGET) };
     /// The task that took the last turn from the queue, and when.
     static LAST_GRANT: Cell<Option<(task::Id, Instant)>> = const { Cell::new(None) };
 }
@@ -29,7 +33,11 @@ pub struct LoopTurn {
 
 impl Drop for LoopTurn {
     fn drop(&mut self) {
-        SEARCH_TIME.set(SEARCH_TIME.get() + self.start_time.elapsed());
+        SEARCH_BUDGET.set(
+            SEARCH_BUDGET
+                .get()
+                .saturating_sub(self.start_time.elapsed()),
+        );
     }
 }
 
@@ -46,9 +54,11 @@ impl Ticket<'_> {
             });
         }
         let turn = self.wait_in_queue(&self.event_loop.turn_queue, 1).await?;
-        if SEARCH_TIME.get() >= TIME_SLICE / 2 {
-            SEARCH_TIME.set(Duration::ZERO);
+        if SEARCH_BUDGET.get().is_zero() {
+            let poll_start_time = Instant::now();
             task::yield_now().await;
+            let budget = poll_start_time.elapsed() * SEARCH_TIME_RATIO;
+            SEARCH_BUDGET.set(budget.clamp(MIN_SEARCH_BUDGET, MAX_SEARCH_BUDGET));
         }
         let start_time = Instant::now();
         LAST_GRANT.set(Some((task_id, start_time)));

@@ -14,6 +14,8 @@ const STEP_SEARCH_COUNT: u64 = 32;
 const OVERLOAD_STEP_COUNT: u32 = 5;
 /// Increases that prove that an overload lasts. Refused closed-loop clients return in one.
 const RENEWAL_STEP_COUNT: u32 = 2;
+/// A smaller backlog begins no overload: a stall of the node, or clients that start in turn, can cause it.
+const MIN_OVERLOAD_SEARCH_COUNT: u64 = 512;
 /// A backlog is harmless while no search waits longer.
 const MAX_HARMLESS_WAIT: Duration = Duration::from_millis(150);
 /// Refusals keep the backlog constant, so they stop after this many samples, to see if it grows again.
@@ -40,6 +42,8 @@ pub struct OverloadDetector {
     step_count: u32,
     samples_since_step: u32,
     is_overloaded: bool,
+    /// The backlog has neither fallen nor stayed constant since an overload.
+    follows_overload: bool,
 }
 
 impl OverloadDetector {
@@ -50,16 +54,18 @@ impl OverloadDetector {
         let level = sample.search_count + self.abandoned_count;
         if self.is_overloaded {
             if self.samples_since_step >= OVERLOAD_SAMPLE_COUNT {
-                self.is_overloaded = false;
+                (self.is_overloaded, self.follows_overload) = (false, true);
                 self.record_step(level, OVERLOAD_STEP_COUNT - RENEWAL_STEP_COUNT);
             }
         } else if level >= self.step_level + STEP_SEARCH_COUNT {
             self.record_step(level, self.step_count.saturating_add(1));
-            self.is_overloaded =
-                self.step_count >= OVERLOAD_STEP_COUNT && sample.max_wait > MAX_HARMLESS_WAIT;
+            self.is_overloaded = self.step_count >= OVERLOAD_STEP_COUNT
+                && sample.max_wait > MAX_HARMLESS_WAIT
+                && (self.follows_overload || sample.search_count >= MIN_OVERLOAD_SEARCH_COUNT);
         } else if level + STEP_SEARCH_COUNT <= self.step_level
             || self.samples_since_step >= PLATEAU_SAMPLE_COUNT
         {
+            self.follows_overload = false;
             self.record_step(level, 0);
         }
         self.is_overloaded

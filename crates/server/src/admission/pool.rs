@@ -17,7 +17,7 @@ use vecgraft_model::CommandError;
 use vecgraft_store::{
     CancellationGuard, ReadScheduler, is_cancelled, is_reply_budget_contended, run_scheduled,
 };
-use vecgraft_threads::{LongTimeSlice, read_thread_cpu_time};
+use vecgraft_threads::read_thread_cpu_time;
 
 /// A read that mostly waits for the disk or a holder takes one permit, and any other takes a core's.
 const PERMITS_PER_CORE: u32 = 4;
@@ -25,9 +25,11 @@ const PERMITS_PER_CORE: u32 = 4;
 const MAX_PARKED_PER_CORE: u32 = 16;
 /// A running read is scheduled again after this time, at the end of its current step.
 const SCHEDULING_INTERVAL: Duration = Duration::from_micros(100);
-const PAUSE_DURATION: Duration = Duration::from_micros(300);
-/// A read pauses for at most this multiple of the time that it has run, so no class starves.
-const MAX_PAUSE_RATIO: u32 = 9;
+/// A pause doubles between these bounds while the cores stay occupied, because each costs two thread switches.
+const MIN_PAUSE: Duration = Duration::from_micros(250);
+const MAX_PAUSE: Duration = Duration::from_millis(4);
+/// After a pause, a read runs for at least its length divided by this, so no class starves.
+const MAX_PAUSE_RATIO: u32 = 16;
 /// A parked read then gives up its thread, which a read with a turn needs if the process can start no other.
 const MAX_PARKING_TIME: Duration = Duration::from_secs(3);
 /// How long a parked read can outlast its client.
@@ -172,9 +174,10 @@ struct PoolScheduler {
     start_cpu_time: Duration,
     /// When the read last began or continued to run.
     resume_time: Instant,
+    next_scheduling_time: Instant,
+    pause_duration: Duration,
     /// The read cannot reach the limit of its class earlier. Reading the CPU time is a system call.
     next_cpu_check_time: Instant,
-    long_time_slice: Option<LongTimeSlice>,
 }
 
 impl PoolScheduler {
@@ -188,18 +191,17 @@ impl PoolScheduler {
             turn: Some(turn.turn),
             start_cpu_time: read_thread_cpu_time(),
             resume_time: now,
+            next_scheduling_time: now + SCHEDULING_INTERVAL,
+            pause_duration: Duration::ZERO,
             next_cpu_check_time: now,
-            long_time_slice: None,
         }
     }
 
-    /// Returns the time since `resume_time`.
-    fn record_busy_time(&mut self) -> Duration {
+    fn record_busy_time(&mut self) {
         let run_time = self.resume_time.elapsed();
         let busy_time = run_time * self.permit_count / PERMITS_PER_CORE;
         (self.pool.busy_ns).fetch_add(busy_time.as_nanos() as u64, Relaxed);
         self.resume_time += run_time;
-        run_time
     }
 
     fn update_class(&mut self) {
@@ -243,37 +245,34 @@ impl PoolScheduler {
         None
     }
 
-    fn pause_for_cheaper_reads(&self, max_pause: Duration) {
-        let (pool, end_time) = (&self.pool, Instant::now() + max_pause);
-        let lacks_core = |own_permit_count| {
-            pool.count_running_permits(self.class) + own_permit_count
-                > pool.core_count * PERMITS_PER_CORE
-        };
-        if !lacks_core(0) {
+    fn pause_for_cheaper_reads(&mut self) {
+        let pool = &self.pool;
+        if pool.count_running_permits(self.class) <= pool.core_count * PERMITS_PER_CORE {
+            self.pause_duration /= 2;
             return;
         }
+        self.pause_duration = (2 * self.pause_duration).clamp(MIN_PAUSE, MAX_PAUSE);
         let paused_count = &pool.classes[self.class as usize].paused_permit_count;
         paused_count.fetch_add(self.permit_count, Relaxed);
-        while lacks_core(self.permit_count) && Instant::now() < end_time && !is_cancelled() {
-            std::thread::sleep(PAUSE_DURATION);
-        }
+        std::thread::sleep(self.pause_duration);
         paused_count.fetch_sub(self.permit_count, Relaxed);
     }
 }
 
 impl ReadScheduler for PoolScheduler {
     fn is_due(&self) -> bool {
-        self.turn.is_some() && self.resume_time.elapsed() >= SCHEDULING_INTERVAL
+        self.turn.is_some() && Instant::now() >= self.next_scheduling_time
     }
 
     fn schedule_read(&mut self) -> bool {
-        let run_time = self.record_busy_time();
+        self.record_busy_time();
         self.update_class();
         if self.class != CostClass::Cheap && self.turn.is_some() {
-            (self.long_time_slice).get_or_insert_with(LongTimeSlice::set_for_current_thread);
-            self.pause_for_cheaper_reads(run_time * MAX_PAUSE_RATIO);
+            self.pause_for_cheaper_reads();
         }
         self.resume_time = Instant::now();
+        self.next_scheduling_time =
+            self.resume_time + SCHEDULING_INTERVAL.max(self.pause_duration / MAX_PAUSE_RATIO);
         self.turn.is_some()
     }
 }

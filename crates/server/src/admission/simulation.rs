@@ -146,6 +146,17 @@ fn refuse_no_batch_of_clients_that_start_in_turn() {
 }
 
 #[test]
+fn refuse_none_of_500_clients_that_start_gradually() {
+    let simulation = Simulation {
+        pause: 900..2000,
+        ..Simulation::default()
+    };
+    let simulation = simulation
+        .run_clients(|now, unanswered_count| now.min(1000) as usize / 2 - unanswered_count);
+    assert!(simulation.refusal_times.is_empty());
+}
+
+#[test]
 fn stop_refusing_closed_loop_clients_once_their_number_is_constant() {
     let simulation = Simulation::default()
         .run_clients(|now, unanswered_count| 5 * now.min(1000) as usize - unanswered_count);

@@ -156,8 +156,9 @@ impl Admission {
                 .map(|state| get_counter(&state.counters));
             counters.fold(0, |max, counter| counter.swap(0, Relaxed).max(max))
         };
-        let backlog_count =
-            self.sum_counters(|counters| counters.max_backlog_count.swap(0, Relaxed));
+        let backlog_count = self.sum_counters(|counters| {
+            (counters.max_backlog_count).swap(counters.backlog_count.load(Relaxed), Relaxed)
+        });
         let max_pipeline_length = take_max(|counters| &counters.max_pipeline_length);
         BacklogSample {
             search_count: backlog_count.saturating_sub(max_pipeline_length),
