@@ -60,84 +60,58 @@ pub enum NodeCommand {
     Shutdown,
 }
 
-/// Returns `None` if `name` is not a node command.
-pub(super) fn parse_node_command(
-    name: &str,
-    arguments: &mut Arguments,
-) -> Result<Option<NodeCommand>, CommandError> {
-    Ok(Some(match name {
-        "INFO" => NodeCommand::Info {
-            sections: arguments.take_rest().to_vec(),
-        },
-        "ROLE" => NodeCommand::Role,
-        "TIME" => NodeCommand::Time,
-        "NODES" => NodeCommand::ListNodes,
-        "SENTINEL" => parse_sentinel(arguments)?,
-        "WAIT" => {
-            let replica_count = arguments.take_number("replica count", 0..=usize::MAX)?;
-            let timeout_ms = arguments.take_number("timeout", 0..=u64::from(u32::MAX))?;
-            let timeout = (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms));
-            NodeCommand::Wait {
-                replica_count,
-                timeout,
-            }
-        }
-        "FAILOVER" if arguments.skip_keyword("FORCE") => NodeCommand::ForceFailover {
-            discards_writes: arguments.skip_keyword("DISCARD"),
-        },
-        "FAILOVER" if arguments.skip_keyword("TO") => NodeCommand::Failover {
-            target: Some(take_address(arguments)?),
-        },
-        "FAILOVER" => NodeCommand::Failover { target: None },
-        "REPLICAOF" | "SLAVEOF"
-            if arguments.skip_keyword("NO") && arguments.skip_keyword("ONE") =>
-        {
-            NodeCommand::ForceFailover {
-                discards_writes: false,
-            }
-        }
-        "REPLICAOF" | "SLAVEOF" => {
-            return Err(CommandError::Invalid(format!(
-                "{name} with an address is not supported: restart the node with --replica-of"
-            )));
-        }
-        "BACKUP" => NodeCommand::Backup {
-            name: arguments.take_word("backup name")?,
-        },
-        "INIT" => NodeCommand::Initialize,
-        "SAVE" => NodeCommand::Save,
-        "SHUTDOWN" => NodeCommand::Shutdown,
-        "CLIENT" | "CONFIG" | "MODULE" | "VOTER" => {
-            match (name, &*arguments.take_keyword("subcommand")?) {
-                ("CLIENT", "LIST") => NodeCommand::ListClients,
-                ("CLIENT", "KILL") if arguments.skip_keyword("ID") => NodeCommand::KillClient {
-                    client_id: arguments.take_number("ID", 0..=u64::MAX)?,
-                },
-                ("CLIENT", "KILL") => {
-                    return Err(create_unsupported_error("CLIENT KILL without ID"));
-                }
-                ("CONFIG", "GET") => parse_get_config(arguments)?,
-                ("MODULE", "LIST") => NodeCommand::ListModules,
-                ("VOTER", "ADD") => NodeCommand::AddVoter(take_address(arguments)?),
-                ("VOTER", "REMOVE") => {
-                    let mut addresses = vec![take_address(arguments)?];
-                    while !arguments.is_empty() {
-                        addresses.push(take_address(arguments)?);
-                    }
-                    NodeCommand::RemoveVoters(addresses)
-                }
-                (_, subcommand) => {
-                    return Err(create_unsupported_error(format_args!(
-                        "{name} {subcommand}"
-                    )));
-                }
-            }
-        }
-        _ => return Ok(None),
-    }))
+type ParsedCommand = Result<NodeCommand, CommandError>;
+
+pub(super) fn parse_wait(arguments: &mut Arguments) -> ParsedCommand {
+    let replica_count = arguments.take_number("replica count", 0..=usize::MAX)?;
+    let timeout_ms = arguments.take_number("timeout", 0..=u64::from(u32::MAX))?;
+    let timeout = (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms));
+    Ok(NodeCommand::Wait {
+        replica_count,
+        timeout,
+    })
 }
 
-fn parse_get_config(arguments: &mut Arguments) -> Result<NodeCommand, CommandError> {
+pub(super) fn parse_failover(arguments: &mut Arguments) -> ParsedCommand {
+    if arguments.skip_keyword("FORCE") {
+        let discards_writes = arguments.skip_keyword("DISCARD");
+        return Ok(NodeCommand::ForceFailover { discards_writes });
+    }
+    let target = arguments
+        .skip_keyword("TO")
+        .then(|| take_address(arguments))
+        .transpose()?;
+    Ok(NodeCommand::Failover { target })
+}
+
+pub(super) fn parse_replica_of(arguments: &mut Arguments, name: &str) -> ParsedCommand {
+    match arguments.skip_keyword("NO") && arguments.skip_keyword("ONE") {
+        true => Ok(NodeCommand::ForceFailover {
+            discards_writes: false,
+        }),
+        false => Err(CommandError::Invalid(format!(
+            "{name} with an address is not supported: restart the node with --replica-of"
+        ))),
+    }
+}
+
+pub(super) fn parse_remove_voters(arguments: &mut Arguments) -> ParsedCommand {
+    let mut addresses = vec![take_address(arguments)?];
+    while !arguments.is_empty() {
+        addresses.push(take_address(arguments)?);
+    }
+    Ok(NodeCommand::RemoveVoters(addresses))
+}
+
+pub(super) fn parse_kill_client(arguments: &mut Arguments) -> ParsedCommand {
+    if !arguments.skip_keyword("ID") {
+        return Err(create_unsupported_error("CLIENT KILL without ID"));
+    }
+    let client_id = arguments.take_number("ID", 0..=u64::MAX)?;
+    Ok(NodeCommand::KillClient { client_id })
+}
+
+pub(super) fn parse_get_config(arguments: &mut Arguments) -> ParsedCommand {
     let patterns = arguments.take_list("parameter")?;
     if patterns.len() > MAX_CONFIG_PATTERN_COUNT {
         return Err(CommandError::Invalid(format!(
@@ -148,15 +122,7 @@ fn parse_get_config(arguments: &mut Arguments) -> Result<NodeCommand, CommandErr
     Ok(NodeCommand::GetConfig { patterns })
 }
 
-fn parse_sentinel(arguments: &mut Arguments) -> Result<NodeCommand, CommandError> {
-    let query = match &*arguments.take_keyword("subcommand")? {
-        "MASTERS" => SentinelQuery::Masters,
-        "MASTER" => SentinelQuery::Master,
-        "GET-MASTER-ADDR-BY-NAME" => SentinelQuery::MasterAddress,
-        "REPLICAS" | "SLAVES" => SentinelQuery::Replicas,
-        "SENTINELS" => SentinelQuery::Sentinels,
-        other => return Err(create_unsupported_error(format_args!("SENTINEL {other}"))),
-    };
+pub(super) fn parse_sentinel(arguments: &mut Arguments, query: SentinelQuery) -> ParsedCommand {
     let service_name = match query {
         SentinelQuery::Masters => None,
         _ => Some(arguments.take_bytes("service name")?),
@@ -167,7 +133,7 @@ fn parse_sentinel(arguments: &mut Arguments) -> Result<NodeCommand, CommandError
     })
 }
 
-fn take_address(arguments: &mut Arguments) -> Result<NodeAddress, CommandError> {
+pub(super) fn take_address(arguments: &mut Arguments) -> Result<NodeAddress, CommandError> {
     let host = arguments.take_word("host")?;
     let port = arguments.take_number("port", 1..=u16::MAX)?;
     Ok(match host.parse::<std::net::Ipv6Addr>() {

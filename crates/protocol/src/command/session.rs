@@ -41,54 +41,39 @@ pub enum SessionCommand {
     },
 }
 
-/// Returns `None` if `name` is not a session command.
-pub(super) fn parse_session_command(
-    name: &str,
-    arguments: &mut Arguments,
-) -> Result<Option<SessionCommand>, CommandError> {
-    Ok(Some(match name {
-        "PING" => SessionCommand::Ping(arguments.take_optional().cloned()),
-        "ECHO" => SessionCommand::Echo(arguments.take_bytes("message")?),
-        "QUIT" => SessionCommand::Quit,
-        "UNWATCH" => SessionCommand::NoOperation,
-        "SELECT" => match arguments.take_borrowed("database")? {
-            index if parse_number(index) == Some(0) => SessionCommand::NoOperation,
-            index => {
-                return Err(create_value_error(
-                    "database",
-                    index,
-                    "0, the only supported database",
-                ));
-            }
-        },
-        "AUTH" => {
-            let first = arguments.take_bytes("password")?;
-            SessionCommand::Auth(match arguments.take_optional().cloned() {
-                Some(password) => Credentials {
-                    username: Some(first),
-                    password,
-                },
-                None => Credentials {
-                    username: None,
-                    password: first,
-                },
-            })
-        }
-        "HELLO" => parse_hello(arguments)?,
-        "CLIENT" => return parse_client_command(arguments),
-        "SUBSCRIBE" | "PSUBSCRIBE" => SessionCommand::Subscribe {
-            names: arguments.take_list("channel")?,
-            is_pattern: name == "PSUBSCRIBE",
-        },
-        "UNSUBSCRIBE" | "PUNSUBSCRIBE" => SessionCommand::Unsubscribe {
-            names: arguments.take_rest().to_vec(),
-            is_pattern: name == "PUNSUBSCRIBE",
-        },
-        _ => return Ok(None),
-    }))
+type ParsedCommand = Result<SessionCommand, CommandError>;
+
+pub(super) fn parse_select(arguments: &mut Arguments) -> ParsedCommand {
+    match arguments.take_borrowed("database")? {
+        index if parse_number(index) == Some(0) => Ok(SessionCommand::NoOperation),
+        index => Err(create_value_error(
+            "database",
+            index,
+            "0, the only supported database",
+        )),
+    }
 }
 
-fn parse_hello(arguments: &mut Arguments) -> Result<SessionCommand, CommandError> {
+pub(super) fn parse_auth(arguments: &mut Arguments) -> ParsedCommand {
+    let first = arguments.take_bytes("password")?;
+    let (username, password) = match arguments.take_optional() {
+        Some(password) => (Some(first), password.clone()),
+        None => (None, first),
+    };
+    Ok(SessionCommand::Auth(Credentials { username, password }))
+}
+
+pub(super) fn parse_subscribe(arguments: &mut Arguments, is_pattern: bool) -> ParsedCommand {
+    let names = arguments.take_list("channel")?;
+    Ok(SessionCommand::Subscribe { names, is_pattern })
+}
+
+pub(super) fn parse_unsubscribe(arguments: &mut Arguments, is_pattern: bool) -> ParsedCommand {
+    let names = arguments.take_rest().to_vec();
+    Ok(SessionCommand::Unsubscribe { names, is_pattern })
+}
+
+pub(super) fn parse_hello(arguments: &mut Arguments) -> ParsedCommand {
     let (mut version, mut credentials, mut client_name) = (None, None, None);
     if !arguments.is_empty() {
         version = Some(arguments.take_number("protocol version", 0..=i64::MAX)?);
@@ -114,29 +99,16 @@ fn parse_hello(arguments: &mut Arguments) -> Result<SessionCommand, CommandError
     })
 }
 
-/// Returns `None` for the subcommands that concern other connections.
-fn parse_client_command(arguments: &mut Arguments) -> Result<Option<SessionCommand>, CommandError> {
-    Ok(Some(if arguments.skip_keyword("ID") {
-        SessionCommand::GetClientId
-    } else if arguments.skip_keyword("INFO") {
-        SessionCommand::GetClientInfo
-    } else if arguments.skip_keyword("GETNAME") {
-        SessionCommand::GetClientName
-    } else if arguments.skip_keyword("SETNAME") {
-        SessionCommand::SetClientName(take_client_name(arguments)?)
-    } else if arguments.skip_keyword("SETINFO") {
-        let attribute = arguments.take_keyword("attribute")?;
-        match &*attribute {
-            "LIB-NAME" => SessionCommand::SetLibraryName(take_client_name(arguments)?),
-            "LIB-VER" => SessionCommand::SetLibraryVersion(take_client_name(arguments)?),
-            _ => return Err(arguments.create_option_error(&attribute)),
-        }
-    } else {
-        return Ok(None);
-    }))
+pub(super) fn parse_set_info(arguments: &mut Arguments) -> ParsedCommand {
+    let attribute = arguments.take_keyword("attribute")?;
+    match &*attribute {
+        "LIB-NAME" => take_client_name(arguments).map(SessionCommand::SetLibraryName),
+        "LIB-VER" => take_client_name(arguments).map(SessionCommand::SetLibraryVersion),
+        _ => Err(arguments.create_option_error(&attribute)),
+    }
 }
 
-fn take_client_name(arguments: &mut Arguments) -> Result<String, CommandError> {
+pub(super) fn take_client_name(arguments: &mut Arguments) -> Result<String, CommandError> {
     match arguments.skip_keyword("") {
         true => Ok(String::new()),
         false => arguments.take_word("name"),

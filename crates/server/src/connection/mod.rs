@@ -33,8 +33,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use transaction::QueuedTransaction;
 use vecgraft_model::{CommandError, DataCommand, Reply};
 use vecgraft_protocol::{
-    Command, CommandParser, NodeCommand, ProtocolError, Request, RequestLimits, RequestParser,
-    SessionCommand,
+    Command, CommandParser, NodeCommand, ProtocolError, Request, RequestLimits, RequestParser, Role, SessionCommand,
 };
 
 pub use machine::AUTHENTICATION_TIMEOUT;
@@ -328,8 +327,7 @@ impl<B: Backend> Connection<B> {
         match request {
             Ok(Request {
                 command,
-                min_position,
-            }) => match command {
+min_position, .. }) => match command {
                 Command::Data(command) => {
                     return self
                         .execute_data_command(command, encoded, byte_count, min_position)
@@ -353,7 +351,7 @@ impl<B: Backend> Connection<B> {
 
     /// Returns the error line for a request that the connection's state does not allow.
     fn find_refusal(&self, request: &Result<Request, CommandError>) -> Option<&'static str> {
-        use SessionCommand::{Auth, Hello, Ping, Quit, Subscribe, Unsubscribe};
+        use SessionCommand::{Ping, Quit, Subscribe, Unsubscribe};
         let session_command = match request {
             Ok(Request {
                 command: Command::Session(command),
@@ -362,7 +360,7 @@ impl<B: Backend> Connection<B> {
             _ => None,
         };
         if !self.channel.machine.is_authenticated()
-            && !matches!(session_command, Some(Auth(_) | Hello { .. } | Quit))
+            && !matches!(request, Ok(request) if request.required_role == Role::Unauthenticated)
         {
             return Some("NOAUTH Authentication required.");
         }

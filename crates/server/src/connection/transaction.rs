@@ -41,8 +41,7 @@ impl QueuedTransaction {
         &mut self,
         Request {
             command,
-            min_position,
-        }: Request,
+min_position, .. }: Request,
         encoded: Bytes,
     ) -> Result<(), CommandError> {
         let RequestLimits {
@@ -100,6 +99,7 @@ impl<B: Backend> Connection<B> {
             Ok(Request {
                 command: Command::Exec,
                 min_position,
+                ..
             }) => {
                 return self.execute_transaction(transaction, min_position).await;
             }
