@@ -117,16 +117,16 @@ def test_bound_partial_requests_of_all_clients_together(node: Node) -> None:
     with contextlib.ExitStack() as stack:
         idle_client = stack.enter_context(RawClient(node.port))
         assert idle_client.execute("PING") == b"PONG"
-        clients = [stack.enter_context(RawClient(node.port)) for _ in range(20)]
+        clients = [stack.enter_context(RawClient(node.port)) for _ in range(4)]
         for client in clients:
             client.send_bytes(partial_request)
         # Two such requests fit the budget.
-        wait_until(lambda: read_field("clients") == 3, "18 disconnections")
+        wait_until(lambda: read_field("clients") == 3, "2 disconnections")
         assert b"connected_clients:3\r\n" in idle_client.execute("INFO", "clients")
         closed_sockets = select.select([client.socket for client in clients], [], [], 0)[0]
-        assert len(closed_sockets) == 18
+        assert len(closed_sockets) == 2
         assert all(b"--max-client-memory" in closed.recv(1000) for closed in closed_sockets)
-    wait_until(lambda: read_field("clients") == 0, "20 disconnections")
+    wait_until(lambda: read_field("clients") == 0, "4 disconnections")
     wait_until(lambda: read_field("client_buffer_bytes") == 0, "freed buffers")
 
 

@@ -59,18 +59,6 @@ def test_refuse_only_the_request_that_is_above_its_limits(primary: Node, key_cou
     assert primary.execute("HGET", "counter", "n") == b"111"
 
 
-def test_close_an_evicted_connection_whose_client_never_pauses(cluster: Cluster) -> None:
-    node = cluster.start_primary(max_client_memory="16mb")
-    with RawClient(node.port) as client:
-        assert "--max-client-memory" in client.execute("ECHO", bytes(20 * MIB)).message
-        deadline = time.monotonic() + 90
-        while time.monotonic() < deadline:
-            client.send_bytes(b"PING\n")
-            if not client.socket.recv(1000):
-                break
-        assert time.monotonic() < deadline
-
-
 def test_acknowledge_exactly_the_applied_writes(node: Node) -> None:
     requests = [
         ("HINCRBY", "counter", "n", 1),

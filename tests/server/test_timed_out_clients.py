@@ -385,3 +385,22 @@ def test_refuse_an_overtaken_write_whose_tls_handshake_the_proxy_delayed(
         time.sleep(CLIENT_TIMEOUT_S)
         send_with_tls_handshake(connection, context, OLD_WRITE)
     assert primary.execute("HGET", "order", "state") == b"new"
+
+
+def test_skip_a_versioned_write_that_is_resent_after_a_lost_reply(primary: Node) -> None:
+    write = ("WITHVERSION", 1, "HINCRBY", "counter", "n", 1)
+    with RawClient(primary.port) as client:
+        client.send_bytes(encode_request(*write))
+        wait_until(lambda: primary.execute("EXISTS", "counter"), "the first copy")
+    assert primary.execute(*write) is None
+    assert primary.execute("HGET", "counter", "n") == b"1"
+
+
+def test_skip_an_overtaken_versioned_write_whose_close_is_delayed(primary: Node) -> None:
+    with RawClient(primary.port) as client:
+        request = encode_request("WITHVERSION", 1, "HSET", "order", "state", "old")
+        client.send_bytes(request[:-1])
+        primary.execute("WITHVERSION", 2, "HSET", "order", "state", "new")
+        client.send_bytes(request[-1:])
+        assert client.read_reply() is None
+    assert primary.execute("HGET", "order", "state") == b"new"

@@ -20,8 +20,8 @@ use vecgraft_transport::TcpStatistics;
 pub const LARGE_BUFFER_BYTES: usize = 256 << 10;
 /// A growing charge is compared with the free memory of the process at each multiple of this size.
 const PROCESS_CHECK_BYTES: usize = 1 << 20;
-/// A client that leaves a large request or transaction unfinished for this long yields its room.
-const INPUT_STALL_TIME: Duration = Duration::from_secs(2);
+/// A client that leaves a large request or transaction unfinished for this long is evicted first.
+const INPUT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct ClientLabels {
@@ -112,9 +112,9 @@ impl Client {
     }
 
     /// Returns how long the client has stalled inside a large request or transaction, if it has.
-    fn get_stall_duration(&self) -> Option<Duration> {
-        let duration = self.input_wait_time.lock().as_ref()?.elapsed();
-        (duration >= INPUT_STALL_TIME).then_some(duration)
+    fn get_stall_duration(&self, now: Instant) -> Option<Duration> {
+        let duration = now - (*self.input_wait_time.lock())?;
+        (duration >= INPUT_STALL_TIMEOUT).then_some(duration)
     }
 
     /// Formats a line of `CLIENT LIST`.
@@ -345,9 +345,9 @@ impl Registration {
     }
 
     /// Records whether the connection waits for the rest of a large request or transaction.
-    pub fn set_waiting_for_input(&mut self, is_waiting: bool) {
+    pub fn set_waiting_for_input(&mut self, is_waiting: bool, now: Instant) {
         if std::mem::replace(&mut self.is_waiting_for_input, is_waiting) != is_waiting {
-            *self.client.input_wait_time.lock() = is_waiting.then(Instant::now);
+            *self.client.input_wait_time.lock() = is_waiting.then_some(now);
         }
     }
 
@@ -382,16 +382,16 @@ impl Registration {
         result.is_ok()
     }
 
-    /// Makes room for `byte_count` more by evicting stalled connections, and then those that can free
+    /// Frees capacity for `byte_count` more by evicting stalled connections, and then those that can free
     /// more than this one would have. Returns false, and evicts none, if they are not enough.
-    pub fn evict_larger_clients(&self, byte_count: usize) -> bool {
+    pub fn evict_larger_clients(&self, byte_count: usize, now: Instant) -> bool {
         let members = self.registry.members.lock();
         let min_bytes = self.client.get_charge().1 + byte_count + LARGE_BUFFER_BYTES;
         let (mut total_bytes, mut candidates) = (byte_count, Vec::new());
         for client in members.clients.values() {
             let (buffer_bytes, freeable_bytes) = client.get_charge();
             let stall_duration =
-                (client.get_stall_duration()).filter(|_| client.id != self.client.id);
+                (client.get_stall_duration(now)).filter(|_| client.id != self.client.id);
             total_bytes += buffer_bytes;
             if client.is_evicted() {
                 total_bytes -= freeable_bytes;
@@ -412,11 +412,12 @@ impl Registration {
         true
     }
 
-    /// Makes room in the process. Returns false if no other connection has stalled.
-    pub fn evict_stalled_clients(&self) -> bool {
+    /// Frees memory of the process. Returns false if no other connection has stalled.
+    pub fn evict_stalled_clients(&self, now: Instant) -> bool {
         let mut clients = self.registry.list_clients();
-        clients
-            .retain(|client| client.id != self.client.id && client.get_stall_duration().is_some());
+        clients.retain(|client| {
+            client.id != self.client.id && client.get_stall_duration(now).is_some()
+        });
         clients.iter().for_each(|client| client.evict());
         !clients.is_empty()
     }
@@ -487,9 +488,9 @@ mod tests {
     fn reserve_the_bytes_of_an_evicted_client_only_after_it_has_freed_them() {
         let [writer, reader, mut client] = register_clients([(50, 50), (40, 0), (0, 0)]);
         assert!(!client.try_reserve_with_headroom(5 * MIB));
-        assert!(!client.evict_larger_clients(45 * MIB));
+        assert!(!client.evict_larger_clients(45 * MIB, Instant::now()));
         assert!(!reader.client.is_evicted());
-        assert!(client.evict_larger_clients(30 * MIB));
+        assert!(client.evict_larger_clients(30 * MIB, Instant::now()));
         assert!(reader.client.is_evicted() && !writer.client.is_evicted());
         assert!(!client.try_reserve(30 * MIB));
         drop(reader);

@@ -33,7 +33,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use transaction::QueuedTransaction;
 use vecgraft_model::{CommandError, DataCommand, Reply};
 use vecgraft_protocol::{
-    Command, CommandParser, NodeCommand, ProtocolError, Request, RequestLimits, RequestParser, Role, SessionCommand,
+    Command, CommandParser, NodeCommand, ProtocolError, Request, RequestLimits, RequestParser,
+    Role, SessionCommand,
 };
 
 pub use machine::AUTHENTICATION_TIMEOUT;
@@ -327,7 +328,9 @@ impl<B: Backend> Connection<B> {
         match request {
             Ok(Request {
                 command,
-min_position, .. }) => match command {
+                min_position,
+                ..
+            }) => match command {
                 Command::Data(command) => {
                     return self
                         .execute_data_command(command, encoded, byte_count, min_position)

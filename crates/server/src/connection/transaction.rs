@@ -41,7 +41,9 @@ impl QueuedTransaction {
         &mut self,
         Request {
             command,
-min_position, .. }: Request,
+            min_position,
+            ..
+        }: Request,
         encoded: Bytes,
     ) -> Result<(), CommandError> {
         let RequestLimits {

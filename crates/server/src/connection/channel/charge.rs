@@ -4,7 +4,7 @@
 use super::Channel;
 use crate::backend::Backend;
 use crate::clients::LARGE_BUFFER_BYTES;
-use crate::connection::machine::{Buffers, ReservationStep};
+use crate::connection::machine::Buffers;
 use crate::requester::{CloseReason, WaitReason};
 use std::task::Poll;
 use std::time::Instant;
@@ -57,26 +57,14 @@ impl<B: Backend> Channel<B> {
         .await?
     }
 
-    /// The machine schedules the next attempt. Without `fits_process`, only stalled clients are evicted.
+    /// The machine schedules the next attempt.
     pub(super) fn poll_reservation(&mut self, byte_count: usize, fits_process: bool) -> Poll<bool> {
-        let registration = &mut self.registration;
-        if byte_count > registration.get_budget_bytes() {
-            return Poll::Ready(false);
-        }
-        let result = self
-            .machine
-            .advance_reservation(Instant::now(), |step| match step {
-                ReservationStep::ReserveWithHeadroom => {
-                    fits_process && registration.try_reserve_with_headroom(byte_count)
-                }
-                ReservationStep::Reserve => fits_process && registration.try_reserve(byte_count),
-                ReservationStep::Evict { .. } if fits_process => {
-                    registration.evict_larger_clients(byte_count)
-                }
-                ReservationStep::Evict { is_repeated } => {
-                    registration.evict_stalled_clients() || is_repeated
-                }
-            });
+        let result = self.machine.advance_reservation(
+            &mut self.registration,
+            byte_count,
+            fits_process,
+            Instant::now(),
+        );
         result.map_or(Poll::Pending, Poll::Ready)
     }
 

@@ -308,7 +308,7 @@ impl<B: Backend> Channel<B> {
             result = self.report_read(byte_count, false, now);
         }
         let is_unfinished = self.input.reserved_bytes + self.external_bytes >= LARGE_BUFFER_BYTES;
-        (self.registration).set_waiting_for_input(is_unfinished && result.is_pending());
+        (self.registration).set_waiting_for_input(is_unfinished && result.is_pending(), now);
         if result.is_pending() && self.server.clients.is_budget_low() {
             self.replies.output.release_spare_capacity();
             self.input.free_empty_buffer();

@@ -24,8 +24,8 @@ mod tests;
 
 pub use late_writes::{SocketStatus, WriteDecision};
 pub use messages::{Action, Budget, Buffers, CloseRequest, Event, Status, Wait};
-pub use shortage::ReservationStep;
 
+use crate::clients::Registration;
 use crate::requester::{CloseReason, WaitReason};
 use crate::write_order::{RecentWrites, WriteScope};
 use arrival_times::ArrivalTimes;
@@ -305,10 +305,14 @@ impl ConnectionMachine {
     /// Returns whether a reservation has succeeded, or `None` while it waits. See [`Shortage::advance_reservation`].
     pub fn advance_reservation(
         &mut self,
+        registration: &mut Registration,
+        byte_count: usize,
+        fits_process: bool,
         now: Instant,
-        perform_step: impl FnMut(ReservationStep) -> bool,
     ) -> Option<bool> {
-        let result = self.shortage.advance_reservation(now, perform_step);
+        let result = self
+            .shortage
+            .advance_reservation(registration, byte_count, fits_process, now);
         self.pipeline.has_waited_for_data |= result.is_none();
         result
     }

@@ -3,6 +3,7 @@
 //! The connections that hold the budget may wait for each other, and a client resends its pipeline after
 //! a timeout of its own. So after `RESERVATION_TIMEOUT` a connection evicts others, or fails.
 
+use crate::clients::Registration;
 use std::time::{Duration, Instant};
 
 /// The wait before an eviction, and the one for its effect. Together they are below the 5 s socket
@@ -11,17 +12,6 @@ const RESERVATION_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// A shortage has ended once the connection has not met it for this long.
 const SHORTAGE_END_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// An operation on the client budget, which returns whether it has succeeded.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum ReservationStep {
-    ReserveWithHeadroom,
-    Reserve,
-    /// Succeeds if it frees capacity, or if an earlier eviction, with `is_repeated`, still may.
-    Evict {
-        is_repeated: bool,
-    },
-}
 
 /// All reservations of a connection during one shortage share one timeout.
 #[derive(Default)]
@@ -34,18 +24,24 @@ pub struct Shortage {
 }
 
 impl Shortage {
-    /// Returns whether the reservation has succeeded, or `None` if the caller must retry.
+    /// Adds `byte_count` to the charge until its next update. Returns whether it did, or `None` if the
+    /// caller must retry. Without `fits_process` it evicts only stalled connections.
     pub fn advance_reservation(
         &mut self,
+        registration: &mut Registration,
+        byte_count: usize,
+        fits_process: bool,
         now: Instant,
-        mut perform_step: impl FnMut(ReservationStep) -> bool,
     ) -> Option<bool> {
+        if byte_count > registration.get_budget_bytes() {
+            return Some(false);
+        }
         let Self {
             attempt_times,
             eviction_time,
             ..
         } = std::mem::take(self);
-        if perform_step(ReservationStep::ReserveWithHeadroom) {
+        if fits_process && registration.try_reserve_with_headroom(byte_count) {
             return Some(true);
         }
         let start_time = match attempt_times {
@@ -54,12 +50,16 @@ impl Shortage {
         };
         self.attempt_times = Some((start_time, now));
         if now > start_time + RESERVATION_TIMEOUT {
-            if perform_step(ReservationStep::Reserve) {
+            if fits_process && registration.try_reserve(byte_count) {
                 return Some(true);
             }
-            let is_repeated = eviction_time.is_some();
+            let evict_clients = || match fits_process {
+                true => registration.evict_larger_clients(byte_count, now),
+                // The memory of a client that an earlier attempt has evicted may not be free yet.
+                false => registration.evict_stalled_clients(now) || eviction_time.is_some(),
+            };
             if eviction_time.is_some_and(|time| now > time + RESERVATION_TIMEOUT)
-                || !perform_step(ReservationStep::Evict { is_repeated })
+                || !evict_clients()
             {
                 return Some(false);
             }

@@ -1,6 +1,7 @@
 //! Drives the machine on a virtual clock.
 
 mod late_writes;
+mod reservations;
 mod simulation;
 mod timeouts;
 

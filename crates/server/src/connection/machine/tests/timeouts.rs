@@ -1,9 +1,7 @@
 //! The exact time at which each wait ends.
 
 use super::{OUTPUT_TIMEOUT_MS, create_machine};
-use crate::connection::machine::{
-    Action, CloseRequest, ConnectionMachine, Event, ReservationStep, Status, Wait,
-};
+use crate::connection::machine::{Action, CloseRequest, ConnectionMachine, Event, Status, Wait};
 use crate::requester::{CloseReason, WaitReason};
 use std::time::{Duration, Instant};
 use vecgraft_model::CommandError;
@@ -256,25 +254,5 @@ fn read_ahead_at_the_rate_that_the_wait_needs() {
         ) = (has_capacity, is_low);
         let byte_count = driver.count_read_ahead_bytes(Wait::Request(reason), 1000);
         assert_eq!(byte_count, expected_mib << 20, "{events:?}, {reason:?}");
-    }
-}
-
-#[test]
-fn end_a_reservation_before_the_timeout_of_redis_py() {
-    for (can_evict, expected_ms) in [(false, 2005), (true, 4010)] {
-        let mut driver = Driver::new(&[]);
-        let start_time = driver.now;
-        let perform_step = |step| can_evict && matches!(step, ReservationStep::Evict { .. });
-        while driver
-            .machine
-            .advance_reservation(driver.now, perform_step)
-            .is_none()
-        {
-            let Ok(Action::Sleep { deadline }) = driver.get_next_action(Wait::Input) else {
-                panic!("a connection without input must sleep");
-            };
-            driver.now = deadline.unwrap();
-        }
-        assert_eq!((driver.now - start_time).as_millis(), expected_ms);
     }
 }
