@@ -71,8 +71,7 @@ pub struct WriteRequest {
     pub conflict_start: Instant,
 }
 
-/// An executor writes exactly one reply for each request, in order, and awaits only `wait_for` and
-/// `reserve_reply`.
+/// An executor writes exactly one reply for each request, in order, and awaits only these methods.
 pub trait Requester: Send {
     fn get_loop_index(&self) -> usize;
 
@@ -102,11 +101,16 @@ pub trait Requester: Send {
     /// Returns whether a reply of `byte_count` may be written now. No wait may precede that.
     fn try_reserve_reply(&mut self, byte_count: usize) -> bool;
 
-    /// Like `try_reserve_reply`, but waits for capacity, which stays charged until the request ends.
+    /// Like `try_reserve_reply`, but waits for capacity, which stays charged until the reply is written.
     fn reserve_reply(
         &mut self,
         byte_count: usize,
     ) -> impl Future<Output = Result<bool, CloseReason>> + Send;
+
+    /// Call it after writing deferred replies. It waits while the client leaves too many unread.
+    fn finish_deferred_reply(&mut self) -> impl Future<Output = Result<(), CloseReason>> + Send {
+        std::future::ready(Ok(()))
+    }
 
     fn write_result(&mut self, shape: &ReplyShape, result: Result<TransactionResult, CommandError>);
 

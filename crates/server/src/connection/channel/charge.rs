@@ -86,8 +86,12 @@ impl<B: Backend> Channel<B> {
         (self.expected_input).set_bytes(input.reserved_bytes.saturating_sub(buffers.input_bytes));
         registration.set_read_ahead_bytes(input.get_chunk_memory_bytes());
         registration.set_owed_bytes(usize::from(self.machine.has_written(&buffers)) * queue_bytes);
-        registration
-            .set_buffer_bytes(input.get_charged_bytes() + queue_bytes + self.external_bytes);
+        registration.set_buffer_bytes(
+            input.get_charged_bytes()
+                + queue_bytes
+                + self.external_bytes
+                + self.reserved_reply_bytes,
+        );
         buffers
     }
 

@@ -18,7 +18,7 @@ impl<B: Backend> Channel<B> {
     /// Only their number is held. Fails if the connection's replies get it evicted again.
     pub async fn refuse_pipeline(&mut self, reason: &CloseReason) -> Result<(), CloseReason> {
         self.unanswered_count += self.input.discard_all_requests()?;
-        self.external_bytes = 0;
+        (self.external_bytes, self.reserved_reply_bytes) = (0, 0);
         self.machine.handle_event(Event::Evicted, Instant::now());
         let buffers = self.charge_buffers();
         self.registration.readmit();
@@ -46,7 +46,7 @@ impl<B: Backend> Channel<B> {
 
     /// Sends the remaining replies, closes the sending side, and discards input while the machine lingers.
     pub async fn close(mut self, is_error: bool) -> Result<(), CloseReason> {
-        (self.input, self.external_bytes) = Default::default();
+        (self.input, self.external_bytes, self.reserved_reply_bytes) = Default::default();
         self.machine
             .handle_event(Event::CloseStarted { is_error }, Instant::now());
         self.run_wait(Wait::Close).await?;

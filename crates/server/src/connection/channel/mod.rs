@@ -39,6 +39,8 @@ pub struct Channel<B: Backend> {
     pub unanswered_count: usize,
     /// The memory of the request in progress and of the connection's state.
     pub external_bytes: usize,
+    /// The reservation for the next reply.
+    reserved_reply_bytes: usize,
     server: Arc<Server<B>>,
     socket: Socket,
     registration: Registration,
@@ -71,6 +73,7 @@ impl<B: Backend> Channel<B> {
             loop_index: registration.client.get_loop_index(),
             unanswered_count: 0,
             external_bytes: 0,
+            reserved_reply_bytes: 0,
             server,
             socket,
             registration,

@@ -35,6 +35,7 @@ impl<B: Backend> Channel<B> {
     fn finish_read(&mut self) {
         assert!(self.unanswered_count > 0, "a read gets one reply");
         self.unanswered_count -= 1;
+        self.reserved_reply_bytes = 0;
         self.machine.finish_request();
     }
 }
@@ -91,9 +92,14 @@ impl<B: Backend> Requester for Channel<B> {
     }
 
     async fn reserve_reply(&mut self, byte_count: usize) -> Result<bool, CloseReason> {
+        self.reserved_reply_bytes = 0;
         let is_reserved = self.wait_for_reservation(|_| byte_count).await?;
-        self.external_bytes += usize::from(is_reserved) * byte_count;
+        self.reserved_reply_bytes = usize::from(is_reserved) * byte_count;
         Ok(is_reserved)
+    }
+
+    fn finish_deferred_reply(&mut self) -> impl Future<Output = Result<(), CloseReason>> {
+        self.wait_for_reply_capacity()
     }
 
     fn write_result(
