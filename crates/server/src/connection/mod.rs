@@ -95,6 +95,7 @@ impl<B: Backend> Connection<B> {
         let config = MachineConfig {
             client_id: registration.client.id,
             establishment_bound,
+            knows_all_writes: !B::WATCHES_CLIENT_INPUT,
             requires_password: server.settings.password.is_some(),
             output_timeout: server.settings.client_output_timeout,
         };

@@ -130,6 +130,9 @@ impl<B: Backend> Channel<B> {
                     .decide_write(&mut writes, &scope, Instant::now(), read_status)?
                 {
                     WriteDecision::Submit => {
+                        if B::WATCHES_CLIENT_INPUT && self.machine.has_input_ended() {
+                            self.registration.record_end_of_input();
+                        }
                         self.has_unmarked_write = true;
                         return Ok(B::submit_write(
                             server,

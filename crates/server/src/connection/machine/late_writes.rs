@@ -48,6 +48,8 @@ pub enum WriteDecision {
 
 pub struct LateWriteCheck {
     writer_id: u64,
+    /// False on a router. The primary then repeats the check, and needs to know of every close.
+    knows_all_writes: bool,
     /// Precedes the arrival of every request that has not been executed.
     conflict_start: Instant,
     /// The close had not arrived by this time, so no earlier write has followed it.
@@ -64,9 +66,15 @@ pub struct LateWriteCheck {
 
 impl LateWriteCheck {
     /// `establishment_bound` precedes the establishment of the connection, and `now` its first read.
-    pub fn new(writer_id: u64, establishment_bound: Instant, now: Instant) -> Self {
+    pub fn new(
+        writer_id: u64,
+        knows_all_writes: bool,
+        establishment_bound: Instant,
+        now: Instant,
+    ) -> Self {
         Self {
             writer_id,
+            knows_all_writes,
             conflict_start: establishment_bound,
             open_time: establishment_bound,
             has_input_ended: false,
@@ -122,7 +130,8 @@ impl LateWriteCheck {
     ) -> Result<WriteDecision, Error> {
         let writer_id = self.writer_id;
         if !self.has_input_ended
-            && (writes.has_conflict(scope, writer_id, self.open_time)
+            && (!self.knows_all_writes
+                || writes.has_conflict(scope, writer_id, self.open_time)
                 || writes.may_purge_write(writer_id, self.open_time))
         {
             let status = read_status()?;

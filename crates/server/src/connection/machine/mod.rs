@@ -50,6 +50,8 @@ pub struct MachineConfig {
     pub client_id: u64,
     /// Precedes the establishment of the connection.
     pub establishment_bound: Instant,
+    /// `RecentWrites` has the writes of all clients of the cluster.
+    pub knows_all_writes: bool,
     pub requires_password: bool,
     pub output_timeout: Duration,
 }
@@ -78,7 +80,12 @@ impl ConnectionMachine {
             closing: None,
             pipeline: Pipeline::default(),
             flow: FlowControl::new(config.output_timeout, now),
-            late_writes: LateWriteCheck::new(config.client_id, config.establishment_bound, now),
+            late_writes: LateWriteCheck::new(
+                config.client_id,
+                config.knows_all_writes,
+                config.establishment_bound,
+                now,
+            ),
             arrival_times: ArrivalTimes::new(now),
             shortage: Shortage::default(),
             last_acknowledgement_time: None,
@@ -343,6 +350,10 @@ impl ConnectionMachine {
             Some(closing) => !matches!(closing, Closing::Lingering { .. }),
             None => !self.pipeline.is_collecting_input(),
         }
+    }
+
+    pub fn has_input_ended(&self) -> bool {
+        self.late_writes.has_input_ended()
     }
 
     pub fn is_authenticated(&self) -> bool {

@@ -24,7 +24,7 @@ impl World {
         Self {
             now,
             writes: RecentWrites::new(now, usize::MAX),
-            check: LateWriteCheck::new(1, now, now),
+            check: LateWriteCheck::new(1, true, now, now),
             status: SocketStatus {
                 may_read_ahead: true,
                 ..Default::default()
@@ -187,6 +187,18 @@ fn wait_for_a_close_behind_a_backlog_but_not_for_a_steady_stream() {
         world.read_socket(100_000, true);
     }
     assert_eq!((world.now - resume_time).as_millis(), 100);
+}
+
+#[test]
+fn look_for_a_close_without_a_known_conflict_on_a_router() {
+    let mut world = World::new();
+    world.check = LateWriteCheck::new(1, false, world.now, world.now);
+    world.read_socket(40, true);
+    world.status.unread_bytes = 100_000;
+    assert_eq!(world.decide_write(), ReadAhead { deadline: None });
+    world.status.has_ended = true;
+    assert_eq!(world.decide_write(), Submit);
+    assert!(world.check.has_input_ended());
 }
 
 #[test]
