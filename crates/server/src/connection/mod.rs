@@ -130,6 +130,8 @@ impl<B: Backend> Connection<B> {
                 // The socket still works, through the epoll instance of the previous loop.
                 tracing::warn!(%error, loop_index, "cannot register a socket with its event loop");
             }
+            // Until this loop has polled the socket, it would look empty and end the pipeline.
+            tokio::task::yield_now().await;
             self.run().await;
         });
     }
