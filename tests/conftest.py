@@ -11,8 +11,8 @@ LOG_TAIL_LINE_COUNT = 40
 
 
 @pytest.fixture
-def cluster(tmp_path: Path) -> Iterator[Cluster]:
-    cluster = Cluster(tmp_path)
+def cluster(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Cluster]:
+    cluster = getattr(request, "param", Cluster)(tmp_path)
     yield cluster
     # pytest shows this output only if the test fails.
     for node in cluster.nodes:

@@ -4,6 +4,8 @@ from redisvl.extensions.cache.llm import SemanticCache
 from redisvl.index import SearchIndex
 from redisvl.utils.vectorize import CustomVectorizer
 
+from harness.router import repeat_through_router
+
 FIELDS = [
     {"name": "title", "type": "text", "attrs": {"no_stem": True, "weight": 2.5}},
     {"name": "brand", "type": "tag", "attrs": {"withsuffixtrie": True, "index_missing": True}},
@@ -11,6 +13,7 @@ FIELDS = [
 ]
 
 
+@repeat_through_router
 def test_recover_the_schema_of_an_existing_index(primary):
     url = f"redis://{primary.address}"
     schema = {"index": {"name": "i", "prefix": "p", "stopwords": []}, "fields": FIELDS}
@@ -19,6 +22,7 @@ def test_recover_the_schema_of_an_existing_index(primary):
     assert SearchIndex.from_existing("i", redis_url=url).schema.to_dict() == index.schema.to_dict()
 
 
+@repeat_through_router
 def test_open_a_semantic_cache_twice(primary):
     def open_cache():
         return SemanticCache(
@@ -31,6 +35,7 @@ def test_open_a_semantic_cache_twice(primary):
     assert [hit["response"] for hit in open_cache().check("question")] == ["answer"]
 
 
+@repeat_through_router
 def test_report_index_options(primary):
     options = "SCORE 0.5 MAXTEXTFIELDS NOOFFSETS NOFIELDS NOFREQS"
     primary.execute(*f"FT.CREATE i {options} SCHEMA t TEXT".split())

@@ -10,6 +10,7 @@ from redisvl.query import CountQuery, FilterQuery, VectorQuery, VectorRangeQuery
 from redisvl.query.filter import Num, Tag, Text
 
 from harness import Cluster, Node, encode_vector
+from harness.router import repeat_through_router
 
 VECTOR_ATTRIBUTES = {"algorithm": "hnsw", "dims": 2, "distance_metric": "l2", "datatype": "float32"}
 SCHEMA = {
@@ -48,6 +49,7 @@ def load_index(url: str) -> Any:
     return index
 
 
+@repeat_through_router
 def test_create_load_search_update_and_delete_with_redisvl(primary: Node) -> None:
     url = f"redis://{primary.address}"
     index = load_index(url)
@@ -84,6 +86,7 @@ def test_follow_failover_through_sentinel_with_redisvl(cluster: Cluster) -> None
 
 
 @pytest.mark.parametrize("algorithm", ["FLAT", "HNSW"])
+@repeat_through_router
 def test_add_search_update_and_delete_with_langchain(primary: Node, algorithm: str) -> None:
     config = RedisConfig(
         index_name="shop-items",

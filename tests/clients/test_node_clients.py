@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, Node, require_program, skip_test, wait_until
+from harness.router import repeat_through_router
 
 DIRECTORY = Path(__file__).parent
 SCRIPTS = ["node_redis.js", "ioredis.js"]
@@ -44,6 +45,7 @@ def run_script(name: str, scenario: str, nodes: list[Node]) -> Iterator[Script]:
 
 
 @pytest.mark.parametrize("name", SCRIPTS)
+@repeat_through_router
 def test_create_load_search_update_and_delete(primary: Node, name: str) -> None:
     with run_script(name, "documents", [primary]):
         pass

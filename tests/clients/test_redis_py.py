@@ -11,6 +11,7 @@ from redis.sentinel import Sentinel
 
 from harness import Cluster, Node, encode_vector, wait_until
 from harness.products import build_search, load_products
+from harness.router import repeat_through_router
 
 SCHEMA = [
     TagField("category"),
@@ -28,6 +29,7 @@ def search_keys(index: Any, query: Any) -> list[str]:
 
 
 @pytest.mark.parametrize("protocol", [None, 2, 3])
+@repeat_through_router
 def test_create_load_search_update_and_delete(primary: Node, protocol: int | None) -> None:
     client: Any = redis.Redis("127.0.0.1", primary.port, protocol=protocol, client_name="test")
     index = client.ft("products")
@@ -57,6 +59,7 @@ def test_create_load_search_update_and_delete(primary: Node, protocol: int | Non
     assert client.dbsize() == 0
 
 
+@repeat_through_router
 def test_expire_key_on_primary_and_replica(cluster: Cluster, primary: Node) -> None:
     load_products(primary)
     replica = cluster.start_replica(primary, shards=3).wait_until_serving(primary.get_position())
@@ -71,6 +74,7 @@ def test_expire_key_on_primary_and_replica(cluster: Cluster, primary: Node) -> N
     wait_until(lambda: replica.execute("DBSIZE") == 0, "FLUSHALL on the replica")
 
 
+@repeat_through_router
 def test_swap_index_behind_alias(primary: Node) -> None:
     client = primary.connect()
     for name in ("old", "new"):

@@ -7,6 +7,7 @@ from pathlib import Path
 from harness import Cluster, Node, require_program
 from harness.products import CREATE_PRODUCTS
 from harness.raw_client import encode_request
+from harness.router import repeat_through_router
 
 # Eight printable bytes are a finite two-dimensional FLOAT32 vector.
 VECTOR_TEXT = "AAAAAAAA"
@@ -19,6 +20,7 @@ def run_tool(name: str, node: Node, *arguments: str, stdin: bytes = b"") -> str:
     return result.stdout.decode()
 
 
+@repeat_through_router
 def test_create_load_search_update_and_delete_with_redis_cli(
     cluster: Cluster, password_file: Path
 ) -> None:
@@ -41,6 +43,7 @@ def test_create_load_search_update_and_delete_with_redis_cli(
     assert "role:master" in run_cli("-3", "INFO", "replication")
 
 
+@repeat_through_router
 def test_load_search_update_and_delete_with_redis_benchmark(primary: Node) -> None:
     def run_benchmark(*arguments: str) -> list[dict[str, str]]:
         options = ("--csv", "-n", "2000", "-c", "8", "-r", "20")

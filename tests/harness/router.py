@@ -43,16 +43,24 @@ def start_router(cluster: Cluster, *nodes: Node | Proxy, **flags: object) -> Rou
     return create_router(cluster, *nodes, **flags).start().wait_for_nodes(len(nodes))
 
 
-@pytest.fixture
-def route_primaries(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
-    """Makes `cluster.start_primary` return a router before the primary, with its client limits."""
-    start_primary = cluster.start_primary
+class RoutedCluster(Cluster):
+    """Lets a test of a lone primary run against a router."""
 
-    def start_routed_primary(**flags: object) -> Router:
+    def start_primary(self, **flags: object) -> Router:
+        """Returns a router before the new primary. The router gets the flags that limit clients."""
         client_flags = {name: flags.pop(name) for name in CLIENT_FLAGS if name in flags}
-        return start_router(cluster, start_primary(**flags), **client_flags)
+        primary = super().start_primary(**flags)
+        return start_router(self, primary, password_file=flags.get("password_file"), **client_flags)
 
-    monkeypatch.setattr(cluster, "start_primary", start_routed_primary)
+    def start_replica(self, *upstreams: Node | Proxy, **flags: object) -> Node:
+        """Follows the first primary, because no node can follow a router."""
+        return super().start_replica(self.nodes[0], **flags)
+
+
+# Runs a test twice: against a lone primary, and against a router before one.
+repeat_through_router = pytest.mark.parametrize(
+    "cluster", [Cluster, RoutedCluster], ids=["direct", "routed"], indirect=True
+)
 
 
 def get_statistic(node: Node, name: str) -> int:

@@ -13,6 +13,7 @@ from harness.http_client import fetch_path
 from harness.products import build_search, load_products
 from harness.raw_client import RawClient
 from harness.router import create_router, get_statistic, start_router
+from harness.search import execute_commands
 
 MIB = 1 << 20
 
@@ -166,7 +167,7 @@ def test_charge_large_replies_to_the_budgets_of_router_and_node(cluster: Cluster
     primary = cluster.start_primary(max_client_memory="128mb")
     router = start_router(cluster, primary, max_client_memory="32mb")
     router.execute("HSET", "large", "f", bytes(4 * MIB))
-    assert router.execute("HGET", "large", "f") == bytes(4 * MIB)
+    assert execute_commands(router, [("HGET", "large", "f")] * 20) == [bytes(4 * MIB)] * 20
     for field_count in (10, 100):
         with pytest.raises(redis.ResponseError, match="--max-client-memory"):
             router.execute("HMGET", "large", *["f"] * field_count)

@@ -184,6 +184,22 @@ def test_keep_the_later_write_of_a_client_that_timed_out_on_another_path(
     assert primary.execute("HGET", "order", "state") == b"new"
 
 
+def test_see_a_close_behind_a_pipeline_that_exceeds_the_socket_buffer(
+    cluster: Cluster, primary: Node
+) -> None:
+    router = start_router(cluster, primary)
+    with RawClient(router.port) as client:
+        client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+        client.execute("PING")
+        router.pause()
+        client.send_bytes(b"HSET order state old\n" + encode_request("DEL", bytes(10_000)) * 30)
+        time.sleep(0.3)
+        client.socket.shutdown(socket.SHUT_WR)
+        primary.execute("HSET", "order", "state", "new")
+        router.resume()
+        assert "not applied" in client.read_reply().message
+
+
 def test_count_every_increment_of_one_key_from_several_paths(
     cluster: Cluster, primary: Node
 ) -> None:

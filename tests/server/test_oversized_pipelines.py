@@ -9,6 +9,7 @@ import redis
 
 from harness import Cluster, Node
 from harness.raw_client import ErrorReply, RawClient, encode_request
+from harness.router import repeat_through_router
 
 MIB = 1 << 20
 
@@ -20,6 +21,7 @@ def node(cluster: Cluster) -> Node:
     return node
 
 
+@repeat_through_router
 def test_apply_a_pipeline_of_a_stock_client_once(node: Node) -> None:
     with redis.Redis(host="127.0.0.1", port=node.port, socket_timeout=60) as client:
         pipeline = client.pipeline(transaction=False).hincrby("counter", "n", 1)
@@ -59,6 +61,7 @@ def test_refuse_only_the_request_that_is_above_its_limits(primary: Node, key_cou
     assert primary.execute("HGET", "counter", "n") == b"111"
 
 
+@repeat_through_router
 def test_acknowledge_exactly_the_applied_writes(node: Node) -> None:
     requests = [
         ("HINCRBY", "counter", "n", 1),
@@ -76,6 +79,7 @@ def test_acknowledge_exactly_the_applied_writes(node: Node) -> None:
     assert all("--max-client-memory" in reply.message for reply in replies[3 * applied_count :])
 
 
+@repeat_through_router
 def test_answer_a_write_that_is_in_flight_at_the_eviction(cluster: Cluster) -> None:
     primary, *followers = cluster.start_voters(max_client_memory="16mb")
     with RawClient(primary.port) as writer, RawClient(primary.port) as other_client:

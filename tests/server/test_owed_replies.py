@@ -7,6 +7,7 @@ import pytest
 
 from harness import Cluster, Node, wait_until
 from harness.raw_client import ErrorReply, RawClient, encode_request
+from harness.router import repeat_through_router
 from harness.search import execute_commands
 
 MIB = 1 << 20
@@ -28,6 +29,7 @@ def wait_for_read_reply(client: RawClient) -> None:
     wait_until(lambda: len(client.socket.recv(40, socket.MSG_PEEK)) == 40, "the reply to HGET")
 
 
+@repeat_through_router
 def test_acknowledge_a_write_behind_replies_that_are_the_largest_charge(node: Node) -> None:
     node.execute("HSET", "large", "f", bytes(MIB))
     with RawClient(node.port) as client, contextlib.ExitStack() as stack:
@@ -41,6 +43,7 @@ def test_acknowledge_a_write_behind_replies_that_are_the_largest_charge(node: No
         assert [client.read_reply() for _ in range(31)] == [bytes(MIB)] * 30 + [1]
 
 
+@repeat_through_router
 def test_acknowledge_a_write_behind_replies_while_partial_requests_fill_the_budget(
     cluster: Cluster,
 ) -> None:
@@ -56,6 +59,7 @@ def test_acknowledge_a_write_behind_replies_while_partial_requests_fill_the_budg
 
 
 @pytest.mark.parametrize("is_transaction", [False, True])
+@repeat_through_router
 def test_answer_pipelines_whose_unread_replies_together_exceed_the_budget(
     node: Node, is_transaction: bool
 ) -> None:
@@ -91,6 +95,7 @@ def test_free_the_replies_of_a_reader_that_a_large_request_evicts(node: Node) ->
     ],
     ids=["reply", "request"],
 )
+@repeat_through_router
 def test_start_no_write_of_a_client_that_closes_during_a_reservation(
     node: Node, requests: bytes
 ) -> None:
@@ -118,6 +123,7 @@ def test_reserve_the_encoded_size_of_a_search_reply(cluster: Cluster) -> None:
         assert len(reply[b"results"]) == 180_000
 
 
+@repeat_through_router
 def test_answer_pipelined_transactions_whose_replies_grow(node: Node) -> None:
     value = bytes(500_000)
     node.execute("HSET", "large", "f", value)
@@ -135,6 +141,7 @@ def test_answer_pipelined_transactions_whose_replies_grow(node: Node) -> None:
             assert reply == [count, value]
 
 
+@repeat_through_router
 def test_acknowledge_transactions_whose_small_replies_find_no_room(node: Node) -> None:
     node.execute("HSET", "large", "f", bytes(61 * MIB + 500_000))
     node.execute("HSET", "page", "f", bytes(900_000))

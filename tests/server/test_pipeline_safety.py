@@ -14,6 +14,7 @@ from harness import Cluster, Node, allocate_port, encode_vector, wait_until
 from harness.background import repeat_in_background
 from harness.products import load_products
 from harness.raw_client import ErrorReply, RawClient, encode_request
+from harness.router import repeat_through_router
 from harness.search import execute_commands
 
 MIB = 1 << 20
@@ -40,6 +41,7 @@ def indexing_primary(cluster: Cluster) -> Node:
 
 
 @pytest.mark.parametrize("is_transaction", [False, True])
+@repeat_through_router
 def test_report_loading_index_as_error_that_redis_py_does_not_retry(
     indexing_primary: Node, is_transaction: bool
 ) -> None:
@@ -49,6 +51,7 @@ def test_report_loading_index_as_error_that_redis_py_does_not_retry(
         pipeline.execute()
 
 
+@repeat_through_router
 def test_start_no_write_of_client_that_left_while_index_was_loading(indexing_primary: Node) -> None:
     with RawClient(indexing_primary.port) as client:
         client.execute("PING")
@@ -57,6 +60,7 @@ def test_start_no_write_of_client_that_left_while_index_was_loading(indexing_pri
     assert indexing_primary.execute("EXISTS", "t:0") == 1
 
 
+@repeat_through_router
 def test_start_no_write_of_client_that_left_before_position_was_reached(primary: Node) -> None:
     position = primary.get_position() + 1000
     with RawClient(primary.port) as client:
@@ -66,6 +70,7 @@ def test_start_no_write_of_client_that_left_before_position_was_reached(primary:
     assert primary.execute("HGET", "counter", "n") is None
 
 
+@repeat_through_router
 def test_read_pipeline_whose_unread_replies_exceed_the_output_limit(primary: Node) -> None:
     value = bytes(MIB)
     primary.execute("HSET", "large", "f", value)
@@ -104,6 +109,7 @@ def test_keep_client_that_reads_slowly(cluster: Cluster) -> None:
             time.sleep(0.1 if reply_index < 50 else 0)
 
 
+@repeat_through_router
 def test_report_position_of_transaction_whose_search_fails(primary: Node) -> None:
     primary.execute("HSET", "k", "f", 1)
     with RawClient(primary.port) as client:
@@ -186,6 +192,7 @@ def test_answer_probe_beside_silent_http_connections(cluster: Cluster) -> None:
             assert b"200 OK" in probe.read_until_closed()
 
 
+@repeat_through_router
 def test_report_no_lower_position_in_info_than_in_the_preceding_read(primary: Node) -> None:
     load_products(primary, count=0)
     writes = [("HSET", f"p:{n}", "v", encode_vector([n % 71, n % 97])) for n in range(2000)]

@@ -15,6 +15,7 @@ import pytest
 from harness import Cluster, Node, require_program, wait_until
 from harness.certificate import create_certificate
 from harness.raw_client import RawClient, encode_request
+from harness.router import repeat_through_router
 
 MIB = 1 << 20
 CLIENT_TIMEOUT_S = 0.3
@@ -65,6 +66,7 @@ def wait_for_close(primary: Node) -> None:
     ],
     ids=["write", "transaction", "flush", "later delete", "later large delete", "index"],
 )
+@repeat_through_router
 def test_refuse_an_overtaken_write_of_an_ended_connection(
     primary: Node, old_requests: bytes, later_command: tuple[object, ...]
 ) -> None:
@@ -81,6 +83,7 @@ def test_refuse_an_overtaken_write_of_an_ended_connection(
 
 
 @pytest.mark.parametrize(("other_key", "has_ended"), [("other", True), ("order", False)])
+@repeat_through_router
 def test_apply_a_late_write_that_has_no_conflict_or_an_open_connection(
     primary: Node, other_key: str, has_ended: bool
 ) -> None:
@@ -94,6 +97,7 @@ def test_apply_a_late_write_that_has_no_conflict_or_an_open_connection(
         assert [client.read_reply() for _ in range(READ_COUNT + 1)][-1] == 1
 
 
+@repeat_through_router
 def test_refuse_only_the_overtaken_write_of_a_pipeline(primary: Node) -> None:
     store_large_value(primary)
     with RawClient(primary.port) as client:
@@ -106,6 +110,7 @@ def test_refuse_only_the_overtaken_write_of_a_pipeline(primary: Node) -> None:
     assert count == 1
 
 
+@repeat_through_router
 def test_keep_the_later_write_of_client_that_half_closed_before_its_timeout(primary: Node) -> None:
     store_large_value(primary)
     with RawClient(primary.port) as client:
@@ -133,6 +138,7 @@ def test_keep_a_write_that_overtook_a_delayed_one_of_its_client(
     assert primary.execute("HGET", "order", "state") == b"new"
 
 
+@repeat_through_router
 def test_keep_a_later_write_that_many_others_follow(primary: Node) -> None:
     store_large_value(primary)
     with RawClient(primary.port) as client:
@@ -145,6 +151,7 @@ def test_keep_a_later_write_that_many_others_follow(primary: Node) -> None:
     assert primary.execute("HGET", "order", "state") == b"new"
 
 
+@repeat_through_router
 def test_apply_concurrent_half_closed_imports_of_different_keys(primary: Node) -> None:
     def import_keys(prefix: bytes) -> bytes:
         with RawClient(primary.port) as client:
@@ -194,6 +201,7 @@ def test_keep_the_later_write_of_client_that_closes_directly_after_the_check(
     ],
     ids=["write", "transaction", "large write"],
 )
+@repeat_through_router
 def test_keep_the_later_write_of_client_that_timed_out_during_a_pause(
     primary: Node, requests: bytes
 ) -> None:
@@ -266,6 +274,7 @@ def test_see_the_end_of_tls_while_the_client_budget_is_low(
 
 
 @pytest.mark.parametrize("write_count", [1, 1000])
+@repeat_through_router
 def test_answer_the_writes_of_client_that_half_closed_during_a_pause(
     primary: Node, write_count: int
 ) -> None:
@@ -337,6 +346,7 @@ def test_refuse_an_overtaken_write_that_a_proxy_held_during_the_tls_handshake(
     assert primary.execute("HGET", "order", "state") == b"new"
 
 
+@repeat_through_router
 def test_apply_sequential_half_closed_writes_directly_after_a_pause(primary: Node) -> None:
     def send_increment(key: int) -> object:
         with RawClient(primary.port) as client:

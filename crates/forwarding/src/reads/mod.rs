@@ -6,6 +6,7 @@
 mod link;
 mod messages;
 mod pool;
+mod retry;
 mod selection;
 mod server;
 mod silence;

@@ -1,12 +1,14 @@
 //! The links of one event loop, and the choice among them.
 
 use super::link::{Attempt, AttemptState, ReadLink};
-use super::messages::{BatchEnd, BatchReply, ReadBatch};
+use super::messages::{BatchReply, ReadBatch};
+use super::retry::RetryPolicy;
 use super::selection::{CostEstimator, select_cheapest};
 use crate::{NodeIdentity, Routes, Target};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 use std::future::poll_fn;
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -15,16 +17,12 @@ use tokio::time::timeout;
 use vecgraft_model::{CommandError, Position};
 use vecgraft_transport::Transport;
 
-/// The longest search for a node that can answer. It is below the 5 s socket timeout of redis-py.
-const ROUTING_TIMEOUT: Duration = Duration::from_secs(3);
 /// The wait after all nodes have been tried.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
-/// The wait for a position doubles up to this with each node that is behind.
-const MAX_POSITION_TIMEOUT: Duration = Duration::from_millis(320);
-/// Bounds the number of nodes that one read can stall, and the number that it can crash.
-const MAX_ATTEMPT_COUNT: usize = 4;
-/// A further node would be overloaded too, and each attempt adds to the load.
-const MAX_OVERLOAD_COUNT: usize = 2;
+/// Bounds the number of links that one large request can stall.
+const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 8;
+/// A batch whose last attempt begins later has waited for data.
+const DATA_WAIT_THRESHOLD: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct LinkPool {
@@ -94,84 +92,53 @@ impl LinkPool {
     }
 
     /// Sends `batch` to the cheapest node, and to the next one whenever those before are silent, lost,
-    /// behind or refuse. The reply has an outcome, or ends with [`BatchEnd::ReplyTooLarge`].
+    /// behind or refuse. The reply has an outcome, or ends with `ReplyTooLarge`.
     pub async fn route_batch(&self, mut batch: ReadBatch) -> Result<BatchReply, CommandError> {
         let (start_time, min_position) = (Instant::now(), batch.get_min_position());
         let (mut attempts, mut tried_nodes) = (Vec::new(), Vec::new());
-        let (mut lost_count, mut overload_count) = (0, 0);
-        let (mut last_error, mut behind_cost) = (None, Duration::ZERO);
-        let mut has_running_attempt = false;
+        let mut policy = RetryPolicy::new(min_position, batch.position_timeout);
+        let (mut has_running_attempt, mut attempt_time) = (false, start_time);
         loop {
             let now = Instant::now();
-            let has_timed_out = now > start_time + ROUTING_TIMEOUT;
             let get_cost = |estimator: &CostEstimator| {
                 let behind_cost =
-                    behind_cost * u32::from(estimator.may_lack_position(min_position));
+                    policy.behind_cost * u32::from(estimator.may_lack_position(min_position));
                 Some(estimator.estimate_cost(min_position, now) + behind_cost.as_secs_f32())
             };
             if !has_running_attempt
-                && attempts.len() < MAX_ATTEMPT_COUNT
+                && attempts.len() < MAX_CONCURRENT_ATTEMPT_COUNT
                 && let Some(link) = self.select_link(get_cost, &tried_nodes)
             {
+                batch.position_timeout = policy.position_timeout;
                 tried_nodes.push(link.identity);
                 attempts.push(link.send_batch(batch.clone()));
-                has_running_attempt = true;
+                (has_running_attempt, attempt_time) = (true, now);
             }
-            let needs_retry = !has_running_attempt;
+            let lacks_node = !has_running_attempt;
+            if lacks_node && let Break(result) = policy.handle_missing_node(now - start_time) {
+                return result;
+            }
             let event =
                 poll_fn(|context| poll_attempts(&mut attempts, &mut has_running_attempt, context));
-            let event = match (needs_retry, has_timed_out) {
-                (false, _) => event.await,
-                (true, true) => return Err(last_error.unwrap_or_else(describe_missing_node)),
-                (true, false) => {
+            let event = match lacks_node {
+                false => event.await,
+                true => {
                     let event = Box::pin(timeout(RETRY_DELAY, event)).await;
-                    tried_nodes = attempts
-                        .iter()
-                        .map(|attempt| attempt.link.identity)
-                        .collect();
+                    tried_nodes =
+                        Vec::from_iter(attempts.iter().map(|attempt| attempt.link.identity));
                     event.unwrap_or(AttemptEvent::AllSilent)
                 }
             };
-            match event {
-                AttemptEvent::AllSilent => {}
-                AttemptEvent::Lost => {
-                    lost_count += 1;
-                    if lost_count == MAX_ATTEMPT_COUNT {
-                        return Err(CommandError::Timeout(format!(
-                            "{lost_count} nodes failed while they executed this read"
-                        )));
-                    }
+            let decision = match event {
+                AttemptEvent::AllSilent => Continue(()),
+                AttemptEvent::Lost => policy.handle_lost_attempt(),
+                AttemptEvent::Answered(mut reply) => {
+                    reply.has_waited_for_data |= attempt_time > start_time + DATA_WAIT_THRESHOLD;
+                    policy.handle_reply(reply, start_time.elapsed())
                 }
-                AttemptEvent::Answered(reply) if !reply.outcomes.is_empty() => return Ok(reply),
-                AttemptEvent::Answered(reply) => match reply.end {
-                    BatchEnd::Finished | BatchEnd::ReplyTooLarge(_) => return Ok(reply),
-                    BatchEnd::Behind => {
-                        let error = CommandError::Timeout(format!(
-                            "a node is at position {} after {} ms: expected at least {min_position}",
-                            reply.position,
-                            start_time.elapsed().as_millis()
-                        ));
-                        if has_timed_out {
-                            return Err(error);
-                        }
-                        behind_cost = (2 * batch.position_timeout).min(MAX_POSITION_TIMEOUT);
-                        (batch.position_timeout, last_error) = (behind_cost, Some(error));
-                    }
-                    BatchEnd::Refused(error) => {
-                        overload_count += usize::from(!error.is_loading());
-                        let is_last_node = self.select_link(|_| Some(0.0), &tried_nodes).is_none();
-                        if overload_count == MAX_OVERLOAD_COUNT
-                            || (is_last_node && !error.is_loading())
-                        {
-                            let outcomes = vec![Err(error)];
-                            return Ok(BatchReply {
-                                outcomes,
-                                ..BatchReply::default()
-                            });
-                        }
-                        last_error = Some(error);
-                    }
-                },
+            };
+            if let Break(result) = decision {
+                return result;
             }
         }
     }
@@ -200,11 +167,4 @@ fn poll_attempts(
         true => Poll::Ready(AttemptEvent::AllSilent),
         false => Poll::Pending,
     }
-}
-
-fn describe_missing_node() -> CommandError {
-    CommandError::Loading(format!(
-        "the router has reached no serving node for {} ms",
-        ROUTING_TIMEOUT.as_millis()
-    ))
 }

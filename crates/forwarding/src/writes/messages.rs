@@ -19,8 +19,11 @@ pub(super) struct Round {
 pub(super) enum Decision {
     /// The client's input is open.
     Submit,
-    /// The client's input has ended, and it can have given up at most this long ago.
-    SubmitUnlessOverwritten(Duration),
+    /// The client's input has ended. Both ages are upper bounds.
+    SubmitUnlessOverwritten {
+        request_age: Duration,
+        close_age: Duration,
+    },
     Withdraw,
 }
 

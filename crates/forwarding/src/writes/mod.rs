@@ -20,6 +20,8 @@ mod queue;
 mod relay;
 mod server;
 #[cfg(test)]
+mod server_tests;
+#[cfg(test)]
 mod simulation;
 
 pub use prepared::{SubmitAction, SubmitCondition};

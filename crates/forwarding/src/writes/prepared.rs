@@ -8,8 +8,10 @@ use vecgraft_model::CommandError;
 /// The condition on which a write is submitted. It is evaluated under the lock that orders writes.
 #[derive(Clone, Copy, Debug)]
 pub struct SubmitCondition {
-    /// The write's client is known to have waited until this time.
+    /// A write of the same key since this time is a conflict.
     pub conflict_start: Instant,
+    /// So is a write of an unknown key since this time, at which the client's input was still open.
+    pub open_time: Instant,
     expiry_time: Instant,
     on_conflict: ConflictAction,
 }
@@ -30,7 +32,6 @@ pub enum SubmitAction {
 }
 
 impl SubmitCondition {
-    /// `has_conflict` tells whether another connection has written a key since `conflict_start`.
     pub fn select_action(self, has_conflict: bool, now: Instant) -> SubmitAction {
         match (has_conflict, self.on_conflict) {
             _ if now > self.expiry_time => SubmitAction::AskAgain,
@@ -82,18 +83,21 @@ impl<Write> PreparedWrites<Write> {
         let (start_time, expiry_time) = (self.round_end_time, self.round_end_time + validity);
         for (index, decision) in decisions.iter().enumerate() {
             let write = self.writes.pop_front().expect("the lengths are equal");
-            let (conflict_start, on_conflict) = match *decision {
+            let no_ages = (Duration::ZERO, Duration::ZERO);
+            let (on_conflict, (request_age, close_age)) = match *decision {
                 Decision::Withdraw => continue,
                 Decision::Submit if index < self.reconfirmed_count => {
-                    (start_time, ConflictAction::Submit)
+                    (ConflictAction::Submit, no_ages)
                 }
-                Decision::Submit => (start_time, ConflictAction::AskAgain),
-                Decision::SubmitUnlessOverwritten(age) => {
-                    (start_time - age, ConflictAction::Refuse)
-                }
+                Decision::Submit => (ConflictAction::AskAgain, no_ages),
+                Decision::SubmitUnlessOverwritten {
+                    request_age,
+                    close_age,
+                } => (ConflictAction::Refuse, (request_age, close_age)),
             };
             let condition = SubmitCondition {
-                conflict_start,
+                conflict_start: start_time - request_age,
+                open_time: start_time - close_age,
                 expiry_time,
                 on_conflict,
             };

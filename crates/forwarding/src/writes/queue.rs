@@ -22,8 +22,8 @@ const MAX_ROUND_BYTES: usize = 1 << 20;
 const MAX_UNSENT_BYTES: usize = 8 << 20;
 
 pub trait WriteClient {
-    /// Returns whether the client has closed at least its sending side by now.
-    fn has_input_ended(&self) -> bool;
+    /// If the client has closed at least its sending side by `now`, returns a time before that.
+    fn find_end_of_input(&self, now: Instant) -> Option<Instant>;
     fn send_outcome(self, outcome: RequestOutcome);
 }
 
@@ -102,10 +102,14 @@ impl<Client: WriteClient> WriteQueue<Client> {
         }
         self.has_round_in_flight = true;
         while let Some(mut write) = self.prepared.pop_front() {
-            let decision = match write.client.as_ref().map(Client::has_input_ended) {
-                Some(false) => Decision::Submit,
-                Some(true) if self.outage_time < Some(write.arrival_time) => {
-                    Decision::SubmitUnlessOverwritten(now - write.conflict_start)
+            let input_end = (write.client.as_ref()).map(|client| client.find_end_of_input(now));
+            let decision = match input_end {
+                Some(None) => Decision::Submit,
+                Some(Some(open_time)) if self.outage_time < Some(write.arrival_time) => {
+                    Decision::SubmitUnlessOverwritten {
+                        request_age: now - write.conflict_start,
+                        close_age: now - open_time.max(write.conflict_start),
+                    }
                 }
                 _ => {
                     write.send_outcome(Err(self.describe_outage()));

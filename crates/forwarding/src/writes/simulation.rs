@@ -21,8 +21,8 @@ struct ClientModel {
 type SharedClient = Rc<RefCell<ClientModel>>;
 
 impl WriteClient for SharedClient {
-    fn has_input_ended(&self) -> bool {
-        self.borrow().has_closed
+    fn find_end_of_input(&self, now: Instant) -> Option<Instant> {
+        self.borrow().has_closed.then_some(now)
     }
 
     fn send_outcome(self, outcome: RequestOutcome) {

@@ -111,9 +111,11 @@ impl DeferredReads {
         &mut self,
         requester: &mut impl Requester,
         outcome: RequestOutcome,
+        is_reserved: bool,
     ) -> Result<ReadRequest, usize> {
         let result = outcome.map(decode_result);
         if let Ok(reply_bytes) = result.as_ref().map(count_reply_bytes)
+            && !is_reserved
             && !requester.try_reserve_reply(reply_bytes)
         {
             return Err(reply_bytes);

@@ -17,7 +17,7 @@ use vecgraft_forwarding::{
     BatchEnd, BatchReply, EncodedResult, ForwardedRead, ReadBatch, ReadHost, ReplySender,
 };
 use vecgraft_model::{
-    CommandError, DataCommand, Position, ReadCommand, SearchResponse, TransactionResult,
+    CommandError, DataCommand, Position, ReadCommand, Reply, SearchResponse, TransactionResult,
 };
 use vecgraft_protocol::RespVersion;
 use vecgraft_store::ReplyCharge;
@@ -210,9 +210,10 @@ impl Requester for BatchRequester {
 
     async fn wait_for<T: Send>(
         &mut self,
-        _: WaitReason,
+        reason: WaitReason,
         future: impl Future<Output = T> + Send,
     ) -> Result<T, CloseReason> {
+        self.reply.has_waited_for_data |= reason == WaitReason::Data;
         Ok(future.await)
     }
 
@@ -230,6 +231,11 @@ impl Requester for BatchRequester {
     }
 
     fn write_result(&mut self, _: &ReplyShape, result: Result<TransactionResult, CommandError>) {
+        // A search of a replica that reaches no holder.
+        let result = result.and_then(|result| match &result.replies[..] {
+            [Reply::Error(error @ CommandError::Loading(_))] => Err(error.clone()),
+            _ => Ok(result),
+        });
         match result {
             Ok(result) => self.push_result(encode_result(result, self.version)),
             Err(error @ CommandError::Loading(_)) => self.reply.end = BatchEnd::Refused(error),

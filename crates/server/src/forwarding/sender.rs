@@ -73,9 +73,12 @@ impl ForwardingSession {
         server: &Server,
         requester: &mut impl Requester,
     ) -> Result<(), CloseReason> {
-        while !self.deferred.is_empty() && self.forward_batch(server, requester).await? {}
+        while !self.deferred.is_empty() && self.forward_batch(server, requester).await? {
+            requester.finish_deferred_reply().await?;
+        }
         while let Some(mut request) = self.deferred.pop_read() {
             Box::pin(reads::execute_reads(server, requester, &mut request)).await?;
+            requester.finish_deferred_reply().await?;
         }
         Ok(())
     }
@@ -118,7 +121,7 @@ impl ForwardingSession {
         tickets.into_iter().for_each(Ticket::finish);
         let answers = outcomes
             .into_iter()
-            .map_while(|outcome| self.deferred.answer_read(requester, outcome).ok());
+            .map_while(|outcome| self.deferred.answer_read(requester, outcome, false).ok());
         let answered_count = answers.count() as u64;
         state
             .forwarded_search_count

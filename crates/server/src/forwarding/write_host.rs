@@ -102,7 +102,7 @@ impl WriteHost for LinkWriter<'_> {
         let mut recent_writes = self.server.recent_writes.lock();
         let (start_time, now) = (condition.conflict_start, Instant::now());
         let has_conflict = recent_writes.has_conflict(&write.scope, self.writer_id, start_time)
-            || recent_writes.has_purged_write(self.writer_id, start_time);
+            || recent_writes.has_purged_write(self.writer_id, condition.open_time);
         match condition.select_action(has_conflict, now) {
             SubmitAction::AskAgain => Err(Ok(write)),
             SubmitAction::Refuse(error) => Ok(self.refuse_write(error)),

@@ -47,7 +47,7 @@ pub(super) fn format_info(
     format_sections(&SECTIONS, requested_sections, server, &status)
 }
 
-fn is_section_requested(name: &str, requested_sections: &[Bytes]) -> bool {
+pub fn is_section_requested(name: &str, requested_sections: &[Bytes]) -> bool {
     let is_listed = |name: &str| {
         (requested_sections.iter()).any(|section| section.eq_ignore_ascii_case(name.as_bytes()))
     };

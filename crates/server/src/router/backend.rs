@@ -3,7 +3,8 @@
 use super::commands::{execute_router_command, wait_for_replicas};
 use super::reads::{RoutedReads, wait_for_position};
 use super::state::Router;
-use super::writes::{RoutedWrite, submit_write};
+use super::status::format_info;
+use super::writes::{ClientInput, RoutedWrite, submit_write};
 use crate::backend::Backend;
 use crate::clients::Client;
 use crate::node_commands::NodeReply;
@@ -22,6 +23,7 @@ pub struct RouterSession {
     reads: RoutedReads,
     /// Of the write between `prepare_write` and `submit_write`.
     write_arrival_time: Option<Instant>,
+    input: Option<Arc<ClientInput>>,
 }
 
 impl Backend for Router {
@@ -80,7 +82,10 @@ impl Backend for Router {
             .write_arrival_time
             .take()
             .expect("prepare_write precedes submit_write");
-        submit_write(&server.node.writes, client.clone(), &request, arrival_time)
+        let input = session
+            .input
+            .get_or_insert_with(|| ClientInput::new(client.clone(), request.conflict_start));
+        submit_write(&server.node.writes, input.clone(), &request, arrival_time)
     }
 
     async fn execute_node_command(
@@ -91,20 +96,25 @@ impl Backend for Router {
         command: NodeCommand,
         _encoded: Bytes,
     ) -> Result<Result<NodeReply, CommandError>, CloseReason> {
-        let NodeCommand::Wait {
-            replica_count,
-            timeout,
-        } = command
-        else {
-            return Ok(execute_router_command(server, command));
-        };
-        let wait = wait_for_replicas(
-            &server.node,
-            requester.get_written_position(),
-            replica_count,
-            timeout,
-        );
-        requester.wait_for(WaitReason::Blocked, wait).await.map(Ok)
+        let written_position = requester.get_written_position();
+        server.node.record_position(written_position);
+        match command {
+            NodeCommand::Wait {
+                replica_count,
+                timeout,
+            } => {
+                let wait =
+                    wait_for_replicas(&server.node, written_position, replica_count, timeout);
+                requester.wait_for(WaitReason::Blocked, wait).await.map(Ok)
+            }
+            NodeCommand::Info { sections } => {
+                let info = format_info(server, requester.get_loop_index(), &sections);
+                Ok(Ok(NodeReply::Text(
+                    requester.wait_for(WaitReason::Other, info).await?,
+                )))
+            }
+            command => Ok(execute_router_command(server, command)),
+        }
     }
 
     /// A client has no other address to try, so a resend could only repeat its writes.

@@ -1,7 +1,6 @@
 //! Executes the commands that report on a router or its cluster.
 
 use super::state::Router;
-use super::status::format_info;
 use crate::http::StatusPages;
 use crate::node_commands::{NodeReply, list_modules, process};
 use crate::server::Server;
@@ -16,9 +15,6 @@ pub(super) fn execute_router_command(
     command: NodeCommand,
 ) -> Result<NodeReply, CommandError> {
     Ok(NodeReply::Value(match command {
-        NodeCommand::Info { sections } => {
-            return Ok(NodeReply::Text(format_info(server, &sections)));
-        }
         NodeCommand::ListClients => return Ok(NodeReply::Text(process::list_clients(server))),
         NodeCommand::ListNodes => return Ok(NodeReply::Text(server.format_nodes())),
         NodeCommand::KillClient { client_id } => process::kill_client(server, client_id),
@@ -26,7 +22,7 @@ pub(super) fn execute_router_command(
         NodeCommand::GetConfig { patterns } => process::get_config(server, &patterns),
         NodeCommand::ListModules => list_modules(),
         NodeCommand::Role => {
-            let position = server.node.cluster.lock_view().get_position();
+            let position = server.node.get_position();
             Reply::Array(vec![
                 build_text("master"),
                 Reply::Integer(position.0 as i64),

@@ -4,14 +4,21 @@
 
 use super::state::Router;
 use crate::admission::Ticket;
-use crate::forwarding::{BATCH_REPLY_BYTES, DeferredReads, POSITION_TIMEOUT};
+use crate::forwarding::{BATCH_REPLY_BYTES, DeferredReads, POSITION_TIMEOUT, encode_request};
 use crate::metrics::CommandKind;
 use crate::reply_shape::describe_unfitting_reply;
 use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
 use crate::server::Server;
+use bytes::Bytes;
 use std::time::Instant;
-use vecgraft_forwarding::{BatchEnd, BatchReply, ForwardedRead, ReadBatch, RequestOutcome};
+use vecgraft_forwarding::{
+    BatchEnd, BatchReply, EncodedRequest, ForwardedRead, ReadBatch, RequestOutcome,
+};
 use vecgraft_model::{CommandError, Position};
+use vecgraft_protocol::RespVersion;
+
+/// A reply may exceed its reservation by its size divided by this, because the data change meanwhile.
+const REPLY_GROWTH_DIVISOR: usize = 16;
 
 #[derive(Default)]
 pub(super) struct RoutedReads {
@@ -57,41 +64,27 @@ impl RoutedReads {
         else {
             return Ok(());
         };
-        let (start_time, mut reserved_bytes) = (Instant::now(), 0);
+        let (start_time, mut is_reserved) = (Instant::now(), false);
         loop {
-            let routing = route_batch(server, requester.get_loop_index(), batch.clone());
-            let reason = WaitReason::Execution {
-                is_contended: server.admission.is_overloaded(),
-            };
-            let result = match requester.wait_for(reason, routing).await? {
-                Ok(BatchReply {
-                    outcomes,
-                    end: BatchEnd::ReplyTooLarge(byte_count),
-                    ..
-                }) if outcomes.is_empty() => Err(byte_count),
-                Ok(reply) => self.write_replies(server, requester, reply.outcomes, start_time),
-                Err(error) => {
-                    // Each read that needs the same position would wait as long for the same error.
-                    let is_affected =
-                        |read: &&ForwardedRead| read.min_position >= batch.reads[0].min_position;
-                    let outcomes =
-                        vec![Err(error); batch.reads.iter().take_while(is_affected).count()];
-                    self.write_replies(server, requester, outcomes, start_time)
-                }
+            let reply = fetch_reply(server, requester, &batch).await?;
+            let result = match reply.end {
+                BatchEnd::ReplyTooLarge(byte_count) if reply.outcomes.is_empty() => Err(byte_count),
+                _ => self.write_replies(server, requester, reply.outcomes, start_time, is_reserved),
             };
             let Err(reply_bytes) = result else { break };
-            if reply_bytes <= reserved_bytes || !requester.reserve_reply(reply_bytes).await? {
+            if !requester.reserve_reply(reply_bytes).await? {
                 let error = CommandError::OutOfMemory(describe_unfitting_reply(reply_bytes));
-                (self.write_replies(server, requester, vec![Err(error)], start_time))
+                (self.write_replies(server, requester, vec![Err(error)], start_time, true))
                     .expect("an error needs no room");
                 break;
             }
-            (reserved_bytes, batch.max_reply_bytes) =
-                (reply_bytes, reply_bytes.max(BATCH_REPLY_BYTES));
+            is_reserved = true;
+            batch.max_reply_bytes = reply_bytes + reply_bytes / REPLY_GROWTH_DIVISOR;
             batch.reads = batch.reads[..1].into();
         }
         tickets.into_iter().for_each(Ticket::finish);
-        Ok(())
+        server.node.record_position(self.position);
+        requester.finish_deferred_reply().await
     }
 
     /// Writes the replies for which there is room. Fails with the size of the first if there is none.
@@ -101,16 +94,13 @@ impl RoutedReads {
         requester: &mut impl Requester,
         outcomes: Vec<RequestOutcome>,
         start_time: Instant,
+        is_reserved: bool,
     ) -> Result<(), usize> {
-        let (latencies, latency) = (
-            &server.event_loops[requester.get_loop_index()].latencies,
-            start_time.elapsed(),
-        );
+        let latencies = &server.event_loops[requester.get_loop_index()].latencies;
+        let latency = start_time.elapsed();
         for (index, outcome) in outcomes.into_iter().enumerate() {
-            let position = outcome
-                .as_ref()
-                .map_or(Position(0), |result| result.position);
-            let kind = match self.deferred.answer_read(requester, outcome) {
+            let position = (outcome.as_ref()).map_or(Position(0), |result| result.position);
+            let kind = match self.deferred.answer_read(requester, outcome, is_reserved) {
                 Ok(request) if request.get_single_search().is_some() => CommandKind::Search,
                 Ok(_) => CommandKind::Read,
                 Err(reply_bytes) if index == 0 => return Err(reply_bytes),
@@ -121,6 +111,32 @@ impl RoutedReads {
         }
         Ok(())
     }
+}
+
+async fn fetch_reply(
+    server: &Server<Router>,
+    requester: &mut impl Requester,
+    batch: &ReadBatch,
+) -> Result<BatchReply, CloseReason> {
+    let routing = route_batch(server, requester.get_loop_index(), batch.clone());
+    let is_contended = server.admission.is_overloaded();
+    let result = (requester.wait_for(WaitReason::Execution { is_contended }, routing)).await?;
+    let reply = result.unwrap_or_else(|error| {
+        // Each read that needs the same position would wait as long for the same error.
+        let min_position = batch.reads[0].min_position;
+        let failed_reads =
+            (batch.reads.iter()).take_while(|read| read.min_position >= min_position);
+        BatchReply {
+            outcomes: vec![Err(error); failed_reads.count()],
+            has_waited_for_data: true,
+            ..BatchReply::default()
+        }
+    });
+    if reply.has_waited_for_data {
+        // The connection then starts no later write of a client that has left.
+        (requester.wait_for(WaitReason::Data, tokio::task::yield_now())).await?;
+    }
+    Ok(reply)
 }
 
 async fn route_batch(
@@ -147,15 +163,50 @@ pub(super) async fn wait_for_position(
     loop_index: usize,
     min_position: Position,
 ) -> Result<(), CommandError> {
-    let empty_transaction = ForwardedRead {
+    execute_transaction(server, loop_index, EncodedRequest::default(), min_position)
+        .await
+        .map(drop)
+}
+
+async fn execute_transaction(
+    server: &Server<Router>,
+    loop_index: usize,
+    request: EncodedRequest,
+    min_position: Position,
+) -> RequestOutcome {
+    let transaction = ForwardedRead {
+        request,
         is_transaction: true,
         min_position,
         ..ForwardedRead::default()
     };
     let batch = ReadBatch {
-        reads: [empty_transaction].into(),
+        reads: [transaction].into(),
         position_timeout: POSITION_TIMEOUT,
         max_reply_bytes: BATCH_REPLY_BYTES,
     };
-    route_batch(server, loop_index, batch).await.map(drop)
+    let mut reply = route_batch(server, loop_index, batch).await?;
+    reply
+        .outcomes
+        .pop()
+        .expect("the reply is below BATCH_REPLY_BYTES")
+}
+
+/// Returns the reply to `DBSIZE` at `min_position` or later.
+pub(super) async fn count_keys(
+    server: &Server<Router>,
+    loop_index: usize,
+    min_position: Position,
+) -> Option<u64> {
+    let request = encode_request(&[Bytes::from_static(b"DBSIZE\r\n")], RespVersion::Resp2);
+    let mut result = execute_transaction(server, loop_index, request, min_position)
+        .await
+        .ok()?;
+    let reply = result.replies.pop()?.ok()?;
+    str::from_utf8(&reply)
+        .ok()?
+        .strip_prefix(':')?
+        .trim_end()
+        .parse()
+        .ok()
 }

@@ -4,10 +4,11 @@ use super::writes::WaitingClient;
 use crate::sentinel::SentinelEvent;
 use crate::server::Server;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::broadcast;
 use vecgraft_forwarding::{ClusterWatcher, WriteRelay};
-use vecgraft_model::NodeAddress;
+use vecgraft_model::{NodeAddress, Position};
 use vecgraft_transport::Transport;
 
 /// Other routers write too, so a router cannot date its new connections by its own writes alone.
@@ -17,6 +18,8 @@ pub struct Router {
     pub(super) transport: Arc<Transport>,
     pub(super) cluster: Arc<ClusterWatcher>,
     pub(super) writes: WriteRelay<WaitingClient>,
+    /// The highest position that a read has shown, or that a connection wrote before `INFO`.
+    shown_position: AtomicU64,
     /// No event is ever sent: the address of a router does not change.
     pub(super) events: broadcast::Sender<SentinelEvent>,
 }
@@ -28,8 +31,20 @@ impl Router {
             transport: Arc::new(transport),
             writes: WriteRelay::new(cluster.watch_routes()),
             cluster,
+            shown_position: AtomicU64::new(0),
             events: broadcast::Sender::new(1),
         }
+    }
+
+    pub(super) fn record_position(&self, position: Position) {
+        // Most calls change nothing, and must not take the cache line from the other event loops.
+        if position.0 > self.shown_position.load(Relaxed) {
+            self.shown_position.fetch_max(position.0, Relaxed);
+        }
+    }
+
+    pub(super) fn get_position(&self) -> Position {
+        Position(self.shown_position.load(Relaxed)).max(self.cluster.lock_view().get_position())
     }
 }
 

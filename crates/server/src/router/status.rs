@@ -1,17 +1,23 @@
 //! What a router reports in `INFO` and over HTTP.
 
+use super::reads::count_keys;
 use super::state::Router;
 use crate::http::{MetricsText, StatusPages, write_process_metrics};
 use crate::machine;
 use crate::node_commands::info::{
-    InfoText, WriteSection, format_sections, write_clients_section, write_process_statistics,
-    write_server_section,
+    InfoText, WriteSection, format_sections, is_section_requested, write_clients_section,
+    write_process_statistics, write_server_section,
 };
 use crate::server::Server;
 use bytes::Bytes;
+use std::time::Duration;
+use tokio::time::timeout;
 use vecgraft_forwarding::Routes;
 
-const SECTIONS: [(&str, WriteSection<Router, Routes>); 6] = [
+/// `INFO` omits the key count if no node gives it within this time.
+const KEY_COUNT_TIMEOUT: Duration = Duration::from_secs(2);
+
+const SECTIONS: [(&str, WriteSection<Router, Option<u64>>); 7] = [
     ("Server", write_server_section),
     ("Clients", write_clients_section),
     ("Memory", |text, _, _| {
@@ -22,25 +28,42 @@ const SECTIONS: [(&str, WriteSection<Router, Routes>); 6] = [
         write_process_statistics(text, server)
     }),
     ("Replication", write_replication_section),
+    ("Keyspace", write_keyspace_section),
 ];
 
-pub(super) fn format_info(server: &Server<Router>, requested_sections: &[Bytes]) -> String {
-    format_sections(&SECTIONS, requested_sections, server, &copy_routes(server))
+pub(super) async fn format_info(
+    server: &Server<Router>,
+    loop_index: usize,
+    requested_sections: &[Bytes],
+) -> String {
+    let mut key_count = None;
+    if is_section_requested("keyspace", requested_sections) && server.check_readiness().is_ok() {
+        let count = count_keys(server, loop_index, server.node.get_position());
+        key_count = timeout(KEY_COUNT_TIMEOUT, count).await.unwrap_or(None);
+    }
+    format_sections(&SECTIONS, requested_sections, server, &key_count)
+}
+
+fn write_keyspace_section(text: &mut InfoText, _: &Server<Router>, key_count: &Option<u64>) {
+    if let Some(key_count @ 1..) = key_count {
+        text.write_field("db0", format_args!("keys={key_count}"));
+    }
 }
 
 fn copy_routes(server: &Server<Router>) -> Routes {
     server.node.cluster.watch_routes().borrow().clone()
 }
 
-fn write_replication_section(text: &mut InfoText, server: &Server<Router>, routes: &Routes) {
+fn write_replication_section(text: &mut InfoText, server: &Server<Router>, _: &Option<u64>) {
+    let routes = copy_routes(server);
     let is_ready = server.check_readiness().is_ok();
     text.write_field("role", "master");
     text.write_field("is_router", 1);
     text.write_field("state", if is_ready { "serving" } else { "syncing" });
     text.write_field("is_ready", u8::from(is_ready));
     text.write_field("serving_node_count", routes.read_targets.len());
+    text.write_field("position", server.node.get_position());
     let view = server.node.cluster.lock_view();
-    text.write_field("position", view.get_position());
     let optional_fields = [
         (
             "cluster_name",

@@ -6,6 +6,7 @@ use crate::forwarding::{decode_result, encode_request};
 use crate::reply_shape::{count_reply_bytes, discard_large_replies};
 use crate::requester::WriteRequest;
 use futures_util::FutureExt;
+use parking_lot::Mutex;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -17,14 +18,33 @@ use vecgraft_store::ReplyCharge;
 
 type WriteResult = Result<TransactionResult, CommandError>;
 
-pub(super) struct WaitingClient {
+pub(super) struct ClientInput {
     client: Arc<Client>,
+    /// The input had not ended by this time.
+    open_time: Mutex<Instant>,
+}
+
+impl ClientInput {
+    pub fn new(client: Arc<Client>, open_time: Instant) -> Arc<Self> {
+        let open_time = Mutex::new(open_time);
+        Arc::new(Self { client, open_time })
+    }
+}
+
+pub(super) struct WaitingClient {
+    input: Arc<ClientInput>,
     sender: oneshot::Sender<(WriteResult, ReplyCharge)>,
 }
 
 impl WriteClient for WaitingClient {
-    fn has_input_ended(&self) -> bool {
-        self.client.has_input_ended()
+    fn find_end_of_input(&self, now: Instant) -> Option<Instant> {
+        let mut open_time = self.input.open_time.lock();
+        // One system call serves all writes of a connection in one round.
+        if *open_time < now && self.input.client.has_input_ended() {
+            return Some(*open_time);
+        }
+        *open_time = now;
+        None
     }
 
     fn send_outcome(self, outcome: RequestOutcome) {
@@ -44,7 +64,7 @@ pub enum RoutedWrite {
 
 pub(super) fn submit_write(
     relay: &WriteRelay<WaitingClient>,
-    client: Arc<Client>,
+    input: Arc<ClientInput>,
     request: &WriteRequest,
     arrival_time: Instant,
 ) -> RoutedWrite {
@@ -53,7 +73,7 @@ pub(super) fn submit_write(
         request: encode_request(&request.encoded, request.version),
         arrival_time,
         conflict_start: request.conflict_start,
-        client: Some(WaitingClient { client, sender }),
+        client: Some(WaitingClient { input, sender }),
     });
     RoutedWrite::Submitted(receiver, ReplyCharge::default())
 }

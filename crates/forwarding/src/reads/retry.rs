@@ -1,0 +1,137 @@
+//! Decides whether a routed batch goes to a further node. No I/O.
+
+use super::messages::{BatchEnd, BatchReply};
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::time::Duration;
+use vecgraft_model::{CommandError, Position};
+
+/// The longest search for a node that can answer. It is below the 5 s socket timeout of redis-py.
+const ROUTING_TIMEOUT: Duration = Duration::from_secs(3);
+/// The wait for a position doubles up to this with each node that is behind.
+const MAX_POSITION_TIMEOUT: Duration = Duration::from_millis(320);
+/// Bounds the number of nodes that one read can crash.
+const MAX_LOST_ATTEMPT_COUNT: usize = 8;
+/// A further node would be overloaded too, and each attempt adds to the load.
+const MAX_OVERLOAD_COUNT: usize = 2;
+
+/// `Break` has the result of the batch.
+pub(super) type RetryDecision = ControlFlow<Result<BatchReply, CommandError>>;
+
+/// Each `elapsed` is the time since the first attempt.
+pub(super) struct RetryPolicy {
+    min_position: Position,
+    pub position_timeout: Duration,
+    /// Is added to the cost of each node that may lack `min_position`.
+    pub behind_cost: Duration,
+    lost_count: usize,
+    overload_count: usize,
+    last_error: Option<CommandError>,
+}
+
+impl RetryPolicy {
+    pub fn new(min_position: Position, position_timeout: Duration) -> Self {
+        Self {
+            min_position,
+            position_timeout,
+            behind_cost: Duration::ZERO,
+            lost_count: 0,
+            overload_count: 0,
+            last_error: None,
+        }
+    }
+
+    pub fn handle_reply(&mut self, reply: BatchReply, elapsed: Duration) -> RetryDecision {
+        self.last_error = Some(match reply.end {
+            BatchEnd::Behind if reply.outcomes.is_empty() => {
+                self.position_timeout = (2 * self.position_timeout).min(MAX_POSITION_TIMEOUT);
+                self.behind_cost = self.position_timeout;
+                CommandError::Timeout(format!(
+                    "a node is at position {} after {} ms: expected at least {}",
+                    reply.position,
+                    elapsed.as_millis(),
+                    self.min_position
+                ))
+            }
+            BatchEnd::Refused(error) if reply.outcomes.is_empty() => {
+                self.overload_count += usize::from(!error.is_loading());
+                error
+            }
+            _ => return Break(Ok(reply)),
+        });
+        match self.overload_count == MAX_OVERLOAD_COUNT || elapsed > ROUTING_TIMEOUT {
+            true => self.handle_missing_node(elapsed),
+            false => Continue(()),
+        }
+    }
+
+    pub fn handle_lost_attempt(&mut self) -> RetryDecision {
+        self.lost_count += 1;
+        match self.lost_count < MAX_LOST_ATTEMPT_COUNT {
+            true => Continue(()),
+            false => Break(Err(CommandError::Timeout(format!(
+                "{MAX_LOST_ATTEMPT_COUNT} nodes failed while they executed this read"
+            )))),
+        }
+    }
+
+    /// Call it when no untried node is left. After `Continue`, all may be tried again.
+    pub fn handle_missing_node(&mut self, elapsed: Duration) -> RetryDecision {
+        if self.overload_count == 0 && elapsed <= ROUTING_TIMEOUT {
+            return Continue(());
+        }
+        let error = self.last_error.take().unwrap_or_else(|| {
+            CommandError::Loading(format!(
+                "the router has reached no serving node for {} ms",
+                elapsed.as_millis()
+            ))
+        });
+        Break(match self.overload_count {
+            0 => Err(error),
+            // The later reads of the batch have waited less.
+            _ => Ok(BatchReply {
+                outcomes: vec![Err(error)],
+                ..BatchReply::default()
+            }),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_policy() -> RetryPolicy {
+        RetryPolicy::new(Position(9), Duration::from_millis(20))
+    }
+
+    fn create_reply(end: BatchEnd) -> BatchReply {
+        BatchReply {
+            end,
+            ..BatchReply::default()
+        }
+    }
+
+    #[test]
+    fn wait_longer_on_each_node_that_is_behind_and_end_below_the_timeout_of_clients() {
+        let (mut policy, mut elapsed, mut attempt_count) = (create_policy(), Duration::ZERO, 0);
+        let result = loop {
+            (elapsed, attempt_count) = (elapsed + policy.position_timeout, attempt_count + 1);
+            if let Break(result) = policy.handle_reply(create_reply(BatchEnd::Behind), elapsed) {
+                break result;
+            }
+        };
+        assert_eq!((attempt_count, elapsed.as_millis()), (13, 3180));
+        assert!(matches!(result, Err(CommandError::Timeout(_))));
+    }
+
+    #[test]
+    fn try_one_further_node_after_an_overload_and_any_number_after_loading() {
+        let mut policy = create_policy();
+        let mut refuse_batch =
+            |error| policy.handle_reply(create_reply(BatchEnd::Refused(error)), Duration::ZERO);
+        assert!((0..50).all(|_| refuse_batch(CommandError::Loading(String::new())).is_continue()));
+        assert!(refuse_batch(CommandError::Timeout(String::new())).is_continue());
+        let decision = refuse_batch(CommandError::Timeout(String::new()));
+        assert!(matches!(decision, Break(Ok(reply)) if reply.outcomes.len() == 1));
+    }
+}
