@@ -1,6 +1,6 @@
 # UNTESTED: these manifests have never been applied to a Kubernetes cluster.
 #
-# Three voters, and read replicas that scale with their CPU use. They need the image of the
+# Three voters, routers, and read replicas that scale with their CPU use. They need the image of the
 # Dockerfile, and a Secret `vecgraft` with the key `password`. Once the three voters run:
 #
 #   kubectl exec vecgraft-voter-0 -- vecgraft init --address 127.0.0.1:6379
@@ -164,3 +164,50 @@ spec:
     scaleUp:
       policies:
         - { type: Pods, value: 8, periodSeconds: 60 }
+---
+# One address for reads and writes.
+apiVersion: v1
+kind: Service
+metadata:
+  name: vecgraft-router
+spec:
+  selector: { app: vecgraft, role: router }
+  ports:
+    - { name: resp, port: 6379 }
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: vecgraft-router
+spec:
+  replicas: 2
+  selector:
+    matchLabels: { app: vecgraft, role: router }
+  template:
+    metadata:
+      labels: { app: vecgraft, role: router }
+    spec:
+      enableServiceLinks: false
+      securityContext: { runAsNonRoot: true, fsGroup: 10001 }
+      containers:
+        - name: vecgraft
+          image: vecgraft:0.4.0
+          args: [router]
+          envFrom:
+            - configMapRef: { name: vecgraft }
+          env:
+            - name: VECGRAFT_CLUSTER
+              value: vecgraft-voter-0.vecgraft-voter:6379,vecgraft-voter-1.vecgraft-voter:6379,vecgraft-voter-2.vecgraft-voter:6379
+            - { name: VECGRAFT_PASSWORD_FILE, value: /secret/password }
+          resources:
+            requests: { cpu: "8", memory: 4Gi }
+            limits: { cpu: "8", memory: 4Gi }
+          readinessProbe:
+            httpGet: { path: /ready, port: 8080 }
+            periodSeconds: 1
+          lifecycle:
+            preStop: { exec: { command: [sleep, "5"] } }
+          volumeMounts:
+            - { name: secret, mountPath: /secret, readOnly: true }
+      volumes:
+        - { name: secret, secret: { secretName: vecgraft } }

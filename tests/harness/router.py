@@ -40,7 +40,9 @@ def create_router(cluster: Cluster, *seeds: Node | Proxy, **flags: object) -> Ro
 
 def start_router(cluster: Cluster, *nodes: Node | Proxy, **flags: object) -> Router:
     """Starts a router, and waits until it uses all `nodes`, which must be the serving ones."""
-    return create_router(cluster, *nodes, **flags).start().wait_for_nodes(len(nodes))
+    router = create_router(cluster, *nodes, **flags)
+    router.start()
+    return router.wait_for_nodes(len(nodes))
 
 
 class RoutedCluster(Cluster):

@@ -1,7 +1,7 @@
 //! The links of one event loop, and the choice among them.
 
 use super::link::{Attempt, AttemptState, ReadLink};
-use super::messages::{BatchReply, ReadBatch};
+use super::messages::{BatchEnd, BatchReply, ReadBatch};
 use super::retry::RetryPolicy;
 use super::selection::{CostEstimator, select_cheapest};
 use crate::{NodeIdentity, Routes, Target};
@@ -30,7 +30,7 @@ pub struct LinkPool {
 }
 
 enum AttemptEvent {
-    Answered(BatchReply),
+    Answered(NodeIdentity, BatchReply),
     Lost,
     /// No attempt is left on a node that sends heartbeats.
     AllSilent,
@@ -96,13 +96,15 @@ impl LinkPool {
     pub async fn route_batch(&self, mut batch: ReadBatch) -> Result<BatchReply, CommandError> {
         let (start_time, min_position) = (Instant::now(), batch.get_min_position());
         let (mut attempts, mut tried_nodes) = (Vec::new(), Vec::new());
+        let mut lagging_node = None;
         let mut policy = RetryPolicy::new(min_position, batch.position_timeout);
         let (mut has_running_attempt, mut attempt_time) = (false, start_time);
         loop {
             let now = Instant::now();
             let get_cost = |estimator: &CostEstimator| {
-                let behind_cost =
-                    policy.behind_cost * u32::from(estimator.may_lack_position(min_position));
+                let behind_cost = policy.behind_cost
+                    * u32::from(estimator.may_lack_position(min_position))
+                    * (1 + u32::from(lagging_node == Some(estimator.target.identity)));
                 Some(estimator.estimate_cost(min_position, now) + behind_cost.as_secs_f32())
             };
             if !has_running_attempt
@@ -132,7 +134,12 @@ impl LinkPool {
             let decision = match event {
                 AttemptEvent::AllSilent => Continue(()),
                 AttemptEvent::Lost => policy.handle_lost_attempt(),
-                AttemptEvent::Answered(mut reply) => {
+                AttemptEvent::Answered(identity, mut reply) => {
+                    // It can still be cheaper than an overloaded primary, which has every position.
+                    if reply.end == BatchEnd::Behind {
+                        tried_nodes.retain(|node| *node != identity);
+                        lagging_node = Some(identity);
+                    }
                     reply.has_waited_for_data |= attempt_time > start_time + DATA_WAIT_THRESHOLD;
                     policy.handle_reply(reply, start_time.elapsed())
                 }
@@ -153,7 +160,9 @@ fn poll_attempts(
     let had_running_attempt = std::mem::take(has_running_attempt);
     for index in (0..attempts.len()).rev() {
         let event = match attempts[index].poll_state(context) {
-            AttemptState::Answered(reply) => AttemptEvent::Answered(reply),
+            AttemptState::Answered(reply) => {
+                AttemptEvent::Answered(attempts[index].link.identity, reply)
+            }
             AttemptState::Lost => AttemptEvent::Lost,
             state => {
                 *has_running_attempt |= matches!(state, AttemptState::Running);

@@ -9,6 +9,8 @@ use vecgraft_model::{CommandError, Position};
 const ROUTING_TIMEOUT: Duration = Duration::from_secs(3);
 /// The wait for a position doubles up to this with each node that is behind.
 const MAX_POSITION_TIMEOUT: Duration = Duration::from_millis(320);
+/// Exceeds the cost of any node that has the position.
+const PROHIBITIVE_COST: Duration = Duration::from_secs(3600);
 /// Bounds the number of nodes that one read can crash.
 const MAX_LOST_ATTEMPT_COUNT: usize = 8;
 /// A further node would be overloaded too, and each attempt adds to the load.
@@ -44,7 +46,10 @@ impl RetryPolicy {
         self.last_error = Some(match reply.end {
             BatchEnd::Behind if reply.outcomes.is_empty() => {
                 self.position_timeout = (2 * self.position_timeout).min(MAX_POSITION_TIMEOUT);
-                self.behind_cost = self.position_timeout;
+                self.behind_cost = match elapsed < ROUTING_TIMEOUT / 2 {
+                    true => self.position_timeout + elapsed,
+                    false => PROHIBITIVE_COST,
+                };
                 CommandError::Timeout(format!(
                     "a node is at position {} after {} ms: expected at least {}",
                     reply.position,

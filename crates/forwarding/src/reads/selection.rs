@@ -46,6 +46,8 @@ impl DecayingAverage {
 pub(super) struct CostEstimator {
     pub target: Target,
     in_flight_read_count: usize,
+    /// When a batch last ended, or was sent with none in flight.
+    progress_time: Instant,
     /// For each read of a batch, without the wait for a position.
     latency: DecayingAverage,
     /// Of the batches that needed a position which the node was not known to have.
@@ -69,6 +71,7 @@ impl CostEstimator {
         Self {
             target,
             in_flight_read_count: 0,
+            progress_time: now,
             latency: average,
             position_wait: average,
         }
@@ -93,7 +96,9 @@ impl CostEstimator {
     pub fn estimate_cost(&self, min_position: Position, now: Instant) -> f32 {
         let latency = match self.in_flight_read_count {
             0 => self.latency.get_decayed_seconds(now),
-            _ => self.latency.seconds,
+            // A few long reads leave the node's other cores free.
+            count if count <= self.target.thread_count as usize => self.latency.seconds,
+            _ => (self.latency.seconds).max((now - self.progress_time).as_secs_f32()),
         };
         let queue_length = self.in_flight_read_count as f32 / self.target.thread_count as f32;
         let role_cost = match self.target.role {
@@ -117,6 +122,7 @@ impl CostEstimator {
         now: Instant,
     ) -> SentBatch {
         if self.in_flight_read_count == 0 {
+            self.progress_time = now;
             self.latency.apply_decay(now);
             self.position_wait.apply_decay(now);
         }
@@ -137,6 +143,7 @@ impl CostEstimator {
         now: Instant,
     ) {
         self.in_flight_read_count -= batch.read_count;
+        self.progress_time = now;
         let latency = (now - batch.send_time).saturating_sub(position_wait);
         (self.latency).add_sample(latency / answered_count.max(1) as u32, now);
         if batch.may_wait {
