@@ -73,10 +73,7 @@ def test_keep_abandoned_writes_aside(
     assert restored.start().wait_until_serving().execute("EXISTS", "shared", "abandoned") == 2
 
 
-@pytest.mark.xfail(
-    reason="voters that cannot reach the forced node cannot know of it", strict=False
-)
-def test_keep_writes_that_old_voters_acknowledge_after_a_force(cluster: Cluster) -> None:
+def test_keep_writes_aside_that_old_voters_acknowledge_after_a_force(cluster: Cluster) -> None:
     voters = cluster.start_voters()
     replica = stop_replica_with_checkpoint(cluster, voters[0])
     for voter in voters:
@@ -85,10 +82,15 @@ def test_keep_writes_that_old_voters_acknowledge_after_a_force(cluster: Cluster)
     replica.pause()
     for voter in voters:
         voter.start()
-    cluster.wait_for_primary(voters).execute("HSET", "key", "field", "value")
+    old_primary = cluster.wait_for_primary(voters)
+    old_primary.execute("HSET", "key", "field", "value")
     replica.resume()
     wait_until(lambda: not any(voter.is_primary() for voter in voters), "demoted voters")
-    assert replica.execute("EXISTS", "key") == 1
+    wait_for_convergence(cluster.nodes)
+    (abandoned_directory,) = (old_primary.data_directory / "abandoned").iterdir()
+    restored = cluster.create_node()
+    shutil.copytree(abandoned_directory, restored.data_directory)
+    assert restored.start().wait_until_serving().execute("EXISTS", "key") == 1
 
 
 def test_refuse_to_force_a_node_whose_log_ends_before_the_first_record(cluster: Cluster) -> None:

@@ -9,6 +9,7 @@ import redis
 from failover_load import force_failover, try_write, wait_for_voters
 
 from harness import Cluster, Node, require_program, wait_for_convergence, wait_until
+from harness.router import start_router
 
 CLOCK_ERROR_S = 3600
 
@@ -65,8 +66,9 @@ def test_order_histories_across_a_correction_of_the_clock(
 
 def wait_for_fork(*primaries: Node) -> None:
     for node in primaries:
-        wait_until(lambda node=node: "another forced history" in node.read_log(), "the fork")
-        assert try_write(node.wait_until_serving()) == "READONLY"
+        node.wait_for_detail("writes are refused: this history").wait_until_serving()
+        assert try_write(node) == "READONLY"
+        assert not node.is_primary()
 
 
 def keep_history(winner: Node, loser: Node, expected_value: bytes) -> None:
@@ -118,7 +120,25 @@ def test_keep_the_selected_history_whatever_the_clocks(
     fast.kill()
     write_in_forced_history(cluster, other.start(), "later")
 
-    wait_for_fork(other, fast.start())
+    fast.start()
 
     winner, loser = (fast, other) if survivor == "earlier" else (other, fast)
     keep_history(winner, loser, survivor.encode())
+
+
+def test_refuse_a_read_at_a_position_that_the_force_has_skipped(
+    cluster: Cluster, primary: Node
+) -> None:
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    old_position = primary.get_position()
+    primary.kill()
+    force_failover(replica)
+    position = cluster.wait_for_primary([replica.restart()]).get_position()
+    # A sibling whose clock has stepped back by a minute starts here.
+    sibling_position = position - 60_000 * 1024
+
+    for node in (replica, start_router(cluster, replica)):
+        with pytest.raises(redis.ResponseError, match="belongs to another history"):
+            node.execute("WITHPOSITION", "MIN", sibling_position, "EXISTS", "key")
+    for min_position in (old_position, old_position + 1000, position):
+        assert replica.execute("WITHPOSITION", "MIN", min_position, "EXISTS", "key")[1] == 0

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 import redis
-from failover_load import try_write, wait_for_voters
+from failover_load import force_failover, try_write, wait_for_voters
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
 
@@ -76,19 +76,14 @@ def test_rank_a_forced_history_above_a_longer_abandoned_log(
     assert read_log_rank(replica) > abandoned_rank
 
 
-@pytest.mark.parametrize(
-    "has_follower",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(reason="its follower is not fenced", strict=False)
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_follower", [False, True])
 def test_rank_a_fenced_old_disk_below_its_replica(
     cluster: Cluster, primary: Node, tmp_path: Path, has_follower: bool
 ) -> None:
     write_key([primary], "first")
+    stale = cluster.start_replica(primary).wait_for_all_vectors() if has_follower else primary
+    if has_follower:
+        stale.kill()
     primary.execute("SAVE")
     primary.pause()
     shutil.copytree(primary.data_directory, tmp_path / "old")
@@ -99,10 +94,15 @@ def test_rank_a_fenced_old_disk_below_its_replica(
     primary.kill()
     shutil.rmtree(primary.data_directory)
     shutil.copytree(tmp_path / "old", primary.data_directory)
-    stale = primary.start()
+    position = cluster.wait_for_primary([primary.start()]).get_position()
     if has_follower:
-        stale = cluster.start_replica(primary).wait_for_all_vectors()
+        stale.start().wait_until_serving(position)
     replica.resume()
     wait_until(lambda: "old" in primary.get_info().get("detail", ""), "the fencing")
 
-    assert read_log_rank(stale) < read_log_rank(replica)
+    wait_until(lambda: read_log_rank(stale) < read_log_rank(replica), "the lower rank")
+    with pytest.raises(redis.ResponseError, match=f"client writes that are on {replica.address};"):
+        force_failover(stale)
+    force_failover(replica)
+    assert cluster.wait_for_primary([replica]).execute("EXISTS", "first", "last") == 2
+    wait_for_convergence(cluster.nodes)

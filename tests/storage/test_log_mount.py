@@ -43,7 +43,7 @@ def test_keep_abandoned_writes(cluster: Cluster, primary: Node) -> None:
     position, _ = primary.execute("WITHPOSITION", "HSET", "abandoned", "field", "value")
     replica.wait_until_serving(position)
     primary.kill()
-    forced.start().wait_until_loaded().execute("FAILOVER", "FORCE")
+    forced.start().wait_until_loaded().execute("FAILOVER", "FORCE", "DISCARD")
 
     wait_until(lambda: replica.execute("EXISTS", "abandoned") == 0, "the forced history")
     wait_for_convergence([forced, replica])

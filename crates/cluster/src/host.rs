@@ -99,7 +99,7 @@ impl TransferHost for NodeHost {
             .local
             .get_lifecycle()
             .get_complete_store()
-            .filter(|_| !self.context.get_consensus().is_force_pending())
+            .filter(|_| self.context.get_consensus().may_donate_snapshot())
             .cloned()
     }
 

@@ -70,7 +70,18 @@ impl Node {
                 local.get_cursor().position,
                 max_wait.as_millis()
             ))
-        })
+        })?;
+        self.check_position(position)
+    }
+
+    /// Fails if a client can have received `position` only from a sibling of this node's history.
+    pub fn check_position(&self, position: Position) -> Result<(), CommandError> {
+        match position.0 > 0 && self.context.get_consensus().is_position_skipped(position) {
+            true => Err(CommandError::Invalid(format!(
+                "position {position} belongs to another history than this node's, which FAILOVER FORCE began without its writes"
+            ))),
+            false => Ok(()),
+        }
     }
 
     /// Waits until `replica_count` other nodes have applied this node's write at `position`, or for

@@ -45,7 +45,16 @@ impl Context {
     /// of `PeerState::get_log_rank`. Returns `None` if the log has failed, and instead of waiting for
     /// the disk: consensus reads the same headers periodically, and caches them.
     pub fn format_log_rank(&self) -> Option<String> {
-        let (forced_at_unix_ms, last_log_id) = if self.get_consensus_status().is_fenced {
+        let history = self
+            .local
+            .get_lifecycle()
+            .get_local_history()
+            .map(|(lineage, _)| lineage.get_latest_nonce());
+        let follows_old_disk = history
+            .flatten()
+            .is_some_and(|nonce| Some(nonce) == *self.topology.old_disk_nonce.lock());
+        let (history_id, last_log_id) = if self.get_consensus_status().is_fenced || follows_old_disk
+        {
             // A start as the only voter has given an old disk a later term than the current log.
             (0, None)
         } else {
@@ -57,7 +66,7 @@ impl Context {
             (id.leader_id.term, id.leader_id.node_id, id.index)
         });
         Some(format!(
-            "{forced_at_unix_ms:020}-{term:020}-{session_id:020}-{index:020}"
+            "{history_id:020}-{term:020}-{session_id:020}-{index:020}"
         ))
     }
 
@@ -85,6 +94,9 @@ impl Context {
         if (self.is_only_voter() || self.is_leader()) && self.local.get_serving_store().is_none() {
             return self.describe_loading();
         }
+        if let Some(reason) = self.get_consensus().describe_fork() {
+            return CommandError::ReadOnly(reason);
+        }
         if self.get_consensus().check_write_quorum() == Err(ProposeError::NoQuorum) {
             return describe_missing_quorum();
         }
@@ -100,8 +112,16 @@ impl Context {
         let lifecycle = self.local.get_lifecycle();
         let diagnostics = self.local.diagnostics.lock().clone();
         let (cursor, state) = (lifecycle.progress.cursor, lifecycle.get_serving_state());
+        let fork = self
+            .consensus
+            .get()
+            .and_then(|consensus| consensus.describe_fork());
         let role = match consensus.role {
-            Role::Leader { .. } if self.writes.is_accepting() && state == ServingState::Serving => {
+            Role::Leader { .. }
+                if fork.is_none()
+                    && self.writes.is_accepting()
+                    && state == ServingState::Serving =>
+            {
                 NodeRole::Primary
             }
             Role::Observer => NodeRole::ReadReplica,
@@ -129,6 +149,7 @@ impl Context {
             diagnostics.vector_problem,
             self.topology.get_problem(),
             Some(consensus.detail).filter(|detail| !detail.is_empty()),
+            fork.map(|reason| format!("writes are refused: {reason}")),
             self.describe_refused_writes(),
             self.describe_unreachable_voter(),
             diagnostics

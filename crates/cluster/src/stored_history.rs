@@ -95,6 +95,9 @@ pub(crate) fn has_client_write_outside(
         }
         match Record::decode_record(&entry.record) {
             Ok(record) if record.position <= fork_position => return false,
+            Ok(record) if record.position.0 == fork_position.0 + 1 => {
+                return record.has_client_write;
+            }
             Ok(record) if !record.has_client_write => record_hash = record.parent_hash,
             _ => return true,
         }

@@ -6,7 +6,8 @@
 use crate::membership::Addresses;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use vecgraft_model::NodeAddress;
+use std::ops::Range;
+use vecgraft_model::{NodeAddress, Position};
 
 /// 0 until the first `FAILOVER FORCE`. Then the number of forces, followed by `RANDOM_BIT_COUNT`
 /// random bits.
@@ -20,6 +21,7 @@ const MIN_RANDOM_ID: HistoryId = 1 << RANDOM_BIT_COUNT;
 /// Each entry header holds the ancestors. A forgotten one counts as a sibling, which is safe.
 const MAX_ANCESTOR_COUNT: usize = 64;
 const MAX_FORMER_VOTER_COUNT: usize = 64;
+const MAX_SKIPPED_RANGE_COUNT: usize = 8;
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct HistorySet(BTreeSet<HistoryId>);
@@ -68,6 +70,8 @@ pub struct Ancestry {
     /// Counts the changes of `former_voters`. If two groups of one history name each other there,
     /// the one with the lower count has the old disks.
     pub revision: u64,
+    /// The results of `compute_skipped_positions` for the latest forces, oldest first.
+    pub skipped_positions: Vec<Range<Position>>,
 }
 
 impl Ancestry {
@@ -88,6 +92,12 @@ impl Ancestry {
         former_voters.drain(..former_voters.len().saturating_sub(MAX_FORMER_VOTER_COUNT));
         self.revision += u64::from(former_voters != self.former_voters);
         self.former_voters = former_voters;
+    }
+
+    pub fn record_skipped_positions(&mut self, range: Range<Position>) {
+        let ranges = &mut self.skipped_positions;
+        ranges.push(range);
+        ranges.drain(..ranges.len().saturating_sub(MAX_SKIPPED_RANGE_COUNT));
     }
 
     /// Adds those of `candidates` that are neither `own_id` nor its ancestors.

@@ -246,9 +246,19 @@ impl Consensus {
         self.context.is_force_pending()
     }
 
-    /// Returns the highest position of the nodes that `force_new_history` has reached.
-    pub fn get_surveyed_position(&self) -> Position {
-        self.context.volatile.lock().surveyed_position
+    /// False while the log indexes of this node's store may be those of no surviving log.
+    pub fn may_donate_snapshot(&self) -> bool {
+        !self.is_force_pending() && !self.context.status.borrow().is_fenced
+    }
+
+    /// Returns the position that the first record of a leadership with `is_forced` must take.
+    pub fn get_forced_position(&self) -> Position {
+        self.context.volatile.lock().forced_position
+    }
+
+    /// True if only a history that this one's force has not reached can have had `position`.
+    pub fn is_position_skipped(&self, position: Position) -> bool {
+        (self.context.skipped_positions.read().iter()).any(|range| range.contains(&position))
     }
 
     /// Remembers nodes of the cluster, also across a restart, for `force_new_history` to ask.
@@ -267,8 +277,9 @@ impl Consensus {
         describe_fork(&self.context.siblings.lock())
     }
 
-    /// Returns why the host must not follow `primary`, whose history ends at `end`.
-    pub async fn check_primary(&self, primary: &PeerState, end: LogEnd) -> Result<(), String> {
+    /// Returns why the host must not follow `primary`, whose history ends at `end`, or else the value
+    /// of `PrimaryView::replaces_old_disk`.
+    pub async fn check_primary(&self, primary: &PeerState, end: LogEnd) -> Result<bool, String> {
         check_primary(&self.context, primary, end).await
     }
 

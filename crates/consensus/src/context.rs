@@ -20,14 +20,15 @@ use crate::runtime::get_local_time;
 use crate::session::Session;
 use crate::status::{ConsensusConfig, ConsensusStatus, ForceMode, ForcedHistory, Role};
 use crate::storage::StateFile;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use std::io;
 use std::mem::replace;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
-use vecgraft_model::NodeAddress;
+use vecgraft_model::{NodeAddress, Position};
 
 /// A node that does not describe itself within this time is taken to be unreachable.
 pub const PROBE_TIMEOUT: Duration = Duration::from_millis(600);
@@ -73,6 +74,8 @@ pub struct Context {
     pub clock: Mutex<ClusterClock>,
     /// Those of the last entry, and any that this node has met since.
     pub siblings: Arc<Mutex<Siblings>>,
+    /// As in the `Ancestry` of the last entry, a tick later.
+    pub skipped_positions: RwLock<Vec<Range<Position>>>,
     is_force_pending: AtomicBool,
     durable: Mutex<DurableState>,
     state_file: tokio::sync::Mutex<Arc<dyn StateFile>>,
@@ -87,10 +90,10 @@ pub struct VolatileState {
     /// The end of this node's failed log, once the other voters have committed a later entry.
     pub passed_index: Option<vecgraft_model::LogIndex>,
     pub is_stopping: bool,
+    /// The first position of the history that this process has forced last.
+    pub forced_position: Position,
     /// As in `DurableState`, where they arrive a tick later.
     pub known_nodes: Vec<NodeAddress>,
-    /// The highest position of the nodes that the latest force has reached.
-    pub surveyed_position: vecgraft_model::Position,
     pub disk: DiskHealth,
     /// Voters that other nodes have named. This node's own log may be too old to know them.
     pub discovered_voters: Addresses,
@@ -122,6 +125,7 @@ impl Context {
                 ..VolatileState::default()
             }),
             siblings: Arc::default(),
+            skipped_positions: RwLock::default(),
             is_force_pending: AtomicBool::new(false),
             leadership_count: AtomicU64::new(0),
             clock: Mutex::new(durable.clock),

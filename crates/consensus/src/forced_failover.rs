@@ -11,6 +11,7 @@ use crate::entry::{
     Header, History, SessionId, StoredMembership, create_log_id, get_next_generation_term,
 };
 use crate::error::OperatorError;
+use crate::forced_position::compute_skipped_positions;
 use crate::fork::describe_fork;
 use crate::formation_rules::{check_backup_name, has_running_quorum};
 use crate::membership::create_membership;
@@ -137,6 +138,8 @@ fn create_ancestry(
     );
     addresses.extend(ancestry.siblings.values().flatten().cloned());
     if mode == ForceMode::DiscardWrites {
+        // The clients of the discarded histories go on in this one.
+        ancestry.skipped_positions.clear();
         for id in std::mem::take(&mut ancestry.siblings).into_keys() {
             ancestry.ancestor_ids.insert_id(id);
         }
@@ -223,15 +226,20 @@ impl Supervisor {
         let new_cluster_id = own.is_backup.then(generate_id);
         // With two voters, nothing was committed without this node's session.
         let was_in_every_quorum = matches!((&own.voter_sets[..], ended_session_id), ([set], Some(id)) if set.len() <= 2 && set.contains(&id));
-        let ancestry = create_ancestry(&self.context, &own, peers, mode);
+        let mut ancestry = create_ancestry(&self.context, &own, peers, mode);
         let history = History {
             cluster_id: new_cluster_id.unwrap_or(cluster_id),
             id: ancestry.ancestor_ids.create_descendant_id(generate_id()),
         };
         let terms = peers.iter().map(|peer| peer.state.max_term);
         let term = get_next_generation_term(terms.fold(own.max_term, u64::max));
-        let position = peers.iter().map(|peer| peer.position).max();
-        self.context.volatile.lock().surveyed_position = position.unwrap_or_default();
+        let host = &self.context.host;
+        let own_position = (host.read_log_end().await.position).max(host.get_state().max_position);
+        let position = (peers.iter().map(|peer| peer.position)).fold(own_position, Ord::max);
+        let unix_ms = self.context.get_cluster_unix_ms();
+        let skipped_positions = compute_skipped_positions(position, unix_ms, generate_id());
+        self.context.volatile.lock().forced_position = skipped_positions.end;
+        ancestry.record_skipped_positions(skipped_positions);
         let update = self.context.update_durable_state(|state| {
             self.context.set_force_pending(true);
             state.pending_force = Some(PendingForce {

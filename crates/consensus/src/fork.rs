@@ -27,6 +27,12 @@ pub fn record_siblings(context: &Context, own: &PeerState, peer: Option<&PeerSta
     *siblings = ancestry.siblings;
 }
 
+/// Copies what reads and writes must know from the ancestry of this node's last entry.
+pub fn publish_ancestry(context: &Context, own: PeerState) {
+    record_siblings(context, &own, None);
+    *context.skipped_positions.write() = own.ancestry.skipped_positions;
+}
+
 /// Returns `None` without siblings.
 pub fn describe_fork(siblings: &Siblings) -> Option<String> {
     let addresses: Vec<_> = siblings.values().flatten().map(String::as_str).collect();
@@ -39,15 +45,16 @@ pub fn describe_fork(siblings: &Siblings) -> Option<String> {
     })
 }
 
-/// Fails if the host must not follow `primary`, whose history ends at `end`.
+/// Fails if the host must not follow `primary`, whose history ends at `end`. Returns whether the log
+/// of this node predates the removal of its voters, so that it can diverge only through an old disk.
 pub async fn check_primary(
     context: &Context,
     primary: &PeerState,
     end: LogEnd,
-) -> Result<(), String> {
+) -> Result<bool, String> {
     let own = context.read_peer_state().await.ok();
     let Some(own) = own.filter(|own| !own.conflicts_with(primary.history)) else {
-        return Ok(());
+        return Ok(false);
     };
     if own.supersedes(primary.history) {
         return Err("FAILOVER FORCE abandoned its history".to_owned());
@@ -61,5 +68,8 @@ pub async fn check_primary(
             primary is stopped, or move its data directory aside to follow that primary";
         return Err(reason.to_owned());
     }
-    Ok(())
+    let is_removed = |address| primary.has_former_voter(address);
+    Ok(own.history == primary.history
+        && own.ancestry.revision < primary.ancestry.revision
+        && (own.voters.iter().all(is_removed) || (own.is_fenced && is_removed(&own.address))))
 }

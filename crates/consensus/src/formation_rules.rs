@@ -157,12 +157,23 @@ pub fn find_continued_cluster(own: &PeerState, peers: &[PeerState]) -> Option<u6
     (!own.is_restored || peers.iter().chain([own]).any(is_member)).then_some(cluster_id)
 }
 
+/// True if `node` is no voter for `own`, and knows only of voters from before a removal in the log of
+/// `own`. A later term there is that of a group on old disks.
+fn has_missed_removal(node: &PeerState, own: &PeerState) -> bool {
+    node.history == own.history
+        && !own.voters.contains(&node.address)
+        && node.ancestry.revision < own.ancestry.revision
+        && (node.known_commit.as_ref()).is_some_and(|commit| commit.voters == node.voters)
+}
+
 /// Fails if one of `nodes` knows of a commit in the cluster of `own` that the log of `own` lacks.
 pub fn check_commits<'a>(
     own: &PeerState,
     nodes: impl IntoIterator<Item = &'a PeerState>,
 ) -> Result<(), String> {
-    for node in nodes {
+    // A sibling supersedes nothing. This node's group must form, so that both primaries stop.
+    let is_evidence = |node: &&PeerState| !own.is_sibling(node) && !has_missed_removal(node, own);
+    for node in nodes.into_iter().filter(is_evidence) {
         let commit = (own.history).and_then(|history| node.find_commit(history.cluster_id));
         if let Some(commit) = commit.filter(|commit| commit.get_rank() > own.get_log_rank()) {
             return Err(format!(

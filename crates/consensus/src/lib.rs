@@ -30,6 +30,7 @@ mod entry;
 mod error;
 mod fencing;
 mod forced_failover;
+mod forced_position;
 mod fork;
 mod formation;
 mod formation_rules;

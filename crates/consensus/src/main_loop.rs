@@ -11,8 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 const FENCED_DETAIL: &str = "this voter returned with an old or empty disk and formed a group \
-    without the other voters; it keeps that group's data: empty its data directory to make it rejoin, \
-    or send VOTER REMOVE to their primary and then FAILOVER FORCE to this node to keep it apart";
+    without the other voters; it keeps that group's data: empty its data directory to make it rejoin";
 const OLD_DISK_DETAIL: &str = "this primary has an old disk: a read replica holds acknowledged \
     writes that it lacks; send FAILOVER FORCE to the node whose data must survive, and the other \
     nodes keep theirs in abandoned/";

@@ -11,20 +11,20 @@ use std::io;
 use vecgraft_model::LogIndex;
 
 /// Returns the last entry before the history `history_id`, unless that history may have a record.
-async fn find_undo_index(log: &CachedLog, history_id: HistoryId) -> Option<LogIndex> {
+async fn find_undo_index(log: &CachedLog, history_id: HistoryId) -> io::Result<Option<LogIndex>> {
     let bounds = log.get_bounds();
     for index in (bounds.first_index..=bounds.last_index).rev() {
-        if log.read_header(index).await.ok()?.history.id != history_id {
-            return Some(index);
+        if log.read_header(index).await?.history.id != history_id {
+            return Ok(Some(index));
         }
-        if !log.read_entries(index, index, 0).await.ok()?[0]
+        if !log.read_entries(index, index, 0).await?[0]
             .record
             .is_empty()
         {
-            return None;
+            break;
         }
     }
-    None
+    Ok(None)
 }
 
 /// Restores the log and the state from before a force that an earlier process did not complete.
@@ -36,8 +36,11 @@ pub async fn undo_pending_force(log: &CachedLog, state_file: &dyn StateFile) -> 
     let Some(force) = state.pending_force.take() else {
         return Ok(());
     };
-    let Some(index) = find_undo_index(log, force.history_id).await else {
-        return Ok(());
+    let index = match find_undo_index(log, force.history_id).await {
+        Ok(Some(index)) => index,
+        Err(error) if error.kind() != io::ErrorKind::InvalidData => return Err(error),
+        // A damaged entry may have been the record.
+        Ok(None) | Err(_) => return Ok(()),
     };
     let has_entries = index < log.get_bounds().last_index;
     if has_entries {

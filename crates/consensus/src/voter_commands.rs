@@ -139,11 +139,10 @@ pub async fn remove_voters(context: &Context, addresses: Addresses) -> Result<()
         return Err(refuse("no voter would remain"));
     }
     if !voters.is_empty() {
-        // A voter that has just failed still has a recent report, so only new ones count.
-        let (started_at, commit_index) = (Instant::now(), context.log.get_bounds().commit_index);
-        let is_caught_up = |report: Report| {
-            report.received_at > started_at && report.is_caught_up_holder(commit_index)
-        };
+        // A voter that has just failed still has a recent report, but lacks this entry.
+        let barrier = session.commit_barrier().await;
+        let (_, index) = barrier.map_err(|error| refuse(&error.to_string()))?;
+        let is_caught_up = |report: Report| report.is_caught_up_holder(index);
         (wait_for_remaining_voters(&session, &voters, get_contact_timeout(), is_caught_up).await)
             .map_err(|missing_voters| refuse(&format!(
                 "every remaining voter must be caught up; wait for {missing_voters}, or remove all lost voters in one command"
@@ -177,6 +176,8 @@ pub async fn remove_voters(context: &Context, addresses: Addresses) -> Result<()
     drop(guard);
     context.publish_status();
     let commit_index = context.log.get_bounds().commit_index;
+    let own_sync = context.log.wait_for_sync(commit_index).await;
+    own_sync.map_err(|error| OperatorError::Interrupted(error.to_string()))?;
     let has_stored = |report: Report| report.synced_index >= commit_index;
     let storage = wait_for_remaining_voters(&session, &voters, STORAGE_TIMEOUT, has_stored);
     // Otherwise a removed voter learns of it in the next round of announcements.

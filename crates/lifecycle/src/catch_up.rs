@@ -49,7 +49,7 @@ pub struct PrimaryView {
     pub confirmed_index: Option<LogIndex>,
     /// This node has helped to form the primary's cluster on a backup, and holds one that is no later.
     pub continues_backup: bool,
-    /// This node was removed as a voter, and has since led on a disk from before that.
+    /// If this node's history diverges, removed voters have written it on disks from before their removal.
     pub replaces_old_disk: bool,
     /// Differs between any two histories of a cluster that `FAILOVER FORCE` has separated.
     pub history_id: u64,

@@ -64,18 +64,13 @@ const GRAPH_TIMEOUT: Duration = Duration::from_millis(500);
 /// A change that the node itself requests.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Maintenance {
-    /// The first record of a primary. A forced one skips every position of the old history.
+    /// The first record of a primary.
     BeginLeadership {
         nonce: u64,
         is_forced: bool,
     },
-    /// Precedes a forced `BeginLeadership`, whose position then follows this time instead of the
-    /// node's own clock.
-    SetClusterTime {
-        unix_ms: u64,
-    },
-    /// Follows a forced `BeginLeadership`, if another node has shown this position of some history.
-    SkipHistory(Position),
+    /// Follows a forced `BeginLeadership`, and raises the position of its record to this one.
+    SkipTo(Position),
     /// Precedes the first `BeginLeadership` on a backup, and separates it from the original cluster.
     BeginCluster {
         cluster_id: u64,
@@ -167,7 +162,6 @@ struct BatchPlan<'a> {
     has_change: bool,
     /// Set once a transaction has changed something.
     has_client_write: bool,
-    cluster_unix_ms: u64,
     begins_graph_epoch: bool,
     /// One for each of the overlay's first entries, and their sum.
     entry_charges: Vec<Charge>,
@@ -266,7 +260,6 @@ impl Planner {
             position: state.cursor.position,
             has_change: false,
             has_client_write: false,
-            cluster_unix_ms: now_unix_ms,
             begins_graph_epoch: false,
             entry_charges: Vec::new(),
             charge: Charge::default(),
@@ -457,27 +450,6 @@ impl BatchPlan<'_> {
         self.position.0 += u64::from(take(&mut self.has_change));
     }
 
-    /// Makes the next position exceed all that a history which has shown `position` can have reached.
-    ///
-    /// Forced histories that know nothing of one another are ordered only by the clock, so the
-    /// position runs ahead of the clock only if the clock is evidently slow.
-    fn skip_history(&mut self, position: Position) {
-        const POSITIONS_PER_MS: u64 = 1024;
-        const MIN_GAP: u64 = 1 << 20;
-        const SLOW_CLOCK_GAP: u64 = 1 << 32;
-        /// The year 2004. An earlier clock has not been set.
-        const MIN_CLOCK_POSITION: u64 = 1 << 50;
-        let clock_position = self.cluster_unix_ms * POSITIONS_PER_MS;
-        let is_clock_slow = clock_position <= position.0.max(MIN_CLOCK_POSITION);
-        let gap = if is_clock_slow {
-            SLOW_CLOCK_GAP
-        } else {
-            MIN_GAP
-        };
-        let next_position = clock_position.max(position.0 + gap);
-        self.position.0 = self.position.0.max(next_position - 1);
-    }
-
     fn execute_maintenance(&mut self, request: &Maintenance) {
         match request {
             &Maintenance::BeginLeadership { nonce, is_forced } => {
@@ -489,15 +461,8 @@ impl BatchPlan<'_> {
                     parent_position,
                     is_forced,
                 });
-                if is_forced {
-                    self.skip_history(parent_position);
-                }
             }
-            &Maintenance::SetClusterTime { unix_ms } => {
-                self.cluster_unix_ms = unix_ms;
-                return;
-            }
-            &Maintenance::SkipHistory(position) => self.skip_history(position),
+            &Maintenance::SkipTo(position) => self.position = self.position.max(position),
             &Maintenance::BeginCluster { cluster_id } => {
                 if self.overlay.catalog.lineage.get_cluster_id() != Some(cluster_id) {
                     let lineage = Lineage::for_new_cluster(cluster_id, self.position);

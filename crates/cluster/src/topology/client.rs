@@ -150,6 +150,8 @@ async fn find_primary(
         match error {
             PollError::Redirected(redirect) => {
                 if redirect.has_old_disk && redirect.cluster_id == get_cluster_id(context) {
+                    let nonce = redirect.status.history_point.map(|point| point.nonce);
+                    *context.topology.old_disk_nonce.lock() = nonce;
                     report_problem(context, &address, &PollError::OldDisk);
                 }
                 new_addresses = record_redirect(context, *redirect);
@@ -333,13 +335,13 @@ async fn create_view(
     end: LogEnd,
 ) -> Result<PrimaryView, PollError> {
     let consensus = context.get_consensus();
-    (consensus.check_primary(&primary, end.clone()).await).map_err(PollError::ForeignPeer)?;
+    let replaces_old_disk =
+        (consensus.check_primary(&primary, end.clone()).await).map_err(PollError::ForeignPeer)?;
     let restored_id = consensus.get_restored_cluster_id();
     Ok(PrimaryView {
         history_id: primary.get_history_id(),
         continues_backup: restored_id.is_some() && restored_id == end.lineage.get_cluster_id(),
-        replaces_old_disk: context.get_consensus_status().is_fenced
-            && primary.has_former_voter(&context.config.address),
+        replaces_old_disk,
         address: primary.address,
         lineage: end.lineage.into(),
         position: end.position,

@@ -66,6 +66,8 @@ pub(crate) struct Topology {
     /// the relays above this node.
     round_trip: Mutex<Duration>,
     problem: Mutex<Option<String>>,
+    /// The latest leadership of a primary that has stopped because its disk is old.
+    pub old_disk_nonce: Mutex<Option<u64>>,
     /// For each history of this process that `FAILOVER FORCE` has replaced: the last position that it
     /// shares with its successor, and its own last position.
     abandoned_positions: Mutex<BTreeMap<Position, Position>>,
@@ -84,6 +86,7 @@ impl Topology {
             lag: Mutex::new(LagTracker::new(Instant::now())),
             round_trip: Mutex::default(),
             problem: Mutex::default(),
+            old_disk_nonce: Mutex::default(),
             abandoned_positions: Mutex::default(),
         }
     }

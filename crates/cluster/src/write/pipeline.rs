@@ -117,13 +117,12 @@ impl<'a> Pipeline<'a> {
         let nonce = rand::random();
         let new_cluster = new_cluster_id.map(|cluster_id| Maintenance::BeginCluster { cluster_id });
         let leadership = Maintenance::BeginLeadership { nonce, is_forced };
-        let max_position = is_forced.then(|| context.get_consensus().get_surveyed_position());
-        let skip = max_position.map(Maintenance::SkipHistory);
-        let unix_ms = context.get_consensus().get_cluster_unix_ms();
+        let skip =
+            is_forced.then(|| Maintenance::SkipTo(context.get_consensus().get_forced_position()));
         let batch = Batch {
             maintenance: new_cluster
                 .into_iter()
-                .chain([Maintenance::SetClusterTime { unix_ms }, leadership])
+                .chain([leadership])
                 .chain(skip)
                 .collect(),
             ..Batch::default()

@@ -2,6 +2,7 @@
 //!
 //! Each forced failover starts a history of its own.
 
+use super::scheduler::ProcessId;
 use crate::entry::{Header, History};
 use crate::membership::{finish_change, list_addresses};
 use bytes::Bytes;
@@ -32,10 +33,26 @@ pub struct Checker {
     /// For each forced history, its predecessor and the forced node's commit index. Up to that
     /// index the two are one history.
     forks: BTreeMap<u64, (u64, LogIndex)>,
+    /// The process that has begun each forced history, and whether the history has a record yet.
+    forces: BTreeMap<u64, (ProcessId, bool)>,
+    /// The processes that have received `FAILOVER FORCE DISCARD`.
+    pub discarding_processes: BTreeSet<ProcessId>,
+    /// The greatest `Ancestry::revision` that each node has fsynced in each history.
+    stored_revisions: BTreeMap<(usize, u64), u64>,
+    /// These run on old disks on which they are a quorum, which is outside the fault model.
+    pub unchecked_nodes: BTreeSet<usize>,
 }
 
 impl Checker {
     pub fn record_sync(&mut self, node: usize, entry: &LogEntry) {
+        if entry.record.is_empty() {
+            let header = decode_header(entry);
+            let revision = self
+                .stored_revisions
+                .entry((node, header.history.id))
+                .or_default();
+            *revision = header.ancestry.revision.max(*revision);
+        }
         self.synced_nodes
             .entry(entry.record.clone())
             .or_default()
@@ -47,6 +64,46 @@ impl Checker {
         self.forks
             .entry(history)
             .or_insert((predecessor, commit_index));
+    }
+
+    /// Checks that the first record of a forced history comes from the process that was forced.
+    pub fn check_append(&mut self, process_id: ProcessId, history: u64, has_record: bool) {
+        let (forced_id, had_record) = self
+            .forces
+            .entry(history)
+            .or_insert((process_id, history == 0));
+        assert!(
+            *had_record || *forced_id == process_id,
+            "safety: another process continues the interrupted force of history {history}"
+        );
+        *had_record |= has_record;
+    }
+
+    /// True if a force has taken effect on a log of `history`, or has discarded other histories.
+    pub fn is_superseded(&self, history: u64) -> bool {
+        (self.forces.range(history + 1..)).any(|(id, (process_id, has_record))| {
+            *has_record
+                && (self.is_ancestor(history, *id)
+                    || self.discarding_processes.contains(process_id))
+        })
+    }
+
+    pub fn find_first_forced_history(&self) -> Option<u64> {
+        let mut histories = self
+            .acknowledged
+            .iter()
+            .map(|entry| decode_header(entry).history.id);
+        histories.find(|history| *history > 0)
+    }
+
+    pub fn is_ancestor(&self, ancestor: u64, history: u64) -> bool {
+        (self.forks.get(&history)).is_some_and(|&(predecessor, _)| {
+            predecessor == ancestor || self.is_ancestor(ancestor, predecessor)
+        })
+    }
+
+    pub fn get_stored_revision(&self, node: usize, history: u64) -> u64 {
+        (self.stored_revisions.get(&(node, history)).copied()).unwrap_or(0)
     }
 
     /// `history` is the one that the node is on, which can be later than that of `entry`: a forced
@@ -177,10 +234,12 @@ impl Checker {
             })
     }
 
-    /// Checks that `store` has every acknowledged entry of the histories from `min_history` on.
+    /// Checks that `store` has every acknowledged entry, except those of the superseded histories below
+    /// `min_history`.
     pub fn check_store(&self, store: &[LogEntry], min_history: u64) {
         for entry in &self.acknowledged {
-            let is_required = decode_header(entry).history.id >= min_history;
+            let history = decode_header(entry).history.id;
+            let is_required = history >= min_history || !self.is_superseded(history);
             let is_present = store.get(entry.index as usize - 1) == Some(entry);
             assert!(
                 is_present || !is_required,

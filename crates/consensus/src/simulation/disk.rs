@@ -4,7 +4,7 @@
 //! it was at the last fsync.
 
 use super::checker::{Checker, decode_header};
-use super::scheduler::{draw_bool, draw_duration, draw_number};
+use super::scheduler::{draw_bool, draw_duration, draw_number, get_current_process};
 use super::store::Store;
 use super::world::{Defect, Settings};
 use crate::durable_state::DurableState;
@@ -99,6 +99,13 @@ impl DiskImage {
         self.entries
             .back()
             .map_or(0, |entry| decode_header(entry).history.id)
+    }
+
+    fn get_committing_history(&self, checker: &Checker) -> u64 {
+        match checker.is_ancestor(self.get_history(), self.followed_history) {
+            true => self.followed_history,
+            false => self.get_history(),
+        }
     }
 
     /// Returns what a restart would find after a power loss now.
@@ -221,10 +228,12 @@ impl Disk {
                     self.node
                 );
                 let history = decode_header(&entry).history.id;
+                let checker = &mut self.checker.lock();
                 if history > image.get_history() {
-                    let checker = &mut self.checker.lock();
-                    checker.record_fork(history, image.get_history(), image.commit_index);
+                    let predecessor = image.get_committing_history(checker);
+                    checker.record_fork(history, predecessor, image.commit_index);
                 }
+                checker.check_append(get_current_process(), history, !entry.record.is_empty());
                 image.entries.push_back(entry);
             }
         });
@@ -300,8 +309,11 @@ impl EntryLog for Disk {
             while image.commit_index < index.min(image.get_last_index()) {
                 image.commit_index += 1;
                 let entry = image.get_entry(image.commit_index).unwrap();
-                let history = image.get_history().max(image.followed_history);
-                self.checker.lock().check_commit(self.node, entry, history);
+                let checker = &mut self.checker.lock();
+                let history = image.get_committing_history(checker);
+                if !checker.unchecked_nodes.contains(&self.node) {
+                    checker.check_commit(self.node, entry, history);
+                }
             }
         });
     }
@@ -378,7 +390,18 @@ impl EntryLog for Disk {
 
 impl StateFile for Disk {
     fn read_state(&self) -> BoxFuture<'_, io::Result<Option<Vec<u8>>>> {
-        async { Ok(self.image.lock().state_bytes.clone()) }.boxed()
+        let mut image = self.image.lock();
+        if self.settings.defect == Some(Defect::CompletePendingForce) && image.state_bytes.is_some()
+        {
+            image.update_state(|state| state.pending_force = None);
+        }
+        if self.settings.defect == Some(Defect::SupersedeSiblings) && image.state_bytes.is_some() {
+            let history = self.checker.lock().find_first_forced_history();
+            if let Some(history) = history.filter(|_| image.get_history() == 0) {
+                image.update_state(|state| state.abandoned_ids.insert_id(history));
+            }
+        }
+        std::future::ready(Ok(image.state_bytes.clone())).boxed()
     }
 
     fn write_state(&self, bytes: Vec<u8>) -> BoxFuture<'_, io::Result<()>> {

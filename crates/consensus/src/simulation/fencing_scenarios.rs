@@ -47,9 +47,7 @@ async fn resolve_fork(world: &Arc<World>) {
         (ForceMode::KeepWrites, false),
         (ForceMode::DiscardWrites, true),
     ] {
-        let result = world.call_node(1, move |consensus| {
-            consensus.force_new_history(mode).boxed()
-        });
+        let result = super::history_faults::send_force(world, 1, mode);
         assert_eq!(result.await.unwrap().is_ok(), is_accepted, "{mode:?}");
     }
     sleep(OBSERVATION_PERIOD).await;

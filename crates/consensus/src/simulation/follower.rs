@@ -74,11 +74,12 @@ impl Process {
             lineage: Lineage::clone(&progress.lineage),
             position: progress.cursor.position,
         };
-        self.get_consensus()
+        let replaces_old_disk = self
+            .get_consensus()
             .check_primary(&primary, end)
             .await
             .ok()?;
-        let is_fenced = self.get_consensus().watch_status().borrow().is_fenced;
+        self.get_consensus().record_nodes(&self.world.addresses);
         // A connection confirms one index for each leadership, and sometimes breaks.
         let previous = self
             .memory
@@ -103,8 +104,7 @@ impl Process {
             position: progress.cursor.position,
             confirmed_index,
             continues_backup: false,
-            replaces_old_disk: is_fenced
-                && primary.has_former_voter(&self.world.addresses[self.node]),
+            replaces_old_disk,
             history_id: primary.get_history_id(),
         };
         let relation = own
@@ -158,7 +158,7 @@ impl Process {
         let donor = (self.world.get_process(donor_node)).filter(|_| {
             donor_node != self.node && self.world.is_reachable(self.node, donor_node)
         })?;
-        (!donor.consensus.get()?.is_force_pending()).then_some(())?;
+        donor.consensus.get()?.may_donate_snapshot().then_some(())?;
         let donor_store = donor.get_lifecycle().get_complete_store()?.clone();
         drop(donor);
         self.check_vectors(&donor_store.lock(), "fetches from a donor");
@@ -303,11 +303,17 @@ impl Process {
 pub async fn confirm_commit_index(leader: Arc<Process>) -> Option<LogIndex> {
     let history = leader.get_history();
     let min_index = leader.disk.checker.lock().get_commit_index(history);
+    let is_unchecked = leader
+        .disk
+        .checker
+        .lock()
+        .unchecked_nodes
+        .contains(&leader.node);
     let leader_id = leader.id;
     let confirmation = async move { leader.get_consensus().confirm_commit_index().await };
     let index = run_in(leader_id, confirmation).await?.ok()?;
     assert!(
-        index >= min_index,
+        index >= min_index || is_unchecked,
         "safety: confirmed commit index {index} is below {min_index}"
     );
     Some(index)

@@ -208,7 +208,15 @@ impl Process {
 
     /// Checks P2 and P4 for a read of `store` now.
     fn check_read(&self, store: &Store) {
-        let (node, history) = (self.node, store.get_history());
+        let node = self.node;
+        if self.disk.checker.lock().unchecked_nodes.contains(&node) {
+            return;
+        }
+        // A force commits the last entries of the former history as its own.
+        let history = match self.get_consensus().is_force_pending() {
+            true => self.get_history(),
+            false => store.get_history(),
+        };
         assert!(
             store.is_exact(),
             "safety: node {node} serves an unverified store"

@@ -17,6 +17,8 @@ mod distance_scenarios;
 mod fencing_scenarios;
 mod follower;
 mod formation_scenarios;
+mod history_faults;
+mod history_scenarios;
 mod host;
 mod identity_scenarios;
 mod init_scenarios;

@@ -3,8 +3,10 @@
 //! Messages keep their order. A cut link holds them back and delivers them late, even after the
 //! sender has given up or died. A connection can also break at any message.
 
+use super::checker::decode_header;
 use super::scheduler::{draw_bool, draw_duration, get_current_process, spawn_in};
 use super::world::{Defect, World, parse_address};
+use crate::Role;
 use crate::handler::handle_request;
 use crate::message::{AppendOutcome, Fitness, RaftRequest, Readiness, Request, Response};
 use crate::network::{CallResult, Channel, Network};
@@ -134,9 +136,26 @@ impl SimulatedChannel {
     fn plant_defect(&self, request: &Request) -> Option<Response> {
         let world = &self.source.world;
         let defect = world.settings.defect?;
+        let header = world.checker.lock().get_latest_header();
+        let address = &world.addresses[self.target];
+        if defect == Defect::ForgetFormerVoters
+            && matches!(world.get_role(self.source.node), Some(Role::Leader { .. }))
+            && matches!(request, Request::Announce(_))
+            && header.is_some_and(|header| header.ancestry.former_voters.contains(address))
+            && self.target < world.settings.voter_count
+        {
+            return Some(Response::Pong);
+        }
         if world.is_reachable(self.source.node, self.target) {
             return None;
         }
+        let fitness = Fitness {
+            readiness: Readiness::Unavailable,
+            holds_shared_graph: true,
+            first_index: 1,
+            is_space_low: false,
+            is_disk_suspect: false,
+        };
         match (defect, request) {
             (Defect::FormWithoutAllVoters, Request::Probe(_) | Request::Prepare(_)) => {
                 let address = world.addresses[self.target].clone();
@@ -157,12 +176,29 @@ impl SimulatedChannel {
                 },
             ) if entries.is_empty() => Some(Response::Append {
                 outcome: AppendOutcome::Matched(None),
+                fitness,
+            }),
+            (
+                Defect::RemoveWithoutAllVoters,
+                Request::Raft {
+                    request:
+                        RaftRequest::Append {
+                            entries,
+                            previous_log_id,
+                            ..
+                        },
+                    ..
+                },
+            ) => Some(Response::Append {
+                outcome: AppendOutcome::Matched(
+                    entries
+                        .last()
+                        .map(|entry| decode_header(entry).log_id)
+                        .or(*previous_log_id),
+                ),
                 fitness: Fitness {
-                    readiness: Readiness::Unavailable,
-                    holds_shared_graph: true,
-                    first_index: 1,
-                    is_space_low: false,
-                    is_disk_suspect: false,
+                    readiness: Readiness::CaughtUp,
+                    ..fitness
                 },
             }),
             _ => None,
@@ -172,6 +208,9 @@ impl SimulatedChannel {
 
 /// Plants the defects that disregard what a node says about itself.
 fn falsify_response(world: &World, mut response: Response) -> Response {
+    if let Response::HasOtherWrites(has_writes) = &mut response {
+        *has_writes &= world.settings.defect != Some(Defect::ForceWithoutComparison);
+    }
     if let (Some(defect), Response::State(state)) = (world.settings.defect, &mut response) {
         match defect {
             Defect::TrustEmptyNodes => state.witnessed_cluster_id = world.checker.lock().cluster_id,

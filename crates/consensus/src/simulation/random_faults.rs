@@ -4,6 +4,7 @@
 //! before, and have not recovered, leave a holder of every committed entry.
 
 use super::disk::{DiskCondition, DiskImage};
+use super::history_faults::{force_at_random, remove_voters, resolve_forks, send_force};
 use super::majority::check_intact_majority;
 use super::name_scenarios::{Neighbor, run_neighbor};
 use super::scheduler::{
@@ -11,10 +12,10 @@ use super::scheduler::{
 };
 use super::store::Damage;
 use super::world::{Defect, Settings, World};
-use crate::{OperatorError, Role};
+use crate::{ForceMode, OperatorError, Role};
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +38,8 @@ enum Profile {
     Replacement,
     /// One successful `FAILOVER FORCE`, and membership changes in the new history.
     Force,
+    /// Any number of forces, of which some are interrupted and some begin siblings.
+    Forks,
 }
 
 struct FaultInjector {
@@ -63,7 +66,7 @@ impl FaultInjector {
         }
         self.inject_identity_fault(node, other);
         let action_count = match self.profile {
-            Profile::Replacement => 36,
+            Profile::Replacement | Profile::Forks => 36,
             _ => 28,
         };
         match draw_number(0..action_count) {
@@ -109,6 +112,7 @@ impl FaultInjector {
             21..=25 => world.end_faults(),
             26 if world.faults.lock().stopped_nodes.is_empty() => world.stop_node(other),
             26 | 27 => self.check_majority().await,
+            _ if self.profile == Profile::Forks => self.run_operator_command(leader, other),
             // The leader may be paused.
             28..=31 => timeout(REPLACEMENT_TIMEOUT, self.replace_voter())
                 .await
@@ -135,7 +139,10 @@ impl FaultInjector {
             0 => world.spawn_init(other),
             1 if is_read_replica(&world, other) => self.clone_disk(node, other),
             2 if world.faults.lock().neighbor.strong_count() == 0 => {
-                let kind = [Neighbor::Empty, Neighbor::New, Neighbor::SameName][draw_number(0..3)];
+                // Before `INIT`, nothing tells the voters from empty ones of a neighbor with their name.
+                let kind_count = 2 + usize::from(world.checker.lock().cluster_id.is_some());
+                let kind = [Neighbor::Empty, Neighbor::New, Neighbor::SameName]
+                    [draw_number(0..kind_count)];
                 world.crash_node(other);
                 spawn_in(ROOT_PROCESS, async move {
                     run_neighbor(&world, &[other], kind, draw_duration(500..4000)).await;
@@ -157,13 +164,13 @@ impl FaultInjector {
     /// An operator command could remove a member of the majority.
     async fn check_majority(&self) {
         if let Ok(_guard) = self.min_history.try_lock()
-            && self.profile != Profile::Force
+            && !matches!(self.profile, Profile::Force | Profile::Forks)
         {
             check_intact_majority(&self.world).await;
         }
     }
 
-    /// Adds a read replica as a voter and removes a voter, while one voter may miss both changes.
+    /// Adds a read replica as a voter and removes a voter, while one voter may miss the addition.
     async fn replace_voter(&self) -> Option<()> {
         let world = &self.world;
         let _guard = self.min_history.try_lock().ok()?;
@@ -182,10 +189,13 @@ impl FaultInjector {
         tracing::info!(leader, added, removed, "FAULT: replace a voter");
         let addition = world.call_node(leader, |c| c.add_voter(added_address).boxed());
         addition.await?.ok()?;
-        let removal = world.call_node(leader, |c| {
-            c.remove_voters([removed_address].into()).boxed()
-        });
-        removal.await?.ok()?;
+        if draw_bool(0.7) {
+            world.faults.lock().stopped_nodes.clear();
+            world.end_faults();
+        }
+        remove_voters(world, leader, [removed_address].into())
+            .await?
+            .ok()?;
         world.replace_with_replica(removed);
         Some(())
     }
@@ -231,7 +241,7 @@ impl FaultInjector {
         let max_count = match self.profile {
             Profile::DiskLoss => world.settings.voter_count / 2,
             Profile::DiskLossAndMembership | Profile::Replacement => 1,
-            Profile::Membership | Profile::Force => 0,
+            Profile::Membership | Profile::Force | Profile::Forks => 0,
         };
         if self.unrecovered_nodes.len() >= max_count && !self.unrecovered_nodes.contains_key(&node)
         {
@@ -273,16 +283,11 @@ impl FaultInjector {
             let address = world.addresses[target].clone();
             let latest_history = world.checker.lock().get_latest_history();
             let is_forced = latest_history > 0 || *min_history > 0;
+            if profile == Profile::Forks && draw_bool(0.6) {
+                return force_at_random(&world, target).await;
+            }
             if profile == Profile::Force && !is_forced {
-                let started_at = get_elapsed().as_millis() as u64;
-                let result = world
-                    .call_node(target, |consensus| {
-                        consensus
-                            .force_new_history(crate::ForceMode::KeepWrites)
-                            .boxed()
-                    })
-                    .await;
-                tracing::info!(target, ?result, "FAULT: force");
+                let result = send_force(&world, target, ForceMode::KeepWrites).await;
                 *min_history = match result {
                     Some(Ok(forced)) if !forced.may_miss_acknowledged_writes => 0,
                     Some(Err(
@@ -290,7 +295,7 @@ impl FaultInjector {
                         | OperatorError::Refused(_)
                         | OperatorError::Unprepared,
                     )) => 0,
-                    _ => started_at,
+                    _ => 1,
                 };
                 return sleep(Duration::from_secs(2)).await;
             }
@@ -315,15 +320,17 @@ impl FaultInjector {
                 world
                     .call_node(leader, |consensus| consensus.add_voter(address).boxed())
                     .await
-            } else if matches!(profile, Profile::Membership | Profile::Force)
-                || voters.len() > 3
+            } else if matches!(
+                profile,
+                Profile::Membership | Profile::Force | Profile::Forks
+            ) || voters.len() > 3
                 || is_stable(&world, leader, 3)
             {
-                world
-                    .call_node(leader, |consensus| {
-                        consensus.remove_voters([address].into()).boxed()
-                    })
-                    .await
+                let mut addresses = BTreeSet::from([address]);
+                if voters.len() > 4 || (profile == Profile::Membership && draw_bool(0.5)) {
+                    addresses.extend(voters.iter().nth(draw_number(0..voters.len())).cloned());
+                }
+                remove_voters(&world, leader, addresses).await
             } else {
                 return;
             };
@@ -357,9 +364,13 @@ async fn run_random_faults(defect: Option<Defect>) -> String {
         Profile::Membership,
         Profile::Replacement,
         Profile::Force,
+        Profile::Forks,
     ];
     let profile = profiles[draw_number(0..profiles.len())];
-    let min_voter_count = if matches!(profile, Profile::Membership | Profile::Force) {
+    let min_voter_count = if matches!(
+        profile,
+        Profile::Membership | Profile::Force | Profile::Forks
+    ) {
         0
     } else {
         1
@@ -378,7 +389,7 @@ async fn run_random_faults(defect: Option<Defect>) -> String {
         requires_durable: false,
         // A forced node has no other node to fetch from, so its damaged data would be lost data.
         copy_damages: match profile {
-            Profile::Force => &[Damage::Graph],
+            Profile::Force | Profile::Forks => &[Damage::Graph],
             _ => &[Damage::Graph, Damage::Data],
         },
         defect,
@@ -399,8 +410,12 @@ async fn run_random_faults(defect: Option<Defect>) -> String {
     }
     world.faults.lock().stopped_nodes.clear();
     world.end_faults();
-    let min_history = *injector.min_history.lock().await;
+    let mut min_history = *injector.min_history.lock().await;
     world.end_faults();
+    if profile == Profile::Forks {
+        resolve_forks(&world).await;
+        min_history = u64::MAX;
+    }
     world.check_recovery(min_history).await;
     format!("{:?}", world.outcomes.lock())
 }

@@ -52,6 +52,15 @@ pub enum Defect {
     LeadAtAnotherAddress,
     /// A directory at another address counts as a witness.
     TrustMovedDirectories,
+    /// A start does not see the marker of a pending force.
+    CompletePendingForce,
+    /// A force supersedes each earlier one, as if a clock ordered them.
+    SupersedeSiblings,
+    ForceWithoutComparison,
+    /// A leader does not announce itself to first voters that were removed.
+    ForgetFormerVoters,
+    /// `VOTER REMOVE` takes an unreachable voter to be caught up.
+    RemoveWithoutAllVoters,
 }
 
 #[derive(Clone, Copy, Debug)]

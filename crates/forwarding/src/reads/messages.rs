@@ -16,6 +16,8 @@ pub struct ForwardedRead {
     pub request: EncodedRequest,
     pub is_transaction: bool,
     pub min_position: Position,
+    /// The client's own `MIN`, which must be a position of the answering node's history.
+    pub client_min_position: Position,
     /// From the read's arrival to that of the newest input of its connection.
     pub pipeline_wait: Duration,
 }

@@ -88,6 +88,7 @@ impl DeferredReads {
                     request: encode_request(&read.request.encoded, requester.get_resp_version()),
                     is_transaction: matches!(read.request.shape, ReplyShape::Exec { .. }),
                     min_position: min_position.max(read.request.min_position.unwrap_or_default()),
+                    client_min_position: read.request.min_position.unwrap_or_default(),
                     pipeline_wait: read.arrival.pipeline_wait,
                 }),
                 Some(error) if reads.is_empty() => {

@@ -118,7 +118,9 @@ impl BatchRequester {
             }
             (self.version, self.pipeline_wait) =
                 (get_resp_version(&read.request), read.pipeline_wait);
-            match parse_read(read) {
+            match (server.node.check_position(read.client_min_position))
+                .and_then(|()| parse_read(read))
+            {
                 Ok(mut request) => {
                     execute_reads(server, self, &mut request).await?;
                     if let Some(ReadCommand::Search(search)) = request.reads.pop() {

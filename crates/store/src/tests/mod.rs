@@ -4,7 +4,6 @@ mod commands;
 mod evacuation;
 mod expiry;
 pub(crate) mod fixture;
-mod forced_positions;
 mod graph_timeout;
 mod index_lifecycle;
 mod limits;
