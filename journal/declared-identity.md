@@ -52,6 +52,17 @@ All have one cause: an address, a flag or a timely answer stood for an identity.
 - Two clusters with one name and one password, or two unnamed ones on one machine, can capture each
   other's empty nodes. The seed majority used to prevent some of that.
 
+## What failed
+
+- Deleting the rule by which a moved directory stood for its former address also stopped the unnamed lone
+  primary on a new port, since its log names no running witness. The planted defect `LeadAtAnotherAddress`
+  showed that, by causing no violation.
+- An unnamed lone primary that started at a former voter's address of another unnamed cluster was demoted
+  in 1 of 3 runs under load. The probe arrived before its first commit, and the answer to its `Join` after it.
+  A lone primary's first entry now binds it, and a node compares the cluster ids again before it obeys.
+- Seed 614 of the first 900 failed: a second cluster with the *same* name made read replicas of voters that
+  had not received `INIT` yet. That is the cost above, so this fault now ends once a node is empty.
+
 ## Planted defects
 
 Each is planted at a seam of the simulation, and a scripted scenario must fail with a safety violation.

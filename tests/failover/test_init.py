@@ -99,9 +99,15 @@ def test_name_the_voter_that_prevents_init(cluster: Cluster) -> None:
     first, second, third = voters = create_voters(cluster, 3)
     first.start()
     second.start(cluster_name="shoop")
-    reply = try_init(first)
-    assert third.address in reply
-    assert "--cluster-name shoop" in reply
+
+    def has_name_in_refusal() -> bool:
+        """A probe that times out has another reason."""
+        reply = try_init(first)
+        assert second.address in reply
+        assert third.address in reply
+        return "--cluster-name shoop" in reply
+
+    wait_until(has_name_in_refusal, "the other name in the refusal")
 
     second.restart(cluster_name="shop")
     third.start(voters=f"{first.address},{third.address}")

@@ -135,8 +135,13 @@ impl PeerState {
 
     /// True if this node belongs to a cluster other than that of `history`.
     pub fn conflicts_with(&self, history: Option<History>) -> bool {
-        let both = self.known_commit.as_ref().zip(history);
-        both.is_some_and(|(commit, other)| commit.history.cluster_id != other.cluster_id)
+        // A lone primary's first entry needs no other node in order to be committed.
+        let lone_history = self
+            .history
+            .filter(|_| self.is_alone() && !self.is_restored);
+        let own = self.known_commit.as_ref().map(|commit| commit.history);
+        (own.or(lone_history).zip(history))
+            .is_some_and(|(own, other)| own.cluster_id != other.cluster_id)
     }
 
     /// True if this node knows of a forced failover that abandoned `history`.

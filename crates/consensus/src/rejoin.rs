@@ -242,6 +242,14 @@ impl Supervisor {
             Verdict::Forked => return self.fence_node(&own, leader).await.map(|()| String::new()),
             Verdict::Follow | Verdict::NotVoter => {
                 self.stop_session().await;
+                // The session of a new cluster may have committed its first entry since the request.
+                if context
+                    .read_peer_state()
+                    .await?
+                    .conflicts_with(leader.history)
+                {
+                    return Ok(String::new());
+                }
                 let update = context.update_durable_state(|state| {
                     let mut voters = leader.voters.clone();
                     if state.has_been_read_replica() {

@@ -109,7 +109,12 @@ async fn run_channel(network: TcpNetwork, address: String, mut calls: mpsc::Rece
                     tracing::debug!(address, %error, "consensus connection failed");
                 }
             }
-            Ok(Err(error)) => drop(first_call.reply.send(Err(error.to_string()))),
+            Ok(Err(error)) => {
+                let queued_calls = std::iter::from_fn(|| calls.try_recv().ok());
+                for call in [first_call].into_iter().chain(queued_calls) {
+                    drop(call.reply.send(Err(error.to_string())));
+                }
+            }
             Err(_) => drop(first_call),
         }
         while calls.try_recv().is_ok() {}
