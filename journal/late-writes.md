@@ -26,6 +26,10 @@ A connection can wait in the accept queue while its client times out.
 | Writers accept pending connections themselves | Exact, but the limit on clients and errors of `accept` would reach the write path. |
 | **Writers mark the end of the accept queue before they reply** | Exact. One `getsockopt` on the listener for each batch of writes, which replaces one on the client's socket for each pipeline, reads included. |
 
+The first version still lost 3% of its timed-out writes without TLS, but only with twelve runs of the pause test on four cores; one run with TLS had
+passed. tokio reports a socket that it has just registered as not ready, and the check took that for an empty socket, which moved the start of a new
+connection to its first poll. An empty socket now counts only after a read. The seeded test had accepted each connection at once, and now delays that.
+
 ## Dropped keys
 
 A dropped key now counts as a possible conflict. Alone, that would refuse the rest of two parallel `nc -N` imports after 28,000 keys. Keeping

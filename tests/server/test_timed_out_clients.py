@@ -221,6 +221,25 @@ def test_keep_the_later_write_of_client_that_timed_out_during_a_pause(
     assert primary.execute("HGET", "order", "state") == b"new"
 
 
+def test_keep_the_later_writes_of_clients_that_connected_during_a_pause(primary: Node) -> None:
+    keys = range(50)
+    with RawClient(primary.port) as later_client:
+        later_client.execute("PING")
+        primary.pause()
+        for key in keys:
+            with RawClient(primary.port) as client:
+                client.send_bytes(encode_request("HSET", key, "state", "old"))
+            later_client.send_bytes(encode_request("HSET", key, "state", "new"))
+        primary.resume()
+        assert all(later_client.read_reply() in (0, 1) for _ in keys)
+    # This connection is accepted after the others.
+    with RawClient(primary.port) as client:
+        client.execute("PING")
+    wait_for_close(primary)
+    primary.execute("HSET", "last", "field", "value")
+    assert {primary.execute("HGET", key, "state") for key in keys} == {b"new"}
+
+
 def test_refuse_an_overtaken_write_of_client_that_ended_only_tls(
     cluster: Cluster, tmp_path: Path
 ) -> None:

@@ -57,6 +57,8 @@ pub struct LateWriteCheck {
     has_input_ended: bool,
     /// The start of the first read since all input was last executed.
     first_read_time: Option<Instant>,
+    /// Set until the first input, which TLS may have taken from the socket during its handshake.
+    handshake_start: Option<Instant>,
     /// When the socket was last found empty, and the bytes read since.
     empty_time: Instant,
     backlog_bytes: usize,
@@ -78,7 +80,8 @@ impl LateWriteCheck {
             conflict_start: establishment_bound,
             open_time: establishment_bound,
             has_input_ended: false,
-            first_read_time: Some(now),
+            first_read_time: None,
+            handshake_start: Some(now),
             empty_time: establishment_bound,
             backlog_bytes: 0,
             last_input_time: now,
@@ -100,7 +103,8 @@ impl LateWriteCheck {
 
     /// `read_time` precedes the read, and a `byte_count` of 0 is the end of the input.
     pub fn record_input(&mut self, byte_count: usize, read_time: Instant) {
-        self.first_read_time.get_or_insert(read_time);
+        let earliest_read_time = self.handshake_start.take().unwrap_or(read_time);
+        self.first_read_time.get_or_insert(earliest_read_time);
         self.has_input_ended |= byte_count == 0;
         self.last_input_time = read_time;
         self.backlog_bytes += byte_count;

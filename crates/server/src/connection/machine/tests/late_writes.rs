@@ -80,9 +80,15 @@ fn submit_no_write_after_the_later_one_of_its_client() {
         let (mut unread_count, mut buffered_count) = (0, 0);
         let (mut is_closed, mut has_written_again) = (false, false);
         let mut must_read = false;
-        for _ in 0..60 {
+        // Until this step, only the client and the other writer run.
+        let accept_step = random.random_range(0..10);
+        for step in 0..60 {
             world.advance_clock(10u64.pow(random.random_range(0..8)));
-            match random.random_range(0..16) {
+            if step == accept_step {
+                world.check =
+                    LateWriteCheck::new(1, true, world.check.get_conflict_start(), world.now);
+            }
+            match random.random_range(0..if step < accept_step { 7 } else { 16 }) {
                 0..=2 if !is_closed => {
                     unread_count += 1;
                     world.status.unread_bytes += 40;
