@@ -25,7 +25,7 @@ const MAX_SHORT_BYTES: usize = 1 << 20;
 /// Long requests that run at once for each `holder` thread, if they wait for the disk.
 const DISK_READS_PER_THREAD: u32 = 4;
 /// Above the running reads of a node with 64 cores, each of which has one request.
-const MAX_UNFINISHED_COUNT: usize = 1024;
+const MAX_UNFINISHED_COUNT: usize = 2048;
 /// A healthy node trails another by less. It is half of the time after which a request is hedged.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(20);
 /// How long a request waits for a vector that this node has yet to apply: the lag of a ready node.

@@ -132,7 +132,7 @@ impl Search<'_> {
             reader.partition_index = partition_index;
             let mut rows = rows.iter().peekable();
             while rows.peek().is_some() {
-                reader.yield_lock();
+                reader.finish_step()?;
                 let last_key = first_matches
                     .peek()
                     .filter(|_| first_matches.len() == hit_count);

@@ -116,6 +116,16 @@ impl<'a> PartitionReader<'a> {
         })
     }
 
+    /// Lets `apply` and cheaper reads run. Fails if the read was cancelled.
+    #[inline]
+    pub fn finish_step(&mut self) -> Result<(), Interruption> {
+        self.yield_lock();
+        match self.is_cancelled {
+            true => Err(describe_cancellation().into()),
+            false => Ok(()),
+        }
+    }
+
     pub fn get_segment_count(&self) -> usize {
         self.get_index().map_or(0, FilterIndex::get_segment_count)
     }
@@ -200,10 +210,7 @@ impl MatchScan {
             if visit(&mut reader, self.segment_index - 1).is_break() {
                 return Ok(ControlFlow::Break(()));
             }
-            reader.yield_lock();
-            if reader.is_cancelled {
-                return Err(describe_cancellation().into());
-            }
+            reader.finish_step()?;
         }
         // An index that was dropped meanwhile reads as empty.
         plan.find_index(&reader.state)?;

@@ -6,6 +6,8 @@ use vecgraft_model::CommandError;
 /// The longest wait of a search without `TIMEOUT` on an overloaded node. At 70% load, the queue that
 /// it leaves drains in 170 ms.
 const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(50);
+/// The same for a search that has begun and changes its class. A refusal would waste its work.
+const MAX_STARTED_OVERLOAD_WAIT: Duration = Duration::from_millis(200);
 /// A search may wait for this share of its `TIMEOUT`. The rest is for its execution and its reply.
 const MAX_WAIT_SHARE: f64 = 0.8;
 /// A longer `TIMEOUT` sets no limit, because it may not fit an `Instant`.
@@ -14,7 +16,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 #[derive(Clone, Copy, Debug)]
 enum Limit {
     /// A search without `TIMEOUT`.
-    OverloadWait,
+    OverloadWait(Duration),
     Timeout(Duration),
     Unlimited,
 }
@@ -29,11 +31,19 @@ impl Deadline {
     /// `timeout` is the `TIMEOUT` option, in which zero sets no limit.
     pub fn new(start_time: Instant, timeout: Option<Duration>) -> Self {
         let limit = match timeout {
-            None => Limit::OverloadWait,
+            None => Limit::OverloadWait(MAX_OVERLOAD_WAIT),
             Some(timeout) if timeout.is_zero() || timeout > MAX_TIMEOUT => Limit::Unlimited,
             Some(timeout) => Limit::Timeout(timeout),
         };
         Self { start_time, limit }
+    }
+
+    /// Returns the deadline for waiting again, after the read has begun.
+    pub fn extend_for_started_read(mut self) -> Self {
+        if let Limit::OverloadWait(max_wait) = &mut self.limit {
+            *max_wait = MAX_STARTED_OVERLOAD_WAIT;
+        }
+        self
     }
 
     pub fn compute_wait(&self, turn_time: Instant) -> Duration {
@@ -45,7 +55,7 @@ impl Deadline {
         let wait = self.compute_wait(turn_time);
         let wait_ms = wait.as_millis();
         Err(CommandError::Timeout(match self.limit {
-            Limit::OverloadWait if is_overloaded && wait > MAX_OVERLOAD_WAIT => format!(
+            Limit::OverloadWait(max_wait) if is_overloaded && wait > max_wait => format!(
                 "the node is overloaded, and this search would wait {wait_ms} ms: retry later, or add a replica"
             ),
             Limit::Timeout(timeout) if wait > timeout.mul_f64(MAX_WAIT_SHARE) => format!(
@@ -60,7 +70,7 @@ impl Deadline {
     pub fn get_end_time(&self) -> Option<Instant> {
         match self.limit {
             Limit::Timeout(timeout) => Some(self.start_time + timeout),
-            Limit::OverloadWait | Limit::Unlimited => None,
+            Limit::OverloadWait(_) | Limit::Unlimited => None,
         }
     }
 

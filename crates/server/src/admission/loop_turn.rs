@@ -53,7 +53,9 @@ impl Ticket<'_> {
                 _turn: None,
             });
         }
-        let turn = self.wait_in_queue(&self.event_loop.turn_queue, 1).await?;
+        let turn = self
+            .wait_in_queue(&self.event_loop.turn_queue, 1, self.deadline)
+            .await?;
         if SEARCH_BUDGET.get().is_zero() {
             let poll_start_time = Instant::now();
             task::yield_now().await;
@@ -70,6 +72,7 @@ impl Ticket<'_> {
 
     /// Waits until the event loop may begin one more search that can be suspended.
     pub async fn wait_for_stack(&self) -> Result<Turn, CommandError> {
-        self.wait_in_queue(&self.event_loop.stack_queue, 1).await
+        self.wait_in_queue(&self.event_loop.stack_queue, 1, self.deadline)
+            .await
     }
 }

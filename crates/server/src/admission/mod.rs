@@ -2,13 +2,14 @@
 //! reasons and the measurements.
 //!
 //! ```text
-//! search ─► ticket ─► turn of its event loop ── too long ──────┐
+//! search ─► ticket ─► turn of its event loop ── too long ────────┐
 //!                └──► pool: cheap class ── 2 ms of CPU time ──► medium class ── 32 ms ─► long class
 //! ```
 //!
 //! Invariants: only a search is refused, only with `TIMEOUT`, and only if it has that option or the
 //! node is overloaded. A read never waits in a queue behind one of a costlier class.
 
+mod cost_class;
 mod deadline;
 mod load;
 mod loop_turn;
@@ -19,6 +20,7 @@ mod queue;
 mod simulation;
 mod ticket;
 
+pub use cost_class::CostClass;
 pub use load::{ClientWork, sample_load};
-pub use pool::{CostClass, ReadPool};
+pub use pool::ReadPool;
 pub use ticket::{Admission, Arrival, Ticket};

@@ -1,8 +1,8 @@
 //! Runs the reads that may be long, or may block, on threads of their own.
 //!
-//! A request says little about its cost, so a read's class is given by the CPU time that it has used.
 //! Each class has a queue and permits for all cores, and pauses while cheaper reads need those cores.
 
+use super::cost_class::CostClass;
 use super::deadline::Deadline;
 use super::queue::{ReadQueue, Turn};
 use super::ticket::{Admission, Ticket};
@@ -25,35 +25,12 @@ const PERMITS_PER_CORE: u32 = 4;
 const MAX_PARKED_PER_CORE: u32 = 16;
 /// A running read is scheduled again after this time, at the end of its current step.
 const SCHEDULING_INTERVAL: Duration = Duration::from_micros(100);
-/// A pause doubles between these bounds while the cores stay occupied, because each costs two thread switches.
+/// A pause doubles from this while the cores stay occupied, because each costs two thread switches.
 const MIN_PAUSE: Duration = Duration::from_micros(250);
-const MAX_PAUSE: Duration = Duration::from_millis(4);
-/// After a pause, a read runs for at least its length divided by this, so no class starves.
-const MAX_PAUSE_RATIO: u32 = 16;
 /// A parked read then gives up its thread, which a read with a turn needs if the process can start no other.
 const MAX_PARKING_TIME: Duration = Duration::from_secs(3);
 /// How long a parked read can outlast its client.
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum CostClass {
-    Cheap,
-    Medium,
-    Long,
-}
-
-impl CostClass {
-    const COUNT: usize = 3;
-
-    /// Returns the CPU time at which a read leaves this class, and the class that it enters.
-    fn get_limit(self) -> Option<(Duration, Self)> {
-        match self {
-            Self::Cheap => Some((Duration::from_millis(2), Self::Medium)),
-            Self::Medium => Some((Duration::from_millis(32), Self::Long)),
-            Self::Long => None,
-        }
-    }
-}
 
 struct ClassState {
     queue: ReadQueue,
@@ -120,7 +97,11 @@ impl ReadPool {
     ) -> Result<PoolTurn, CommandError> {
         let permit_count = if may_block { 1 } else { PERMITS_PER_CORE };
         let queue = &self.classes[class as usize].queue;
-        let turn = ticket.wait_in_queue(queue, permit_count).await?;
+        let deadline = match class {
+            CostClass::Cheap => ticket.deadline,
+            _ => ticket.deadline.extend_for_started_read(),
+        };
+        let turn = ticket.wait_in_queue(queue, permit_count, deadline).await?;
         Ok(PoolTurn {
             class,
             permit_count,
@@ -134,13 +115,14 @@ impl ReadPool {
         self: &Arc<Self>,
         ticket: &Ticket<'_>,
         turn: PoolTurn,
+        is_knn: bool,
         read: impl FnOnce() -> Output + Send + 'static,
     ) -> Result<Result<Output, CostClass>, CommandError> {
-        let (pool, deadline) = (self.clone(), ticket.deadline);
+        let (pool, deadline) = (self.clone(), ticket.deadline.extend_for_started_read());
         let cancellation = CancellationGuard::default();
         let job = cancellation.wrap_read(move |(): &()| {
             let (mut scheduler, output) =
-                run_scheduled(PoolScheduler::new(pool, deadline, turn), read);
+                run_scheduled(PoolScheduler::new(pool, deadline, turn, is_knn), read);
             scheduler.record_busy_time();
             scheduler.turn.map(|_| output).ok_or(scheduler.class)
         });
@@ -168,30 +150,30 @@ struct PoolScheduler {
     pool: Arc<ReadPool>,
     deadline: Deadline,
     class: CostClass,
+    is_knn: bool,
     permit_count: u32,
     /// `None` once the read must begin again.
     turn: Option<Turn>,
     start_cpu_time: Duration,
     /// When the read last began or continued to run.
     resume_time: Instant,
-    next_scheduling_time: Instant,
     pause_duration: Duration,
     /// The read cannot reach the limit of its class earlier. Reading the CPU time is a system call.
     next_cpu_check_time: Instant,
 }
 
 impl PoolScheduler {
-    fn new(pool: Arc<ReadPool>, deadline: Deadline, turn: PoolTurn) -> Self {
+    fn new(pool: Arc<ReadPool>, deadline: Deadline, turn: PoolTurn, is_knn: bool) -> Self {
         let now = Instant::now();
         Self {
             pool,
             deadline,
             class: turn.class,
+            is_knn,
             permit_count: turn.permit_count,
             turn: Some(turn.turn),
             start_cpu_time: read_thread_cpu_time(),
             resume_time: now,
-            next_scheduling_time: now + SCHEDULING_INTERVAL,
             pause_duration: Duration::ZERO,
             next_cpu_check_time: now,
         }
@@ -206,7 +188,8 @@ impl PoolScheduler {
 
     fn update_class(&mut self) {
         let is_check_due = self.resume_time >= self.next_cpu_check_time;
-        let Some((max_cpu_time, next_class)) = self.class.get_limit().filter(|_| is_check_due)
+        let Some((max_cpu_time, next_class)) =
+            self.class.get_limit(self.is_knn).filter(|_| is_check_due)
         else {
             return;
         };
@@ -251,7 +234,9 @@ impl PoolScheduler {
             self.pause_duration /= 2;
             return;
         }
-        self.pause_duration = (2 * self.pause_duration).clamp(MIN_PAUSE, MAX_PAUSE);
+        self.pause_duration = (2 * self.pause_duration)
+            .max(MIN_PAUSE)
+            .min(self.class.get_max_pause());
         let paused_count = &pool.classes[self.class as usize].paused_permit_count;
         paused_count.fetch_add(self.permit_count, Relaxed);
         std::thread::sleep(self.pause_duration);
@@ -261,7 +246,7 @@ impl PoolScheduler {
 
 impl ReadScheduler for PoolScheduler {
     fn is_due(&self) -> bool {
-        self.turn.is_some() && Instant::now() >= self.next_scheduling_time
+        self.turn.is_some() && self.resume_time.elapsed() >= SCHEDULING_INTERVAL
     }
 
     fn schedule_read(&mut self) -> bool {
@@ -271,8 +256,6 @@ impl ReadScheduler for PoolScheduler {
             self.pause_for_cheaper_reads();
         }
         self.resume_time = Instant::now();
-        self.next_scheduling_time =
-            self.resume_time + SCHEDULING_INTERVAL.max(self.pause_duration / MAX_PAUSE_RATIO);
         self.turn.is_some()
     }
 }

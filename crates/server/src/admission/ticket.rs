@@ -91,7 +91,7 @@ impl Admission {
     ) -> Result<Ticket<'_>, CommandError> {
         let (now, mut ticket) = (Instant::now(), self.admit_read(loop_index));
         ticket.deadline = Deadline::new(now - arrival.pipeline_wait, timeout);
-        ticket.check_wait(now)?;
+        ticket.check_wait(ticket.deadline, now)?;
         let (counters, count) = (
             &ticket.event_loop.counters,
             1 + arrival.backlog_count as u64,
@@ -208,26 +208,24 @@ impl Ticket<'_> {
         &self,
         queue: &ReadQueue,
         permit_count: u32,
+        deadline: Deadline,
     ) -> Result<Turn, CommandError> {
         if let Some(turn) = queue.try_take_turn(permit_count) {
             return Ok(turn);
         }
-        self.check_wait(Instant::now() + queue.estimate_delay())?;
+        self.check_wait(deadline, Instant::now() + queue.estimate_delay())?;
         let turn = self
             .run_until_deadline(queue.wait_for_turn(permit_count))
             .await?;
-        self.check_wait(Instant::now()).map(|()| turn)
+        self.check_wait(deadline, Instant::now()).map(|()| turn)
     }
 
-    fn check_wait(&self, turn_time: Instant) -> Result<(), CommandError> {
-        let (counters, wait) = (
-            &self.event_loop.counters,
-            self.deadline.compute_wait(turn_time),
-        );
+    fn check_wait(&self, deadline: Deadline, turn_time: Instant) -> Result<(), CommandError> {
+        let (counters, wait) = (&self.event_loop.counters, deadline.compute_wait(turn_time));
         counters
             .max_wait_us
             .fetch_max(wait.as_micros() as u64, Relaxed);
-        let result = (self.deadline).check_wait(turn_time, self.admission.is_overloaded());
+        let result = deadline.check_wait(turn_time, self.admission.is_overloaded());
         result.inspect_err(|_| _ = counters.refused_count.fetch_add(1, Relaxed))
     }
 }

@@ -187,7 +187,7 @@ async fn build_replies(
         (Executor::Coroutine, [ReadCommand::Search(search)]) => {
             match try_suspended_search(&server.node, requester, ticket, search).await? {
                 Some(result) => return Ok(charge_result(result)?),
-                None => CostClass::Medium,
+                None => CostClass::MediumKnn,
             }
         }
         (Executor::Pool(class), _) => class,
@@ -231,7 +231,7 @@ fn try_search_inline(
                 Ok(None)
             }
             Ok(()) => Ok(Some(CostClass::Cheap)),
-            Err(error) if error.is_loading() => Ok(Some(CostClass::Medium)),
+            Err(error) if error.is_loading() => Ok(Some(CostClass::MediumKnn)),
             Err(error) => Err(error),
         }
     })

@@ -71,12 +71,13 @@ async fn read_on_pool(
         &server.read_pool,
         server.event_loops.len() * SPARE_CONTEXTS_PER_CORE,
     );
+    let is_knn = matches!(&reads[..], [ReadCommand::Search(search)] if search.knn.is_some());
     loop {
         let may_block = server.node.get_serving_store()?.may_block_on_vectors();
         let turn = pool.wait_for_turn(ticket, class, may_block);
         let turn = requester.wait_for(WaitReason::Queue, turn).await??;
         let (node, reads) = (server.node.clone(), reads.clone());
-        let mut job = pin!(pool.run_read(ticket, turn, move || {
+        let mut job = pin!(pool.run_read(ticket, turn, is_knn, move || {
             charge_result(read_with_scratch(
                 &*node.get_serving_store()?,
                 &reads,

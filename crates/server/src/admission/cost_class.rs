@@ -1,0 +1,46 @@
+//! The classes through which a read on the pool descends as it uses CPU time.
+//!
+//! A request says little about its cost, so every read begins in the same class. Later, `KNN` searches
+//! have classes of their own: a few of every hundred are hard, and one that waited behind scans of all
+//! documents would block the rest of its pipeline.
+
+use std::time::Duration;
+
+const MAX_CHEAP_CPU_TIME: Duration = Duration::from_millis(2);
+const MAX_MEDIUM_CPU_TIME: Duration = Duration::from_millis(32);
+
+/// In the order of their priority.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum CostClass {
+    Cheap,
+    MediumKnn,
+    LongKnn,
+    MediumScan,
+    LongScan,
+}
+
+impl CostClass {
+    pub(super) const COUNT: usize = Self::LongScan as usize + 1;
+
+    /// Returns the CPU time at which a read leaves this class, and the class that it enters.
+    pub(super) fn get_limit(self, is_knn: bool) -> Option<(Duration, Self)> {
+        match self {
+            Self::Cheap if is_knn => Some((MAX_CHEAP_CPU_TIME, Self::MediumKnn)),
+            Self::Cheap => Some((MAX_CHEAP_CPU_TIME, Self::MediumScan)),
+            Self::MediumKnn => Some((MAX_MEDIUM_CPU_TIME, Self::LongKnn)),
+            Self::MediumScan => Some((MAX_MEDIUM_CPU_TIME, Self::LongScan)),
+            Self::LongKnn | Self::LongScan => None,
+        }
+    }
+
+    /// Returns the longest pause for reads of higher priority. A read runs after each, so none starves.
+    pub(super) fn get_max_pause(self) -> Duration {
+        Duration::from_micros(match self {
+            Self::Cheap => 0,
+            Self::MediumKnn => 250,
+            Self::LongKnn => 1000,
+            Self::MediumScan => 4000,
+            Self::LongScan => 8000,
+        })
+    }
+}
