@@ -126,3 +126,14 @@ def test_answer_batches_that_arrive_during_a_pause(node: Node) -> None:
             time.sleep(0.05)
         node.resume()
         assert all(client.read_reply() == SLOW_REPLY for client in clients for _ in range(40))
+
+
+def test_answer_a_long_knn_search_while_scans_fill_the_pool(node: Node) -> None:
+    query = '("a b"|"d e")=>[KNN 1 @v $q]'
+    with open_clients(node, 8) as clients:
+        for client in clients:
+            client.send_bytes(encode_request(*ENDLESS_SEARCH))
+        wait_for_read_progress(node)
+        reply = node.execute("FT.SEARCH", "i", query, "NOCONTENT", "PARAMS", 2, "q", bytes(4))
+        assert reply == SLOW_REPLY
+        assert select.select([client.socket for client in clients], [], [], 0)[0] == []

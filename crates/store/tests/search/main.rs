@@ -7,3 +7,4 @@ mod pinned_links;
 mod recall;
 mod reference;
 mod replies;
+mod scheduling;
