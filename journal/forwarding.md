@@ -1,0 +1,60 @@
+# Forwarding and the router
+
+**Problem.** Clients keep their connections. With redis-py's Sentinel pool, two new replicas served 0 searches/s. Commit 7eba2d3 had a router and
+forwarding, but its router applied a write twice, checked no cluster identity, and bypassed the write gate, the late-write check and the reply budget.
+This design keeps its unit of work, a batch of up to 16 reads with one in flight for each connection, and its hedging on silence. The rest is new.
+Unless a figure is given, the other options below were rejected by reasoning and not built.
+
+## What crosses a link
+
+| Option | Why not, or why |
+|---|---|
+| A connection with a buffer for a socket, as in 7eba2d3 | The rules against resends then run twice, and encoded `READONLY` and `LOADING` pass through to clients. |
+| Parsed commands and typed replies | Every command type becomes part of the wire format, and the router encodes each hit. |
+| **The client's bytes, and encoded replies with typed errors** | The client's own connection adds `WITHPOSITION`, builds the `EXEC` array and decides about resends. The receiver parses again. |
+
+7eba2d3 joined each event loop to each event loop, and needed dialing on demand, two limits and borrowed links to bound that. Here each loop of the sender has one
+link to each node. The receiving loop runs a batch itself if it is idle, and otherwise hands it to its least loaded sibling. So a light load crosses no thread,
+and a router with two loops can fill a node with 64.
+
+## Writes
+
+A timed-out client closes and writes again, perhaps through another router. Only the primary sees both writes, and only the first router sees the close.
+
+| Option | Why not, or why |
+|---|---|
+| Check on the router only | It misses the other paths, and a write that is delayed on the link. |
+| A link for each client | The primary's connections and handshakes grow with the clients of all routers. |
+| Send the time of the router's look at the socket, in the primary's clock | It needs a mapping of clocks, and a write to a paused primary has an unknown outcome. |
+| **The primary holds the write, and the router confirms it** | It costs a round trip, for all waiting writes together. An unconfirmed write is known not to be applied, so it can wait for the next primary. It replaces the barrier and the table of fences. |
+
+The primary asks again if another connection has written a key since it last asked. Repeating that without a bound starves a hot key: at 50,000 Zipf writes/s
+and a round trip of 2 ms, the hottest key would pass about once in 1,000 rounds (computed). Reserving the key would be exact, but would make direct writers wait for a
+router. So the second timely confirmation is accepted. What remains is a client that times out and writes again during the one-way trip of that confirmation, on a key
+that a third connection also writes. A FIN that is delayed as long has the same effect on a direct connection.
+
+A new link carries a higher epoch, which ends the old one under the lock of its submissions. So no timeout decides the order of a router's writes.
+
+## Choosing a node
+
+The cost is the latency of a read, times one plus the reads in flight for each core, plus 3 ms for a follower and 6 ms for the primary.
+In the seeded simulation, four independent senders load replicas of 1, 1, 2, 4 and 16 cores to 90% at a p99 below 15 search times.
+
+- The wait for a position is averaged apart, and charged only to reads that need it. Otherwise one writing connection would drive all others off the replicas.
+- **Wrong guess: a node that is behind should be skipped for the rest of the batch.** In an overloaded fault run, routed searches had a p99 of 3.4 to 4.1 s, like the primary's
+  own, beside 0.4 s on the replicas. A read on the primary gives its connection the newest position, so after trying each replica once it returned to the primary. Now it keeps waiting
+  on replicas while that is cheaper. That run also had connections that alternate writes and searches, so the share of this cause was not isolated.
+- A node that has not answered yet has no latency sample. Once it has more reads than cores, the time since its last reply counts as its latency.
+
+## Forwarding
+
+A forwarded answer could have been allowed any position above its connection's. But P4 is a promise of the node, across connections, and a search on the primary
+must see every acknowledged write. So the answer's position lies between the node's own at the request and at the reply. The price is that one of the two nodes waits for the other's lag.
+
+A busy node keeps links to 8 peers and polls 4 further random ones, which replace a peer that is 0.25 more utilized. Voters are candidates only beside at most four other
+read replicas, which bounds their connections. A router polls every node itself, ten times a second, and takes the list of addresses from a read replica.
+
+## Tests of a lone primary, through a router
+
+Running the existing tests of connections against a router found three defects that the router's own tests had missed: a write started although its client had left while an
+earlier read waited for data; a large reply was charged twice; and `INFO` showed a position below that of the preceding read.
