@@ -20,7 +20,7 @@ Dataset = list[np.ndarray]
 
 
 def normalize_rows(rows: np.ndarray) -> np.ndarray:
-    return rows / np.linalg.norm(rows, axis=1, keepdims=True)
+    return np.asarray(rows / np.linalg.norm(rows, axis=1, keepdims=True))
 
 
 def sample_directions(count: int, dimension: int) -> np.ndarray:
@@ -59,7 +59,7 @@ def generate_groups(
 
     groups = np.repeat(np.arange(group_count), [large[1]] * large[0] + [small[1]] * small[0])
     groups = groups[::order] if order else random.permutation(groups)
-    group_norms = np.exp(random.uniform(*np.log(norms), group_count))
+    group_norms = np.exp(random.uniform(np.log(norms[0]), np.log(norms[1]), group_count))
     long_norms = group_norms[groups] * random.lognormal(0, norm_jitter, len(groups))
     vectors = sample_members(groups) * np.where(groups < large[0], long_norms, 1)[:, None]
     queries = weight * sample_members(random.integers(large[0], group_count, QUERY_COUNT))
@@ -123,6 +123,14 @@ def generate_topics(
     return [vectors, queries, normalize_rows(queries + sample_rows(QUERY_COUNT))]
 
 
+def generate_isolated(spread: float = 0.1, dimension: int = 32) -> Dataset:
+    """Queries: between one of 400 isolated vectors and one of 400 clusters."""
+    centers, isolated = random.standard_normal((2, 400, dimension))
+    members = np.tile(centers, (60, 1)) + spread * random.standard_normal((24_000, dimension))
+    queries = 0.55 * np.tile(isolated, (2, 1)) + 0.45 * random.choice(centers, 800)
+    return [np.vstack([members, isolated]), queries]
+
+
 def read_embeddings(
     zero_count: int = 0, long_group_count: int = 0, deviation: float = 0
 ) -> Dataset:
@@ -165,6 +173,13 @@ GENERATORS: dict[str, Callable[[], Dataset]] = {
     "groups-loose-ip": partial(generate_groups, spread=0.6),
     "groups-equal-ip": partial(generate_groups, spread=0),
     "groups-single-ip": partial(generate_groups, large=(30_000, 1), norms=(2, 2)),
+    "groups-rare-ip": partial(generate_groups, (20_000, 1), (3000, 10), (2.5, 2.5), weight=9),
+    "loose-many-ip": partial(generate_groups, (20, 1000), (1500, 20), spread=0.6, dimension=96),
+    "loose-tiny-ip": partial(generate_groups, (20, 1000), (2000, 10), (2, 2), 1.0, 96, 3),
+    "loose-norm1.5-ip": partial(generate_groups, (20, 1000), (2000, 12), (1.5, 1.5), 0.7, 96, 2),
+    "loose-first-ip": partial(generate_groups, (100, 300), (1000, 12), (3, 3), 0.8, 96, 6, 1),
+    "center0.6-l2": partial(generate_groups, (1, 6000), (2500, 12), (0.6, 0.6), 100, weight=50),
+    "center0.8-l2": partial(generate_groups, (1, 6000), (2500, 12), (0.8, 0.8), 100, weight=50),
     "groups-tiny-ip": partial(generate_groups, small=(2000, 3)),
     "groups-24-ip": partial(generate_groups, dimension=24, norms=(1.7, 1.7)),
     "groups-384-ip": partial(
@@ -195,6 +210,7 @@ GENERATORS: dict[str, Callable[[], Dataset]] = {
     "price50-ip": partial(generate_prices, list(range(100, 600, 10)), (1, 30)),
     "prices-ip": partial(generate_prices, 100),
     "prices-large-ip": partial(generate_prices, 30, (3, 50)),
+    "isolated-l2": generate_isolated,
     "topics-ip": generate_topics,
     "topics-l2": generate_topics,
     "topics-norms0.1-ip": partial(generate_topics, 0.1),

@@ -1,4 +1,4 @@
-"""Searches whose traversal past a cluster is so wide that a scan replaces it."""
+"""Searches whose traversal past a cluster costs as much as a scan of a small index."""
 
 import time
 
@@ -11,7 +11,7 @@ from harness.search import build_knn_command, execute_commands
 DIMENSION = 24
 
 
-@pytest.mark.xfail(reason="the slack of a lifted traversal includes many clusters", strict=False)
+@pytest.mark.xfail(reason="the coarse traversal uses its whole budget", strict=False)
 def test_search_beside_clusters_faster_than_an_exact_search(primary: Node) -> None:
     random = np.random.default_rng(1)
     centers = random.standard_normal((100, DIMENSION))

@@ -18,6 +18,12 @@ thread_local! {
     static ENCODE_SCRATCH: RefCell<EncodeScratch> = RefCell::default();
 }
 
+/// Returns whether the center of the data is less than half as far from the vector of `code` as a query
+/// at `distance` is. Such a vector is near all queries.
+pub fn is_central(code: &[CodeLine], measure: Measure, distance: f32) -> bool {
+    CodeQuery::compute_center_distance(code, measure) < distance / 2.0
+}
+
 pub struct CodeTable {
     pub quantizer: Quantizer,
     pub quantizer_hash: u64,
@@ -25,7 +31,7 @@ pub struct CodeTable {
     pub missed_center: f32,
     lines: AtomicTable<CodeLine>,
     /// Estimates squared Euclidean distances from the zero vector.
-    origin_query: CodeQuery,
+    pub origin_query: CodeQuery,
 }
 
 impl CodeTable {

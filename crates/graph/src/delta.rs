@@ -52,6 +52,7 @@ impl Preamble {
         view.header = self.header;
         if let Some(entry_points) = &self.entry_points {
             view.entry_points = entry_points.as_slice().into();
+            view.norm_bands = Arc::default();
         }
         match &self.quantizer_change {
             Some(QuantizerChange::Begin(quantizer)) => {

@@ -4,20 +4,19 @@ use crate::code_digests::CodeDigests;
 use crate::codes::CodeTable;
 use crate::config::Config;
 use crate::header::{Header, hash_value};
+use crate::norm_bands::{NormBands, read_norms};
 use crate::plan::AuditQueue;
 use crate::rows::{FREE, LIVE, Rows};
 use crate::{GraphVersion, SlotCounts, SlotState, VectorSource};
 use arc_swap::ArcSwap;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use vecgraft_model::{NodeId, VectorOptions};
 
 /// One slot in this many may stay free, which bounds the mean scan for a free slot.
 const MAX_MEAN_FREE_GAP: u32 = 256;
 /// The entry points that are a uniform sample.
 pub(crate) const SAMPLED_POINT_COUNT: usize = 256;
-/// The first this many of them give the typical norm. Each plan reads their vectors.
-pub(crate) const NORM_SAMPLE_COUNT: usize = 3;
 
 /// All methods take `&self`. Searches, hints, `prepare_repairs` and `export_rows` may run at any
 /// time; the caller serializes `plan`, `apply`, `redo`, `verify` and `export_header` with each other
@@ -37,8 +36,10 @@ pub struct Graph {
 #[derive(Clone, Default)]
 pub(crate) struct View {
     pub header: Header,
-    /// The sampled points, followed by the long ones.
+    /// The sampled points, followed by the norm points.
     pub entry_points: Arc<[u32]>,
+    /// Caches `load_norm_bands`, by `is_pinned`. It is replaced together with `entry_points`.
+    pub norm_bands: Arc<[OnceLock<Arc<NormBands>>; 2]>,
     /// Absent while the graph is small, or if no quantizer is accurate enough.
     pub codes: Option<Arc<CodeTable>>,
     /// The table that is being filled to replace `codes`.
@@ -51,8 +52,9 @@ impl View {
         &self.entry_points[..self.entry_points.len().min(SAMPLED_POINT_COUNT)]
     }
 
-    /// Returns the nodes of the largest norms, if the metric is an inner product.
-    pub fn get_long_points(&self) -> &[u32] {
+    /// Returns the entry points that were chosen by norm. Only an inner-product field with unequal
+    /// norms has any.
+    pub fn get_norm_points(&self) -> &[u32] {
         &self.entry_points[self.get_sampled_points().len()..]
     }
 
@@ -86,6 +88,31 @@ impl Graph {
             code_digests: Mutex::default(),
             audit_queue: Mutex::default(),
         }
+    }
+
+    /// The first call for a list of entry points reads their vectors. Pinned searches must agree on
+    /// all nodes, so they use no result of another caller, whose source may give later vectors.
+    pub(crate) fn load_norm_bands(
+        &self,
+        view: &View,
+        is_pinned: bool,
+        vectors: &dyn VectorSource,
+    ) -> Arc<NormBands> {
+        let cache = &view.norm_bands[usize::from(is_pinned)];
+        if let Some(bands) = cache.get() {
+            return bands.clone();
+        }
+        // A read can suspend a search, so it must not happen within `get_or_init`.
+        let norms = read_norms(self.config.format, &view.entry_points, vectors);
+        let bands = Arc::new(NormBands::new(
+            &view.entry_points,
+            view.get_sampled_points().len(),
+            norms,
+        ));
+        if !vectors.has_failed() {
+            cache.get_or_init(|| bands.clone());
+        }
+        bands
     }
 
     pub fn get_counts(&self) -> SlotCounts {

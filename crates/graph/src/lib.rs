@@ -18,6 +18,7 @@ mod error;
 mod graph;
 mod header;
 mod history;
+mod norm_bands;
 mod plan;
 mod rows;
 mod search;
@@ -35,9 +36,9 @@ pub use plan::{
     RepairStep, Training,
 };
 pub use rows::SlotState;
-pub use search::filtered::NodeFilter;
 pub use search::{
-    Neighbor, Ranking, SearchCosts, SearchMethod, SearchQuery, SearchScratch, SearchWork,
+    Neighbor, NodeFilter, Ranking, SearchCosts, SearchMethod, SearchQuery, SearchScratch,
+    SearchWork,
 };
 pub use snapshot::{CapturedHeader, CodeSection};
 pub use source::VectorSource;

@@ -83,6 +83,7 @@ impl Graph {
         let view = View {
             header,
             entry_points: entry_points.into(),
+            norm_bands: Arc::default(),
             codes: codes?,
             next_codes: next_codes?,
         };

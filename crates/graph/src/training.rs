@@ -3,11 +3,11 @@
 //!
 //! Like a search, this takes no lock: a concurrent delta can only change the sample.
 
+use crate::codes::is_central;
 use crate::config::Config;
 use crate::delta::QuantizerChange;
 use crate::graph::View;
 use crate::header::TrainingState;
-use crate::search::hubs::is_central;
 use crate::source::collect_vectors;
 use crate::{Graph, VectorSource};
 use hashbrown::HashSet;

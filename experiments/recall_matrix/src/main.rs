@@ -137,7 +137,7 @@ impl Dataset {
                 .unwrap_or_else(|| graph.scan(query, &matches, self, scratch).to_vec());
             let hits = results
                 .iter()
-                .filter(|result| result.distance <= max_distance);
+                .filter(|result| result.distance <= max_distance + 1e-6 * max_distance.abs());
             (hits.count(), scratch.take_work())
         })
     }

@@ -7,14 +7,16 @@
 //! Invariant: like a hint, a finding only proposes a link, and `plan` checks both of its ends.
 
 use super::batch::Batch;
-use super::entry_points::{LongVectorTest, list_central_nodes};
+use super::candidates::CandidateFinder;
+use super::entry_points::list_central_nodes;
+use super::hubs::{HubProbe, HubSearch};
 use super::links::{WORKSPACE, Workspace};
+use super::norm_points::NormPointTest;
 use super::repair::{has_central_link, is_sparse_row};
 use crate::graph::View;
 use crate::header::LinkCheck;
 use crate::rows::mix_bits;
 use crate::search::beam::BeamLimits;
-use crate::search::hubs::{HubProbe, HubSearch};
 use crate::search::probe::{ExactProbe, Probe};
 use crate::search::traversal::Traversal;
 use crate::source::collect_vectors;
@@ -40,8 +42,8 @@ const TASK_NODE_COUNT: usize = 8;
 pub enum Finding {
     /// A search for `target` expanded `sources`, nearest first, and none of them links to it.
     MissingLink { target: u32, sources: Vec<u32> },
-    /// The node is longer than an entry point that was chosen for its length.
-    LongVector(u32),
+    /// The node should be a norm point, and is no entry point.
+    NormPoint(u32),
     /// The node lies at the center of the data, and no entry point does.
     CentralVector(u32),
     /// In a graph from an earlier release, a sparse row links to a hub or its node is not found.
@@ -103,17 +105,17 @@ impl Graph {
             return Vec::new();
         }
         let view = self.view.load_full();
-        let long_vector_test = LongVectorTest::new(self, &view, vectors);
+        let norm_point_test = NormPointTest::new(self, &view, vectors);
         let audit_task = |nodes: &[NodeId], workspace: &mut Workspace| {
             let bytes = collect_vectors(vectors, nodes);
             let mut findings = Vec::new();
             for (node, vector) in (nodes.iter()).zip(bytes.chunks(bytes.len() / nodes.len())) {
-                let scratch = &mut workspace.finder.search;
+                let finder = &mut workspace.finder;
                 let target = node.0;
                 let is_pinned = |&source: &u32| self.rows.get_pinned_link(source).is_some();
                 let mut sources = None;
                 for attempt in ATTEMPTS {
-                    sources = self.list_sources(&view, target, vector, attempt, vectors, scratch);
+                    sources = self.list_sources(&view, target, vector, attempt, vectors, finder);
                     if !(sources.as_ref()).is_some_and(|sources| sources.iter().all(is_pinned)) {
                         break;
                     }
@@ -125,8 +127,12 @@ impl Graph {
                     findings.push(Finding::SuspectRow(target));
                 }
                 findings.extend(sources.map(|sources| Finding::MissingLink { target, sources }));
-                if long_vector_test.is_long(vector) && !view.entry_points.contains(&node.0) {
-                    findings.push(Finding::LongVector(node.0));
+                if norm_point_test
+                    .as_ref()
+                    .is_some_and(|test| test.is_candidate(target, vector))
+                    && !view.entry_points.contains(&node.0)
+                {
+                    findings.push(Finding::NormPoint(node.0));
                 }
             }
             findings
@@ -148,15 +154,16 @@ impl Graph {
         vector: &[u8],
         (width, bypasses_hubs): (usize, bool),
         vectors: &dyn VectorSource,
-        scratch: &mut SearchScratch,
+        finder: &mut CandidateFinder,
     ) -> Option<Vec<u32>> {
         let (rows, limits) = (self.read_rows(None), BeamLimits::from_width(width));
+        let (scratch, hub_search) = (&mut finder.search, &mut finder.hub_search);
+        hub_search.clear_search();
         self.prepare_query(view, vector, self.config.metric, scratch);
         let SearchScratch {
             code,
             exact: scratch,
             traversal,
-            hub_search,
             ..
         } = scratch;
         let own_distance = scratch.query.compute_distance(vector);
@@ -267,7 +274,7 @@ impl Graph {
             traversal.seed_from_entry_points(probe, view.get_sampled_points());
         }
         if !probe.has_reached_target {
-            let long_points = entry_view.map_or(&[][..], View::get_long_points);
+            let long_points = entry_view.map_or(&[][..], View::get_norm_points);
             traversal.traverse_links(probe, self.read_rows(None), limits, None);
             traversal.resume_from_entry_points(probe, self.read_rows(None), long_points, None);
         }

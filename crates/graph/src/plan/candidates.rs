@@ -2,12 +2,12 @@
 //! cannot reach yet by comparing with each.
 
 use super::batch::{Batch, Endpoint};
+use super::hubs::{HubProbe, HubSearch};
 use super::new_points::NewPointScan;
 use super::ties::{SeparatingProbe, is_tie};
 use crate::SearchScratch;
 use crate::search::RowReader;
 use crate::search::beam::BeamLimits;
-use crate::search::hubs::{HubProbe, HubSearch};
 use crate::search::probe::ExactProbe;
 use crate::search::traversal::Traversal;
 use vecgraft_distance::CodeQuery;
@@ -31,6 +31,7 @@ pub struct SearchExtent {
 #[derive(Default)]
 pub struct CandidateFinder {
     pub search: SearchScratch,
+    pub hub_search: HubSearch,
     scan: NewPointScan,
     expanded_nodes: Vec<u32>,
 }
@@ -94,7 +95,7 @@ impl CandidateFinder {
         });
         let (entry_points, long_points) = match batch.is_reset {
             true => Default::default(),
-            false => (view.get_sampled_points(), view.get_long_points()),
+            false => (view.get_sampled_points(), view.get_norm_points()),
         };
         self.scan
             .select_points(batch.list_earlier_points(node, false));
@@ -105,9 +106,10 @@ impl CandidateFinder {
             exact,
             traversal,
             filtered,
-            hub_search,
             ..
         } = &mut self.search;
+        let hub_search = &mut self.hub_search;
+        hub_search.clear_search();
         let mut exact_probe = SeparatingProbe {
             inner: ExactProbe {
                 rows,

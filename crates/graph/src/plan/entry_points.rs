@@ -1,5 +1,5 @@
 //! Chooses the entry points: a uniform sample of the live nodes, which follows drift, and under an
-//! inner product also the longest vectors, shortest first.
+//! inner product also the norm points.
 //!
 //! A long vector is a result for queries far from its own direction, so no choice of links between
 //! near nodes leads all of those queries to it. The same holds for a vector at the center of the data,
@@ -7,16 +7,12 @@
 
 use super::audit::Finding;
 use super::batch::{Batch, Endpoint};
-use crate::graph::{NORM_SAMPLE_COUNT, SAMPLED_POINT_COUNT, View};
+use super::norm_points::choose_norm_points;
+use crate::graph::{SAMPLED_POINT_COUNT, View};
 use crate::rows::mix_bits;
-use crate::{Graph, VectorSource};
-use vecgraft_distance::{CodeLine, CodeQuery, Measure, decode_vector};
-use vecgraft_model::{Metric, NodeId, VectorFormat};
+use vecgraft_distance::{CodeLine, CodeQuery, Measure};
+use vecgraft_model::NodeId;
 
-const LONG_POINT_COUNT: usize = 256;
-/// A long vector's squared norm is at least this multiple of the typical one. So normalized vectors,
-/// also rounded ones, have no long points, and their searches do not pay for them.
-const MIN_SQUARED_NORM_RATIO: f32 = 1.1;
 /// Random slots that are tried for each entry point that deletes have removed from the sample.
 const ATTEMPTS_PER_MISSING_POINT: usize = 16;
 /// A vector is central if its squared distance from the center is below this fraction of each sampled
@@ -47,8 +43,8 @@ pub fn plan_entry_points(batch: &Batch<'_>, findings: &[Finding]) -> Option<Vec<
     {
         points[SAMPLED_POINT_COUNT - 1] = node;
     }
-    if batch.graph.config.metric == Metric::InnerProduct {
-        points.extend(choose_long_points(batch, findings, &points));
+    if points.len() == SAMPLED_POINT_COUNT {
+        points.extend(choose_norm_points(batch, findings, &points));
     }
     (*points != *batch.view.entry_points).then_some(points)
 }
@@ -140,95 +136,4 @@ fn choose_central_point(batch: &Batch<'_>, findings: &[Finding], points: &[u32])
     .chain(inserts.clone())
     .find(|&endpoint| get_distance(endpoint) < bound)
     .map(|endpoint| endpoint.node)
-}
-
-/// Returns the longest of the known vectors that are not among `sampled_points`.
-fn choose_long_points(batch: &Batch<'_>, findings: &[Finding], sampled_points: &[u32]) -> Vec<u32> {
-    let (view, format) = (batch.view, batch.graph.config.format);
-    let test = LongVectorTest::new(batch.graph, view, batch.vectors);
-    let mut candidates: Vec<(f32, u32)> = (batch.inserts.iter())
-        .filter(|(_, vector)| test.is_long(vector))
-        .map(|(node, vector)| (compute_squared_norm(format, vector), node.0))
-        .collect();
-    let mut stored_nodes: Vec<u32> = (findings.iter())
-        .filter_map(|finding| match finding {
-            Finding::LongVector(node) => Some(*node),
-            _ => None,
-        })
-        .collect();
-    // Links are chosen so that the neighbors of a long vector are long too.
-    for node in (view.get_long_points().iter()).filter(|&node| batch.deleted_nodes.contains(node)) {
-        stored_nodes.extend(batch.graph.rows.list_neighbors(*node));
-    }
-    if sampled_points != view.get_sampled_points() {
-        stored_nodes.extend(view.get_sampled_points());
-    }
-    let is_candidate = |node: &u32| batch.is_linkable(*node) && !sampled_points.contains(node);
-    stored_nodes.retain(is_candidate);
-    if candidates.len() + stored_nodes.len() == 0 {
-        return (view.get_long_points().iter().copied())
-            .filter(is_candidate)
-            .collect();
-    }
-    stored_nodes.extend(view.get_long_points().iter().copied().filter(is_candidate));
-    stored_nodes.sort_unstable();
-    stored_nodes.dedup();
-    let stored_nodes: Vec<NodeId> = stored_nodes.into_iter().map(NodeId).collect();
-    candidates.retain(|(_, node)| !sampled_points.contains(node));
-    (batch.vectors).visit_vectors(&stored_nodes, &mut Vec::new(), &mut |index, vector| {
-        candidates.push((compute_squared_norm(format, vector), stored_nodes[index].0));
-    });
-    let min_norm = MIN_SQUARED_NORM_RATIO * find_typical_norm(format, view, batch.vectors);
-    candidates.retain(|candidate| candidate.0 > min_norm);
-    candidates.sort_by(|left, right| left.0.total_cmp(&right.0));
-    let first_index = candidates.len().saturating_sub(LONG_POINT_COUNT);
-    (candidates[first_index..].iter())
-        .map(|point| point.1)
-        .collect()
-}
-
-/// Tells whether a vector is long enough to become an entry point.
-pub struct LongVectorTest {
-    format: VectorFormat,
-    /// `None` if the metric ignores the norm or does not favor a large one.
-    min_squared_norm: Option<f32>,
-}
-
-impl LongVectorTest {
-    pub fn new(graph: &Graph, view: &View, vectors: &dyn VectorSource) -> Self {
-        let (format, points) = (graph.config.format, view.get_long_points());
-        let find_min_norm = || match points.len() < LONG_POINT_COUNT {
-            true => MIN_SQUARED_NORM_RATIO * find_typical_norm(format, view, vectors),
-            false => compute_squared_norm(
-                format,
-                vectors.read_vector(NodeId(points[0]), &mut Vec::new()),
-            ),
-        };
-        Self {
-            format,
-            min_squared_norm: (graph.config.metric == Metric::InnerProduct).then(find_min_norm),
-        }
-    }
-
-    pub fn is_long(&self, vector: &[u8]) -> bool {
-        (self.min_squared_norm).is_some_and(|norm| compute_squared_norm(self.format, vector) > norm)
-    }
-}
-
-/// Returns the median squared norm of a few sampled points, or 0 without any.
-fn find_typical_norm(format: VectorFormat, view: &View, vectors: &dyn VectorSource) -> f32 {
-    let points = view.get_sampled_points().iter().take(NORM_SAMPLE_COUNT);
-    let nodes: Vec<NodeId> = points.copied().map(NodeId).collect();
-    let mut norms = Vec::new();
-    vectors.visit_vectors(&nodes, &mut Vec::new(), &mut |_, vector| {
-        norms.push(compute_squared_norm(format, vector));
-    });
-    norms.sort_by(f32::total_cmp);
-    norms.get(norms.len() / 2).copied().unwrap_or(0.0)
-}
-
-fn compute_squared_norm(format: VectorFormat, vector: &[u8]) -> f32 {
-    let mut values = Vec::new();
-    decode_vector(format, vector, &mut values);
-    values.iter().map(|value| value * value).sum()
 }

@@ -100,7 +100,7 @@ impl RankedPoints {
     /// and the greatest in use, and `pending` holds the ranks that are still to be examined.
     ///
     /// A hub occludes only its own group, and the candidates after it are ranked again by their lifted
-    /// distances (`search::hubs`), so that similar hubs come last.
+    /// distances (`hubs`), so that similar hubs come last.
     #[inline(always)]
     pub fn add_neighbor(
         &mut self,

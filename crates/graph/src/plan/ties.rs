@@ -3,8 +3,8 @@
 //! Equal vectors count as points on a very short line, ordered by node. So they link to each other
 //! like any points on a line: with few links, in both directions, and with ordinary repair.
 
+use super::hubs::{Hub, HubProbe};
 use crate::search::beam::Candidate;
-use crate::search::hubs::{Hub, HubProbe};
 use crate::search::probe::Probe;
 
 /// The distance between equal vectors in adjacent slots.
@@ -39,10 +39,6 @@ impl<Inner: HubProbe> HubProbe for SeparatingProbe<Inner> {
 
     fn measure_from_hub(&mut self, hub: &mut Hub, nodes: &[u32], distances: &mut Vec<f32>) {
         self.inner.measure_from_hub(hub, nodes, distances);
-    }
-
-    fn measure_norms(&mut self, nodes: &[u32]) -> Vec<f32> {
-        self.inner.measure_norms(nodes)
     }
 }
 

@@ -54,8 +54,6 @@ pub struct BeamLimits {
     /// A fraction of the distance from `least_distance` to that candidate.
     pub slack: f32,
     pub least_distance: f32,
-    /// A lifted traversal only adds candidates, so it does not widen beyond `slack_width`.
-    pub is_lifted: bool,
 }
 
 impl BeamLimits {
@@ -67,7 +65,6 @@ impl BeamLimits {
             result_count: 1,
             slack: 0.0,
             least_distance: 0.0,
-            is_lifted: false,
         }
     }
 }
@@ -102,6 +99,10 @@ impl Beam {
         ) = (false, 0, 0);
     }
 
+    pub fn set_least_distance(&mut self, least_distance: f32) {
+        self.limits.least_distance = least_distance;
+    }
+
     #[inline(always)]
     pub fn get_candidates(&self) -> &[Candidate] {
         bytemuck::cast_slice(self.keys.get_keys())
@@ -110,14 +111,6 @@ impl Beam {
     /// Returns whether no node has been rejected or dropped.
     pub fn is_complete(&self) -> bool {
         !self.is_full
-    }
-
-    /// Returns whether the slack holds about as many nodes as it may add, or more.
-    pub fn has_overflowed(&self) -> bool {
-        let BeamLimits {
-            width, slack_width, ..
-        } = self.limits;
-        slack_width > width && self.get_candidates().len() + width > slack_width
     }
 
     /// Returns whether the beam has exceeded `max_width`. It then ends the traversal without a result.
@@ -151,7 +144,6 @@ impl Beam {
             result_count,
             slack,
             least_distance,
-            is_lifted,
         } = self.limits;
         let candidates = self.get_candidates();
         if candidates.len() < width {
@@ -172,7 +164,6 @@ impl Beam {
         };
         let required_distance = add_slack(result_distance, REQUIRED_SLACK_FRACTION * slack);
         let converged_width = match slack > 0.0 {
-            true if is_lifted => slack_width,
             true => slack_width.max(CONVERGENCE_FACTOR * self.last_result_expansion),
             false => width,
         };

@@ -4,20 +4,25 @@
 //! measures them exactly in one round. Only if the bounds leave too many, or the exact distances
 //! refute them, does it collect candidates again by exact distance. If the sampled entry points show
 //! that neither codes nor links fit the query, it scans. So both cost time and not recall.
+//!
+//! `coarse` keeps groups and norm bands from hiding each other, and `unresolved_bands` adds the long
+//! vectors that no code can rank for the query.
 
 pub(crate) mod beam;
+mod coarse;
 mod control;
 mod dead_frontier;
 pub(crate) mod filtered;
-pub(crate) mod hubs;
-mod long_vectors;
+mod link_probe;
 pub(crate) mod probe;
 mod range;
 mod ranking;
 mod row_reader;
 mod scan;
+mod task;
 pub(crate) mod traversal;
 mod unfiltered;
+mod unresolved_bands;
 mod work;
 
 pub use ranking::Ranking;
@@ -25,14 +30,17 @@ pub(crate) use row_reader::RowReader;
 pub use work::{SearchMethod, SearchWork};
 
 use crate::graph::View;
+use crate::norm_bands::{NormBands, compute_norm};
 use crate::{Graph, PinnedGraph, VectorSource};
+use coarse::CoarseSearch;
 use filtered::FilteredTraversal;
-use hubs::HubSearch;
-use long_vectors::LongVectorSearch;
 use probe::{CodeScratch, ExactProbe, ExactScratch};
 use scan::Scan;
 use std::mem::take;
+use std::sync::Arc;
+use task::{Results, SearchTask};
 use traversal::Traversal;
+use unresolved_bands::UnresolvedBands;
 use vecgraft_distance::{EncodeScratch, Measure};
 use vecgraft_model::NodeId;
 
@@ -95,6 +103,18 @@ pub struct Neighbor {
     pub distance: f32,
 }
 
+/// Decides which live nodes can be results.
+pub trait NodeFilter {
+    /// Removes the rejected nodes and keeps the order of the others.
+    fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>);
+}
+
+impl<Predicate: FnMut(NodeId) -> bool> NodeFilter for Predicate {
+    fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
+        nodes.retain(|&node| self(node));
+    }
+}
+
 /// The work of the last `Graph::search`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SearchCosts {
@@ -115,10 +135,8 @@ pub struct SearchScratch {
     pub(crate) exact: ExactScratch,
     pub(crate) traversal: Traversal,
     pub(crate) filtered: FilteredTraversal,
-    pub(crate) hub_search: HubSearch,
-    /// The lifted traversal of a filtered search.
-    lifted: FilteredTraversal,
-    long_vectors: LongVectorSearch,
+    coarse: CoarseSearch,
+    unresolved_bands: UnresolvedBands,
     scan: Scan,
     ranking: Ranking,
     sample_distances: Vec<f32>,
@@ -132,19 +150,50 @@ impl SearchScratch {
     pub fn take_work(&mut self) -> SearchWork {
         let mut work = take(&mut self.work);
         work.expansion_count += take(&mut self.traversal.expansion_count)
-            + take(&mut self.hub_search.traversal.expansion_count)
-            + take(&mut self.long_vectors.traversal.expansion_count)
-            + take(&mut self.filtered.expansion_count)
-            + take(&mut self.lifted.expansion_count);
+            + take(&mut self.unresolved_bands.expansion_count)
+            + take(&mut self.coarse.expansion_count)
+            + take(&mut self.filtered.expansion_count);
         work.code_count += self.code.read_count.take();
         work.vector_count += take(&mut self.exact.listed_count);
         work
     }
 
+    /// Completes the results of a traversal, which are in the ranking. Returns `false` if that needs
+    /// a further traversal although `is_short`.
+    fn search_unresolved_bands(
+        &mut self,
+        task: &SearchTask<'_>,
+        filter: &mut dyn NodeFilter,
+        vectors: &dyn VectorSource,
+        is_short: bool,
+    ) -> bool {
+        let rows = task.rows;
+        let code_probe =
+            (task.view.codes.as_ref()).map(|codes| self.code.create_probe(rows, codes));
+        let exact_probe = &mut ExactProbe {
+            rows,
+            vectors,
+            scratch: &mut self.exact,
+        };
+        let results = &mut Results {
+            task,
+            filter,
+            neighbors: &mut self.ranking.neighbors,
+        };
+        let bands = &mut self.unresolved_bands;
+        if bands.measure_entry_points((code_probe, exact_probe), task, results) {
+            if is_short {
+                return false;
+            }
+            self.work.record_method(SearchMethod::VectorTraversal);
+            bands.traverse_bands(exact_probe, task, results, &mut self.coarse.lists);
+        }
+        true
+    }
+
     pub fn get_costs(&self) -> SearchCosts {
         SearchCosts {
-            distance_count: self.traversal.distance_count
-                + self.hub_search.traversal.distance_count,
+            distance_count: self.traversal.distance_count + self.coarse.distance_count,
             expansion_count: self.traversal.expanded_nodes.len(),
             vector_count: self.exact.read_count,
             is_exact: self.is_exact,
@@ -314,6 +363,32 @@ impl Graph {
         })
     }
 
+    /// Returns the bands that a search tells apart. Without norm points it reads no vector.
+    fn load_search_bands(
+        &self,
+        view: &View,
+        query: SearchQuery<'_>,
+        vectors: &dyn VectorSource,
+    ) -> Option<Arc<NormBands>> {
+        (!view.get_norm_points().is_empty())
+            .then(|| self.load_norm_bands(view, query.pinned.is_some(), vectors))
+    }
+
+    fn create_task<'a>(
+        &'a self,
+        view: &'a View,
+        bands: Option<&'a NormBands>,
+        query: SearchQuery<'a>,
+    ) -> SearchTask<'a> {
+        SearchTask {
+            rows: self.read_rows(query.pinned),
+            view,
+            bands: bands.map_or(&[], |bands| &bands.bands[..]),
+            query,
+            query_norm: bands.map_or(0.0, |_| compute_norm(self.config.format, query.vector)),
+        }
+    }
+
     pub(crate) fn prepare_query(
         &self,
         view: &View,
@@ -324,7 +399,7 @@ impl Graph {
         let measure = measure.into();
         (scratch.exact.read_count, scratch.traversal.distance_count) = (0, 0);
         scratch.is_exact = false;
-        scratch.hub_search.clear_search();
+        scratch.coarse.clear_search();
         scratch
             .exact
             .query

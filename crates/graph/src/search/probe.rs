@@ -16,6 +16,8 @@ const OUTLIER_POINT_COUNT: usize = 3;
 const OUTER_RANK_DIVISOR: usize = 5;
 /// The sampled points whose full vectors are read for their norms.
 const NORM_POINT_COUNT: usize = 16;
+/// Six standard deviations of a cosine that is estimated from the shortest code.
+const MIN_RESOLVED_COSINE: f32 = 0.06;
 
 pub trait Probe {
     /// Returns the bound below which nodes can be measured. A torn row can hold any value.
@@ -57,6 +59,7 @@ impl CodeScratch {
             rows,
             codes,
             query: &self.query,
+            max_norm: None,
             read_count: &self.read_count,
         }
     }
@@ -74,6 +77,7 @@ impl CodeScratch {
                 rows,
                 codes,
                 query,
+                max_norm: None,
                 read_count,
             })
         });
@@ -85,10 +89,33 @@ pub struct CodeProbe<'a> {
     pub rows: RowReader<'a>,
     pub codes: &'a CodeTable,
     pub query: &'a CodeQuery,
+    /// A longer vector is measured as infinitely far unless its cosine is `MIN_RESOLVED_COSINE`. Its
+    /// estimate would be noise, and could displace the results.
+    pub max_norm: Option<f32>,
     read_count: &'a Cell<usize>,
 }
 
 impl CodeProbe<'_> {
+    /// Replaces `norms` with those of `nodes`, from the origin. The metric must not be the cosine.
+    pub fn estimate_norms(&self, nodes: &[u32], norms: &mut Vec<f32>) {
+        (self.rows).estimate_distances(self.codes, &self.codes.origin_query, nodes, norms);
+        norms
+            .iter_mut()
+            .for_each(|norm| *norm = norm.max(0.0).sqrt());
+    }
+
+    #[inline(never)]
+    fn omit_long_nodes(&self, nodes: &[u32], max_norm: f32, distances: &mut [f32]) {
+        let max_unit_distance = -MIN_RESOLVED_COSINE * self.query.compute_norm();
+        let mut norms = Vec::new();
+        self.estimate_norms(nodes, &mut norms);
+        for (distance, norm) in distances.iter_mut().zip(norms) {
+            if norm > max_norm && *distance > max_unit_distance * norm {
+                *distance = f32::INFINITY;
+            }
+        }
+    }
+
     /// Returns the least distance that the norm of `node` allows.
     #[inline(always)]
     pub fn compute_least_distance(&self, node: u32) -> f32 {
@@ -159,14 +186,17 @@ impl Probe for CodeProbe<'_> {
     fn measure_nodes(&mut self, nodes: &[u32], distances: &mut Vec<f32>) {
         self.read_count.update(|count| count + nodes.len());
         (self.rows).estimate_distances(self.codes, self.query, nodes, distances);
+        if let Some(max_norm) = self.max_norm {
+            self.omit_long_nodes(nodes, max_norm, distances);
+        }
     }
 }
 
 #[derive(Default)]
 pub struct ExactScratch {
     pub query: ExactQuery,
-    pub(super) nodes: Vec<NodeId>,
-    pub(super) indexes: Vec<usize>,
+    pub nodes: Vec<NodeId>,
+    pub indexes: Vec<usize>,
     buffer: Vec<u8>,
     /// Vectors read since the owner last reset it.
     pub read_count: usize,
@@ -176,7 +206,7 @@ pub struct ExactScratch {
 
 impl ExactScratch {
     /// Lists those of `nodes` that are not free with their indexes, and makes all `distances` infinite.
-    pub(super) fn list_used_nodes(
+    pub fn list_used_nodes(
         &mut self,
         rows: RowReader<'_>,
         nodes: &[u32],
@@ -232,31 +262,6 @@ impl ExactProbe<'_> {
                 norms[indexes[index]] = stored.compute_norm();
             });
         norms
-    }
-
-    /// Returns the Euclidean distances between successive `nodes`, and the absolute differences of
-    /// their distances from the query. It skips free slots.
-    pub fn compare_adjacent_nodes(&mut self, nodes: &[u32]) -> (Vec<f32>, Vec<f32>) {
-        (self.scratch).list_used_nodes(self.rows, nodes, &mut Vec::new());
-        let ExactScratch {
-            query,
-            nodes,
-            buffer,
-            read_count,
-            ..
-        } = self.scratch;
-        *read_count += nodes.len();
-        let (mut pairs, mut previous) = (Vec::new(), ExactQuery::default());
-        let mut previous_distance = None;
-        (self.vectors).visit_vectors(nodes, buffer, &mut |_, vector| {
-            let distance = query.compute_distance(vector);
-            if let Some(previous_distance) = previous_distance.replace(distance) {
-                let separation = previous.compute_distance(vector).sqrt();
-                pairs.push((separation, (distance - previous_distance).abs()));
-            }
-            previous.set_vector(Measure::L2, query.get_format(), vector);
-        });
-        pairs.into_iter().unzip()
     }
 }
 

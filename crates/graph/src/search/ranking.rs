@@ -283,7 +283,7 @@ impl Ranking {
     }
 }
 
-fn compare_neighbors(left: &Neighbor, right: &Neighbor) -> Ordering {
+pub(super) fn compare_neighbors(left: &Neighbor, right: &Neighbor) -> Ordering {
     (left.distance.total_cmp(&right.distance)).then(left.node.cmp(&right.node))
 }
 

@@ -58,6 +58,8 @@ pub struct Traversal {
     pub distance_count: usize,
     /// Nodes expanded since the owner last took this count.
     pub expansion_count: usize,
+    /// A run pauses after this many expansions. `resume_from_entry_points` continues it.
+    pub max_expansion_count: Option<usize>,
     visited_cells: Vec<u32>,
     seeds: Vec<u32>,
     distances: Vec<f32>,
@@ -146,9 +148,6 @@ impl Traversal {
         entry_points: &[u32],
         excluded: Option<u32>,
     ) {
-        if entry_points.is_empty() {
-            return;
-        }
         let mut cells = std::mem::take(&mut self.visited_cells);
         let excluded = excluded.unwrap_or(u32::MAX);
         run_vectorized(
@@ -182,6 +181,7 @@ impl Traversal {
         // The slack can widen the beam far beyond the width for which the cache was sized.
         let min_cells_per_candidate =
             VISITED_CELLS_PER_CANDIDATE / 2 / if is_cheap { MEASURED_PER_ADMITTED } else { 1 };
+        let max_expansion_count = self.max_expansion_count.unwrap_or(usize::MAX);
         let row = &mut [0; MAX_ROW_WIDTH];
         loop {
             visited.grow_cells(self.beam.get_candidates().len() * min_cells_per_candidate);
@@ -203,7 +203,7 @@ impl Traversal {
             } else {
                 max_node_count
             };
-            while self.expanded_nodes.len() < followed_count + node_count
+            while self.expanded_nodes.len() < max_expansion_count.min(followed_count + node_count)
                 && let Some(node) = (self.beam.take_next_node())
                     .or_else(|| self.dead_frontier.take_next_node(&self.beam))
             {

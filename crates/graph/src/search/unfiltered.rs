@@ -4,14 +4,13 @@
 //! and codes alone. So a node that gets the exact distances from elsewhere gives the same answer.
 
 use super::beam::{BeamLimits, Candidate};
-use super::control::{check_coverage, detect_ignored_long_points};
-use super::hubs::{HubProbe, HubSearch, LiftedProbe};
+use super::coarse::CoarseSearch;
+use super::control::check_coverage;
+use super::link_probe::LinkProbe;
 use super::probe::{ExactProbe, Probe};
+use super::task::SearchTask;
 use super::traversal::Traversal;
-use super::{
-    MAX_SLACK_WIDENING, Neighbor, Ranking, RowReader, SearchMethod, SearchQuery, SearchScratch,
-};
-use crate::graph::View;
+use super::{MAX_SLACK_WIDENING, Neighbor, Ranking, SearchMethod, SearchQuery, SearchScratch};
 use crate::{Graph, VectorSource};
 use vecgraft_model::NodeId;
 
@@ -54,7 +53,9 @@ impl Graph {
         scratch: &'s mut SearchScratch,
     ) -> &'s [Neighbor] {
         let view = self.read_view(query.pinned);
-        BeamSearch::new(self, &view, query).find_neighbors(vectors, scratch);
+        let bands = self.load_search_bands(&view, query, vectors);
+        BeamSearch::new(self, self.create_task(&view, bands.as_deref(), query))
+            .find_neighbors(vectors, scratch);
         &scratch.ranking.neighbors
     }
 
@@ -67,21 +68,25 @@ impl Graph {
         scratch: &'s mut SearchScratch,
     ) -> Option<&'s [Neighbor]> {
         let view = self.read_view(query.pinned);
-        let mut search = BeamSearch::new(self, &view, query);
+        let bands = self.load_search_bands(&view, query, vectors);
+        let mut search = BeamSearch::new(self, self.create_task(&view, bands.as_deref(), query));
         search.is_short = true;
         search.limits.max_width = search.limits.slack_width;
         (search.find_neighbors(vectors, scratch)).then_some(&scratch.ranking.neighbors)
     }
 
     /// Does the part of `search` that needs no full vector. The result lists the nodes whose exact
-    /// distances complete it. Returns `None` if one round of exact distances is not enough.
+    /// distances complete it. Returns `None` if one round of exact distances may not be enough.
     pub fn select_candidates<'s>(
         &self,
         query: SearchQuery<'_>,
         scratch: &'s mut SearchScratch,
     ) -> Option<&'s mut Ranking> {
         let view = self.read_view(query.pinned);
-        let mut search = BeamSearch::new(self, &view, query);
+        if !view.get_norm_points().is_empty() {
+            return None;
+        }
+        let mut search = BeamSearch::new(self, self.create_task(&view, None, query));
         let is_selected = match search.traverse_codes(scratch) {
             NextStep::ScanAllNodes => {
                 query.result_count > 0
@@ -95,20 +100,17 @@ impl Graph {
 
 struct BeamSearch<'a> {
     graph: &'a Graph,
-    view: &'a View,
-    rows: RowReader<'a>,
-    query: SearchQuery<'a>,
+    task: SearchTask<'a>,
     limits: BeamLimits,
     /// The expansions that cost as much as a scan.
     max_expansion_count: usize,
     /// Whether the search stops without a result instead of taking a long step.
     is_short: bool,
-    /// Whether a lifted traversal has ended without a result.
-    is_lifted_incomplete: bool,
 }
 
 impl<'a> BeamSearch<'a> {
-    fn new(graph: &'a Graph, view: &'a View, query: SearchQuery<'a>) -> Self {
+    fn new(graph: &'a Graph, task: SearchTask<'a>) -> Self {
+        let SearchTask { view, query, .. } = task;
         let width = query.get_beam_width();
         let slack_width = match query.slack > 0.0 {
             true => width.saturating_mul(MAX_SLACK_WIDENING),
@@ -125,52 +127,47 @@ impl<'a> BeamSearch<'a> {
             result_count: query.result_count,
             slack: query.slack,
             least_distance: 0.0,
-            is_lifted: false,
         };
         Self {
             graph,
-            view,
-            rows: graph.read_rows(query.pinned),
-            query,
+            task,
             limits,
             max_expansion_count,
             is_short: false,
-            is_lifted_incomplete: false,
         }
     }
 
     /// Leaves the results in the ranking. Returns `false` if it has stopped because of `is_short`.
     fn find_neighbors(&mut self, vectors: &dyn VectorSource, scratch: &mut SearchScratch) -> bool {
         let mut step = self.traverse_codes(scratch);
-        if step == NextStep::Finish && !self.graph.measure_selected(self.query, vectors, scratch)
+        if step == NextStep::Finish
+            && !self
+                .graph
+                .measure_selected(self.task.query, vectors, scratch)
             || step == NextStep::TraverseVectors
         {
-            if self.is_short && self.view.codes.is_some() {
+            if self.is_short && self.task.view.codes.is_some() {
                 return false;
             }
             step = self.traverse_vectors(vectors, scratch);
         }
-        let probe = &mut ExactProbe {
-            rows: self.rows,
-            vectors,
-            scratch: &mut scratch.exact,
-        };
-        let (results, distances) = (&scratch.ranking.neighbors, &mut scratch.sample_distances);
-        if step == NextStep::Finish
-            && detect_ignored_long_points(probe, &scratch.code, results, self.view, distances)
-        {
-            step = NextStep::ScanAllNodes;
+        if step == NextStep::Finish {
+            return scratch.search_unresolved_bands(
+                &self.task,
+                &mut |_| true,
+                vectors,
+                self.is_short,
+            );
         }
-        if step == NextStep::ScanAllNodes && !self.is_short {
-            (self.graph).scan_nodes(self.query, self.list_live_nodes(), vectors, scratch);
-            return true;
+        if !self.is_short {
+            (self.graph).scan_nodes(self.task.query, self.list_live_nodes(), vectors, scratch);
         }
-        step == NextStep::Finish
+        !self.is_short
     }
 
     /// Doubles the beam until its last nodes are beyond the results by more than their errors.
     fn traverse_codes(&mut self, scratch: &mut SearchScratch) -> NextStep {
-        let (graph, view, query) = (self.graph, self.view, self.query);
+        let (graph, view, query) = (self.graph, self.task.view, self.task.query);
         if graph.config.is_flat() || query.result_count == 0 {
             return NextStep::ScanAllNodes;
         }
@@ -179,7 +176,8 @@ impl<'a> BeamSearch<'a> {
             return NextStep::TraverseVectors;
         };
         scratch.work.record_method(SearchMethod::CodeTraversal);
-        let probe = &mut scratch.code.create_probe(self.rows, codes);
+        let probe = &mut scratch.code.create_probe(self.task.rows, codes);
+        probe.max_norm = scratch.unresolved_bands.select_bands(probe, &self.task);
         (scratch.traversal).seed_from_entry_points(probe, view.get_sampled_points());
         if let Some(seed) = scratch.traversal.beam.get_candidates().first() {
             self.limits.least_distance =
@@ -189,12 +187,9 @@ impl<'a> BeamSearch<'a> {
         let first_width = limits.width;
         loop {
             let traversal = &mut scratch.traversal;
-            let long_nodes = (scratch.long_vectors).find_nodes(probe, view, limits.width);
             match limits.width == first_width {
-                true => {
-                    self.traverse_from_seeds(traversal, &mut scratch.hub_search, probe, long_nodes)
-                }
-                false => self.traverse_graph(traversal, probe, limits, long_nodes),
+                true => self.traverse_from_seeds(traversal, &mut scratch.coarse, probe),
+                false => self.traverse_graph(traversal, probe, limits, &scratch.coarse.nodes),
             }
             let candidates = traversal.beam.get_candidates();
             let is_wide_enough =
@@ -251,20 +246,20 @@ impl<'a> BeamSearch<'a> {
     ) -> NextStep {
         scratch.is_exact = true;
         scratch.work.record_method(SearchMethod::VectorTraversal);
-        let (view, traversal) = (self.view, &mut scratch.traversal);
+        let (view, traversal) = (self.task.view, &mut scratch.traversal);
         let probe = &mut ExactProbe {
-            rows: self.rows,
+            rows: self.task.rows,
             vectors,
             scratch: &mut scratch.exact,
         };
         if view.codes.is_none() {
+            scratch.unresolved_bands.select_bands(probe, &self.task);
             traversal.seed_from_entry_points(probe, view.get_sampled_points());
             if let Some(seed) = traversal.beam.get_candidates().first() {
                 self.limits.least_distance =
                     probe.find_least_distance(seed.get_node(), &view.entry_points);
             }
-            let hub_search = &mut scratch.hub_search;
-            self.traverse_from_seeds(traversal, hub_search, probe, view.get_long_points());
+            self.traverse_from_seeds(traversal, &mut scratch.coarse, probe);
         } else if scratch
             .ranking
             .control
@@ -272,81 +267,50 @@ impl<'a> BeamSearch<'a> {
         {
             return NextStep::ScanAllNodes;
         } else {
-            self.traverse_graph(traversal, probe, self.limits, &[]);
+            self.traverse_graph(traversal, probe, self.limits, &scratch.coarse.nodes);
         }
         let candidates = traversal.beam.get_candidates();
-        (scratch.ranking).take_candidates(candidates, self.query.result_count, probe);
+        (scratch.ranking).take_candidates(candidates, self.task.query.result_count, probe);
         match self.check_coverage(probe, traversal, true, &mut scratch.sample_distances) {
             NextStep::Finish => self.check_beam(scratch),
             step => step,
         }
     }
 
-    /// Like `traverse_graph` for a beam of entry points. If hubs dominate those or the resulting
-    /// beam, it also continues from the nodes that lifted traversals find.
-    fn traverse_from_seeds<Inner: HubProbe>(
+    /// Like `traverse_graph` for a beam of entry points, with the nodes of a coarse traversal.
+    fn traverse_from_seeds(
         &mut self,
         traversal: &mut Traversal,
-        hub_search: &mut HubSearch,
-        probe: &mut Inner,
-        later_points: &[u32],
+        coarse: &mut CoarseSearch,
+        probe: &mut impl LinkProbe,
     ) {
-        let (limits, result_count) = (self.limits, self.query.result_count);
-        let mut is_incomplete = false;
-        let mut traverse_lifted = |lifted: &mut Traversal, probe: &mut LiftedProbe<'_, Inner>| {
-            lifted.seed_from_entry_points(probe, self.view.get_sampled_points());
-            // Other long groups fill a beam of limited width, so that past a long hub must converge.
-            let is_lifted = !probe.has_long_hub(self.view.get_sampled_points());
-            self.traverse_graph(
-                lifted,
+        let (rows, excluded) = (self.task.rows, self.task.query.excluded.map(|node| node.0));
+        // Without this pause the slack would first widen the beam over a whole group.
+        traversal.max_expansion_count = Some(self.limits.width);
+        traversal.traverse_links(probe, rows, self.limits, excluded);
+        traversal.max_expansion_count = None;
+        for is_paused in [true, false] {
+            let (candidates, least_distance) =
+                (traversal.beam.get_candidates(), self.limits.least_distance);
+            if let Some(least_distance) = coarse.find_nodes(
                 probe,
-                BeamLimits {
-                    is_lifted,
-                    ..limits
-                },
-                &[],
-            );
-            is_incomplete |= lifted.is_incomplete();
-        };
-        let seeds = traversal.beam.get_candidates();
-        if hub_search.bypass_hubs(probe, seeds, result_count, &mut traverse_lifted) {
-            // From the hubs, the traversal would expand a whole beam of them first.
-            (hub_search.nodes).extend(seeds.iter().map(|seed| seed.get_node()));
-            traversal.seed_from_entry_points(probe, &hub_search.nodes);
-            hub_search.nodes.extend(later_points);
-            self.traverse_graph(traversal, probe, limits, &hub_search.nodes);
-        } else {
-            self.traverse_graph(traversal, probe, limits, later_points);
-        }
-        let candidates = traversal.beam.get_candidates();
-        let mut has_new_hub = false;
-        if !traversal.is_incomplete() {
-            has_new_hub =
-                hub_search.bypass_hubs(probe, candidates, result_count, &mut traverse_lifted);
-            let (beam, sample) = (
-                (candidates, traversal.beam.has_overflowed()),
-                self.view.get_sampled_points(),
-            );
-            if hub_search
-                .hubs
-                .add_wide_hub(probe, beam, result_count, sample)
-            {
-                hub_search.traverse_lifted(probe, &mut traverse_lifted);
-                has_new_hub = true;
+                &self.task,
+                &mut |_| true,
+                candidates,
+                least_distance,
+                is_paused,
+            ) {
+                self.limits.least_distance = least_distance;
+                traversal.beam.set_least_distance(least_distance);
+                traversal.resume_from_entry_points(probe, rows, &coarse.nodes, excluded);
+            } else if is_paused {
+                traversal.resume_from_entry_points(probe, rows, &[], excluded);
             }
         }
-        if has_new_hub {
-            let (rows, excluded) = (self.rows, self.query.excluded.map(|node| node.0));
-            traversal.resume_from_entry_points(probe, rows, &hub_search.nodes, excluded);
-            if self.is_slack_shortened(traversal.beam.get_candidates()) {
-                self.traverse_graph(traversal, probe, limits, &[]);
-            }
-        }
-        self.is_lifted_incomplete = is_incomplete;
+        self.bypass_dead_nodes(traversal, probe, self.limits, &coarse.nodes);
     }
 
-    /// Continues from the nodes in the beam, and then from `later_points`. If dead nodes lead the
-    /// resulting beam, it does so again with a beam of live nodes only.
+    /// Continues from the nodes in the beam, and then from `later_points`.
     fn traverse_graph(
         &self,
         traversal: &mut Traversal,
@@ -354,25 +318,35 @@ impl<'a> BeamSearch<'a> {
         limits: BeamLimits,
         later_points: &[u32],
     ) {
-        let (rows, excluded) = (self.rows, self.query.excluded.map(|node| node.0));
-        for max_dead_count in [0, self.max_expansion_count] {
-            traversal.dead_frontier.max_expansion_count = max_dead_count;
-            traversal.traverse_links(probe, rows, limits, excluded);
-            traversal.resume_from_entry_points(probe, rows, later_points, excluded);
-            if !self.is_slack_shortened(traversal.beam.get_candidates()) {
-                break;
-            }
+        let (rows, excluded) = (self.task.rows, self.task.query.excluded.map(|node| node.0));
+        traversal.traverse_links(probe, rows, limits, excluded);
+        traversal.resume_from_entry_points(probe, rows, later_points, excluded);
+        if traversal.dead_frontier.max_expansion_count == 0 {
+            self.bypass_dead_nodes(traversal, probe, limits, later_points);
         }
-        traversal.dead_frontier.max_expansion_count = 0;
+    }
+
+    /// If dead nodes lead the beam, calls `traverse_graph` with a beam of live nodes only.
+    fn bypass_dead_nodes(
+        &self,
+        traversal: &mut Traversal,
+        probe: &mut impl Probe,
+        limits: BeamLimits,
+        later_points: &[u32],
+    ) {
+        if self.is_slack_shortened(traversal.beam.get_candidates()) {
+            traversal.dead_frontier.max_expansion_count = self.max_expansion_count;
+            self.traverse_graph(traversal, probe, limits, later_points);
+            traversal.dead_frontier.max_expansion_count = 0;
+        }
     }
 
     /// Decides whether the nodes that the ranking took from the beam can make the results.
     fn check_beam(&self, scratch: &SearchScratch) -> NextStep {
-        let (traversal, counts) = (&scratch.traversal, self.view.header.counts);
+        let (traversal, counts) = (&scratch.traversal, self.task.view.header.counts);
         let selected_count = scratch.ranking.get_selected_nodes().len();
-        if selected_count < self.query.result_count.min(counts.live_count as usize)
+        if selected_count < self.task.query.result_count.min(counts.live_count as usize)
             || traversal.is_incomplete()
-            || self.is_lifted_incomplete
         {
             NextStep::ScanAllNodes
         } else {
@@ -389,11 +363,11 @@ impl<'a> BeamSearch<'a> {
         reads_few_vectors: bool,
         distances: &mut Vec<f32>,
     ) -> NextStep {
-        let live_count = self.view.header.counts.live_count as usize;
+        let live_count = self.task.view.header.counts.live_count as usize;
         let is_scan_cheaper =
             reads_few_vectors && traversal.distance_count > live_count / SCANNED_NODES_PER_DISTANCE;
         let coverage = (traversal.beam.get_candidates(), is_scan_cheaper);
-        match check_coverage(probe, coverage, self.query, self.view, distances) {
+        match check_coverage(probe, coverage, self.task.query, self.task.view, distances) {
             true => NextStep::Finish,
             false => NextStep::ScanAllNodes,
         }
@@ -401,7 +375,7 @@ impl<'a> BeamSearch<'a> {
 
     /// Returns whether dead nodes among the nearest `candidates` have made the search too short.
     fn is_slack_shortened(&self, candidates: &[Candidate]) -> bool {
-        let (query, rows) = (self.query, self.rows);
+        let (query, rows) = (self.task.query, self.task.rows);
         let max_dead_count = query.result_count / RESULTS_PER_DEAD_NODE;
         let nearest = (candidates.iter()).take(query.result_count.saturating_add(max_dead_count));
         let dead_nodes = nearest.filter(|candidate| !rows.is_live(candidate.get_node()));
@@ -410,8 +384,8 @@ impl<'a> BeamSearch<'a> {
 
     /// Lists the live nodes that the query does not exclude.
     fn list_live_nodes(&self) -> impl Iterator<Item = u32> + Clone {
-        let (rows, excluded) = (self.rows, self.query.excluded);
-        (0..self.view.header.counts.slot_count)
+        let (rows, excluded) = (self.task.rows, self.task.query.excluded);
+        (0..self.task.view.header.counts.slot_count)
             .filter(move |&node| rows.is_live(node) && Some(NodeId(node)) != excluded)
     }
 }

@@ -7,6 +7,7 @@ mod harness;
 mod hints;
 mod hubs;
 mod minorities;
+mod norm_bands;
 mod precision;
 mod recall;
 mod replication;

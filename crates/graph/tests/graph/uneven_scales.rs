@@ -209,16 +209,13 @@ fn rarely_scan_because_of_a_tight_cluster_of_long_vectors() {
         add_long_cluster(&mut vectors, member_count);
         count_scans(Metric::InnerProduct, &vectors, &queries)
     });
-    // The remaining scans are those of `rarely_scan_beside_a_long_hub`.
     assert!(
         scan_counts.iter().all(|&count| count <= 6),
         "{scan_counts:?}"
     );
 }
 
-/// An expected failure: the slack of the lifted traversal includes most nodes.
 #[test]
-#[should_panic(expected = "searches scan")]
 fn rarely_scan_beside_a_long_hub() {
     let mut vectors = generate_unit_vectors(24, 1, 2 * VECTOR_COUNT);
     let mut queries = vectors.split_off(VECTOR_COUNT);

@@ -10,10 +10,12 @@ mod traversal;
 
 pub use traversal::FilteredTraversal;
 
-use super::control::{check_coverage, detect_ignored_long_points};
-use super::hubs::{HubProbe, Hubs};
+use super::coarse::CoarseSearch;
+use super::control::check_coverage;
+use super::link_probe::LinkProbe;
 use super::probe::{ExactProbe, Probe};
-use super::{Neighbor, SearchMethod, SearchQuery, SearchScratch};
+use super::task::SearchTask;
+use super::{Neighbor, NodeFilter, SearchMethod, SearchQuery, SearchScratch};
 use crate::config::MAX_ROW_WIDTH;
 use crate::{Graph, VectorSource};
 use traversal::{Budget, Task};
@@ -32,20 +34,8 @@ const MIN_COHESION_RATIO: f32 = 1.5;
 const CLUSTER_WIDTH_FACTOR: f32 = 2.0;
 /// Limits their number to this multiple of the last result's rank among all nodes.
 const CLUSTER_RANK_FACTOR: usize = 12;
-/// A traversal looks for hubs after this many distances, which is about 40 expansions.
-const HUB_TEST_DISTANCE_COUNT: usize = 1024;
-
-/// Decides which live nodes can be results.
-pub trait NodeFilter {
-    /// Removes the rejected nodes and keeps the order of the others.
-    fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>);
-}
-
-impl<Predicate: FnMut(NodeId) -> bool> NodeFilter for Predicate {
-    fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
-        nodes.retain(|&node| self(node));
-    }
-}
+/// A traversal pauses for a coarse one after this many distances, which is about 40 expansions.
+const PAUSE_DISTANCE_COUNT: usize = 1024;
 
 impl SearchQuery<'_> {
     /// Returns the query that has about the same recall for a larger `result_count`. The exponents
@@ -115,58 +105,33 @@ fn collect_candidates(
     true
 }
 
-/// Like `collect_candidates`. If `traversal` meets hubs, a lifted traversal from `seeds` adds the
-/// accepted nodes that they hide.
-fn collect_past_hubs<Filter: NodeFilter, Inner: HubProbe>(
+/// Like `collect_candidates`, with the nodes of a coarse traversal.
+fn collect_from_seeds(
     traversal: &mut FilteredTraversal,
-    (lifted, hubs): (&mut FilteredTraversal, &mut Hubs),
-    probe: &mut Inner,
-    task: &mut Task<Filter>,
-    seeds: &[u32],
+    coarse: &mut CoarseSearch,
+    probe: &mut impl LinkProbe,
+    task: &mut Task<impl NodeFilter>,
+    search_task: &SearchTask<'_>,
     max_distance_count: usize,
 ) -> bool {
-    let (result_count, accepted_width) = (task.query.result_count, task.accepted_width);
-    let budget = Budget::Total(HUB_TEST_DISTANCE_COUNT);
-    (lifted.least_distance, lifted.is_lifted) = (traversal.least_distance, true);
-    let mut add_hidden_nodes = |traversal: &mut FilteredTraversal,
-                                hubs: &mut Hubs,
-                                probe: &mut Inner,
-                                task: &mut Task<Filter>| {
-        let task = &mut Task {
-            filter: &mut *task.filter,
-            accepted_width,
-            expands_rejected_nodes: true,
-            ..*task
-        };
-        loop {
-            task.distance_count = 0;
-            lifted.start_from(&mut hubs.lift_probe(probe), seeds);
-            lifted.expand_nodes(&mut hubs.lift_probe(probe), task, budget);
-            if !hubs.add_hub(probe, &lifted.list_routed_candidates(), result_count) {
-                break;
-            }
+    traversal.expand_nodes(probe, task, Budget::Total(PAUSE_DISTANCE_COUNT));
+    [true, false].into_iter().all(|is_paused| {
+        let routed = &traversal.list_routed_candidates();
+        if let Some(least_distance) = coarse.find_nodes(
+            probe,
+            search_task,
+            task.filter,
+            routed,
+            traversal.least_distance,
+            is_paused,
+        ) {
+            (traversal.least_distance, task.expands_rejected_nodes) = (least_distance, true);
+            traversal.add_seeds(probe, coarse.nodes.iter().copied());
+        } else if !is_paused {
+            return true;
         }
-        let is_finished = collect_candidates(
-            lifted,
-            &mut hubs.lift_probe(probe),
-            task,
-            max_distance_count,
-        );
-        traversal.add_seeds(probe, lifted.candidates.iter().map(|node| node.get_node()));
-        is_finished
-    };
-    traversal.expand_nodes(probe, task, budget);
-    let has_hub = hubs.add_hub(probe, &traversal.list_routed_candidates(), result_count);
-    if has_hub && !add_hidden_nodes(traversal, hubs, probe, task)
-        || !collect_candidates(traversal, probe, task, max_distance_count)
-    {
-        return false;
-    }
-    let has_overflowed = traversal.has_overflowed(task.query);
-    let beam = (&traversal.list_routed_candidates()[..], has_overflowed);
-    !hubs.add_wide_hub(probe, beam, result_count, seeds)
-        || add_hidden_nodes(traversal, hubs, probe, task)
-            && collect_candidates(traversal, probe, task, max_distance_count)
+        collect_candidates(traversal, probe, task, max_distance_count)
+    })
 }
 
 impl Graph {
@@ -192,15 +157,17 @@ impl Graph {
             code,
             exact,
             filtered,
-            hub_search,
+            coarse,
             is_exact,
-            lifted,
             ranking,
             sample_distances,
             traversal,
             work,
+            unresolved_bands,
             ..
         } = scratch;
+        let bands = self.load_search_bands(&view, query, vectors);
+        let search_task = &self.create_task(&view, bands.as_deref(), query);
         let mut exact_probe = ExactProbe {
             rows,
             vectors,
@@ -221,18 +188,18 @@ impl Graph {
             if let Some(codes) = &view.codes {
                 work.record_method(SearchMethod::CodeTraversal);
                 let mut probe = code.create_probe(rows, codes);
+                probe.max_norm = unresolved_bands.select_bands(&mut probe, search_task);
                 filtered.start_from(&mut probe, &view.entry_points);
                 if let Some(seed) = filtered.frontier.find_nearest() {
                     filtered.least_distance =
                         probe.find_least_distance(seed.get_node(), &view.entry_points);
                 }
-                let (hubs, seeds) = ((&mut *lifted, &mut hub_search.hubs), &view.entry_points);
-                if !collect_past_hubs(
+                if !collect_from_seeds(
                     filtered,
-                    hubs,
+                    coarse,
                     &mut probe,
                     &mut task,
-                    seeds,
+                    search_task,
                     max_distance_count,
                 ) {
                     return false;
@@ -279,21 +246,22 @@ impl Graph {
             (task.accepted_width, task.expands_rejected_nodes) = (accepted_width, true);
             filtered.start_from(&mut exact_probe, &view.entry_points);
             if let (None, Some(seed)) = (&view.codes, filtered.frontier.find_nearest()) {
+                unresolved_bands.select_bands(&mut exact_probe, search_task);
                 filtered.least_distance =
                     exact_probe.find_least_distance(seed.get_node(), &view.entry_points);
             }
-            let (hubs, probe) = ((&mut *lifted, &mut hub_search.hubs), &mut exact_probe);
+            let probe = &mut exact_probe;
             let is_finished = match view.codes {
                 Some(_) => {
                     filtered.add_seeds(probe, ranking.get_selected_nodes().map(|node| node.0));
                     collect_candidates(filtered, probe, &mut task, max_distance_count)
                 }
-                None => collect_past_hubs(
+                None => collect_from_seeds(
                     filtered,
-                    hubs,
+                    coarse,
                     probe,
                     &mut task,
-                    &view.entry_points,
+                    search_task,
                     max_distance_count,
                 ),
             };
@@ -303,15 +271,11 @@ impl Graph {
             is_finished
                 && check_coverage(&mut exact_probe, coverage, query, &view, sample_distances)
         };
-        let is_finished = search_nodes()
-            && !detect_ignored_long_points(
-                &mut exact_probe,
-                code,
-                &ranking.neighbors,
-                &view,
-                sample_distances,
-            );
+        let is_finished = search_nodes();
         traversal.distance_count = task.distance_count;
-        is_finished.then_some(&ranking.neighbors)
+        is_finished.then(|| {
+            scratch.search_unresolved_bands(search_task, task.filter, vectors, false);
+            &scratch.ranking.neighbors[..]
+        })
     }
 }

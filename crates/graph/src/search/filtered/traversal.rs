@@ -59,8 +59,6 @@ pub struct FilteredTraversal {
     last_result_expansion: usize,
     /// The origin from which the slack is measured.
     pub(super) least_distance: f32,
-    /// A lifted traversal only adds candidates, so it counts as converged once it has overflowed.
-    pub(super) is_lifted: bool,
     step_candidates: Vec<Candidate>,
     step_nodes: Vec<NodeId>,
     expanded_nodes: Vec<u32>,
@@ -188,9 +186,7 @@ impl FilteredTraversal {
         }
         let mut slack_factor = SLACK_FACTOR;
         if self.has_overflowed(task.query) {
-            if self.is_lifted
-                || self.routed_distances.len() >= CONVERGENCE_FACTOR * self.last_result_expansion
-            {
+            if self.routed_distances.len() >= CONVERGENCE_FACTOR * self.last_result_expansion {
                 return Routing::Converged;
             }
             slack_factor *= REQUIRED_SLACK_FRACTION;
@@ -202,7 +198,7 @@ impl FilteredTraversal {
     }
 
     /// Returns whether the slack has widened the traversal by `MAX_SLACK_WIDENING`.
-    pub(super) fn has_overflowed(&self, query: SearchQuery<'_>) -> bool {
+    fn has_overflowed(&self, query: SearchQuery<'_>) -> bool {
         self.result_rank.is_some_and(|result_rank| {
             self.routed_distances.len() / MAX_SLACK_WIDENING
                 >= compute_routing_width(query, result_rank)

@@ -1,29 +1,29 @@
-//! Finds the nodes that hold a traversal back, and measures distances as if they were ordinary.
+//! Finds the nodes that hold the traversal of an insert or an audit back, and measures distances as if
+//! they were ordinary.
 //!
 //! A *hub* is near the query without leading to the query's neighbors: a vector at the center of the
 //! data, which is nearer to all others than they are to each other, or a member of a group that is
-//! much tighter than its distance from the query. Hubs fill a beam and shorten its slack.
+//! much tighter than its distance from the query. Hubs fill a beam.
 //!
 //! A second traversal therefore *lifts* each node that is nearer to the hub than the query is: it adds
 //! the difference of those two squared distances. That puts the hub's group at twice its distance,
 //! like vectors that are orthogonal to the query as seen from the hub, and leaves the others in place.
 //! The lifted traversal only adds candidates, so a wrong hub costs time and not recall.
 
-use super::beam::Candidate;
-use super::probe::{CodeProbe, ExactProbe, Probe};
-use super::traversal::Traversal;
+use crate::codes::is_central;
 use crate::rows::FREE;
-use vecgraft_distance::{CodeLine, CodeQuery, ExactQuery, Measure};
+use crate::search::beam::Candidate;
+use crate::search::probe::{CodeProbe, ExactProbe, Probe};
+use crate::search::traversal::Traversal;
+use vecgraft_distance::{CodeQuery, ExactQuery, Measure};
 use vecgraft_model::NodeId;
 
 /// Each hub of a search costs one more traversal.
 const MAX_HUB_COUNT: usize = 4;
 /// The nodes of a list that are compared with a possible hub, and the shortest list of results.
 const SAMPLE_LENGTH: usize = 8;
-/// A node is a hub if most of that sample is within this fraction of its radius,
+/// A node is a hub if most of that sample is within this fraction of its radius, or if it is central.
 const GROUP_RADIUS_FRACTION: f32 = 1.0 / 3.0;
-/// or if the center of the data is within this fraction.
-const CENTER_RADIUS_FRACTION: f32 = 0.5;
 /// Several groups can fill a list without any being the majority. So in a list longer than
 /// `MAX_NARROW_LENGTH`, one other node of the sample within this fraction suffices.
 const TIGHT_RADIUS_FRACTION: f32 = 0.1;
@@ -32,18 +32,6 @@ const MAX_NARROW_LENGTH: usize = 32;
 const MAX_DESCENT_FRACTION: f32 = 0.2;
 /// A node within this fraction of a hub's radius belongs to that hub's group.
 const MEMBER_RADIUS_FRACTION: f32 = 0.75;
-/// The entry points that give the distance from a hub to unrelated vectors.
-const UNRELATED_SAMPLE_LENGTH: usize = 32;
-/// A beam lies in one cluster if those are this many times as far from the hub as its nodes are.
-const MIN_CLUSTER_SEPARATION: f32 = 2.5;
-/// The query is outside the cluster if it is this many times as far from the hub as those nodes are.
-const MIN_OUTSIDE_RATIO: f32 = 1.5;
-/// The ratios of the unrelated vectors' distance to the query's for which a wide hub helps. Below, an ordinary one does
-/// as well. Above, the query is too deep in the cluster for an unrelated vector to be a result.
-const WIDE_RADIUS_RATIOS: std::ops::Range<f32> = 1.3..6.0;
-/// A hub is long at this multiple of the lower quartile of the norms of this many entry points.
-const LONG_HUB_NORM_RATIO: f32 = 1.5;
-const NORM_SAMPLE_LENGTH: usize = 16;
 
 #[derive(Default)]
 pub struct Hub {
@@ -54,8 +42,6 @@ pub struct Hub {
     radius: f32,
     /// Converts distances from the hub to the units of the search.
     weight: f32,
-    /// 0 unless the measure is an inner product.
-    norm: f32,
     /// Distances from the hub up to this value are noise.
     noise_floor: f32,
     /// False if the center of the data is unknown.
@@ -72,20 +58,13 @@ impl Hub {
         distance: f32,
         get_norms: impl FnOnce() -> [f32; 2],
     ) {
-        (self.radius, self.weight, self.norm) = (distance, 1.0, 0.0);
+        (self.radius, self.weight) = (distance, 1.0);
         if measure == Measure::InnerProduct {
             let [query_norm, hub_norm] = get_norms();
-            self.norm = hub_norm;
             self.weight = query_norm / (2.0 * hub_norm);
             self.radius = (query_norm * hub_norm + distance) / self.weight;
         }
     }
-}
-
-/// Returns NaN if there are no `values`.
-pub(super) fn find_median(values: &mut [f32]) -> f32 {
-    values.sort_unstable_by(f32::total_cmp);
-    values.get(values.len() / 2).copied().unwrap_or(f32::NAN)
 }
 
 /// Returns the measure between stored vectors for a search under `measure`.
@@ -96,20 +75,12 @@ fn get_hub_measure(measure: Measure) -> Measure {
     }
 }
 
-/// Returns whether the vector of `code` is a hub, by its position alone, for a query at `distance`.
-pub fn is_central(code: &[CodeLine], measure: Measure, distance: f32) -> bool {
-    CodeQuery::compute_center_distance(code, measure) < CENTER_RADIUS_FRACTION * distance
-}
-
 pub trait HubProbe: Probe {
     /// Makes `hub` describe `candidate`, which this probe has measured.
     fn load_hub(&self, candidate: Candidate, hub: &mut Hub);
 
     /// Replaces `distances` with the distances from `hub` to `nodes`.
     fn measure_from_hub(&mut self, hub: &mut Hub, nodes: &[u32], distances: &mut Vec<f32>);
-
-    /// Returns the norms of `nodes` from the origin.
-    fn measure_norms(&mut self, nodes: &[u32]) -> Vec<f32>;
 }
 
 impl HubProbe for CodeProbe<'_> {
@@ -132,13 +103,6 @@ impl HubProbe for CodeProbe<'_> {
     #[inline(always)]
     fn measure_from_hub(&mut self, hub: &mut Hub, nodes: &[u32], distances: &mut Vec<f32>) {
         (self.rows).estimate_distances(self.codes, &hub.code_query, nodes, distances);
-    }
-
-    fn measure_norms(&mut self, nodes: &[u32]) -> Vec<f32> {
-        let (rows, codes, estimates) = (self.rows, self.codes, &mut Vec::new());
-        let measure_norm =
-            |&node: &u32| rows.read_code(codes, node, |code| codes.estimate_norm(code, estimates));
-        nodes.iter().map(measure_norm).collect()
     }
 }
 
@@ -165,17 +129,12 @@ impl HubProbe for ExactProbe<'_> {
             distances[indexes[index]] = hub.exact_query.compute_distance(vector);
         });
     }
-
-    fn measure_norms(&mut self, nodes: &[u32]) -> Vec<f32> {
-        self.compute_norms(nodes)
-    }
 }
 
 /// The hubs of one search.
 #[derive(Default)]
 pub struct Hubs {
-    /// The last one is reserved for `add_wide_hub`.
-    hubs: [Hub; MAX_HUB_COUNT + 1],
+    hubs: [Hub; MAX_HUB_COUNT],
     count: usize,
     /// Whether only a group that is the majority of a list makes a hub.
     pub requires_majority: bool,
@@ -190,7 +149,7 @@ impl Hubs {
 
     /// Adds a hub if one that is not known yet dominates the sorted `candidates`, or their nearest
     /// `result_count`. Returns whether it did.
-    pub fn add_hub(
+    fn add_hub(
         &mut self,
         probe: &mut impl HubProbe,
         candidates: &[Candidate],
@@ -247,60 +206,7 @@ impl Hubs {
                 && count_members(TIGHT_RADIUS_FRACTION) > own_count
     }
 
-    /// Adds a hub whose radius reaches the unrelated entry points of `sample`, if the sorted
-    /// `candidates` of a finished search or their nearest `result_count` lie in one cluster that may
-    /// hide a nearer one: the query is outside it, or it has overflowed the beam. Returns whether it did.
-    pub fn add_wide_hub(
-        &mut self,
-        probe: &mut impl HubProbe,
-        (candidates, has_overflowed): (&[Candidate], bool),
-        result_count: usize,
-        sample: &[u32],
-    ) -> bool {
-        let has_central_hub = self.hubs[..self.count].iter().any(|hub| hub.is_central);
-        let results = &candidates[..result_count.min(candidates.len())];
-        let has_hub = !results.is_empty()
-            && (self.try_wide_hub(probe, candidates, has_overflowed, sample)
-                || has_central_hub && self.try_wide_hub(probe, results, false, sample));
-        self.count += usize::from(has_hub);
-        has_hub
-    }
-
-    /// Loads a node of `candidates` into the next of `hubs`, and returns whether it is a wide hub.
-    fn try_wide_hub(
-        &mut self,
-        probe: &mut impl HubProbe,
-        candidates: &[Candidate],
-        has_overflowed: bool,
-        sample: &[u32],
-    ) -> bool {
-        let hub = &mut self.hubs[self.count];
-        probe.load_hub(candidates[candidates.len() * 2 / 3], hub);
-        if !(hub.radius > 0.0 && (hub.radius * hub.weight).is_finite()) {
-            return false;
-        }
-        let members = (candidates.iter()).step_by(candidates.len().div_ceil(SAMPLE_LENGTH));
-        self.nodes.clear();
-        self.nodes.extend(members.map(|member| member.get_node()));
-        probe.measure_from_hub(hub, &self.nodes, &mut self.distances);
-        let member_distance = find_median(&mut self.distances);
-        if !has_overflowed && hub.radius < MIN_OUTSIDE_RATIO * member_distance {
-            return false;
-        }
-        let min_distance = MIN_CLUSTER_SEPARATION * member_distance;
-        let sample = &sample[..sample.len().min(UNRELATED_SAMPLE_LENGTH)];
-        probe.measure_from_hub(hub, sample, &mut self.distances);
-        let outside_distance = min_distance.max(MEMBER_RADIUS_FRACTION * hub.radius) / 2.0;
-        self.distances
-            .retain(|&distance| distance > outside_distance);
-        let radius = find_median(&mut self.distances);
-        let is_useful =
-            radius > min_distance && WIDE_RADIUS_RATIOS.contains(&(radius / hub.radius));
-        hub.radius = radius;
-        is_useful
-    }
-
-    pub fn lift_probe<'a, Inner>(&'a mut self, inner: &'a mut Inner) -> LiftedProbe<'a, Inner> {
+    fn lift_probe<'a, Inner>(&'a mut self, inner: &'a mut Inner) -> LiftedProbe<'a, Inner> {
         LiftedProbe { inner, hubs: self }
     }
 }
@@ -308,19 +214,6 @@ impl Hubs {
 pub struct LiftedProbe<'a, Inner> {
     inner: &'a mut Inner,
     hubs: &'a mut Hubs,
-}
-
-impl<Inner: HubProbe> LiftedProbe<'_, Inner> {
-    /// Returns whether the first hub is long compared with `sample`.
-    pub fn has_long_hub(&mut self, sample: &[u32]) -> bool {
-        let hub_norm = self.hubs.hubs[0].norm;
-        let Some(sample) = sample.get(..NORM_SAMPLE_LENGTH).filter(|_| hub_norm > 0.0) else {
-            return false;
-        };
-        let mut norms = self.inner.measure_norms(sample);
-        norms.sort_unstable_by(f32::total_cmp);
-        hub_norm > LONG_HUB_NORM_RATIO * norms[NORM_SAMPLE_LENGTH / 4]
-    }
 }
 
 impl<Inner: HubProbe> Probe for LiftedProbe<'_, Inner> {
@@ -358,7 +251,7 @@ impl<Inner: HubProbe> Probe for LiftedProbe<'_, Inner> {
     }
 }
 
-/// The lifted traversals of one unfiltered search.
+/// The lifted traversals of one search.
 #[derive(Default)]
 pub struct HubSearch {
     pub hubs: Hubs,
@@ -372,11 +265,10 @@ impl HubSearch {
     pub fn clear_search(&mut self) {
         self.hubs.clear_hubs();
         self.nodes.clear();
-        self.traversal.distance_count = 0;
     }
 
     /// Calls `traverse`, which must start from entry points, with a probe that lifts all hubs.
-    pub fn traverse_lifted<Inner: HubProbe>(
+    fn traverse_lifted<Inner: HubProbe>(
         &mut self,
         probe: &mut Inner,
         traverse: &mut impl FnMut(&mut Traversal, &mut LiftedProbe<'_, Inner>),

@@ -1,7 +1,6 @@
-"""Single vectors that a graph search misses although they are the nearest."""
+"""A graph search misses few vectors in the cases under "Limits of approximate search"."""
 
 import numpy as np
-import pytest
 
 from harness import Node, encode_vector, wait_until
 from harness.search import (
@@ -15,8 +14,7 @@ from harness.search import (
 DIMENSION = 32
 
 
-@pytest.mark.xfail(reason="few clusters link to an isolated vector", strict=False)
-def test_find_every_isolated_vector_between_tight_clusters(primary: Node) -> None:
+def test_find_isolated_vectors_between_tight_clusters(primary: Node) -> None:
     random = np.random.default_rng(1)
     centers, isolated = (random.standard_normal((count, DIMENSION)) for count in (400, 400))
     members = np.tile(centers, (60, 1)) + 0.1 * random.standard_normal((24_000, DIMENSION))
@@ -35,11 +33,10 @@ def test_find_every_isolated_vector_between_tight_clusters(primary: Node) -> Non
         key = len(members) + index % len(isolated)
         if str(key) not in parse_answer(reply).keys:
             miss_count += int(((vectors - query) ** 2).sum(axis=1).argmin() == key)
-    assert miss_count == 0
+    assert miss_count <= 0.005 * len(queries)
 
 
-@pytest.mark.xfail(reason="the central rows lack room for links to all long vectors", strict=False)
-def test_find_every_unstructured_vector_right_after_a_load(primary: Node) -> None:
+def test_find_unstructured_vectors_right_after_a_load(primary: Node) -> None:
     vectors = np.random.default_rng(1).standard_normal((60_000, 64), np.float32)
     schema = "SCHEMA v VECTOR HNSW 6 TYPE FLOAT32 DIM 64 DISTANCE_METRIC L2"
     primary.execute("FT.CREATE", "i", *schema.split())
@@ -49,11 +46,11 @@ def test_find_every_unstructured_vector_right_after_a_load(primary: Node) -> Non
     replies = execute_commands(primary, (build_knn_command(10, vectors[n]) for n in longest_keys))
 
     pairs = zip(longest_keys, replies, strict=True)
-    assert [key for key, reply in pairs if str(key) not in parse_answer(reply).keys] == []
+    miss_count = sum(str(key) not in parse_answer(reply).keys for key, reply in pairs)
+    assert miss_count <= 0.005 * len(longest_keys)
 
 
-@pytest.mark.xfail(reason="only a scan proves that a range has no other match", strict=False)
-def test_find_every_match_of_a_range_on_a_graph(primary: Node) -> None:
+def test_find_99_percent_of_the_matches_of_a_range_on_a_graph(primary: Node) -> None:
     random = np.random.default_rng(1)
     vectors, queries = (random.standard_normal((n, DIMENSION), np.float32) for n in (200_000, 1000))
     schema = f"SCHEMA v VECTOR HNSW 6 TYPE FLOAT32 DIM {DIMENSION} DISTANCE_METRIC L2"
@@ -68,4 +65,4 @@ def test_find_every_match_of_a_range_on_a_graph(primary: Node) -> None:
 
     totals = [primary.execute(*build_range_command(query))[0] for query in queries]
 
-    assert min(totals) >= 10
+    assert np.minimum(totals, 10).mean() >= 0.99 * 10

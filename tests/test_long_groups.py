@@ -1,7 +1,6 @@
-"""Under IP, groups of long vectors hide results until the calibration raises the effort."""
+"""Under IP, groups of long vectors hide no results, also before any calibration on queries."""
 
 import numpy as np
-import pytest
 
 from harness import Cluster, encode_vector
 from harness.search import execute_commands, search_knn
@@ -31,7 +30,6 @@ def measure_recall(cluster: Cluster, vectors, queries) -> float:
     return hit_count / (10 * len(queries))
 
 
-@pytest.mark.xfail(reason="a search lifts at most four hubs", strict=False)
 def test_find_rare_products_beside_groups_of_long_near_duplicates(cluster: Cluster) -> None:
     random = np.random.default_rng(1)
     centers = normalize_rows(random.standard_normal((1510, 64)))
@@ -48,7 +46,6 @@ def test_find_rare_products_beside_groups_of_long_near_duplicates(cluster: Clust
     assert measure_recall(cluster, vectors, normalize_rows(queries)) >= 0.95
 
 
-@pytest.mark.xfail(reason="the longest vectors pass for a tight cluster", strict=False)
 def test_find_a_topic_whose_dominant_element_has_three_values(cluster: Cluster) -> None:
     random = np.random.default_rng(1)
     centers, basis = random.standard_normal((100, 32)), random.standard_normal((32, 127))

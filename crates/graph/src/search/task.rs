@@ -1,0 +1,66 @@
+//! The inputs of one search, and the list of its results so far.
+
+use super::ranking::compare_neighbors;
+use super::{Neighbor, NodeFilter, RowReader, SearchQuery};
+use crate::graph::View;
+use crate::norm_bands::NormBand;
+use vecgraft_model::NodeId;
+
+#[derive(Clone, Copy)]
+pub(super) struct SearchTask<'a> {
+    pub rows: RowReader<'a>,
+    pub view: &'a View,
+    /// Empty unless the field has norm points.
+    pub bands: &'a [NormBand],
+    pub query: SearchQuery<'a>,
+    /// Set only if there are `bands`.
+    pub query_norm: f32,
+}
+
+pub(super) struct Results<'a> {
+    pub task: &'a SearchTask<'a>,
+    pub filter: &'a mut dyn NodeFilter,
+    /// Distinct, nearest first, and at most `query.result_count`.
+    pub neighbors: &'a mut Vec<Neighbor>,
+}
+
+impl Results<'_> {
+    /// Returns the distance below which a further node is a result.
+    pub fn get_bound(&self) -> f32 {
+        let last_result = self.neighbors.get(self.task.query.result_count - 1);
+        last_result.map_or(f32::INFINITY, |neighbor| neighbor.distance)
+    }
+
+    /// Takes pairs of a node and its distance. Returns whether one has become a result.
+    pub fn add_nodes(&mut self, measured: impl Iterator<Item = (u32, f32)>) -> bool {
+        let bound = self.get_bound();
+        let is_new = |neighbor: &Neighbor| {
+            neighbor.distance < bound
+                && self.task.rows.is_live(neighbor.node.0)
+                && Some(neighbor.node) != self.task.query.excluded
+                && (self.neighbors)
+                    .binary_search_by(|other| compare_neighbors(other, neighbor))
+                    .is_err()
+        };
+        let neighbors = measured.map(|(node, distance)| Neighbor {
+            node: NodeId(node),
+            distance,
+        });
+        let mut neighbors = Vec::from_iter(neighbors.filter(is_new));
+        if neighbors.is_empty() {
+            return false;
+        }
+        neighbors.sort_unstable_by_key(|neighbor| neighbor.node);
+        neighbors.dedup_by_key(|neighbor| neighbor.node);
+        let mut nodes = Vec::from_iter(neighbors.iter().map(|neighbor| neighbor.node));
+        self.filter.retain_nodes(&mut nodes);
+        let is_accepted = |neighbor: &Neighbor| nodes.binary_search(&neighbor.node).is_ok();
+        // A node has two distances if its slot is reused during a search.
+        self.neighbors.retain(|neighbor| !is_accepted(neighbor));
+        self.neighbors
+            .extend(neighbors.into_iter().filter(is_accepted));
+        self.neighbors.sort_by(compare_neighbors);
+        self.neighbors.truncate(self.task.query.result_count);
+        !nodes.is_empty()
+    }
+}
