@@ -18,10 +18,19 @@ BENCH_OVERHEAD_SECONDS = 3
 
 class ClientMachine(Machine):
     async def prepare_cases(self) -> None:
+        await self.initialize_cluster()
         connection = await open_connection(await self.find_primary())
         if await connection.execute_command("DBSIZE") == b"0":
             size_flags = f"--rows={self.arguments.rows} --dimension={self.arguments.dimension}"
             await (await self.start_bench(f"load --fields --distribution=text {size_flags}")).wait()
+
+    async def initialize_cluster(self) -> None:
+        while True:
+            with suppress(*CONNECTION_ERRORS, ReplyError):
+                await asyncio.wait_for(self.find_primary(), 1)
+                return
+            with suppress(*CONNECTION_ERRORS, ReplyError):
+                await (await open_connection(self.voters[0])).execute_command("INIT")
 
     async def run_case(self, case: Case) -> None:
         seconds = case.get_sync_end_time() - case.start_time - BENCH_OVERHEAD_SECONDS

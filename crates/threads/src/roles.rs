@@ -46,11 +46,11 @@ pub const LOG_OUTPUT: Role = Role("log-output", Normal, Dynamic);
 pub(crate) const SPAWNER: Role = Role("spawner", Normal, Fixed(1));
 /// Copies documents for a sync under the publish lock, on half of the cores and at most 8.
 pub const TRANSFER_EXPORT: Role = Role("transfer-export", Normal, PerCore(|n| n.div_ceil(2).min(8)));
-/// One incoming connection, which issues a manifest, relays chunks or becomes `TRANSFER_DONOR`.
+/// One incoming connection, which sends a manifest or graph headers, or becomes `TRANSFER_DONOR`.
 /// A chunk stays in one core's cache, and blocking delays no other connection.
 pub const TRANSFER_SERVE: Role = Role("transfer-serve", Normal, Dynamic);
 
-/// One connection that copies chunks from a serving store.
+/// One connection that sends chunks, as a donor or a relay. It must not preempt `TRANSFER_FETCH`.
 pub const TRANSFER_DONOR: Role = Role("transfer-donor", Background, Dynamic);
 /// One connection that loads chunks. The machine may also run a serving node.
 pub const TRANSFER_FETCH: Role = Role("transfer-fetch", Background, Dynamic);

@@ -6,6 +6,7 @@
 use crate::buffer_pool::MAX_PART_BYTES;
 use crate::chunk_source::ChunkSource;
 use crate::large_document::send_large_document;
+use crate::member::Member;
 use crate::packing::{is_packable, pack_chunk};
 use crate::planning::SwarmId;
 use crate::planning::schedule::OFFER_COUNT;
@@ -17,6 +18,7 @@ use crate::{Transfer, TransferError};
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
 use vecgraft_store::{ChunkId, ChunkPart, SnapshotError};
+use vecgraft_threads::roles;
 use vecgraft_transport::PeerConnection;
 
 /// `TC_PRIO_BULK`, which `pfifo_fast`, `prio` and `fq` map to their lowest band.
@@ -28,10 +30,16 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_POLL_INTERVAL_COUNT: usize = 6;
 /// A second stage yields this node's link for this long after each chunk of a first stage.
 const FIRST_STAGE_TIMEOUT: Duration = Duration::from_millis(100);
-/// It then pauses for this multiple of the time that its last chunk took, so it keeps a share.
-const SECOND_STAGE_PAUSE_FACTOR: u32 = 8;
+/// A connection that yields pauses for this multiple of the time that its last chunk took, so it keeps a share.
+const PAUSE_FACTOR: u32 = 8;
 /// A third of the receiver's timeout.
-const MAX_SECOND_STAGE_PAUSE: Duration = Duration::from_secs(1);
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(PartialEq)]
+enum SendPriority {
+    Normal,
+    Low,
+}
 
 pub async fn serve_chunks(
     transfer: &Transfer,
@@ -44,6 +52,7 @@ pub async fn serve_chunks(
         return Ok(connection.send(&ReadReply::Refused(refusal)).await?);
     }
     let mut source = source?;
+    roles::TRANSFER_DONOR.assign_to_current_thread();
     let statistics = connection.get_control().read_statistics()?;
     let path = transfer.send_paths.add_path(statistics.min_round_trip_time);
     let grant = ReadGrant {
@@ -66,7 +75,9 @@ pub async fn serve_chunks(
             }
         };
         path.record_round_trip(connection.get_control().read_statistics()?.round_trip_time);
-        prioritize_first_stages(transfer, &source, send_time.elapsed()).await;
+        if record_request(transfer, &source) == SendPriority::Low {
+            sleep((PAUSE_FACTOR * send_time.elapsed()).min(MAX_PAUSE)).await;
+        }
         send_time = Instant::now();
         if let Some(member) = source.get_member() {
             buffer = member.relay_buffers.take_buffer();
@@ -78,16 +89,20 @@ pub async fn serve_chunks(
     }
 }
 
-/// Delays a chunk for a node that serves already, while this node also supplies one that does not.
-async fn prioritize_first_stages(
-    transfer: &Transfer,
-    source: &ChunkSource<'_>,
-    last_duration: Duration,
-) {
-    if !source.manifest.is_vectors_only() {
-        *transfer.first_stage_deadline.lock() = Instant::now() + FIRST_STAGE_TIMEOUT;
-    } else if Instant::now() < *transfer.first_stage_deadline.lock() {
-        sleep((SECOND_STAGE_PAUSE_FACTOR * last_duration).min(MAX_SECOND_STAGE_PAUSE)).await;
+/// A second stage yields to first stages, whose nodes do not serve yet. A relay that has sent far more
+/// than it has received yields to its own fetch, with which it may be competing for a core.
+fn record_request(transfer: &Transfer, source: &ChunkSource) -> SendPriority {
+    let is_relay_overused = source
+        .get_member()
+        .is_some_and(Member::record_relayed_chunk);
+    let (now, mut deadline) = (Instant::now(), transfer.first_stage_deadline.lock());
+    let is_second_stage = source.manifest.is_vectors_only();
+    if !is_second_stage {
+        *deadline = now + FIRST_STAGE_TIMEOUT;
+    }
+    match is_relay_overused || (is_second_stage && now < *deadline) {
+        true => SendPriority::Low,
+        false => SendPriority::Normal,
     }
 }
 

@@ -10,7 +10,6 @@ use std::sync::{Arc, Weak};
 use std::time::Instant;
 use vecgraft_log::Lease;
 use vecgraft_store::{ChunkId, ChunkPart, ExportSnapshot, Manifest, PartBounds, Store};
-use vecgraft_threads::roles;
 use vecgraft_transport::PeerConnection;
 
 enum Storage {
@@ -72,7 +71,6 @@ impl<'a> ChunkSource<'a> {
             .admit_connection(address, swarm_id, Instant::now())
             .map_err(|retry_delay| Refusal::Busy { retry_delay })?;
         store.check_manifest(&manifest).map_err(Refusal::from)?;
-        roles::TRANSFER_DONOR.assign_to_current_thread();
         let storage = Storage::Donor {
             store: Arc::downgrade(&store),
             swarm,

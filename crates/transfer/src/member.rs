@@ -24,6 +24,10 @@ const DOCUMENT_FRACTION: f64 = 0.1;
 /// A table is filled in this many ranges in turn. Adjacent chunks share huge pages, and each of
 /// the threads that fault on one page together zeroes a page of its own.
 const TABLE_RANGE_COUNT: usize = 64;
+/// The chunks that a relay sends at full speed for each that it has loaded. The mean over a swarm is 1.
+const RELAYED_PER_LOADED_CHUNK: f64 = 1.5;
+/// The first members send their first chunks to all of their peers.
+const INITIAL_RELAYED_CHUNK_COUNT: f64 = 32.0;
 
 pub struct Member {
     pub swarm_id: SwarmId,
@@ -38,6 +42,7 @@ pub struct Member {
     pub schedule: UnfairMutex<Schedule>,
     pub admission: UnfairMutex<Admission>,
     pub loaded_bytes: AtomicU64,
+    relayed_chunk_count: AtomicU64,
     /// Set by each read of a chunk's bytes, and cleared at each tick.
     pub has_progress: AtomicBool,
     /// Set by each refusal of a donor that is supplying other nodes, and cleared at each tick.
@@ -85,6 +90,7 @@ impl Member {
             schedule: UnfairMutex::new(schedule),
             admission: UnfairMutex::new(Admission::for_relay()),
             loaded_bytes: AtomicU64::new(loaded_bytes),
+            relayed_chunk_count: AtomicU64::new(0),
             has_progress: AtomicBool::new(false),
             has_busy_source: AtomicBool::new(false),
             busy_duration: UnfairMutex::default(),
@@ -110,6 +116,14 @@ impl Member {
         self.sources.lock().add_peer(address);
         self.changed.notify_one();
         Ok(receiver)
+    }
+
+    /// Returns true if this member is incomplete and has relayed more than its share.
+    pub fn record_relayed_chunk(&self) -> bool {
+        let relayed_count = self.relayed_chunk_count.fetch_add(1, Relaxed) as f64;
+        let schedule = self.schedule.lock();
+        let share = RELAYED_PER_LOADED_CHUNK * schedule.get_loaded_indexes().len() as f64;
+        !schedule.is_complete() && relayed_count > INITIAL_RELAYED_CHUNK_COUNT + share
     }
 
     pub fn record_connection(&self, source_index: SourceIndex, grant: &ReadGrant) {
