@@ -64,3 +64,4 @@ node's claims, which a relay would have to vouch for. A relayed holder request w
 On one shared machine, 100 replicas compete for cores with each other and with the voters, so it cannot tell the time-to-serve of
 replicas that each have a core and a link of 400 Mbit/s, nor the write p99 of voters that have their own cores. Those two figures, for
 300,000 × 768 at 2,000 writes/s, need 100 machines. Whether 300 joiners cause an election needs 300, because their memory exceeds one.
+After the first run, a second one has to show whether limiting the relays repairs the waves.
