@@ -65,3 +65,28 @@ On one shared machine, 100 replicas compete for cores with each other and with t
 replicas that each have a core and a link of 400 Mbit/s, nor the write p99 of voters that have their own cores. Those two figures, for
 300,000 × 768 at 2,000 writes/s, need 100 machines. Whether 300 joiners cause an election needs 300, because their memory exceeds one.
 After the first run, a second one has to show whether limiting the relays repairs the waves.
+
+## On separate machines
+
+[Performance](../docs/performance.md#many-replicas) has the setup and the second series. The first series, one run each, had relays at
+normal priority and without a limit:
+
+| Replicas | Median; slowest to serve, s | Median; slowest transfer, s | The same in the second series |
+|---|---|---|---|
+| 1 | 14.9 | 5.0 | 4.3, 4.9 and 5.2 |
+| 100 at once | 18.6; 23.0 | 9.8; 10.3 | 9.1; 10.2 and 8.9; 10.7 and 10.2; 14.0 |
+| Ten waves | 17.2; 33.3 | 8.2; 15.5 | 7.6; 11.9 and 8.8; 13.8 |
+| With the kills | 16.5; 20.5 | 8.7; 9.5 | 8.4; 9.3 and 9.5; 10.1 |
+
+**The outage is gone, and the target of 1.5 times a lone replica's time is missed:** 1.7 to 2.1 at once, and 2.3 to 2.6 in waves.
+
+- **The replicas' core is the limit, not their link.** It is busy nearly throughout, and a swarm moves about 19 MB/s where a lone replica
+  gets 41. A member sends as much as it receives, through a tunnel on that core, and half of the members also send two streams.
+- **In waves the first members were the slowest.** They relayed to the later ones at normal priority, while their own fetch ran at
+  niceness 10. Relays now have that niceness too, and yield once they have sent 1.5 times their chunks. Together that shortened the
+  slowest transfer by 2 to 4 s. It did not move the slowest time-to-serve, and I did not measure the two changes apart.
+- **The redo takes 7 s on a lone replica, and up to 17 s on a member,** most of it system time. The likely cause is the one that
+  7eba2d3 found: it writes vectors to reused slots all over the table, so the kernel zeroes each huge page of it before the replica
+  serves. Not tried: storing only the fingerprint when the redo writes an absent slot, which leaves those pages to the second stage.
+- **The origin's link stays full while the members are slower than it,** because its four receivers take chunks that spread slowly
+  for lost ones. It sent about twice what a member received. Admission bounds that at four copies.

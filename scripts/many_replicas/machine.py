@@ -47,7 +47,7 @@ class Machine(ABC):
 
     async def run_cases(self, cases: list[Case]) -> None:
         try:
-            await self.prepare_cases()
+            await asyncio.wait_for(self.prepare_cases(), cases[0].start_time - time.time())
             for case in cases:
                 await sleep_until(case.start_time)
                 self.record = {"samples": []}
