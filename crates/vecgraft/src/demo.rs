@@ -1,13 +1,19 @@
-//! `vecgraft demo`: one small trial of `bench time-to-serve`, explained in words.
+//! `vecgraft demo`: one small trial of `bench time-to-serve` and one of `bench spike`, explained in words.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use vecgraft_bench::Report;
+use vecgraft_bench::commands::spike::{Period, SpikeOptions, measure_spike};
 use vecgraft_bench::commands::time_to_serve::{TimeToServeOptions, TrialResult, run_trials};
 
 /// Sized so that the demo takes about the same time on any machine.
 const ROW_COUNT_PER_CORE: usize = 30_000;
 const WRITE_RATE_PER_CORE: usize = 500;
 const MAX_SCALED_CORE_COUNT: usize = 30;
+/// Enough for searches to use the graph, and few enough for one core to sync them in a second.
+const MAX_SPIKE_ROW_COUNT: u32 = 30_000;
+/// Calibration would change the capacity of a new index during so short a spike.
+const SPIKE_EF_RUNTIME: u32 = 400;
 
 #[derive(Debug, clap::Args)]
 pub struct DemoOptions {
@@ -41,18 +47,73 @@ pub fn run_demo(options: DemoOptions) -> Result<()> {
         print_result(result);
     })?;
     ensure!(has_served, "the replica gave no answer at under 1 s of lag");
-    Ok(())
+    show_spike(trial.spec.row_count.min(MAX_SPIKE_ROW_COUNT), core_count)
+}
+
+fn show_spike(row_count: u32, core_count: usize) -> Result<()> {
+    // The primary, the first replica and the clients need one core each.
+    let (added_sizes, load, addition) = match core_count {
+        8.. => ("2,3", 1.5, "replicas with two and three cores join"),
+        _ => ("1", 1.1, "a replica with one core joins"),
+    };
+    let flags = format!(
+        "demo --rows {row_count} --ef {SPIKE_EF_RUNTIME} --replica-sizes 1 --added-sizes {added_sizes} \
+         --write-rate 100 --base-load 0.3 --load {load} --phase-seconds 2 --seconds 3 --recall-queries 200"
+    );
+    println!();
+    println!("Now a spike on a new cluster, whose primary and replica have one core each.");
+    println!(
+        "The load rises to {load} times their capacity, and {addition}. No client reconnects."
+    );
+    let result = measure_spike(&SpikeOptions::try_parse_from(flags.split(' '))?)?;
+    let event = result.event.as_ref().context("the spike has no timeline")?;
+    let format_period = |period: Option<&Period>| {
+        let Some(period) = period else {
+            return "none".to_owned();
+        };
+        let latency =
+            (period.p99_ms).map_or("over 1% refused".into(), |ms| format!("p99 {ms:.1} ms"));
+        format!(
+            "{:.0} of {:.0} searches/s answered, {latency}",
+            period.answered_per_second, period.offered_per_second
+        )
+    };
+    println!();
+    println!(
+        "before the spike   {}",
+        format_period(Some(&event.searches.baseline))
+    );
+    println!(
+        "during the spike   {}",
+        format_period(event.searches.peak.as_ref())
+    );
+    println!(
+        "time-to-serve      {} s",
+        format_number(event.time_to_serve_seconds)
+    );
+    println!(
+        "time-to-relief     {} s (from starting the replicas until all are answered at a p99 of 10 ms)",
+        format_number(event.time_to_relief_seconds)
+    );
+    let last_period = event
+        .searches
+        .after_relief
+        .as_ref()
+        .unwrap_or(&event.searches.after_event);
+    println!("afterwards         {}", format_period(Some(last_period)));
+    print_check(&result.check);
+    if !result.has_own_cores {
+        println!("An added replica brings capacity only on a machine with 4 cores or more.");
+    }
+    result.check.ensure_no_violation()
+}
+
+fn format_number(number: Option<f64>) -> String {
+    number.map_or("none".to_owned(), |number| format!("{number:.3}"))
 }
 
 fn print_result(result: &TrialResult) {
-    let (replica, check) = (&result.replicas[0], &result.check);
-    let format_number =
-        |number: Option<f64>| number.map_or("none".to_owned(), |number| format!("{number:.3}"));
-    let violation_count: u64 = check
-        .violations
-        .values()
-        .map(|violations| violations.count)
-        .sum();
+    let replica = &result.replicas[0];
     println!();
     println!(
         "time-to-serve      {} s (a raw copy of the {} MB takes {:.3} s)",
@@ -82,6 +143,15 @@ fn print_result(result: &TrialResult) {
             |is_equal| if is_equal { "equal" } else { "different" },
         );
     println!("digests            {digest_text}");
+    print_check(&result.check);
+}
+
+fn print_check(check: &Report) {
+    let violation_count: u64 = check
+        .violations
+        .values()
+        .map(|violations| violations.count)
+        .sum();
     println!(
         "checked            {} answers against {} writes, {violation_count} wrong",
         check.search_count, check.acknowledged_write_count
