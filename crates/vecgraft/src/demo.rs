@@ -92,8 +92,8 @@ fn show_spike(row_count: u32, core_count: usize) -> Result<()> {
         format_number(event.time_to_serve_seconds)
     );
     println!(
-        "time-to-relief     {} s (from starting the replicas until all are answered at a p99 of 10 ms)",
-        format_number(event.time_to_relief_seconds)
+        "time-to-relief     {} (from starting the replicas until all are answered at a p99 of 10 ms)",
+        (event.time_to_relief_seconds).map_or("none".into(), |seconds| format!("{seconds:.1} s"))
     );
     let last_period = event
         .searches
