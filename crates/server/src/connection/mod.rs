@@ -218,7 +218,8 @@ impl<B: Backend> Connection<B> {
             self.channel.machine.finish_request();
             self.charge_session_state(0);
             self.channel.wait_for_reply_capacity().await?;
-            if !self.channel.input.bytes.is_empty() && slice_start.elapsed() > TIME_SLICE {
+            let turn_start = slice_start.max(self.channel.resume_time);
+            if !self.channel.input.bytes.is_empty() && turn_start.elapsed() > TIME_SLICE {
                 self.record_busy_time(slice_start.elapsed());
                 self.channel.yield_to_other_connections().await?;
                 slice_start = Instant::now();

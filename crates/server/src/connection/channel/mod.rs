@@ -35,6 +35,8 @@ pub struct Channel<B: Backend> {
     pub input: InputBuffer,
     pub replies: ReplyQueue<B::PendingWrite>,
     pub loop_index: usize,
+    /// When a request last resumed after a wait, in which the other connections have run.
+    pub resume_time: Instant,
     /// Requests that were parsed or dropped, and have no slot in `replies`.
     pub unanswered_count: usize,
     /// The memory of the request in progress and of the connection's state.
@@ -71,6 +73,7 @@ impl<B: Backend> Channel<B> {
             input: InputBuffer::default(),
             replies: ReplyQueue::default(),
             loop_index: registration.client.get_loop_index(),
+            resume_time: Instant::now(),
             unanswered_count: 0,
             external_bytes: 0,
             reserved_reply_bytes: 0,

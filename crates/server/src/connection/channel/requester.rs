@@ -80,11 +80,14 @@ impl<B: Backend> Requester for Channel<B> {
         }
         // A second poll in the same turn would end a `yield_now`.
         let mut was_polled = true;
-        self.wait_until(reason, |_, context| match std::mem::take(&mut was_polled) {
-            true => Poll::Pending,
-            false => future.as_mut().poll(context),
-        })
-        .await
+        let result = self
+            .wait_until(reason, |_, context| match std::mem::take(&mut was_polled) {
+                true => Poll::Pending,
+                false => future.as_mut().poll(context),
+            })
+            .await;
+        self.resume_time = Instant::now();
+        result
     }
 
     fn try_reserve_reply(&mut self, byte_count: usize) -> bool {
