@@ -62,7 +62,7 @@ The remaining tail is the start: 32 sorts each take 2 ms in the cheap class, and
 
 ## Holders
 
-The `holder` threads got the short time slice of commits. A request goes to the holder with the least latency plus 1 ms for each rank. Counting requests in flight, as before, spreads
+The `holder` threads got the short time slice of commits. A request goes to the holder with the least latency plus 10 ms for each rank. With 1 ms, a scheduling delay sufficed to move requests to the primary. Counting requests in flight, as before, spreads
 the requests of one turn over all holders, so that none share a message. An unused holder's latency decays to zero, because a floor from one slow handshake would exclude it for good.
 Neither change was measured by itself.
 

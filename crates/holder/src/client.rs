@@ -27,8 +27,9 @@ const HEDGE_DELAY_PER_VECTOR: Duration = Duration::from_micros(20);
 
 /// Ends a request to holders that are alive but do not answer, as with a frozen disk.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// A holder is preferred to one of the next rank unless its latency is higher by this.
-const LATENCY_PER_RANK: Duration = Duration::from_millis(1);
+/// A holder is preferred to one of the next rank unless its latency is higher by this. It exceeds
+/// scheduling delays, which must not move requests to the voters.
+const LATENCY_PER_RANK: Duration = Duration::from_millis(10);
 /// The rank of a holder that must get no further request. Its links close once they are idle.
 pub const EXCLUDED_RANK: u8 = u8::MAX;
 /// The rank of a holder that has left the list of nodes.

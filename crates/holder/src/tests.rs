@@ -47,7 +47,7 @@ async fn follow_script(
             match behavior {
                 Behavior::Answer => replies.push((id, Ok(items.into()))),
                 Behavior::AnswerSlowly => {
-                    tokio::time::sleep(Duration::from_millis(20)).await;
+                    tokio::time::sleep(Duration::from_millis(30)).await;
                     replies.push((id, Ok(items.into())));
                 }
                 Behavior::Refuse => replies.push((id, Err(Refusal::NotServing))),
