@@ -228,5 +228,6 @@ def test_follow_a_forced_failover_and_leave_the_old_primary(cluster: Cluster) ->
     wait_until(lambda: replica.get_info()["master_link_status"] == "down", "the lost primary")
     replica.execute("FAILOVER", "FORCE")
     primary.start()
+    wait_until(lambda: router.get_info().get("primary_address") == replica.address, "the switch")
     router.execute("HSET", "k", "f", "new")
-    assert replica.execute("HGET", "k", "f") == router.connect().hget("k", "f") == b"new"
+    assert replica.execute("HGET", "k", "f") == router.execute("HGET", "k", "f") == b"new"

@@ -8,8 +8,17 @@ use std::time::Duration;
 use vecgraft_model::{NodeAddress, NodeRole, Position};
 use vecgraft_transport::{PeerConnection, Service, Transport, TransportError};
 
-/// A link is closed once its peer has owed a message for this long.
+/// A peer that has owed a message for this long counts as failed.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same where a close only frees resources, and no request waits for it.
+pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A starved peer still copies and checks a message at this rate, and is silent meanwhile.
+const MIN_BYTES_PER_SECOND: f32 = 4e6;
+
+/// Returns the time that a timeout allows in addition for a message of `byte_count`.
+pub(crate) fn compute_size_allowance(byte_count: usize) -> Duration {
+    Duration::from_secs_f32(byte_count as f32 / MIN_BYTES_PER_SECOND)
+}
 
 /// One run of a node's process in one cluster.
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq, Serialize, Deserialize)]

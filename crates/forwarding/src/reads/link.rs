@@ -4,7 +4,7 @@
 use super::messages::{BatchId, BatchReply, HEARTBEAT_INTERVAL, ReadBatch, ReadMessage};
 use super::selection::{CostEstimator, SentBatch};
 use super::silence::SilenceDetector;
-use crate::link::{IDLE_TIMEOUT, open_link};
+use crate::link::{CLOSE_TIMEOUT, open_link};
 use crate::{LinkKind, NodeIdentity, Target};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
@@ -261,7 +261,7 @@ impl SharedState {
                 false => silence.record_idle_tick(),
             }
             if silence.has_timed_out() {
-                let timeout_ms = IDLE_TIMEOUT.as_millis();
+                let timeout_ms = CLOSE_TIMEOUT.as_millis();
                 return Err(TransportError::Idle { timeout_ms });
             }
             if silence.is_silent() {

@@ -97,7 +97,8 @@ impl LinkPool {
         let (start_time, min_position) = (Instant::now(), batch.get_min_position());
         let (mut attempts, mut tried_nodes) = (Vec::new(), Vec::new());
         let mut lagging_node = None;
-        let mut policy = RetryPolicy::new(min_position, batch.position_timeout);
+        let mut policy =
+            RetryPolicy::new(min_position, batch.position_timeout, batch.max_reply_bytes);
         let (mut has_running_attempt, mut attempt_time) = (false, start_time);
         loop {
             let now = Instant::now();

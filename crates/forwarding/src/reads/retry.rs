@@ -1,6 +1,7 @@
 //! Decides whether a routed batch goes to a further node. No I/O.
 
 use super::messages::{BatchEnd, BatchReply};
+use crate::link::compute_size_allowance;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 use vecgraft_model::{CommandError, Position};
@@ -22,6 +23,7 @@ pub(super) type RetryDecision = ControlFlow<Result<BatchReply, CommandError>>;
 /// Each `elapsed` is the time since the first attempt.
 pub(super) struct RetryPolicy {
     min_position: Position,
+    timeout: Duration,
     pub position_timeout: Duration,
     /// Is added to the cost of each node that may lack `min_position`.
     pub behind_cost: Duration,
@@ -31,9 +33,10 @@ pub(super) struct RetryPolicy {
 }
 
 impl RetryPolicy {
-    pub fn new(min_position: Position, position_timeout: Duration) -> Self {
+    pub fn new(min_position: Position, position_timeout: Duration, max_reply_bytes: usize) -> Self {
         Self {
             min_position,
+            timeout: ROUTING_TIMEOUT + compute_size_allowance(max_reply_bytes),
             position_timeout,
             behind_cost: Duration::ZERO,
             lost_count: 0,
@@ -63,7 +66,7 @@ impl RetryPolicy {
             }
             _ => return Break(Ok(reply)),
         });
-        match self.overload_count == MAX_OVERLOAD_COUNT || elapsed > ROUTING_TIMEOUT {
+        match self.overload_count == MAX_OVERLOAD_COUNT || elapsed > self.timeout {
             true => self.handle_missing_node(elapsed),
             false => Continue(()),
         }
@@ -81,7 +84,7 @@ impl RetryPolicy {
 
     /// Call it when no untried node is left. After `Continue`, all may be tried again.
     pub fn handle_missing_node(&mut self, elapsed: Duration) -> RetryDecision {
-        if self.overload_count == 0 && elapsed <= ROUTING_TIMEOUT {
+        if self.overload_count == 0 && elapsed <= self.timeout {
             return Continue(());
         }
         let error = self.last_error.take().unwrap_or_else(|| {
@@ -106,7 +109,7 @@ mod tests {
     use super::*;
 
     fn create_policy() -> RetryPolicy {
-        RetryPolicy::new(Position(9), Duration::from_millis(20))
+        RetryPolicy::new(Position(9), Duration::from_millis(20), 0)
     }
 
     fn create_reply(end: BatchEnd) -> BatchReply {

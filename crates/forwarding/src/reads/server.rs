@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use vecgraft_transport::{PeerConnection, TransportError};
 
-use crate::link::IDLE_TIMEOUT;
+use crate::link::CLOSE_TIMEOUT;
 
 pub trait ReadHost {
     /// Accounts for the memory of a reply until it has been sent.
@@ -79,7 +79,7 @@ pub async fn serve_reads(
             for (batch_id, _) in &frame.0 {
                 tasks.lock().remove(batch_id);
             }
-            writer.send_unless_idle(&frame.0, IDLE_TIMEOUT).await?;
+            writer.send_unless_idle(&frame.0, CLOSE_TIMEOUT).await?;
             writer.shrink_buffers();
             frame.0.clear();
             frame.1.clear();

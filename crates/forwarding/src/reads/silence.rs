@@ -4,7 +4,7 @@
 //! Silence is counted in ticks, not in time, so a pause of this process is not taken for the node's.
 
 use super::messages::HEARTBEAT_INTERVAL;
-use crate::link::IDLE_TIMEOUT;
+use crate::link::CLOSE_TIMEOUT;
 use std::time::Duration;
 
 /// Heartbeats that may be missing before a link is silent.
@@ -44,7 +44,7 @@ impl SilenceDetector {
     }
 
     pub fn has_timed_out(&self) -> bool {
-        self.is_silent() && HEARTBEAT_INTERVAL * self.idle_tick_count >= IDLE_TIMEOUT
+        self.is_silent() && HEARTBEAT_INTERVAL * self.idle_tick_count >= CLOSE_TIMEOUT
     }
 }
 

@@ -91,6 +91,13 @@ impl<Client: WriteClient> WriteQueue<Client> {
         self.submitted.is_empty() && self.confirmed.is_empty()
     }
 
+    /// Returns the size of the largest write on the link.
+    pub fn find_max_sent_bytes(&self) -> usize {
+        let confirmed = self.confirmed.iter().map(|(write, _)| write);
+        let writes = self.submitted.iter().chain(confirmed).chain(&self.prepared);
+        writes.fold(0, |max, write| max.max(write.request.count_bytes()))
+    }
+
     pub fn has_refused_writes(&self) -> bool {
         !self.refused.is_empty()
     }

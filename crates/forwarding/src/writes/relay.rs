@@ -1,7 +1,7 @@
 //! Keeps a router's link to the primary, and drives its queue of writes.
 
 use super::queue::{PRIMARY_TIMEOUT, RelayedWrite, WriteClient, WriteQueue};
-use crate::link::{IDLE_TIMEOUT, open_link};
+use crate::link::{IDLE_TIMEOUT, compute_size_allowance, open_link};
 use crate::{LinkError, LinkKind, Routes, Target, WriteLinkRequest};
 use parking_lot::Mutex;
 use std::convert::Infallible;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 use vecgraft_model::CommandError;
-use vecgraft_transport::{PeerConnection, Transport};
+use vecgraft_transport::{PeerConnection, Transport, TransportError};
 
 /// Between checks of the timeouts, and between links.
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -128,9 +128,17 @@ impl<Client: WriteClient> WriteRelay<Client> {
     ) -> Result<(), LinkError> {
         let round_trip = connection.get_round_trip();
         let (mut reader, mut writer) = connection.split();
+        self.is_connected.store(true, Relaxed);
         let receive_replies = async {
             loop {
-                let reply = reader.receive_unless_idle(IDLE_TIMEOUT).await?;
+                let reply = match reader.receive_unless_idle(IDLE_TIMEOUT).await {
+                    Err(TransportError::Idle { .. }) => {
+                        let allowance =
+                            compute_size_allowance(self.queue.lock().find_max_sent_bytes());
+                        reader.receive_unless_idle(allowance).await
+                    }
+                    result => result,
+                }?;
                 reader.shrink_buffers();
                 self.queue.lock().handle_reply(reply)?;
                 self.queue_changed.notify_one();
@@ -164,20 +172,13 @@ impl<Client: WriteClient> WriteRelay<Client> {
         }
     }
 
-    /// Maintains `is_connected`. A primary that has only stopped reporting can still send outcomes.
+    /// A primary that has only stopped reporting keeps its link, which shows whether it has failed.
     async fn wait_for_successor(&self, primary: &Target) {
-        loop {
-            self.is_connected.store(true, Relaxed);
-            self.queue_changed.notify_one();
-            self.wait_for_primary(|current| !is_same_leadership(current, primary))
-                .await;
-            self.is_connected.store(false, Relaxed);
-            self.queue_changed.notify_one();
-            let next_primary = self.wait_for_primary(|current| current.is_some()).await;
-            if !is_same_leadership(next_primary.as_ref(), primary) {
-                return sleep(SETTLE_TIMEOUT).await;
-            }
-        }
+        self.wait_for_primary(|current| current.is_some() && !is_same_leadership(current, primary))
+            .await;
+        self.is_connected.store(false, Relaxed);
+        self.queue_changed.notify_one();
+        sleep(SETTLE_TIMEOUT).await;
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::messages::{Round, WriteReply};
 use super::prepared::{PreparedWrites, SubmitCondition};
-use crate::link::IDLE_TIMEOUT;
+use crate::link::CLOSE_TIMEOUT;
 use crate::{EncodedRequest, LinkError, RequestOutcome, WriteLinkRequest};
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -69,7 +69,7 @@ impl WriteServer {
             loop {
                 let round: Round = match prepared.count_writes() {
                     0 => reader.receive().await?,
-                    _ => reader.receive_unless_idle(IDLE_TIMEOUT).await?,
+                    _ => reader.receive_unless_idle(CLOSE_TIMEOUT).await?,
                 };
                 reader.shrink_buffers();
                 if round.decisions.len() != prepared.count_writes() {
@@ -149,7 +149,7 @@ async fn send_replies<Host: WriteHost>(
             }
             _ = heartbeats.tick() => WriteReply::Outcomes(Vec::new()),
         };
-        writer.send_unless_idle(&reply, IDLE_TIMEOUT).await?;
+        writer.send_unless_idle(&reply, CLOSE_TIMEOUT).await?;
         writer.shrink_buffers();
         finished_writes.clear();
     }

@@ -23,7 +23,7 @@ use vecgraft_protocol::RespVersion;
 use vecgraft_store::ReplyCharge;
 
 /// A batch starts no further read after this time, so that slow reads do not hold back finished ones.
-const MAX_BATCH_DURATION: Duration = Duration::from_millis(20);
+const MAX_BATCH_DURATION: Duration = Duration::from_millis(10);
 
 pub(super) struct LinkReader {
     pub server: Arc<Server>,
