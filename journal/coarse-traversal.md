@@ -7,7 +7,7 @@ one huge element. Searches had five remedies for such data: [lifted traversals](
 [wide hub](bug-loose-cluster-ends-search.md), a rule for long hubs, [a beam of long vectors](graph-audit.md), and
 [a detector of ignored elements](bug-scans-beside-long-clusters.md) that started a scan.
 
-`experiments/recall_matrix` generates about 65 datasets of these families and of ordinary data, with 25,000 to 70,000 vectors. It searches them in one
+`experiments/recall_matrix` generates about 75 datasets of these families and of ordinary data, most with 25,000 to 85,000 vectors. It searches them in one
 process, straight after the load, at width 64 and slack 0.26, with 100 queries for each figure and filters that match 100%, 90% and 40%. It reports counts, not times.
 
 ## Causes
@@ -35,7 +35,30 @@ The five remedies are gone from searches. Inserts and audits keep their lifted t
 
 ## Result
 
-The three inputs have a recall of 1, and the first reads a tenth of the vectors.
+Before (5826b42) and after (ec65fd3), one run each. The counts are means of the unfiltered searches.
+
+| Dataset | Recall | With 90% matches | Codes | Full vectors | Scans of 100 |
+|---|---|---|---|---|---|
+| `groups-ip`: 30 × 1,500 of norm 3 | 0.716, 1 | 0.585, 1 | | 81,956, 6,362 | 15, 0 |
+| `groups-equal-ip`: exact copies | 0.510, 1 | 0.590, 1 | | 44,762, 3,884 | 1, 0 |
+| `few-ip`: 10 × 2,000 of norm 2 | 1, 1 | 0.703, 1 | | 103,270, 6,766 | 63, 0 |
+| `groups-short-l2` | 0.920, 1 | 0.920, 1 | | 13,337, 19,226 | 1, 0 |
+| `price3-ip`: three values | 0.960, 1 | 0.957, 1 | 160,204, 8,375 | 886, 2,111 | 96, 0 |
+| `price3-rotated-ip` | 0.203, 1 | 0.109, 1 | 35,023, 7,266 | 259, 2,496 | 19, 0 |
+| `price1-ip`: one value | 0.054, 1 | 0.054, 1 | 19,507, 9,100 | 146, 1,554 | 5, 0 |
+| `price3-ip`, queries in any topic | 0.999, 0.999 | 1, 1 | 110,533, 4,081 | 7,049, 947 | 53, 0 |
+| `topics-ip`: ordinary unit vectors | 0.998, 0.998 | 0.996, 0.996 | 2,313, 2,340 | 17, 17 | 0, 0 |
+| `text`, 100,000 × 128, 500 queries | 0.996, 0.996 | 0.993, 0.993 | 30,053, 29,986 | 36, 36 | 17, 17 |
+| `real-cos`: 60,000 mpnet embeddings, 300 queries | 0.994, 0.994 | 0.997, 0.997 | 8,071, 7,768 | 143, 131 | 2, 2 |
+| `real-ip` | 0.996, 0.996 | 0.998, 0.998 | 15,094, 15,493 | 121, 121 | 6, 6 |
+| `real-norms-ip`: log-normal norms | 0.993, 0.996 | 0.999, 0.999 | 20,202, 30,802 | 319, 226 | 11, 8 |
+| `topics-norms1-ip`: widely spread norms | 1, 1 | 0.999, 0.999 | 3,120, 8,349 | 103, 12 | 0, 0 |
+| `real-zeros-l2`: placeholders among the results | 0.996, 0.999 | 0.997, 0.999 | 100,692, 128,279 | 4,285, 7,770 | 63, 62 |
+
+The last three rows are the price: each further band costs a narrow beam, and on real embeddings a coarse traversal costs more than a lifted one did.
+
+The constants were chosen on seed 1. Fifteen datasets of seed 2 were first searched afterwards, ten of them of new kinds, and one with 210,000 vectors. Their least
+recall was 0.998. If a third or more of the vectors have the dominant element, a search reads about as many vectors as a scan.
 
 ## What failed
 
@@ -50,6 +73,7 @@ The three inputs have a recall of 1, and the first reads a tenth of the vectors.
 ## Still open
 
 - The coarse traversal measures each link's length and each norm again, so a node costs it up to three estimates. Two bits for each link would save that.
+- A node without local vectors fetches those of the entry points each time that list changes, if the field has bands.
 - It cannot tell that no further group is near, so beside many clusters it uses its whole budget.
 - A search whose results lie within one large group still doubles its beam on codes that cannot order it, and then scans a small index.
 
