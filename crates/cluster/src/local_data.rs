@@ -145,6 +145,9 @@ fn check_replacement(
         let primary = primary.address.clone();
         return Err(NodeError::IrreplaceableData { primary });
     };
+    if context.config.data_directory.is_none() {
+        return Ok(None);
+    }
     let has_unknown_history =
         || (context.checkpoints.lock().as_ref()).is_some_and(Checkpoints::has_unknown_history);
     // Without a checkpoint, a restart leaves only the log, whose lineage is unknown.

@@ -119,20 +119,25 @@ impl Announcer {
         }
     }
 
-    /// In a forced history, looks for read replicas that were forced too.
+    /// In a forced history, looks for read replicas that were forced too: first at all addresses, and
+    /// then at one in each round.
     async fn watch_replicas(&self) {
         for round in 0.. {
             let own = self.wait_for_round(REPLICA_PROBE_INTERVAL).await;
-            let address = {
-                let addresses = &self.context.volatile.lock().known_nodes;
-                addresses.get(round % addresses.len().max(1)).cloned()
-            };
-            if let Some(address) = address.filter(|_| own.get_history_id() > 0)
-                && let Ok(Response::State(peer)) =
-                    call_any_node(&self.context, &address, || Request::Probe(None)).await
-            {
-                self.handle_other_node(&own, &peer).await;
+            if own.get_history_id() == 0 {
+                return;
             }
+            let mut addresses = self.context.volatile.lock().known_nodes.clone();
+            if round > 0 && !addresses.is_empty() {
+                addresses = vec![addresses.swap_remove(round % addresses.len())];
+            }
+            let probe_address = async |address: String| {
+                let result = call_any_node(&self.context, &address, || Request::Probe(None)).await;
+                if let Ok(Response::State(peer)) = result {
+                    self.handle_other_node(&own, &peer).await;
+                }
+            };
+            join_all(addresses.into_iter().map(probe_address)).await;
         }
     }
 

@@ -218,3 +218,21 @@ impl RaftEntry for Entry {
         self.payload.get_membership()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decode_a_forced_header_of_version_1() {
+        // Leader (3, 9), cluster 7, forced at 100 ms, the membership of entry 5: voter 9 at "a".
+        let bytes = [1, 3, 9, 7, 100, 3, 9, 5, 1, 1, 9, 1, 9, 1, b'a'];
+        let released = Header::decode(6, &bytes).unwrap();
+        for header in [Header::decode(6, &released.encode()).unwrap(), released] {
+            assert_eq!(header.log_id, create_log_id(3, 9, 6));
+            assert_eq!(header.membership.get_node(&9).unwrap(), "a");
+            let ancestor_ids = header.ancestry.ancestor_ids;
+            assert!(ancestor_ids.contains_id(99) && !ancestor_ids.contains_id(header.history.id));
+        }
+    }
+}
