@@ -19,6 +19,7 @@ A removed voter that has led on an old disk stops answering, keeps its data in `
 - A voter that had just crashed passed the check with a reply that was still in flight. The command now commits an entry first, and each remaining voter must hold it.
 - After a restart of all voters, the higher term of a removed node's old disk kept them from forming a group. A node with a lower count is no longer evidence of a later commit.
 - A demoted node followed the other leader of its old group and then stayed diverged. The replacement now applies to every node whose log has only removed voters.
+- A removed voter whose log ended in an uncommitted removal had the higher count, and was never demoted: 2 of 20,000 seeds. Only its committed count protects it now.
 - A demoted node took its snapshot from the other one, whose log indexes were those of the old group. A fenced node no longer donates.
 
 ## Planted defects

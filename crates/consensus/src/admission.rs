@@ -60,7 +60,7 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
         // This node's disk is from a time at which the peer was no voter.
         _ if !is_expected()
             && peer.history == own.history
-            && peer.ancestry.revision > own.ancestry.revision =>
+            && peer.committed_revision > own.ancestry.revision =>
         {
             return Ok(Verdict::Diverged);
         }

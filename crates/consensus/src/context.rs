@@ -288,6 +288,8 @@ impl Context {
             history: last_header.map(|header| header.history),
             last_index: self.log.get_bounds().last_index,
             last_log_id,
+            committed_revision: (commit_header.as_ref())
+                .map_or(0, |header| header.ancestry.revision),
             commit_log_id: commit_header.map(|header| header.log_id),
             voters: durable.list_voters(last_header),
             voter_sets: last_header.map_or_else(Vec::new, |header| {

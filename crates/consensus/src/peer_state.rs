@@ -41,6 +41,8 @@ pub struct PeerState {
     pub history: Option<History>,
     /// Of the last entry.
     pub ancestry: Ancestry,
+    /// `Ancestry::revision` of the last entry that is known to be committed.
+    pub committed_revision: u64,
     /// Nonzero without a `last_log_id` if the host has reset the log.
     pub last_index: LogIndex,
     pub last_log_id: Option<LogId>,

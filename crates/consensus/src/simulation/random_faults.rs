@@ -157,6 +157,10 @@ impl FaultInjector {
         let process = self.world.get_process(source).filter(|_| source != target);
         let state = process.and_then(|p| Some(p.consensus.get()?.context.get_durable_state()));
         if state.is_some_and(|state| state.moved_from.is_none()) {
+            // The flags of a lone primary rightly refuse a read replica's directory.
+            if self.world.settings.voter_count == 1 {
+                (self.world.faults.lock().changed_flags).insert(target, Vec::new());
+            }
             self.world.clone_disk(source, target);
         }
     }
@@ -259,6 +263,10 @@ impl FaultInjector {
             5..=7 => {
                 let mut image = world.copy_disk(node);
                 match draw_number(0..5) {
+                    // The coordinator of `INIT` has the only log, which might hold commits.
+                    3 | 4 if world.checker.lock().cluster_id.is_none() => {
+                        image = DiskImage::default()
+                    }
                     3 => image.damage_entry(draw_number(0..3) as u64),
                     4 => image.damage_entry(draw_number(0..300) as u64),
                     0 => image.damage_state_file(),
@@ -339,6 +347,32 @@ impl FaultInjector {
     }
 }
 
+/// A clone can hold an uncommitted entry that its original has lost in a crash. The voters then form
+/// no group, and ask the operator to empty that directory.
+async fn empty_blocking_clones(world: Arc<World>) {
+    sleep(Duration::from_secs(20)).await;
+    let list_contexts = || {
+        (world.list_nodes()).filter_map(|node| {
+            Some((
+                node,
+                world.get_process(node)?.consensus.get()?.context.clone(),
+            ))
+        })
+    };
+    for (node, context) in list_contexts() {
+        let request = format!(
+            "{} runs as a read replica, but its log is later",
+            context.config.address
+        );
+        if context.get_durable_state().moved_from.is_some()
+            && list_contexts().any(|(_, other)| other.status.borrow().detail.starts_with(&request))
+        {
+            world.replace_disk(node, DiskImage::default());
+            world.start_node(node);
+        }
+    }
+}
+
 fn is_read_replica(world: &World, node: usize) -> bool {
     let voters = world.checker.lock().list_voters();
     world.get_role(node) == Some(Role::Observer) && !voters.contains(&world.addresses[node])
@@ -416,6 +450,7 @@ async fn run_random_faults(defect: Option<Defect>) -> String {
         resolve_forks(&world).await;
         min_history = u64::MAX;
     }
+    spawn_in(ROOT_PROCESS, empty_blocking_clones(world.clone()));
     world.check_recovery(min_history).await;
     format!("{:?}", world.outcomes.lock())
 }
