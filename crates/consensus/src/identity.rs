@@ -216,6 +216,10 @@ fn recreate_state(
         let path = directory.join(STATE_FILE_NAME);
         return Err(StartError::DamagedState { path });
     }
+    // Otherwise `check_cluster_id` would refuse this log at a start before the first stored commit.
+    if !is_named {
+        state.announced_voters.clone_from(&voters);
+    }
     // A former lone primary may have been demoted, and nothing would contradict it.
     state.is_voter |= is_named && voters.len() > 1;
     Ok(state)

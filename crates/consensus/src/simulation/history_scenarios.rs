@@ -8,6 +8,7 @@ use super::scheduler::run_simulation;
 use super::world::{Defect, Settings, World};
 use crate::{ForceMode, OperatorError, Role};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::time::sleep;
 
 fn check_scenario<F>(settings: Settings, defect: Defect, scenario: fn(Arc<World>, usize) -> F)
@@ -208,4 +209,22 @@ fn lose_the_writes_of_a_sibling_only_by_a_discard() {
     run_seeds(None).unwrap();
     let failure = run_seeds(Some(Defect::SupersedeSiblings)).unwrap_err();
     assert!(failure.contains("safety: acknowledged entry"), "{failure}");
+}
+
+#[test]
+fn restart_a_removed_voter_right_after_it_has_recreated_its_state() {
+    run_scenario(create_settings(3, 0), |world, leader| async move {
+        let removed = (leader + 1) % 3;
+        try_removal(&world, &[removed]).await.unwrap();
+        sleep(OBSERVATION_PERIOD).await;
+        for delay_ms in 1..8 {
+            world.crash_node(removed);
+            world.disks[removed].image.lock().remove_state_file();
+            for _ in 0..2 {
+                world.start_node(removed);
+                sleep(Duration::from_millis(delay_ms)).await;
+                world.crash_node(removed);
+            }
+        }
+    });
 }
