@@ -3,7 +3,7 @@
 
 Each binary loads its own data once. The binaries then take turns, and each turn begins with a copy
 of that data. The primary gets half of the cores, a replica three eighths, and the clients the rest.
-With the defaults, two binaries take about ten minutes on 32 cores.
+With the defaults, two binaries take an estimated 10 to 15 minutes on 32 cores.
 """
 
 import argparse

@@ -74,3 +74,11 @@ def test_add_a_replica_and_kill_another_at_the_peak(tmp_path: Path) -> None:
     assert summary["time_to_relief_seconds"] is None
     assert len(summary["timeline"]["intervals"]) == len(summary["write_timeline"]["intervals"])
     assert summary["check"]["search_count"] > 0
+
+
+def test_check_price_writes_and_searches_through_a_router(tmp_path: Path) -> None:
+    faults = "--routers 1 --only kill-router,kill-primary --faults 2 --no-partitions"
+    load = "--rows 2k --dimension 16 --write-mix price --write-rate 300 --search-rate 50"
+    summary = run_bench(f"faults {faults} {load} --read-replicas 1", tmp_path)
+    assert summary["check"]["violations"] == {}
+    assert summary["check"]["routed_count"] > 0
