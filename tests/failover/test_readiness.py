@@ -1,5 +1,7 @@
 """Read replicas keep receiving searches while the cluster has no primary."""
 
+import time
+
 import pytest
 import redis
 
@@ -51,6 +53,7 @@ def test_fail_readiness_behind_another_node_or_alone(cluster, primary):
     load_products(primary)
     stale, current = start_replicas(cluster, primary, {}, {})
     stale.pause()
+    time.sleep(2)  # Data that is at most 1 s newer does not count.
     wait_until(lambda: stale.port not in discover_ports(primary), "a lagging replica")
     # More than the socket buffers of the paused replica hold.
     for _ in range(24):
