@@ -60,6 +60,8 @@ All have one cause: an address, a flag or a timely answer stood for an identity.
 - An unnamed lone primary that started at a former voter's address of another unnamed cluster was demoted
   in 1 of 3 runs under load. The probe arrived before its first commit, and the answer to its `Join` after it.
   A lone primary's first entry now binds it, and a node compares the cluster ids again before it obeys.
+- In 1 of 20 runs, a replica was killed before its state had the cluster id, restarted without a checkpoint,
+  and followed another cluster within the first tick. The last entry of its log now binds it from the start.
 - Seed 614 of the first 900 failed: a second cluster with the *same* name made read replicas of voters that
   had not received `INIT` yet. That is the cost above, so this fault now ends once a node is empty.
 

@@ -132,9 +132,10 @@ def test_keep_the_successor_of_a_removed_node_that_returns_with_an_old_disk(
     primary.execute("VOTER", "REMOVE", "127.0.0.1", primary.port)
     load_products(cluster.wait_for_primary([successor]))
     replace_disk(primary, image)
+    successor.kill()
     cluster.wait_for_primary([primary.start()])
 
-    assert cluster.wait_for_primary([successor.restart()]).execute("DBSIZE") == PRODUCT_COUNT
+    assert cluster.wait_for_primary([successor.start()]).execute("DBSIZE") == PRODUCT_COUNT
 
 
 def test_stay_in_the_cluster_after_a_force_on_a_replica_from_a_backup(

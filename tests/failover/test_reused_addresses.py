@@ -340,6 +340,9 @@ def test_advertise_no_node_of_another_cluster_whose_log_has_failed(
         node.command_prefix = ["sh", "-c", 'trap "" XFSZ && exec "$@"', "sh"]
     failed = cluster.start_group(foreign)[1]
     wait_for_voters(foreign)
+    # An emptied voter stores the cluster id before it serves, and a founder only a tick later.
+    replace_disk(failed, None)
+    wait_for_voters([failed.start()])
     assert failed.process is not None
     resource.prlimit(failed.process.pid, resource.RLIMIT_FSIZE, (0, 0))
     write_key(cluster, foreign, "foreign")
@@ -357,3 +360,22 @@ def test_advertise_no_node_of_another_cluster_whose_log_has_failed(
     for query in ("REPLICAS", "SENTINELS"):
         reply = str(replica.execute("SENTINEL", query, "vecgraft"))
         assert not any(node.address in reply for node in foreign)
+
+
+def test_stay_with_the_cluster_of_the_log_before_the_state_names_it(
+    cluster: Cluster, primary: Node
+) -> None:
+    foreign = cluster.create_node()
+    replica = cluster.start_replica(foreign)
+    replica.kill()
+    state_path = replica.data_directory / "consensus.state"
+    first_state = state_path.read_bytes()
+    stop_without_checkpoint(replica.start(replica_of=f"localhost:{primary.port}"), primary)
+    primary.kill()
+    state_path.write_bytes(first_state)
+    # Each write of the state fails, so no tick can store the id before the first poll.
+    state_path.with_suffix(".tmp").unlink(missing_ok=True)
+    state_path.with_suffix(".tmp").mkdir()
+    write_key(cluster, [foreign.start()], "foreign")
+
+    assert_refusal(replica.start(replica_of=foreign.address), KNOWN_CLUSTER_REASON)

@@ -36,6 +36,8 @@ pub struct Consensus {
     pub(crate) context: Arc<Context>,
     /// `None` in the simulation, which delivers requests by itself.
     acceptor: Option<(Arc<Transport>, Handle)>,
+    /// The cluster id in a read replica's log at the start. The state gets it only a tick later.
+    logged_cluster_id: Option<u64>,
     _tasks: [Task; 3],
 }
 
@@ -109,6 +111,11 @@ impl Consensus {
             voters.extend(state.announced_voters.iter().cloned());
             voters.remove(&config.address);
         }
+        // Entry 1 alone can be that of an interrupted `INIT`.
+        let logged_cluster_id = (last_header.as_ref())
+            .filter(|header| header.log_id.index > 1 && !state.is_restored(header))
+            .filter(|_| !state.is_voter && !state.is_fenced)
+            .map(|header| header.history.cluster_id);
         let has_reset_log = last_header.is_none() && bounds.last_index > 0;
         let (commands, receiver) = mpsc::channel(MAX_QUEUED_COMMAND_COUNT);
         let context = Arc::new(Context::new(config, environment, state, commands));
@@ -124,6 +131,7 @@ impl Consensus {
         Ok(Self {
             context,
             acceptor: None,
+            logged_cluster_id,
             _tasks: tasks,
         })
     }
@@ -173,9 +181,11 @@ impl Consensus {
     /// lineage, it needs neither a checkpoint nor a readable log.
     pub fn get_bound_cluster_id(&self) -> Option<u64> {
         let durable = self.context.get_durable_state();
+        let stored_id = durable.known_commit.map(|commit| commit.history.cluster_id);
         // The commit that a fenced node knows of is that of a group that was formed by mistake.
-        let commit = durable.known_commit.filter(|_| !durable.is_fenced);
-        commit.map(|commit| commit.history.cluster_id)
+        stored_id
+            .or(self.logged_cluster_id)
+            .filter(|_| !durable.is_fenced)
     }
 
     /// Creates a cluster of the configured voters, unless one of them knows of a cluster.
