@@ -28,22 +28,22 @@ pub(crate) struct DocumentLoader {
     layout: ShardLayout,
     shared: Arc<IndexBuilder>,
     /// For each key range, the slots of its documents in their order.
-    slot_runs: Mutex<HashMap<ChunkId, Vec<SlotRun>>>,
+    slot_lists: Mutex<HashMap<ChunkId, Vec<SlotList>>>,
     missing_chunk_count: AtomicUsize,
     index_threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
 #[derive(Clone)]
-struct SlotRun {
+struct SlotList {
     stripe_index: u32,
-    slots: Range<u32>,
+    slots: Arc<[u32]>,
 }
 
 struct ParsedDocument<'a> {
     document: Document<'a>,
     location: KeyLocation,
-    /// Zero in a key range.
-    origin_slot_index: u32,
+    /// Its slot on the origin, or in a key range its index among the documents of its stripe.
+    source_index: u32,
 }
 
 impl DocumentLoader {
@@ -53,7 +53,7 @@ impl DocumentLoader {
         Self {
             layout,
             shared: Arc::new(IndexBuilder::new(layout, manifest.0.catalog.clone())),
-            slot_runs: Mutex::default(),
+            slot_lists: Mutex::default(),
             missing_chunk_count: AtomicUsize::new(chunk_count),
             index_threads: Mutex::default(),
         }
@@ -83,7 +83,7 @@ impl DocumentLoader {
                 stripe_documents[location.stripe_index as usize].push(ParsedDocument {
                     document,
                     location,
-                    origin_slot_index,
+                    source_index: origin_slot_index,
                 });
             }
         }
@@ -94,7 +94,7 @@ impl DocumentLoader {
             self.append_documents(&documents, |parsed, id| {
                 let address = SlotAddress {
                     stripe_index,
-                    slot_index: parsed.origin_slot_index,
+                    slot_index: parsed.source_index,
                 };
                 id_map.insert_id(OriginSlotAddress(address), id);
             });
@@ -125,14 +125,17 @@ impl DocumentLoader {
                 documents.push(ParsedDocument {
                     document,
                     location: self.layout.locate_hash(rank.get_key_hash()),
-                    origin_slot_index: 0,
+                    source_index: 0,
                 });
             }
         }
-        let runs = self.append_documents(&documents, |parsed, id| {
-            set_labels(tables, parsed.document, id);
-        });
-        (self.slot_runs.lock().entry(chunk_id).or_default()).extend(runs);
+        let is_same_stripe = |left: &ParsedDocument, right: &ParsedDocument| {
+            left.location.stripe_index == right.location.stripe_index
+        };
+        for documents in documents.chunk_by_mut(is_same_stripe) {
+            let list = self.append_in_node_order(documents, tables);
+            (self.slot_lists.lock().entry(chunk_id).or_default()).push(list);
+        }
         Ok(())
     }
 
@@ -157,16 +160,38 @@ impl DocumentLoader {
         *self.index_threads.lock() = (0..thread_count).filter_map(spawn_thread).collect();
     }
 
+    /// The filter indexes are built in the order of the nodes. In the order of the key hash, that
+    /// would miss the TLB for each document.
+    fn append_in_node_order(
+        &self,
+        documents: &mut [ParsedDocument],
+        tables: &[Arc<Table>],
+    ) -> SlotList {
+        (documents.iter_mut().zip(0..)).for_each(|(parsed, index)| parsed.source_index = index);
+        documents.sort_by_cached_key(|parsed| {
+            (parsed.document.get_vector_references().next()).map_or(0, |first| first.node_id.0)
+        });
+        let mut slots = vec![0; documents.len()];
+        self.append_documents(documents, |parsed, id| {
+            slots[parsed.source_index as usize] = self.layout.get_slot_address(id).slot_index;
+            set_labels(tables, parsed.document, id);
+        });
+        SlotList {
+            stripe_index: documents[0].location.stripe_index,
+            slots: slots.into(),
+        }
+    }
+
+    /// All of `documents` must belong to one stripe.
     fn append_documents(
         &self,
         documents: &[ParsedDocument],
-        record_id: impl Fn(&ParsedDocument, DocumentId),
-    ) -> Vec<SlotRun> {
-        let append_batch = |batch: &[ParsedDocument]| {
+        mut record_id: impl FnMut(&ParsedDocument, DocumentId),
+    ) {
+        for batch in documents.chunks(LOCKED_DOCUMENT_COUNT) {
             let stripe_index = batch[0].location.stripe_index;
             let mut stripe = self.shared.stripes[stripe_index as usize].write();
             let mut rows = self.shared.appended_rows[stripe_index as usize].lock();
-            let first_slot_index = stripe.get_documents().get_slot_count();
             for parsed in batch {
                 let (catalog, stripe_hash) = (&self.shared.catalog, parsed.location.stripe_hash);
                 let slot_index = stripe.append_document(catalog, stripe_hash, parsed.document);
@@ -177,16 +202,7 @@ impl DocumentLoader {
                 };
                 record_id(parsed, self.layout.get_document_id(address));
             }
-            SlotRun {
-                stripe_index,
-                slots: first_slot_index..stripe.get_documents().get_slot_count(),
-            }
-        };
-        documents
-            .chunk_by(|left, right| left.location.stripe_index == right.location.stripe_index)
-            .flat_map(|documents| documents.chunks(LOCKED_DOCUMENT_COUNT))
-            .map(append_batch)
-            .collect()
+        }
     }
 
     /// Appends a part of a loaded key range. Returns the `first_rank` of the next part, if any.
@@ -196,11 +212,20 @@ impl DocumentLoader {
         part: ChunkPart,
         output: &mut Vec<u8>,
     ) -> Result<Option<KeyRank>, SnapshotError> {
-        let runs = self.slot_runs.lock().get(&chunk_id).cloned();
-        for run in runs.unwrap_or_default() {
-            let stripe = self.shared.stripes[run.stripe_index as usize].read();
-            for document in (run.slots).filter_map(|slot| stripe.get_documents().get_document(slot))
-            {
+        let lists = self
+            .slot_lists
+            .lock()
+            .get(&chunk_id)
+            .cloned()
+            .unwrap_or_default();
+        let batches = lists.iter().flat_map(|list| {
+            (list.slots.chunks(LOCKED_DOCUMENT_COUNT)).map(|slots| (list.stripe_index, slots))
+        });
+        for (stripe_index, slots) in batches {
+            let stripe = self.shared.stripes[stripe_index as usize].read();
+            let table = stripe.get_documents();
+            slots.iter().for_each(|&slot| table.prefetch_document(slot));
+            for document in slots.iter().filter_map(|&slot| table.get_document(slot)) {
                 let rank = KeyRank::from_document(document);
                 if rank >= part.first_rank
                     && let ControlFlow::Break(rank) = part.push_document(output, rank, document)?
