@@ -90,3 +90,12 @@ normal priority and without a limit:
   serves. Not tried: storing only the fingerprint when the redo writes an absent slot, which leaves those pages to the second stage.
 - **The origin's link stays full while the members are slower than it,** because its four receivers take chunks that spread slowly
   for lost ones. It sent about twice what a member received. Admission bounds that at four copies.
+
+**With 300 replicas** the transfer took as long as with 100, and the voters sent as much. But the write p99 was 2.7 times its baseline
+until all served, and the primary used 2.6 cores against 1.6 before. I did not separate its polls and holder links from the tunnels.
+The origin sent about 1.5 copies of both stages. One replica had loaded its vectors after 79 s, but did not report all of them within the 100 s
+of the run, probably because `INFO` waits for the first checkpoint.
+
+**On one machine,** with 100 `remote` replicas in namespaces, links of 30 and 40 Mbit/s and a load average of 170 to 800, no run had an
+election or a failed write. Most replicas did not serve within two to three times a lone one's time, and the write p99 rose to 0.4 to 1 s.
+They ran at niceness 10 beside other jobs, and shared a disk with the voters, so these runs do not show the cause.
