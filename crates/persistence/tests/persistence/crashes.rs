@@ -63,33 +63,45 @@ fn recover_after_a_power_loss_before_each_step() {
 
 #[test]
 fn keep_the_last_checkpoint_and_write_a_complete_one_after_an_error_at_each_step() {
+    // Each step with its least number of occurrences. Changed vectors add writes.
+    let steps = [
+        ("checkpoint_write_section", 2),
+        ("checkpoint_continue_writing", 2),
+        ("checkpoint_write_vectors", 1),
+        ("checkpoint_wait_for_log", 1),
+        ("checkpoint_stage_manifest", 1),
+        ("checkpoint_publish_manifest", 1),
+    ];
     for mode in MODES {
         let directory = TempDir::new().unwrap();
         let (node, mut workload) = Node::create(directory.path(), mode, 5);
         node.write_checkpoint();
-        for failing_step_index in 0.. {
-            workload.write_batches(2);
-            let (step_count, previous_info) = (AtomicUsize::new(0), node.checkpoints.get_latest());
-            let options = create_options(move |_| {
-                match step_count.fetch_add(1, Ordering::Relaxed) == failing_step_index {
-                    true => Err(io::ErrorKind::StorageFull.into()),
-                    false => Ok(()),
+        for (failing_step, min_count) in steps {
+            for failing_index in 0.. {
+                workload.write_batches(2);
+                let (step_count, previous_info) =
+                    (AtomicUsize::new(0), node.checkpoints.get_latest());
+                let options = create_options(move |step| {
+                    let is_listed = steps.iter().any(|(name, _)| *name == step);
+                    assert!(is_listed || step == "checkpoint_remove_file", "{step}");
+                    match step == failing_step
+                        && step_count.fetch_add(1, Ordering::Relaxed) == failing_index
+                    {
+                        true => Err(io::ErrorKind::StorageFull.into()),
+                        false => Ok(()),
+                    }
+                });
+                if (node.checkpoints.write(&node.store, &node.log, &options)).is_ok() {
+                    assert!(failing_index >= min_count, "{mode:?}, {failing_step}");
+                    break;
                 }
-            });
-            if node
-                .checkpoints
-                .write(&node.store, &node.log, &options)
-                .is_ok()
-            {
-                assert!(failing_step_index >= 10);
-                break;
-            }
-            assert_eq!(node.checkpoints.get_latest(), previous_info);
-            let failed_copy = copy_data_directory(directory.path());
-            node.write_checkpoint();
-            assert_eq!(list_checkpoint_files(directory.path()).len(), 4);
-            for copy in [failed_copy, copy_data_directory(directory.path())] {
-                workload.check_store(&Node::start(copy.path(), 5, mode).unwrap().store);
+                assert_eq!(node.checkpoints.get_latest(), previous_info);
+                let failed_copy = copy_data_directory(directory.path());
+                node.write_checkpoint();
+                assert_eq!(list_checkpoint_files(directory.path()).len(), 4);
+                for copy in [failed_copy, copy_data_directory(directory.path())] {
+                    workload.check_store(&Node::start(copy.path(), 5, mode).unwrap().store);
+                }
             }
         }
     }
