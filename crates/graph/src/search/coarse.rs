@@ -12,13 +12,17 @@
 use super::MAX_SLACK_WIDENING;
 use super::beam::Candidate;
 use super::link_probe::{LinkLists, LinkProbe};
-use super::task::{Results, SearchTask};
-use super::{NodeFilter, REQUIRED_SLACK_FRACTION};
+use super::task::{MergeBuffers, Results, SearchTask};
+use super::{Neighbor, NodeFilter, REQUIRED_SLACK_FRACTION};
+use crate::config::MAX_ROW_WIDTH;
 use crate::norm_bands::find_band_index;
 use hashbrown::HashSet;
+use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::mem::take;
 use std::ops::Range;
+use vecgraft_distance::DistancePredictions;
 
 /// The nodes of a list that are compared with one of its nodes.
 const SAMPLE_LENGTH: usize = 8;
@@ -45,6 +49,8 @@ const MAX_DISTANCE_MULTIPLE: f32 = 4.0;
 const COVERED_DIVISOR: usize = 4;
 /// A step expands this fraction of the nodes expanded so far in each band. Their reads overlap.
 const STEP_DIVISOR: usize = 16;
+/// The buffers of a traversal that has visited more nodes are freed after it.
+const MAX_RETAINED_NODE_COUNT: usize = 1 << 16;
 
 /// Returns the typical length of a link in the group that the sorted `candidates` lie in, or 0 if
 /// several groups share them. Those can still yield to nearer nodes if the traversal `is_paused`.
@@ -92,6 +98,15 @@ fn measure_group_diameter(
     diameters.reduce(f32::max)
 }
 
+/// The scratch memory of a `CoarseTraversal`.
+#[derive(Default)]
+struct TraversalBuffers {
+    frontiers: Vec<Frontier>,
+    visited_nodes: HashSet<u32>,
+    neighbors: Vec<Neighbor>,
+    merge: MergeBuffers,
+}
+
 /// The coarse traversals of one search.
 #[derive(Default)]
 pub(super) struct CoarseSearch {
@@ -102,6 +117,8 @@ pub(super) struct CoarseSearch {
     /// Nodes expanded since the owner last took this count.
     pub expansion_count: usize,
     pub lists: LinkLists,
+    buffers: TraversalBuffers,
+    predictions: DistancePredictions,
     has_run: bool,
     has_met_group: bool,
 }
@@ -145,16 +162,24 @@ impl CoarseSearch {
             .map(|band| -task.query_norm * band.max_norm);
         let least_distances =
             least_distances.chain(task.bands.is_empty().then_some(least_distance));
+        let (mut buffers, frontier_count) = (take(&mut self.buffers), task.bands.len().max(1));
+        buffers.visited_nodes.clear();
+        buffers.neighbors.clear();
+        (buffers.frontiers).resize_with(frontier_count, Frontier::default);
+        for (frontier, least_distance) in buffers.frontiers.iter_mut().zip(least_distances) {
+            frontier.reset_progress(least_distance);
+        }
         let mut traversal = CoarseTraversal {
             search: self,
             task,
             results: Results {
                 task,
                 filter,
-                neighbors: &mut Vec::new(),
+                buffers: &mut buffers.merge,
+                neighbors: &mut buffers.neighbors,
             },
-            frontiers: least_distances.map(Frontier::new).collect(),
-            visited_nodes: HashSet::new(),
+            frontiers: &mut buffers.frontiers,
+            visited_nodes: &mut buffers.visited_nodes,
             min_link_length: MAX_DIAMETER_MULTIPLE * diameter.unwrap_or(0.0),
         };
         traversal.traverse_links(
@@ -162,6 +187,9 @@ impl CoarseSearch {
             &candidates[..candidates.len().min(task.query.get_beam_width())],
         );
         let band_origin = traversal.find_slack_origin();
+        if buffers.visited_nodes.len() <= MAX_RETAINED_NODE_COUNT {
+            self.buffers = buffers;
+        }
         self.nodes.extend(task.view.get_norm_points());
         self.nodes.sort_unstable();
         self.nodes.dedup();
@@ -170,16 +198,18 @@ impl CoarseSearch {
 }
 
 /// How much of a band's search is left to the coarse traversal.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 enum Extent {
     /// The ordinary traversal covers the band.
     None,
     /// Its slack extends into the band, whose norms continue those of a covered one.
     Beam,
+    #[default]
     BeamAndSlack,
 }
 
 /// The progress within one band, or among all nodes of a field without bands.
+#[derive(Default)]
 struct Frontier {
     candidates: BinaryHeap<Reverse<Candidate>>,
     extent: Extent,
@@ -193,15 +223,11 @@ struct Frontier {
 }
 
 impl Frontier {
-    fn new(least_distance: f32) -> Self {
-        Self {
-            candidates: BinaryHeap::new(),
-            extent: Extent::BeamAndSlack,
-            least_distance,
-            nearest_distance: f32::INFINITY,
-            beam_distances: Vec::new(),
-            expansion_count: 0,
-        }
+    fn reset_progress(&mut self, least_distance: f32) {
+        self.candidates.clear();
+        self.beam_distances.clear();
+        (self.extent, self.expansion_count) = (Extent::BeamAndSlack, 0);
+        (self.least_distance, self.nearest_distance) = (least_distance, f32::INFINITY);
     }
 
     /// Returns the distance below which candidates are expanded. The results are within `result_bound`.
@@ -243,8 +269,8 @@ struct CoarseTraversal<'a> {
     task: &'a SearchTask<'a>,
     /// Their distances are upper bounds.
     results: Results<'a>,
-    frontiers: Vec<Frontier>,
-    visited_nodes: HashSet<u32>,
+    frontiers: &'a mut [Frontier],
+    visited_nodes: &'a mut HashSet<u32>,
     /// A shorter link lies within a group.
     min_link_length: f32,
 }
@@ -287,7 +313,7 @@ impl CoarseTraversal<'_> {
             if members.count() * COVERED_DIVISOR > beam_length
                 && (bands.iter()).any(|other| other.is_large() && other.gap_count == band.gap_count)
             {
-                for (other, frontier) in bands.iter().zip(&mut self.frontiers) {
+                for (other, frontier) in bands.iter().zip(self.frontiers.iter_mut()) {
                     if other.gap_count == band.gap_count && frontier.extent != Extent::None {
                         frontier.extent = Extent::Beam;
                     }
@@ -300,7 +326,7 @@ impl CoarseTraversal<'_> {
     /// Returns the least distance of the longest covered band, or else of the shortest large one that
     /// can hold results. The slack of a longer band would include all nodes of that one.
     fn find_slack_origin(&self) -> Option<f32> {
-        let list_bands = || self.task.bands.iter().zip(&self.frontiers);
+        let list_bands = || self.task.bands.iter().zip(self.frontiers.iter());
         let result_bound = self.results.get_bound();
         (list_bands().find(|(_, frontier)| frontier.extent == Extent::None))
             .or_else(|| {
@@ -315,12 +341,13 @@ impl CoarseTraversal<'_> {
         let (lists, bound) = (&mut self.search.lists, self.results.get_bound());
         probe.measure_links(lists);
         self.search.distance_count += lists.nodes.len();
+        let predictions = &mut self.search.predictions;
         let near_nodes = lists
             .list_distances()
             .filter(|&(_, distance)| distance < bound);
-        (self.results).add_nodes(
-            near_nodes.map(|(node, distance)| (node, probe.compute_upper_bound(node, distance))),
-        );
+        (self.results).add_nodes(near_nodes.map(|(node, distance)| {
+            (node, probe.compute_upper_bound(node, distance, predictions))
+        }));
     }
 
     /// Adds the node at `index` of the lists to the frontier of its band.
@@ -345,7 +372,7 @@ impl CoarseTraversal<'_> {
             .get_beam_width()
             .saturating_mul(MAX_SLACK_WIDENING);
         lists.clear_lists();
-        for frontier in &mut self.frontiers {
+        for frontier in self.frontiers.iter_mut() {
             let bound = frontier.compute_bound(task, self.results.get_bound());
             let step_end = max_count.min(nodes.len() + 1 + frontier.expansion_count / STEP_DIVISOR);
             while nodes.len() < step_end
@@ -367,7 +394,7 @@ impl CoarseTraversal<'_> {
         let (distance, norm) = (lists.distances[range.start], lists.norms[range.start]);
         let min_length =
             (MAX_GROUP_LINK_FRACTION * lists.lengths[range.start]).max(self.min_link_length);
-        let (mut members, others): (Vec<_>, Vec<_>) = range
+        let (mut members, others): (SmallVec<[usize; MAX_ROW_WIDTH]>, _) = range
             .skip(1)
             .partition(|&index| lists.lengths[index] <= min_length);
         let frontier = &mut self.frontiers[find_band_index(self.task.bands, norm)];
@@ -379,7 +406,9 @@ impl CoarseTraversal<'_> {
             );
             distances.truncate(get_band_width(self.task));
         }
-        members.sort_by(|&left, &right| lists.distances[left].total_cmp(&lists.distances[right]));
+        members.sort_unstable_by(|&left, &right| {
+            (lists.distances[left].total_cmp(&lists.distances[right])).then(left.cmp(&right))
+        });
         // Equal vectors lead to no further member.
         members.truncate(match members.first().map(|&index| lists.distances[index]) {
             Some(best_distance) if best_distance < distance => 1,

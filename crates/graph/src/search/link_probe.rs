@@ -106,7 +106,12 @@ pub trait LinkProbe: Probe {
     }
 
     /// Returns an upper bound for the exact distance of `node`, which was measured at `distance`.
-    fn compute_upper_bound(&self, _node: u32, distance: f32) -> f32 {
+    fn compute_upper_bound(
+        &self,
+        _node: u32,
+        distance: f32,
+        _buffer: &mut DistancePredictions,
+    ) -> f32 {
         distance
     }
 }
@@ -152,8 +157,12 @@ impl LinkProbe for CodeProbe<'_> {
         })
     }
 
-    fn compute_upper_bound(&self, node: u32, distance: f32) -> f32 {
-        let predictions = &mut DistancePredictions::default();
+    fn compute_upper_bound(
+        &self,
+        node: u32,
+        distance: f32,
+        predictions: &mut DistancePredictions,
+    ) -> f32 {
         self.predict_distances(&[node], [distance].into_iter(), predictions);
         2.0 * predictions.means[0] - predictions.lower_bounds[0]
     }
@@ -165,7 +174,9 @@ impl LinkProbe for ExactProbe<'_> {
         self.scratch.read_count += self.scratch.nodes.len();
         let (query, [source, origin]) = (&self.scratch.query, &mut lists.exact_queries);
         let (measure, format) = (query.get_measure(), query.get_format());
-        origin.set_vector(Measure::L2, format, &vec![0; format.get_byte_count()]);
+        lists.buffer.clear();
+        lists.buffer.resize(format.get_byte_count(), 0);
+        origin.set_vector(Measure::L2, format, &lists.buffer);
         // A free slot may have no vector, so its distance and its links stay infinite.
         lists.lengths.clone_from(&lists.distances);
         lists.norms.clear();

@@ -38,7 +38,7 @@ use probe::{CodeScratch, ExactProbe, ExactScratch};
 use scan::Scan;
 use std::mem::take;
 use std::sync::Arc;
-use task::{Results, SearchTask};
+use task::{MergeBuffers, Results, SearchTask};
 use traversal::Traversal;
 use unresolved_bands::UnresolvedBands;
 use vecgraft_distance::{EncodeScratch, Measure};
@@ -137,6 +137,7 @@ pub struct SearchScratch {
     pub(crate) filtered: FilteredTraversal,
     coarse: CoarseSearch,
     unresolved_bands: UnresolvedBands,
+    merge_buffers: MergeBuffers,
     scan: Scan,
     ranking: Ranking,
     sample_distances: Vec<f32>,
@@ -178,6 +179,7 @@ impl SearchScratch {
         let results = &mut Results {
             task,
             filter,
+            buffers: &mut self.merge_buffers,
             neighbors: &mut self.ranking.neighbors,
         };
         let bands = &mut self.unresolved_bands;

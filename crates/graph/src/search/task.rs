@@ -17,9 +17,17 @@ pub(super) struct SearchTask<'a> {
     pub query_norm: f32,
 }
 
+/// The scratch memory of `Results::add_nodes`.
+#[derive(Default)]
+pub(super) struct MergeBuffers {
+    neighbors: Vec<Neighbor>,
+    nodes: Vec<NodeId>,
+}
+
 pub(super) struct Results<'a> {
     pub task: &'a SearchTask<'a>,
     pub filter: &'a mut dyn NodeFilter,
+    pub buffers: &'a mut MergeBuffers,
     /// Distinct, nearest first, and at most `query.result_count`.
     pub neighbors: &'a mut Vec<Neighbor>,
 }
@@ -42,24 +50,27 @@ impl Results<'_> {
                     .binary_search_by(|other| compare_neighbors(other, neighbor))
                     .is_err()
         };
-        let neighbors = measured.map(|(node, distance)| Neighbor {
+        let measured = measured.map(|(node, distance)| Neighbor {
             node: NodeId(node),
             distance,
         });
-        let mut neighbors = Vec::from_iter(neighbors.filter(is_new));
+        let MergeBuffers { neighbors, nodes } = &mut *self.buffers;
+        neighbors.clear();
+        neighbors.extend(measured.filter(is_new));
         if neighbors.is_empty() {
             return false;
         }
         neighbors.sort_unstable_by_key(|neighbor| neighbor.node);
         neighbors.dedup_by_key(|neighbor| neighbor.node);
-        let mut nodes = Vec::from_iter(neighbors.iter().map(|neighbor| neighbor.node));
-        self.filter.retain_nodes(&mut nodes);
+        nodes.clear();
+        nodes.extend(neighbors.iter().map(|neighbor| neighbor.node));
+        self.filter.retain_nodes(nodes);
         let is_accepted = |neighbor: &Neighbor| nodes.binary_search(&neighbor.node).is_ok();
         // A node has two distances if its slot is reused during a search.
         self.neighbors.retain(|neighbor| !is_accepted(neighbor));
         self.neighbors
-            .extend(neighbors.into_iter().filter(is_accepted));
-        self.neighbors.sort_by(compare_neighbors);
+            .extend(neighbors.drain(..).filter(is_accepted));
+        self.neighbors.sort_unstable_by(compare_neighbors);
         self.neighbors.truncate(self.task.query.result_count);
         !nodes.is_empty()
     }
