@@ -2,6 +2,7 @@
 
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -142,3 +143,21 @@ def test_refuse_a_read_at_a_position_that_the_force_has_skipped(
             node.execute("WITHPOSITION", "MIN", sibling_position, "EXISTS", "key")
     for min_position in (old_position, old_position + 1000, position):
         assert replica.execute("WITHPOSITION", "MIN", min_position, "EXISTS", "key")[1] == 0
+
+
+def test_refuse_a_waiting_read_whose_position_the_force_skips(
+    cluster: Cluster, primary: Node
+) -> None:
+    forced = cluster.start_replica(primary).wait_for_all_vectors()
+    reader = cluster.start_replica(primary, forced).wait_until_serving()
+    primary.kill()
+
+    def read_unless_timeout() -> str:
+        with pytest.raises(redis.ResponseError) as error:
+            reader.execute("WITHPOSITION", "MIN", 1 << 40, "EXISTS", "key")
+        return "" if str(error.value).startswith("TIMEOUT") else str(error.value)
+
+    with ThreadPoolExecutor() as executor:
+        reply = executor.submit(wait_until, read_unless_timeout, "a reply")
+        force_failover(forced)
+        assert "belongs to another history" in reply.result()

@@ -71,12 +71,18 @@ impl Node {
                 max_wait.as_millis()
             ))
         })?;
-        self.check_position(position)
+        self.check_position(position).await
     }
 
     /// Fails if a client can have received `position` only from a sibling of this node's history.
-    pub fn check_position(&self, position: Position) -> Result<(), CommandError> {
-        match position.0 > 0 && self.context.get_consensus().is_position_skipped(position) {
+    pub async fn check_position(&self, position: Position) -> Result<(), CommandError> {
+        match position.0 > 0
+            && self
+                .context
+                .get_consensus()
+                .is_position_skipped(position, self.get_applied_position())
+                .await
+        {
             true => Err(CommandError::Invalid(format!(
                 "position {position} belongs to another history than this node's, which FAILOVER FORCE began without its writes"
             ))),

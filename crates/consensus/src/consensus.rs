@@ -3,6 +3,7 @@
 use crate::cached_log::CachedLog;
 use crate::context::{Command, Context, Environment};
 use crate::durable_state::DurableState;
+use crate::forced_position::MIN_GAP;
 use crate::fork::{check_primary, describe_fork};
 use crate::identity::{add_logged_voters, check_cluster_id, resolve_start};
 use crate::leadership;
@@ -267,8 +268,19 @@ impl Consensus {
     }
 
     /// True if only a history that this one's force has not reached can have had `position`.
-    pub fn is_position_skipped(&self, position: Position) -> bool {
-        (self.context.skipped_positions.read().iter()).any(|range| range.contains(&position))
+    /// The host has applied `applied_position`. Each force raises that by at least `MIN_GAP`.
+    pub async fn is_position_skipped(
+        &self,
+        position: Position,
+        applied_position: Position,
+    ) -> bool {
+        let cache = &self.context.skipped_positions;
+        let is_outdated = cache.read().0.0.abs_diff(applied_position.0) >= MIN_GAP;
+        if is_outdated && let Ok(Some(header)) = Box::pin(self.context.log.read_last_header()).await
+        {
+            *cache.write() = (applied_position, header.ancestry.skipped_positions);
+        }
+        (cache.read().1.iter()).any(|range| range.contains(&position))
     }
 
     /// Remembers nodes of the cluster, also across a restart, for `force_new_history` to ask.

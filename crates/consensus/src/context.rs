@@ -74,8 +74,8 @@ pub struct Context {
     pub clock: Mutex<ClusterClock>,
     /// Those of the last entry, and any that this node has met since.
     pub siblings: Arc<Mutex<Siblings>>,
-    /// As in the `Ancestry` of the last entry, a tick later.
-    pub skipped_positions: RwLock<Vec<Range<Position>>>,
+    /// A position that the host had applied, and `Ancestry::skipped_positions` as read afterwards.
+    pub skipped_positions: RwLock<(Position, Vec<Range<Position>>)>,
     is_force_pending: AtomicBool,
     durable: Mutex<DurableState>,
     state_file: tokio::sync::Mutex<Arc<dyn StateFile>>,

@@ -9,7 +9,7 @@ use vecgraft_model::Position;
 
 const POSITIONS_PER_MS: u64 = 1024;
 /// For the last writes of a lost primary, which no reached node has.
-const MIN_GAP: u64 = 1 << 20;
+pub const MIN_GAP: u64 = 1 << 20;
 const SLOW_CLOCK_GAP: u64 = 1 << 32;
 /// The year 2004. An earlier clock has not been set.
 const MIN_CLOCK_POSITION: u64 = 1 << 50;

@@ -27,12 +27,6 @@ pub fn record_siblings(context: &Context, own: &PeerState, peer: Option<&PeerSta
     *siblings = ancestry.siblings;
 }
 
-/// Copies what reads and writes must know from the ancestry of this node's last entry.
-pub fn publish_ancestry(context: &Context, own: PeerState) {
-    record_siblings(context, &own, None);
-    *context.skipped_positions.write() = own.ancestry.skipped_positions;
-}
-
 /// Returns `None` without siblings.
 pub fn describe_fork(siblings: &Siblings) -> Option<String> {
     let addresses: Vec<_> = siblings.values().flatten().map(String::as_str).collect();

@@ -5,7 +5,7 @@
 use crate::admission::finish_membership_change;
 use crate::context::Context;
 use crate::error::ProposeError;
-use crate::fork::publish_ancestry;
+use crate::fork::record_siblings;
 use crate::handover::{Plan, hand_over, plan_handover, replace_stalled_leader};
 use crate::session::{Leadership, Session, get_contact_timeout};
 use crate::status::Role;
@@ -65,7 +65,7 @@ async fn begin_leadership(context: &Context, session: &Session) -> Result<(), Pr
     // If this write fails, `monitor_commits` repeats it, and a full disk must not prevent reads.
     drop(context.store_known_commit().await);
     let own = context.read_peer_state().await;
-    publish_ancestry(context, own.map_err(|_| ProposeError::NotLeader)?);
+    record_siblings(context, &own.map_err(|_| ProposeError::NotLeader)?, None);
     let durable = context.get_durable_state();
     let id = context.leadership_count.fetch_add(1, Ordering::Relaxed) + 1;
     session.leadership.send_replace(Some(Leadership {

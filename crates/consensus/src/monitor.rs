@@ -2,12 +2,12 @@
 
 use crate::context::Context;
 use crate::control_channels::PING_INTERVAL;
-use crate::fork::publish_ancestry;
+use crate::fork::record_siblings;
 use crate::session::{Session, TICK_INTERVAL};
 use std::sync::Arc;
 use tokio::time::{Instant, sleep};
 
-/// Keeps the durable state and the copies of the last ancestry current.
+/// Keeps the durable state and the siblings current.
 pub async fn monitor_commits(context: Arc<Context>) {
     while !context.volatile.lock().is_stopping {
         // A failure is repeated at the next tick.
@@ -15,7 +15,7 @@ pub async fn monitor_commits(context: Arc<Context>) {
         let known_nodes = context.volatile.lock().known_nodes.clone();
         drop((context.update_durable_state(|state| state.known_nodes = known_nodes)).await);
         if let Ok(own) = context.read_peer_state().await {
-            publish_ancestry(&context, own);
+            record_siblings(&context, &own, None);
         }
         sleep(TICK_INTERVAL).await;
     }

@@ -413,7 +413,8 @@ impl World {
             .map(decode_header);
         let session = process.get_consensus().context.get_session();
         let is_voter = header.zip(session).is_some_and(|(header, session)| {
-            header.membership.voter_ids().any(|id| id == session.id)
+            // As for `voter_state:voting`, the change that admits the session must have ended.
+            header.membership.get_joint_config()[0].contains(&session.id)
         });
         let is_configured = self
             .checker

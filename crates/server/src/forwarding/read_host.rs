@@ -118,7 +118,7 @@ impl BatchRequester {
             }
             (self.version, self.pipeline_wait) =
                 (get_resp_version(&read.request), read.pipeline_wait);
-            match (server.node.check_position(read.client_min_position))
+            match (server.node.check_position(read.client_min_position).await)
                 .and_then(|()| parse_read(read))
             {
                 Ok(mut request) => {
