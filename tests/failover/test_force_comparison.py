@@ -1,20 +1,25 @@
 """FAILOVER FORCE compares its log with those of the nodes that it reaches."""
 
 import shutil
+import uuid
 
 import pytest
 import redis
-from failover_load import force_failover
+from failover_load import force_failover, replace_disk
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
 from harness.catalog import load_catalog
 
 
+def wait_for_stored_address(node: Node, other: Node) -> None:
+    state_path = node.data_directory / "consensus.state"
+    wait_until(lambda: other.address.encode() in state_path.read_bytes(), "the stored address")
+
+
 def start_known_replicas(cluster: Cluster, primary: Node) -> tuple[Node, Node]:
     """Returns two replicas whose flags name only `primary`. The first knows the other."""
     first, second = (cluster.start_replica(primary).wait_for_all_vectors() for _ in range(2))
-    state_path = first.data_directory / "consensus.state"
-    wait_until(lambda: second.address.encode() in state_path.read_bytes(), "the stored address")
+    wait_for_stored_address(first, second)
     return first, second
 
 
@@ -99,3 +104,30 @@ def test_keep_abandoned_entries_without_a_checkpoint(
 
     current.wait_until_serving(cluster.wait_for_primary([lagging]).get_position())
     assert b"abandoned value" in read_abandoned_log(current)
+
+
+def test_refuse_on_a_backup_beside_a_voter_of_the_original(cluster: Cluster) -> None:
+    restored, lost, survivor = cluster.start_voters()
+    backup_directory = restored.execute("BACKUP", "nightly")[1].decode()
+    image = shutil.copytree(backup_directory, cluster.directory / "backup")
+    lost.kill()
+    replace_disk(restored, image)
+
+    with pytest.raises(redis.ResponseError, match=f"{survivor.address} belongs to the original"):
+        force_failover(restored.start().wait_until_loaded())
+
+
+def test_find_a_primary_that_has_moved(cluster: Cluster) -> None:
+    primary = cluster.start_primary(cluster_name=f"moved-{uuid.uuid4().hex}")
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    wait_for_stored_address(primary, replica)
+    replica.kill()
+    primary.execute("HSET", "key", "field", 1)
+    assert primary.terminate() == 0
+    moved = cluster.create_node(cluster_name=primary.flags["cluster_name"])
+    primary.data_directory.rename(moved.data_directory)
+
+    wait_for_stored_address(replica.start().wait_until_loaded(), moved.start().wait_until_loaded())
+
+    with pytest.raises(redis.ResponseError, match=f"writes that are on {moved.address};"):
+        force_failover(replica)

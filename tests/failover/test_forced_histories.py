@@ -276,6 +276,8 @@ def test_announce_a_force_to_each_node_behind_an_alias(cluster: Cluster, primary
     alias = cluster.create_proxy(cluster.start_primary())
     forced.flags["replica_of"] = alias.address
     force_failover(cluster, forced)
+    byte_count = alias.forwarded_byte_count
+    wait_until(lambda: alias.forwarded_byte_count > byte_count, "a probe of the alias")
     # The forced node probes the alias four times a second.
     time.sleep(1)
 

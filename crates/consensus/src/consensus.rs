@@ -294,6 +294,12 @@ impl Consensus {
         known_nodes.drain(..known_nodes.len().saturating_sub(MAX_KNOWN_NODE_COUNT));
     }
 
+    /// Returns the nodes that this one must contact because they know it only at a former address.
+    pub fn list_uninformed_nodes(&self) -> Vec<NodeAddress> {
+        let durable = self.context.get_durable_state();
+        (durable.moved_from).map_or_else(Vec::new, |_| durable.known_nodes)
+    }
+
     /// Returns why this history refuses the writes of clients, if it has met a sibling.
     pub fn describe_fork(&self) -> Option<String> {
         describe_fork(&self.context.siblings.lock())

@@ -104,9 +104,15 @@ async fn check_other_writes(
     if let Some(reason) = describe_fork(&context.siblings.lock()) {
         return Err(reason);
     }
-    // A backup begins another cluster, which abandons nothing.
+    // A backup begins another cluster, which no node of the original would follow.
     if own.is_backup {
-        return Ok(());
+        return match peers.iter().find(|peer| peer.state.known_commit.is_some()) {
+            Some(peer) => Err(format!(
+                "this node holds a backup, and {} belongs to the original cluster; send FAILOVER FORCE to that node, or restore under another --cluster-name",
+                peer.state.address
+            )),
+            None => Ok(()),
+        };
     }
     match &list_nodes_with_other_writes(context, own, peers).await?[..] {
         [] => Ok(()),

@@ -51,6 +51,14 @@ mod tests {
     }
 
     #[test]
+    fn take_1024_positions_for_each_millisecond() {
+        assert_eq!(
+            compute_skipped_positions(Position(10), 1 << 41, 0).end.0,
+            1 << 51
+        );
+    }
+
+    #[test]
     fn start_above_a_known_position_despite_a_slow_clock() {
         assert!(force_histories(&[60, 1]).end.0 > force_histories(&[60]).end.0 + 1_000_000);
     }

@@ -132,6 +132,7 @@ async fn find_primary(
     let mut probed_addresses = BTreeSet::from([context.config.address.clone()]);
     let mut new_addresses: Vec<_> = candidates.iter().cloned().collect();
     new_addresses.extend(context.get_consensus_status().leader_address);
+    new_addresses.extend(context.get_consensus().list_uninformed_nodes());
     let directory = &context.topology.directory;
     new_addresses.extend(directory.lock().list_addresses());
     loop {
