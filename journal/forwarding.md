@@ -58,3 +58,23 @@ read replicas, which bounds their connections. A router polls every node itself,
 
 Running the existing tests of connections against a router found three defects that the router's own tests had missed: a write started although its client had left while an
 earlier read waited for data; a large reply was charged twice; and `INFO` showed a position below that of the preceding read.
+
+An independent test found four more. A write that a paused router read only after a failover overwrote later writes, because the new primary knew no earlier conflict.
+A write's timeout ran from when its pipeline was read. A routed write ignored that its `MIN` had been skipped. A seed that failed during the router's start crashed it.
+
+## Measurements
+
+`vecgraft bench spike --workload marketplace --rows 50000 --ef 200 --phase-seconds 2 --seconds 4` at 2dc5305, on an idle 32-core EPYC virtual machine, three runs each.
+
+| Case | Result |
+|---|---|
+| Load 2, router | Relief 0.51 to 0.68 s after serving; write p99 2.1 to 3.0 times normal |
+| Load 5, router with 3 cores | No relief at a p99 of 10 ms within 4 s; 93 to 94% answered after the replicas' start |
+| Load 2, direct and Sentinel clients | No relief: 0.96 to 1.12 and 0.73 to 0.82 times the first capacity |
+| A replica slowed tenfold at 70% load | No failure; slowest 60, 86 and 117 ms |
+| One of four replicas paused at 70% load, one run | 4,338 searches failed, probably refused for overload; slowest 211 ms |
+| One router core at 22,000 to 26,000 searches/s | 37 to 42 µs for each search, and 1.0 to 1.5 ms added at p50 |
+| Replicas of 1, 2, 4 and 8 cores, one run | 1.02 of the sum of their rates |
+
+**Wrong guess: an idle peer looks fast.** An overloaded loop polls its sockets only every 10 ms, which counts as the peer's latency, and is multiplied by the reads in flight. In a trace,
+a third to two thirds of the decisions found no peer cheap enough. A read replica below 90% utilization now gets searches almost whatever its cost. The table precedes that change.

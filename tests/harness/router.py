@@ -52,7 +52,11 @@ class RoutedCluster(Cluster):
         """Returns a router before the new primary. The router gets the flags that limit clients."""
         client_flags = {name: flags.pop(name) for name in CLIENT_FLAGS if name in flags}
         primary = super().start_primary(**flags)
-        return start_router(self, primary, password_file=flags.get("password_file"), **client_flags)
+        client_flags["password_file"] = flags.get("password_file")
+        router = start_router(self, primary, **client_flags)
+        # Waits for the link for writes, and changes nothing.
+        router.execute("DEL", "absent")
+        return router
 
     def start_replica(self, *upstreams: Node | Proxy, **flags: object) -> Node:
         """Follows the first primary, because no node can follow a router."""

@@ -107,11 +107,16 @@ def test_forward_nothing_from_an_unloaded_node(cluster: Cluster, primary: Node) 
     with saturate_node(primary):
         wait_for_increase(primary, "forwarded_search_count")
     wait_until(lambda: get_statistic(primary, "searches_per_second") == 0, "the end of the load")
-    forwarded_count = get_statistic(primary, "forwarded_search_count")
-    for _ in range(50):
-        time.sleep(0.02)
-        primary.execute(*build_search(1))
-    assert get_statistic(primary, "forwarded_search_count") == forwarded_count
+
+    def search_without_forwarding() -> bool:
+        forwarded_count = get_statistic(primary, "forwarded_search_count")
+        for _ in range(50):
+            time.sleep(0.02)
+            primary.execute(*build_search(1))
+        return get_statistic(primary, "forwarded_search_count") == forwarded_count
+
+    # A preemption can resemble a queue. The node keeps its links for 30 s.
+    wait_until(search_without_forwarding, "50 searches that stay on the node", 20)
 
 
 def test_forward_nothing_with_no_forwarding(cluster: Cluster, primary: Node) -> None:

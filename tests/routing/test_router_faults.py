@@ -94,6 +94,7 @@ def test_search_without_a_primary_through_a_new_router(cluster: Cluster, primary
 def test_fail_only_writes_in_flight_when_the_primary_changes(cluster: Cluster, fault: str) -> None:
     primary, *followers = cluster.start_voters()
     router = start_router(cluster, primary, *followers)
+    leadership_count = int(primary.get_info()["leadership_count"])
     outcomes = [Counter[str]() for _ in range(WRITER_COUNT)]
 
     def increment_counter(index: int, client: RawClient) -> bool:
@@ -109,11 +110,13 @@ def test_fail_only_writes_in_flight_when_the_primary_changes(cluster: Cluster, f
     with run_clients(router, WRITER_COUNT, increment_counter):
         fault_time = time.monotonic()
         primary.execute("FAILOVER") if fault == "failover" else getattr(primary, fault)()
-        successor = cluster.wait_for_primary(followers)
+        cluster.wait_for_primary(followers)
+    successor = cluster.wait_for_primary(followers)
+    change_count = int(successor.get_info()["leadership_count"]) - leadership_count
     for index, counts in enumerate(outcomes):
         applied_count, unknown_count = counts.pop("applied"), counts.pop("TIMEOUT", 0)
         assert not counts
-        assert unknown_count <= (fault in ("kill", "pause"))
+        assert unknown_count <= change_count - (fault in ("terminate", "failover"))
         assert 0 <= int(successor.execute("HGET", index, "n")) - applied_count <= unknown_count
 
 
@@ -228,6 +231,23 @@ def test_follow_a_forced_failover_and_leave_the_old_primary(cluster: Cluster) ->
     wait_until(lambda: replica.get_info()["master_link_status"] == "down", "the lost primary")
     replica.execute("FAILOVER", "FORCE")
     primary.start()
+    # A router learns of the force with its next poll, and cannot exclude the old primary before.
     wait_until(lambda: router.get_info().get("primary_address") == replica.address, "the switch")
     router.execute("HSET", "k", "f", "new")
     assert replica.execute("HGET", "k", "f") == router.execute("HGET", "k", "f") == b"new"
+    skipped_position = replica.get_position() - 100_000
+    with pytest.raises(redis.ResponseError, match="another history"):
+        router.execute("WITHPOSITION", "MIN", skipped_position, "HSET", "k", "f", "wrong")
+    assert replica.execute("HGET", "k", "f") == b"new"
+
+
+def test_apply_writes_that_were_read_before_a_failover_and_start_long_after_it(
+    cluster: Cluster,
+) -> None:
+    primary, *followers = cluster.start_voters()
+    router = start_router(cluster, primary, *followers)
+    with RawClient(router.port) as client:
+        client.send_bytes(b"DEL k\nWAIT 9 5000\n" + b"HINCRBY k n 1\nEXISTS k\n" * 50)
+        client.read_reply()
+        primary.execute("FAILOVER")
+        assert [client.read_reply() for _ in range(101)][1::2] == list(range(1, 51))

@@ -163,7 +163,9 @@ impl ClusterView {
             let reports = self.iterate_reports().map(|(_, report)| report.clone());
             let reports =
                 Vec::from_iter(reports.filter(|report| report.lineage.get_cluster_id().is_some()));
-            (self.lineage, self.position) = (reports[0].lineage.clone(), reports[0].position);
+            // The only node with data can have failed since its report.
+            let Some(first) = reports.first() else { return };
+            (self.lineage, self.position) = (first.lineage.clone(), first.position);
             reports
                 .iter()
                 .for_each(|report| self.follow_history(report));

@@ -203,3 +203,14 @@ fn forget_an_unreachable_replica_only_in_a_cluster_with_a_primary() {
     view.record_list(vec![primary], now + ADDRESS_RETENTION);
     assert_eq!(view.list_addresses().count(), 3);
 }
+
+#[test]
+fn wait_for_a_seed_that_fails_between_its_report_and_the_last_first_poll() {
+    let mut view = create_view();
+    let primary = create_report("a", NodeRole::Primary, &[FIRST], 5);
+    view.record_result("a", Ok(primary.clone()));
+    record_reports(&mut view, &[]);
+    assert_eq!(format_routes(&view), ":");
+    record_reports(&mut view, &[primary]);
+    assert_eq!(format_routes(&view), "a:a");
+}

@@ -29,6 +29,7 @@ pub trait WriteClient {
 
 pub struct RelayedWrite<Client> {
     pub request: EncodedRequest,
+    /// When its connection began to execute it, which in a pipeline can be long after it was read.
     pub arrival_time: Instant,
     /// The client cannot have given up before this time.
     pub conflict_start: Instant,
@@ -112,7 +113,8 @@ impl<Client: WriteClient> WriteQueue<Client> {
             let input_end = (write.client.as_ref()).map(|client| client.find_end_of_input(now));
             let decision = match input_end {
                 Some(None) => Decision::Submit,
-                Some(Some(open_time)) if self.outage_time < Some(write.arrival_time) => {
+                // A primary knows no conflict from before its leadership, which begins with an outage.
+                Some(Some(open_time)) if self.outage_time < Some(write.conflict_start) => {
                     Decision::SubmitUnlessOverwritten {
                         request_age: now - write.conflict_start,
                         close_age: now - open_time.max(write.conflict_start),

@@ -128,6 +128,7 @@ impl<Client: WriteClient> WriteRelay<Client> {
     ) -> Result<(), LinkError> {
         let round_trip = connection.get_round_trip();
         let (mut reader, mut writer) = connection.split();
+        self.queue.lock().record_outage(Instant::now());
         self.is_connected.store(true, Relaxed);
         let receive_replies = async {
             loop {

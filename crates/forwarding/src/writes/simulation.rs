@@ -259,3 +259,24 @@ fn answer_a_write_before_its_client_would_send_it_again() {
     world.run_rounds(4);
     assert!(world.applied_writes.is_empty());
 }
+
+#[test]
+fn withdraw_a_write_of_a_closed_client_that_was_sent_before_a_failover_and_read_after_it() {
+    let mut world = World::new();
+    let (client, conflict_start) = (SharedClient::default(), world.now);
+    client.borrow_mut().has_closed = true;
+    world.advance_time(500);
+    world.end_link();
+    world.advance_time(500);
+    world.queue.push_write(RelayedWrite {
+        request: EncodedRequest {
+            commands: vec![Default::default()],
+            uses_resp3: false,
+        },
+        arrival_time: world.now,
+        conflict_start,
+        client: Some(client),
+    });
+    world.run_rounds(4);
+    assert!(world.applied_writes.is_empty());
+}

@@ -32,9 +32,9 @@ const VOTER_THRESHOLD: Threshold = Threshold {
 /// A node forwards at any utilization if its queue is this long: other processes can take its cores.
 const STARVED_QUEUE_DELAY: Duration = Duration::from_millis(5);
 /// A read replica below this utilization gets searches even if it seems slower by `SPARE_ALLOWANCE`.
-/// Each search that stays here also delays all others of this loop.
+/// Each search that stays here also delays this loop's links, and so makes the peer seem slow.
 const SPARE_UTILIZATION: f32 = 0.9;
-const SPARE_ALLOWANCE: Duration = Duration::from_millis(10);
+const SPARE_ALLOWANCE: Duration = Duration::from_secs(10);
 /// The longest wait for this node to reach the position of an answer.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(50);
 /// After such a timeout the event loop forwards nothing for this long.

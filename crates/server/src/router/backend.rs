@@ -55,9 +55,7 @@ impl Backend for Router {
         requester: &mut impl Requester,
         request: &WriteRequest,
     ) -> Result<Result<(), CommandError>, CloseReason> {
-        let arrival_time = *session
-            .write_arrival_time
-            .insert(requester.get_arrival_time());
+        let arrival_time = *session.write_arrival_time.insert(Instant::now());
         if let Some(position @ Position(1..)) = request.min_position {
             let wait = Box::pin(wait_for_position(
                 server,

@@ -11,9 +11,7 @@ use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
 use crate::server::Server;
 use bytes::Bytes;
 use std::time::Instant;
-use vecgraft_forwarding::{
-    BatchEnd, BatchReply, EncodedRequest, ForwardedRead, ReadBatch, RequestOutcome,
-};
+use vecgraft_forwarding::{BatchEnd, BatchReply, ForwardedRead, ReadBatch, RequestOutcome};
 use vecgraft_model::{CommandError, Position};
 use vecgraft_protocol::RespVersion;
 
@@ -163,7 +161,12 @@ pub(super) async fn wait_for_position(
     loop_index: usize,
     min_position: Position,
 ) -> Result<(), CommandError> {
-    execute_transaction(server, loop_index, EncodedRequest::default(), min_position)
+    let read = ForwardedRead {
+        min_position,
+        client_min_position: min_position,
+        ..ForwardedRead::default()
+    };
+    execute_transaction(server, loop_index, read)
         .await
         .map(drop)
 }
@@ -171,14 +174,11 @@ pub(super) async fn wait_for_position(
 async fn execute_transaction(
     server: &Server<Router>,
     loop_index: usize,
-    request: EncodedRequest,
-    min_position: Position,
+    read: ForwardedRead,
 ) -> RequestOutcome {
     let transaction = ForwardedRead {
-        request,
         is_transaction: true,
-        min_position,
-        ..ForwardedRead::default()
+        ..read
     };
     let batch = ReadBatch {
         reads: [transaction].into(),
@@ -199,9 +199,12 @@ pub(super) async fn count_keys(
     min_position: Position,
 ) -> Option<u64> {
     let request = encode_request(&[Bytes::from_static(b"DBSIZE\r\n")], RespVersion::Resp2);
-    let mut result = execute_transaction(server, loop_index, request, min_position)
-        .await
-        .ok()?;
+    let read = ForwardedRead {
+        request,
+        min_position,
+        ..ForwardedRead::default()
+    };
+    let mut result = execute_transaction(server, loop_index, read).await.ok()?;
     let reply = result.replies.pop()?.ok()?;
     str::from_utf8(&reply)
         .ok()?
