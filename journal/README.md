@@ -16,6 +16,10 @@ product as it is.
 - [The stream tree, and measuring lag](stream-tree-and-lag.md)
 - [A node list that stays true without a primary](node-list.md)
 - [Addresses that lead elsewhere, and links with a long round trip](addresses-and-slow-links.md)
+- [A cluster has a declared name, and only `INIT` creates one](declared-identity.md)
+- [Ancestry in place of clocks, and a force that compares logs](forced-histories.md)
+- [Complete removals, and former voters that are never forgotten](voter-removal.md)
+- [Readiness without a primary](readiness-without-a-primary.md)
 
 ## Syncing a replica
 
@@ -29,6 +33,8 @@ product as it is.
 - [One table of thread roles](thread-roles.md)
 - [A rebuild that follows the log](rebuild-under-load.md)
 - [A donor whose memory is damaged](damaged-donors.md)
+- [A swarm of any size](swarm-of-any-size.md)
+- [Documents that any node can supply](documents-by-key-range.md)
 
 ## Writes
 
@@ -42,6 +48,7 @@ product as it is.
 - [Searching a batch's neighbors ahead of its plan](write-lookahead.md)
 - [Shortening the serial path of a small batch](write-serial-path.md)
 - [Pruning on interleaved codes](graph-pruning.md)
+- [Where a key's version lives](versioned-writes.md)
 
 ## Searches
 
@@ -58,6 +65,7 @@ product as it is.
 - [Reads at a pinned position, with an undo log](pinned-reads.md)
 - [Reads that race with the reuse of a slot](racing-reads.md)
 - [Searches/s at 20M, beside the peers](search-against-peers.md)
+- [Groups count as one node, and norm bands have their own frontiers](coarse-traversal.md)
 
 ## Storage
 
@@ -76,6 +84,10 @@ product as it is.
 - [Client connections: what real clients and fuzzing changed](client-compatibility.md)
 - [One budget for all client buffers](client-budget.md)
 - [Text and query semantics](text-and-query-semantics.md)
+- [Late writes: a conflict check without time limits](late-writes.md)
+- [One connection state machine](connection-state-machine.md)
+- [Overload: refuse on a growing backlog, and classify reads by CPU time](overload.md)
+- [Forwarding and the router](forwarding.md)
 
 ## Testing and measuring
 
@@ -87,10 +99,13 @@ product as it is.
 - [Runs at scale](scale-runs.md)
 - [Tests that failed only on a busy machine](flaky-tests.md)
 - [Charging memory before the commit](memory-charges.md)
+- [The marketplace workload and the spike](marketplace-workload.md)
+- [Running the checks side by side](parallel-ci.md)
 
 ## Measurements
 
 - [Runs of versions 0.1.0 and 0.2.0, and their missed targets](runs-of-earlier-versions.md)
+- [Baseline: 0.3.0 (dccea1b) on the marketplace workload](marketplace-baseline.md)
 
 ## Bugs
 
@@ -299,3 +314,5 @@ commit after it restores 5ac28ac.
 - [A flipped bit in memory is served until a sync](bug-flipped-bit-is-served.md) (open)
 - [Voters that had moved waited for an unmoved one, which waited for their old addresses](bug-unmoved-voter-waits.md)
 - [A failover ends ioredis 5 with `failoverDetector`](bug-failover-detector-ends-client.md)
+- [A later format was taken for damage](bug-later-format-taken-for-damage.md)
+- [An append followed a purged entry, and the state file was overwritten in place](bug-purged-marker-and-state-file.md)
