@@ -44,3 +44,8 @@ and `DD` leave a tombstone without knowing of one, and only the encoder decides.
 
 The reference model of `store/src/tests/random_history.rs` versions 30% of its writes. In half of the seeds
 tombstones expire within the history, across clock steps and failovers.
+
+That model missed one bug, which an independent fuzzer found. A batch leaves a hash that it wrote before an
+`FT.CREATE` to the backfill if the key is stored, but the backfill skips tombstones. So a hash that replaced a
+tombstone in that batch never joined the index. The model's backfill steps are too short to reach most keys
+within the batch. A tombstone now counts as not stored there.

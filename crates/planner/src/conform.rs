@@ -52,7 +52,7 @@ pub fn conform_document(
 }
 
 /// Brings documents that were written before a catalog change of this batch up to date. Those that
-/// are stored are left to the backfill, which is bounded and waits at a limit.
+/// are stored are left to the backfill, which is bounded and waits at a limit. It skips tombstones.
 pub fn conform_entries(overlay: &mut Overlay) {
     let catalog = &overlay.catalog;
     for entry in overlay.entries.iter_mut().filter(|entry| entry.is_written) {
@@ -65,7 +65,7 @@ pub fn conform_entries(overlay: &mut Overlay) {
         };
         match document.compute_membership(catalog).is_deleted(catalog) {
             true => entry.current = None,
-            false if entry.stored.is_some() => {}
+            false if entry.stored.is_some_and(|stored| !stored.is_tombstone()) => {}
             false => conform_document(document, catalog, &overlay.state.tables, Writer::Sweep),
         }
     }

@@ -95,3 +95,13 @@ fn mark_a_stored_version_but_not_its_expiry_as_a_client_write() {
         .map(|(_, bytes)| Record::decode_record(bytes).unwrap().has_client_write);
     assert_eq!(Vec::from_iter(flags), [true, false]);
 }
+
+#[test]
+fn index_a_hash_that_replaces_a_tombstone_in_the_batch_that_creates_the_index() {
+    let mut primary = Primary::new(1);
+    primary.write_one(delete_point(1, 0));
+    primary.write_all([set_point(0), create_index("i", "p:")]);
+    primary.finish_background_work();
+    assert_eq!(get_index_info(&primary.store, "i").document_count, 1);
+    check_derived_state(&primary.store);
+}
