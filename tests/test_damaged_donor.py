@@ -116,7 +116,9 @@ def test_reload_the_only_copy_from_its_files(cluster: Cluster, has_checkpoint: b
     assert primary.restart().wait_until_serving().execute("DBSIZE") == KEY_COUNT + 1
 
 
-@pytest.mark.xfail(reason="a read does not check the bytes in memory", strict=False)
+@pytest.mark.xfail(
+    reason="a read does not check the bytes in memory", strict=True, raises=AssertionError
+)
 def test_serve_no_vector_with_a_flipped_bit(primary: Node) -> None:
     write_documents(primary)
     overwrite_vector_bits(primary)

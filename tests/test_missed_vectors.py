@@ -1,6 +1,7 @@
 """A graph search misses few vectors in the cases under "Limits of approximate search"."""
 
 import numpy as np
+import pytest
 
 from harness import Node, encode_vector, wait_until
 from harness.search import (
@@ -34,6 +35,8 @@ def test_find_isolated_vectors_between_tight_clusters(primary: Node) -> None:
         if str(key) not in parse_answer(reply).keys:
             miss_count += int(((vectors - query) ** 2).sum(axis=1).argmin() == key)
     assert miss_count <= 0.005 * len(queries)
+    if miss_count > 0:
+        pytest.xfail("few clusters link to an isolated vector")
 
 
 def test_find_unstructured_vectors_right_after_a_load(primary: Node) -> None:
@@ -48,6 +51,8 @@ def test_find_unstructured_vectors_right_after_a_load(primary: Node) -> None:
     pairs = zip(longest_keys, replies, strict=True)
     miss_count = sum(str(key) not in parse_answer(reply).keys for key, reply in pairs)
     assert miss_count <= 0.005 * len(longest_keys)
+    if miss_count > 0:
+        pytest.xfail("the central rows lack capacity for links to all long vectors")
 
 
 def test_find_99_percent_of_the_matches_of_a_range_on_a_graph(primary: Node) -> None:
@@ -66,3 +71,5 @@ def test_find_99_percent_of_the_matches_of_a_range_on_a_graph(primary: Node) -> 
     totals = [primary.execute(*build_range_command(query))[0] for query in queries]
 
     assert np.minimum(totals, 10).mean() >= 0.99 * 10
+    if min(totals) < 10:
+        pytest.xfail("only a scan proves that a range has no other match")

@@ -86,8 +86,17 @@ def test_create_a_cluster_only_by_init_and_only_once(cluster: Cluster, voter_cou
 def test_create_one_cluster_for_concurrent_commands(cluster: Cluster) -> None:
     voters = [voter.start() for voter in create_voters(cluster, 3)]
 
+    def wait_for_decision(voter: Node) -> str:
+        """A probe of another voter can time out on a busy machine, which decides nothing."""
+
+        def get_decision() -> str | None:
+            reply = try_init(voter)
+            return None if "are unreachable" in reply or "did not take part" in reply else reply
+
+        return wait_until(get_decision, "a decision of INIT")
+
     with ThreadPoolExecutor() as executor:
-        replies = list(executor.map(try_init, voters))
+        replies = list(executor.map(wait_for_decision, voters))
 
     assert (replies.count("OK"), sum(REFUSAL in reply for reply in replies)) == (1, 2)
     wait_for_voters(voters)

@@ -10,7 +10,11 @@ from harness import Cluster, wait_until
 ROUND_TRIP_S = 2.5
 
 
-@pytest.mark.xfail(reason="a connection between voters has 6 s for its handshake", strict=False)
+@pytest.mark.xfail(
+    reason="a connection between voters has 6 s for its handshake",
+    strict=True,
+    raises=AssertionError,
+)
 def test_accept_writes_with_very_distant_voters(cluster: Cluster) -> None:
     proxies = cluster.start_proxied_voters()
     for proxy in proxies.values():

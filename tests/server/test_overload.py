@@ -101,6 +101,7 @@ def test_refuse_searches_only_while_clients_outpace_the_node(node: Node) -> None
     with open_clients(node, 8) as clients:
         with repeat_in_background(send_searches):
             wait_until(lambda: get_load(node) > 1, "a load above the capacity")
+            wait_until(lambda: int(node.get_info("stats")["refused_search_count"]), "a refusal")
             assert node.execute(*CHEAP_SEARCH, "TIMEOUT", 0) == CHEAP_REPLY
             assert node.execute("HSET", "other", "field", 1) == 1
         for client in clients:

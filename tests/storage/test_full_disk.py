@@ -376,7 +376,11 @@ def test_keep_abandoned_writes_on_a_full_disk_until_space_returns(
     assert restored.execute("DBSIZE") > 0
 
 
-@pytest.mark.xfail(reason="the last 32 MiB are kept for the entries of a restart", strict=False)
+@pytest.mark.xfail(
+    reason="the last 32 MiB are kept for the entries of a restart",
+    strict=True,
+    raises=redis.OutOfMemoryError,
+)
 def test_delete_after_another_program_has_taken_the_reserve(
     small_disk: Path, cluster: Cluster
 ) -> None:

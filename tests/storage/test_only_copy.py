@@ -289,7 +289,11 @@ def is_serving_or_diverged(node: Node) -> bool:
         "log/*.segment",
         pytest.param(
             "checkpoint/*.vectors",
-            marks=pytest.mark.xfail(reason="only the verification of the committed tail finds it"),
+            marks=pytest.mark.xfail(
+                reason="only the verification of the committed tail finds it",
+                strict=True,
+                raises=redis.BusyLoadingError,
+            ),
         ),
     ],
 )

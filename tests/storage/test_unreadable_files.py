@@ -15,7 +15,7 @@ from harness import Cluster, Node, wait_until
 MANIFEST_PATTERN = "checkpoint/manifest"
 START_PATTERNS = ["log/*.segment", "log/status", "consensus.state"]
 START_FAILS = pytest.mark.xfail(
-    reason="a node exits if it cannot read its log or state", strict=True
+    reason="a node exits if it cannot read its log or state", strict=True, raises=AssertionError
 )
 
 
