@@ -42,7 +42,7 @@ def test_keep_the_data_of_a_new_primary_at_the_address_of_a_lost_voter(cluster: 
     cluster.wait_for_primary([lost.start(voters=None)]).execute("HSET", "own", "field", "value")
     for voter in others:
         voter.resume()
-    wait_until(lambda: "VOTER REMOVE" in lost.get_info().get("detail", ""), "the fence")
+    wait_until(lambda: "formed a group" in lost.get_info().get("detail", ""), "the fence")
 
     def remove_voter() -> bool:
         """An election may follow the pause, and interrupt the command."""
