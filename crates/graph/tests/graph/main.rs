@@ -3,6 +3,7 @@
 mod audit;
 mod clusters;
 mod filtered;
+mod foreign_queries;
 mod harness;
 mod hints;
 mod hubs;
