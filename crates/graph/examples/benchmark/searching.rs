@@ -17,6 +17,9 @@ pub struct SearchOptions {
     /// Reach each recall by raising the slack at this effort, and not by raising the effort.
     #[arg(long)]
     slack_effort: Option<u32>,
+    /// Measure these slacks, in thousandths, instead of searching for the recalls.
+    #[arg(long, value_delimiter = ',', requires = "slack_effort")]
+    slacks: Vec<u32>,
     /// Timed runs for each recall.
     #[arg(long, default_value_t = 3)]
     repeats: usize,
@@ -52,7 +55,7 @@ impl Workload<'_> {
                 .map_or(0.0, |_| setting as f32 / 1000.0),
             ..SearchQuery::default()
         };
-        for &recall in &options.recalls {
+        let find_setting = |&recall: &f64| {
             let is_reached = |setting| {
                 self.run_searches(create_query(setting), Duration::ZERO)
                     .recall
@@ -63,11 +66,14 @@ impl Workload<'_> {
                 high *= 2;
             }
             let settings: Vec<u32> = (if high == 32 { 1 } else { high / 2 }..=high).collect();
-            let query = create_query(
-                settings[settings
-                    .partition_point(|&setting| !is_reached(setting))
-                    .min(settings.len() - 1)],
-            );
+            let index = settings.partition_point(|&setting| !is_reached(setting));
+            settings[index.min(settings.len() - 1)]
+        };
+        let settings = match options.slacks.is_empty() {
+            true => options.recalls.iter().map(find_setting).collect(),
+            false => options.slacks.clone(),
+        };
+        for query in settings.into_iter().map(create_query) {
             let Measurement {
                 recall,
                 distance_count,
@@ -85,11 +91,32 @@ impl Workload<'_> {
                 .map(|run| run.searches_per_second as u64)
                 .collect();
             rates.sort_unstable();
+            let percentiles = self.measure_percentiles(query, options.repeats);
             println!(
-                "{label}: effort {} slack {} recall {recall:.4} distances {distance_count:.0} expansions {expansion_count:.0} vectors {vector_count:.1} exact {exact_fraction:.4} cpu_us {cpu_us:.1} searches/s {rates:?}",
+                "{label}: effort {} slack {} recall {recall:.4} distances {distance_count:.0} expansions {expansion_count:.0} vectors {vector_count:.1} exact {exact_fraction:.4} cpu_us {cpu_us:.1} p50/p99/p99.9/max_us {percentiles:?} searches/s {rates:?}",
                 query.effort, query.slack
             );
         }
+    }
+
+    /// Returns the median, p99, p99.9 and maximum of the CPU microseconds of a query on one thread.
+    /// A query counts with the least time of `repeat_count` passes.
+    fn measure_percentiles(&self, template: SearchQuery<'_>, repeat_count: usize) -> [u64; 4] {
+        let (mut scratch, mut times) =
+            (SearchScratch::default(), vec![u64::MAX; self.queries.len()]);
+        for _ in 0..repeat_count {
+            for (vector, time) in self.queries.iter().zip(&mut times) {
+                let (vector, start_seconds) = (bytemuck::cast_slice(vector), get_cpu_seconds());
+                (self.graph).search(
+                    SearchQuery { vector, ..template },
+                    self.vectors,
+                    &mut scratch,
+                );
+                *time = (*time).min((1e6 * (get_cpu_seconds() - start_seconds)) as u64);
+            }
+        }
+        times.sort_unstable();
+        [500, 990, 999, 1000].map(|rank| times[(times.len() - 1) * rank / 1000])
     }
 
     /// Runs every query once, and then more until `duration` has passed.
