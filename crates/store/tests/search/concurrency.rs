@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Barrier, mpsc};
 use std::time::Duration;
 use vecgraft_model::*;
-use vecgraft_store::{ExecuteReads, SearchContext, Store};
+use vecgraft_store::{ExecuteReads, ExportSnapshot, Loader, Planner, SearchContext, Store};
 use vecgraft_vectors::StorageConfig;
 
 const SEARCHER_COUNT: u64 = 2;
@@ -125,6 +125,100 @@ fn check_under_writes(
         }
         check_hits(&documents, request, response);
         check_answer(&documents, request, response);
+    }
+}
+
+fn copy_store(store: &Store) -> Store {
+    let (manifest, mut bytes) = (store.begin_snapshot(), Vec::new());
+    let loader = Loader::new(store.options.clone(), Default::default(), manifest.clone()).unwrap();
+    for chunk_id in manifest.list_chunks() {
+        let upper_bound = store.read_chunk(&manifest, chunk_id, &mut bytes).unwrap();
+        loader.load_chunk(chunk_id, upper_bound, &bytes).unwrap();
+    }
+    let copy = loader.finish().unwrap().store;
+    copy.verify().unwrap();
+    copy
+}
+
+/// Returns a request whose answer is exact on a graph, or one whose estimate is.
+fn generate_checkable_request(random: &mut SmallRng) -> SearchRequest {
+    if random.random() {
+        let filter = generate_filter(random, 0, false);
+        return create_knn_request(filter, &generate_vector(random), 5, Some(16));
+    }
+    let mut request = generate_request(random);
+    match &mut request.knn {
+        Some(knn) => knn.ef_runtime = Some(KnnClause::EXACT_EFFORT),
+        None => request.filter = generate_filter(random, 2, false),
+    }
+    request
+}
+
+#[test]
+fn answer_and_estimate_exactly_while_a_follower_applies_a_backlog() {
+    const KEY_COUNT: u32 = 9000;
+    let options = create_vector_options(VectorAlgorithm::Graph, DIMENSION as u32);
+    let mut fixture = Fixture::new(options, StorageConfig::Memory);
+    let (mut random, mut documents) = (SmallRng::seed_from_u64(4), Documents::new());
+    fixture.commit_writes(generate_batch(&mut random, &mut documents, KEY_COUNT, 18_000).0);
+    let (follower, mut expected_documents) = (&copy_store(&fixture.store), documents.clone());
+    let (primary, mut planner, mut log) = (&*fixture.store, Planner::new(), Vec::new());
+    let history = Vec::from_iter((0..250).map(|batch_index| {
+        // Half of the batches repeat a few keys, so that the records of a group overwrite each other.
+        let (key_count, write_count) = ([KEY_COUNT, 50][batch_index % 2], 1 << (batch_index % 9));
+        let (commands, changes) =
+            generate_batch(&mut random, &mut documents, key_count, write_count);
+        let create_transaction = |command| vec![DataCommand::Write(command)];
+        let transactions = Vec::from_iter(commands.into_iter().map(create_transaction));
+        let record = (planner.plan(primary, &transactions, &[], 1).record).unwrap_or_default();
+        let log_index = primary.get_cursor().log_index + 1;
+        primary.apply(log_index, &record).unwrap();
+        log.push((log_index, record));
+        (primary.get_cursor().position, changes)
+    }));
+    let mut answers = Vec::new();
+    std::thread::scope(|scope| {
+        let (sender, receiver) = mpsc::channel();
+        for (seed, sender) in (0..SEARCHER_COUNT).zip(std::iter::repeat(sender)) {
+            scope.spawn(move || {
+                let mut random = SmallRng::seed_from_u64(seed);
+                loop {
+                    let request = generate_checkable_request(&mut random);
+                    let (mut context, mut response) = <(SearchContext, _)>::default();
+                    (follower.search(&request, &mut context, &mut response)).unwrap();
+                    if (sender.send((request, response, context.estimated_match_count))).is_err() {
+                        return;
+                    }
+                }
+            });
+        }
+        let mut entries = log.iter().map(|(index, record)| (*index, &record[..]));
+        while entries.len() > 0 {
+            answers.extend(receiver.try_iter().chain(receiver.iter().take(1)));
+            let mut group = entries.by_ref().take(random.random_range(1..16));
+            while group.len() > 0 {
+                follower.apply_group(&mut group, |_| {}).unwrap();
+            }
+        }
+    });
+    assert_eq!(follower.get_cursor(), fixture.store.get_cursor());
+    assert_eq!(follower.verify(), Ok(()));
+    assert!(answers.iter().any(|(_, _, estimate)| estimate.is_some()));
+    answers.sort_by_key(|(_, response, _)| response.position);
+    let (documents, mut history) = (&mut expected_documents, history.iter().peekable());
+    for (request, response, estimate) in &answers {
+        while let Some((_, changes)) = history.next_if(|(own, _)| *own <= response.position) {
+            apply_changes(documents, changes);
+        }
+        check_hits(documents, request, response);
+        if let Some(estimate) = *estimate {
+            let matches = (documents.values())
+                .filter(|own| own.vector.is_some() && own.matches_filter(&request.filter));
+            assert_eq!(estimate, matches.count() as f64, "{request:?}");
+        } else if request.knn.is_none() || request.is_exact() {
+            let actual = (response.total_count, list_keys(response));
+            assert_eq!(actual, search_directly(documents, request), "{request:?}");
+        }
     }
 }
 
