@@ -11,6 +11,8 @@ use vecgraft_vectors::StorageConfig;
 pub struct Fixture {
     pub store: Arc<Store>,
     pub calibrator: Calibrator,
+    /// The log. Entry `n` has the log index `n + 1`.
+    pub entries: Vec<(LogIndex, Bytes)>,
     planner: Planner,
 }
 
@@ -41,6 +43,7 @@ impl Fixture {
         let mut fixture = Self {
             store,
             calibrator: Calibrator::default(),
+            entries: Vec::new(),
             planner: Planner::new(),
         };
         let fields = [
@@ -90,9 +93,9 @@ impl Fixture {
             assert!(!matches!(reply, Reply::Error(_)), "{reply:?}");
         }
         let log_index = self.store.get_cursor().log_index + 1;
-        self.store
-            .apply(log_index, &batch.record.unwrap_or_default())
-            .unwrap();
+        let record = batch.record.unwrap_or_default();
+        self.store.apply(log_index, &record).unwrap();
+        self.entries.push((log_index, record));
         self.store.get_cursor().position
     }
 

@@ -2,6 +2,7 @@
 
 mod calibration;
 mod concurrency;
+mod filtered_churn;
 mod fixture;
 mod pinned_links;
 mod recall;
