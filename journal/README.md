@@ -219,6 +219,7 @@ commit after it restores 5ac28ac.
 - [A long read fails after a reconnection to its holder](bug-holder-reconnection.md)
 - [The first request for vectors aborted a holder at its thread limit](bug-holder-runtime-at-thread-limit.md)
 - [Four faults in the first version of the stored identity](bug-identity-follow-ups.md)
+- [Six faults at a change of the primary or the history](bug-faults-across-leaderships.md)
 - [Import waited a minute for a paused follower](bug-import-paused-follower.md)
 - [An import without `--index` fills an index of another element type](bug-import-without-index.md)
 - [A common direction lowered recall under `IP`](bug-inner-product-common-direction.md)

@@ -139,10 +139,41 @@ def test_refuse_a_read_at_a_position_that_the_force_has_skipped(
     sibling_position = position - 60_000 * 1024
 
     for node in (replica, start_router(cluster, replica)):
-        with pytest.raises(redis.ResponseError, match="belongs to another history"):
-            node.execute("WITHPOSITION", "MIN", sibling_position, "EXISTS", "key")
-    for min_position in (old_position, old_position + 1000, position):
+        for lost_position in (old_position + 1, sibling_position):
+            with pytest.raises(redis.ResponseError, match="belongs to another history"):
+                node.execute("WITHPOSITION", "MIN", lost_position, "EXISTS", "key")
+    for min_position in (old_position, position):
         assert replica.execute("WITHPOSITION", "MIN", min_position, "EXISTS", "key")[1] == 0
+
+
+def test_keep_a_tombstone_on_a_primary_whose_clock_is_ahead(
+    cluster: Cluster, primary: Node
+) -> None:
+    replica = start_replica_with_clock(cluster, primary, 2 * CLOCK_ERROR_S)
+    primary.execute("WITHVERSION", 8, "DEL", "key")
+    primary.execute("HSET", "session", "field", 1)
+    primary.execute("EXPIRE", "session", CLOCK_ERROR_S + 60)
+    replica.wait_until_serving(primary.get_position())
+    primary.kill()
+    force_failover(replica)
+    wait_until(lambda: not replica.execute("EXISTS", "session"), "the expiry of the key")
+    assert replica.execute("WITHVERSION", 7, "HSET", "key", "field", 1) is None
+
+
+def test_fail_one_routed_read_after_a_force_has_lost_the_write_of_its_connection(
+    cluster: Cluster, primary: Node
+) -> None:
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    replica.execute("SAVE")
+    router = start_router(cluster, primary, replica)
+    replica.kill()
+    router.execute("HSET", "key", "field", "lost")
+    primary.kill()
+    force_failover(replica.start().wait_until_loaded())
+    wait_until(lambda: router.get_info().get("primary_address") == replica.address, "the switch")
+    with pytest.raises(redis.ResponseError, match="belongs to another history"):
+        router.execute("EXISTS", "key")
+    assert router.execute("EXISTS", "key") == 0
 
 
 def test_refuse_a_waiting_read_whose_position_the_force_skips(

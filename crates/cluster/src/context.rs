@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use vecgraft_consensus::{Consensus, ConsensusStatus, Role};
@@ -29,6 +30,9 @@ pub(crate) struct Context {
     pub local: LocalState,
     pub topology: Topology,
     pub writes: WriteQueue,
+    /// The latest `leadership_id` of this node, and when it was first seen.
+    pub leadership_start: Mutex<Option<(u64, Instant)>>,
+    pub leadership_observer: OnceLock<Box<dyn Fn() + Send + Sync>>,
     pub holders: HolderService,
     pub searches_per_second: AtomicU64,
     /// Runs the stream and topology tasks. Consensus has its own runtime.
@@ -59,6 +63,20 @@ impl Context {
 
     pub fn is_leader(&self) -> bool {
         matches!(self.get_role(), Role::Leader { .. })
+    }
+
+    /// If this node leads, returns a time that follows the writes of all earlier leaderships.
+    pub fn find_leadership_start(&self) -> Option<Instant> {
+        let mut start = self.leadership_start.lock();
+        let Role::Leader { leadership_id, .. } = self.get_role() else {
+            return None;
+        };
+        start.take_if(|(id, _)| *id != leadership_id);
+        Some(
+            start
+                .get_or_insert_with(|| (leadership_id, Instant::now()))
+                .1,
+        )
     }
 
     pub fn is_only_voter(&self) -> bool {

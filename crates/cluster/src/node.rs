@@ -56,6 +56,19 @@ impl Node {
         }
     }
 
+    /// Returns the time from which every write has passed through [`Self::submit`], or the error with
+    /// which that refuses writes.
+    pub fn get_leadership_start(&self) -> Result<Instant, CommandError> {
+        (self.context.find_leadership_start()).ok_or_else(|| self.context.describe_write_refusal())
+    }
+
+    /// Calls `observer` now, and between the start of each later leadership and its first record.
+    pub fn observe_leaderships(&self, observer: impl Fn() + Send + Sync + 'static) {
+        self.context
+            .leadership_observer
+            .get_or_init(|| Box::new(observer))();
+    }
+
     /// Resolves once this node has applied `position`, or fails with `TIMEOUT`.
     pub async fn wait_for_position(
         &self,

@@ -74,6 +74,8 @@ impl Node {
             local: LocalState::new(lifecycle),
             topology: Topology::new(),
             writes: Default::default(),
+            leadership_start: Mutex::default(),
+            leadership_observer: Default::default(),
             holders: holders::HolderService::start()?,
             searches_per_second: Default::default(),
             runtime: roles::REPLICATION.start_runtime()?,

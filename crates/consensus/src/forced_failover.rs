@@ -144,8 +144,6 @@ fn create_ancestry(
     );
     addresses.extend(ancestry.siblings.values().flatten().cloned());
     if mode == ForceMode::DiscardWrites {
-        // The clients of the discarded histories go on in this one.
-        ancestry.skipped_positions.clear();
         for id in std::mem::take(&mut ancestry.siblings).into_keys() {
             ancestry.ancestor_ids.insert_id(id);
         }
@@ -243,7 +241,8 @@ impl Supervisor {
         let own_position = (host.read_log_end().await.position).max(host.get_state().max_position);
         let position = (peers.iter().map(|peer| peer.position)).fold(own_position, Ord::max);
         let unix_ms = self.context.get_cluster_unix_ms();
-        let skipped_positions = compute_skipped_positions(position, unix_ms, generate_id());
+        let skipped_positions =
+            compute_skipped_positions(own_position, position, unix_ms, generate_id());
         self.context.volatile.lock().forced_position = skipped_positions.end;
         ancestry.record_skipped_positions(skipped_positions);
         let update = self.context.update_durable_state(|state| {

@@ -5,29 +5,28 @@
 //! takes one of them for a write of its own.
 
 use std::ops::Range;
-use vecgraft_model::Position;
+use vecgraft_model::{MIN_FORCED_POSITION_GAP, Position};
 
 const POSITIONS_PER_MS: u64 = 1024;
-/// For the last writes of a lost primary, which no reached node has.
-pub const MIN_GAP: u64 = 1 << 20;
 const SLOW_CLOCK_GAP: u64 = 1 << 32;
 /// The year 2004. An earlier clock has not been set.
 const MIN_CLOCK_POSITION: u64 = 1 << 50;
 
-/// Returns the positions that only a history out of reach can have used, if the reached nodes have
-/// shown `known_position`. The range ends at the first position of the new history.
+/// Returns the positions between `own_position` and the first one of the new history, if this node and
+/// the reached ones have shown up to `known_position`.
 pub fn compute_skipped_positions(
+    own_position: Position,
     known_position: Position,
     unix_ms: u64,
     random_bits: u64,
 ) -> Range<Position> {
-    let (start, clock_position) = (known_position.0 + MIN_GAP, unix_ms * POSITIONS_PER_MS);
+    let clock_position = unix_ms * POSITIONS_PER_MS;
     let end = match clock_position <= known_position.0.max(MIN_CLOCK_POSITION) {
         // Two siblings with slow clocks would otherwise start at one position.
         true => known_position.0 + SLOW_CLOCK_GAP + random_bits % SLOW_CLOCK_GAP,
-        false => clock_position.max(start),
+        false => clock_position.max(known_position.0 + MIN_FORCED_POSITION_GAP),
     };
-    Position(start)..Position(end)
+    Position(own_position.0 + 1)..Position(end)
 }
 
 #[cfg(test)]
@@ -39,7 +38,7 @@ mod tests {
     /// Forces one history at each of the clock readings, and returns the last one's range.
     fn force_histories(seconds: &[u64]) -> Range<Position> {
         (seconds.iter()).fold(Position(0)..Position(10), |range, second| {
-            compute_skipped_positions(range.end, START_UNIX_MS + 1000 * second, 0)
+            compute_skipped_positions(range.end, range.end, START_UNIX_MS + 1000 * second, 0)
         })
     }
 
@@ -53,7 +52,9 @@ mod tests {
     #[test]
     fn take_1024_positions_for_each_millisecond() {
         assert_eq!(
-            compute_skipped_positions(Position(10), 1 << 41, 0).end.0,
+            compute_skipped_positions(Position(10), Position(10), 1 << 41, 0)
+                .end
+                .0,
             1 << 51
         );
     }
@@ -70,8 +71,8 @@ mod tests {
 
     #[test]
     fn separate_siblings_whose_clocks_are_unset() {
-        let [first, second] =
-            [1 << 10, 1 << 30].map(|bits| compute_skipped_positions(Position(10), 5, bits));
+        let [first, second] = [1 << 10, 1 << 30]
+            .map(|bits| compute_skipped_positions(Position(10), Position(10), 5, bits));
         assert!(first.end.0 >= SLOW_CLOCK_GAP && second.contains(&first.end));
     }
 }

@@ -71,6 +71,8 @@ pub enum LinkError {
     },
     #[error("the router has opened a later link")]
     Superseded,
+    #[error("the confirmations of writes keep expiring before the primary gets them")]
+    LateDecisions,
     #[error("the peer sent a message that does not fit the state of the link")]
     UnexpectedMessage,
 }

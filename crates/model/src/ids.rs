@@ -25,6 +25,9 @@ pub struct TableId(pub u32);
 )]
 pub struct Position(pub u64);
 
+/// A forced history starts this far above every reached node, for the last writes of a lost primary.
+pub const MIN_FORCED_POSITION_GAP: u64 = 1 << 20;
+
 impl fmt::Display for Position {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)

@@ -7,7 +7,7 @@ use crate::BatchPlan;
 use std::ops::RangeInclusive;
 use vecgraft_model::*;
 use vecgraft_state::document::Document;
-use vecgraft_state::expired_times::{LATER_GENERATION_TIMES, decode_expiry};
+use vecgraft_state::expired_times::{KEY_GENERATIONS, LATER_GENERATION_TIMES, decode_expiry};
 use vecgraft_state::store::State;
 
 /// Deleting a graph node costs as much as deleting this many keys, because it advances the repair.
@@ -23,9 +23,9 @@ const KEYS_PER_EXPIRE_COMMAND: usize = 2;
 const MAX_DUE_KEY_BYTES: usize = 256 << 10;
 const MAX_DUE_DOCUMENT_BYTES: usize = 2 << 20;
 
-pub fn has_expired_keys(state: &State, now_unix_ms: u64) -> bool {
+pub fn has_expired_keys(state: &State, now_unix_ms: u64, cluster_unix_ms: u64) -> bool {
     state.catalog.has_expired_documents()
-        || list_due_ranges(state, now_unix_ms)
+        || list_due_ranges(state, now_unix_ms, cluster_unix_ms)
             .any(|times| list_documents(state, times).next().is_some())
 }
 
@@ -33,18 +33,25 @@ pub fn has_expired_keys(state: &State, now_unix_ms: u64) -> bool {
 fn list_due_ranges(
     state: &State,
     now_unix_ms: u64,
+    cluster_unix_ms: u64,
 ) -> impl Iterator<Item = RangeInclusive<u64>> + Clone {
-    let least_entries = (state.keyspace.stripes.iter()).filter_map(|stripe| {
-        stripe
-            .get_expiries()
-            .list_entries(LATER_GENERATION_TIMES)
-            .next()
-    });
-    let last_generation = least_entries
-        .map(|(time, _)| decode_expiry(time).0)
-        .fold(0, usize::max);
-    (0..=last_generation)
-        .map(move |generation| (state.catalog.expired_times).get_due_range(generation, now_unix_ms))
+    let expired_times = &state.catalog.expired_times;
+    // In the order of their stored times, the later generations follow generation 0 from the last one on.
+    let find_next_generation = move |&generation: &usize| {
+        let end_time = *expired_times.get_due_range(generation, u64::MAX).end();
+        let times = end_time
+            .checked_add(1)?
+            .max(*LATER_GENERATION_TIMES.start())..=u64::MAX;
+        let first_entries = (state.keyspace.stripes.iter())
+            .filter_map(|stripe| stripe.get_expiries().list_entries(times.clone()).next());
+        Some(decode_expiry(first_entries.min()?.0).0)
+    };
+    std::iter::successors(Some(0), find_next_generation).map(
+        move |generation| match KEY_GENERATIONS.contains(&generation) {
+            true => expired_times.get_due_range(generation, now_unix_ms),
+            false => expired_times.get_due_range(generation, cluster_unix_ms),
+        },
+    )
 }
 
 /// Lists the stored documents that expire within `times`.
@@ -82,7 +89,7 @@ impl<'a> BatchPlan<'a> {
     /// Makes all keys that are due absent. Returns the budget for [`Self::delete_expired_keys`].
     pub(crate) fn expire_keys(&mut self, transactions: &[Transaction]) -> StepBudget {
         let state = self.overlay.state;
-        let due_ranges = list_due_ranges(state, self.now_unix_ms);
+        let due_ranges = list_due_ranges(state, self.now_unix_ms, self.cluster_unix_ms);
         let list_due = || (due_ranges.clone()).flat_map(|times| list_documents(state, times));
         let step_cost = match self.limits.expired_key_count {
             cost if self.memory.is_exhausted() => cost * URGENT_STEP_FACTOR,
@@ -182,7 +189,7 @@ impl<'a> BatchPlan<'a> {
             self.delete_key(key);
         } else if is_allowed {
             let expired_times = &self.overlay.catalog.expired_times;
-            let stored_time = expired_times.encode_deadline(expiry_unix_ms as u64);
+            let stored_time = expired_times.encode_deadline(KEY_GENERATIONS, expiry_unix_ms as u64);
             self.replace_expiry(key, Some(stored_time));
         }
         Ok(Reply::Integer(is_allowed.into()))

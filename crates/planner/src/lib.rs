@@ -112,6 +112,8 @@ pub struct Planner {
     idle_scan: Option<(u64, Instant)>,
     pub limits: StepLimits,
     pub version_retention: VersionRetention,
+    /// The time by which tombstones expire, if it is not that of the keys.
+    pub cluster_unix_ms: Option<u64>,
 }
 
 /// Bounds on the background work in one batch. By default each takes 2 to 30 ms.
@@ -156,6 +158,7 @@ struct BatchPlan<'a> {
     storage: &'a StorageConfig,
     overlay: Overlay<'a>,
     now_unix_ms: u64,
+    cluster_unix_ms: u64,
     /// Last position taken so far.
     position: Position,
     /// Set by a step that changes something, and cleared when a position is taken for it.
@@ -257,6 +260,7 @@ impl Planner {
             storage: &store.options.vector_storage,
             overlay: Overlay::new(state, transactions.len()),
             now_unix_ms,
+            cluster_unix_ms: self.cluster_unix_ms.unwrap_or(now_unix_ms),
             position: state.cursor.position,
             has_change: false,
             has_client_write: false,
@@ -375,7 +379,11 @@ impl Planner {
         };
         if self.idle_scan.is_some_and(is_recent)
             && self.trainer.is_idle()
-            && !expiry::has_expired_keys(&store.state.read(), now_unix_ms)
+            && !expiry::has_expired_keys(
+                &store.state.read(),
+                now_unix_ms,
+                self.cluster_unix_ms.unwrap_or(now_unix_ms),
+            )
         {
             return false;
         }
@@ -399,8 +407,11 @@ impl Planner {
         state.holds_shared_graph()
             && state.get_damage().is_none()
             && (self.last_failure_time).is_none_or(|time| time.elapsed() >= FAILURE_BACKOFF)
-            && (expiry::has_expired_keys(&state, now_unix_ms)
-                || needs_repair()
+            && (expiry::has_expired_keys(
+                &state,
+                now_unix_ms,
+                self.cluster_unix_ms.unwrap_or(now_unix_ms),
+            ) || needs_repair()
                 || self.clearer.has_pending_work(&state)
                 || self.trainer.has_pending_work(&state.tables, measure_memory)
                 || (self.find_sweep(&state).unwrap_or(&Sweep::default()))

@@ -1,11 +1,12 @@
 //! `WITHVERSION`: writes that apply only if they exceed the version of their key.
 //!
 //! A version belongs to the overlay's entry, not to its hash, so no other command changes it. An
-//! absent key with a version is stored as a tombstone, which expires like any key.
+//! absent key with a version is stored as a tombstone, which expires by the cluster's clock.
 
 use crate::BatchPlan;
 use std::time::Duration;
 use vecgraft_model::{CommandError, KeyVersion, Reply, WriteCommand};
+use vecgraft_state::expired_times::TOMBSTONE_GENERATIONS;
 
 /// How long an absent key keeps its version.
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +49,10 @@ impl<'a> BatchPlan<'a> {
 
     /// Returns the stored expiry time of the tombstones that this batch writes.
     pub(crate) fn get_tombstone_expiry(&self) -> u64 {
-        let unix_ms = self.now_unix_ms + self.version_retention.0.as_millis() as u64;
-        self.overlay.catalog.expired_times.encode_deadline(unix_ms)
+        let unix_ms = self.cluster_unix_ms + self.version_retention.0.as_millis() as u64;
+        self.overlay
+            .catalog
+            .expired_times
+            .encode_deadline(TOMBSTONE_GENERATIONS, unix_ms)
     }
 }

@@ -119,6 +119,9 @@ async fn start_node(options: &ServerOptions, settings: Settings) -> anyhow::Resu
         Ok((node, Some(advertised_address)))
     };
     let server = start_server(&options.process, settings, start_backend).await?;
+    let observing_server = server.clone();
+    // A later connection has sent nothing while another node was the primary.
+    (server.node).observe_leaderships(move || observing_server.mark_accept_queue());
     tokio::spawn(sentinel::publish_events(server.clone()));
     tokio::spawn(watch_resident_memory(server.clone()));
     tokio::spawn(shut_down_at_fatal_error(server.clone()));

@@ -47,6 +47,13 @@ impl Server {
         }
     }
 
+    /// Without the mark, new connections count as older than they are.
+    pub fn mark_accept_queue(&self) {
+        if let Err(error) = self.accept_order.mark_queue() {
+            tracing::debug!(%error, "cannot read the accept queue");
+        }
+    }
+
     /// Returns the size of the data, or of the whole process while no data is served.
     pub fn get_used_memory_bytes(&self) -> u64 {
         let store = self.node.get_serving_store();

@@ -4,17 +4,21 @@
 //! new deadline can lie below that bound. It is then stored in a later *generation*, which has a
 //! bound of its own.
 //!
+//! Tombstones have generations of their own, whose times are on the cluster's clock: a wrong wall
+//! clock must not shorten the time for which a version is kept.
+//!
 //! A stored time is `unix_ms - generation * 2^48`, modulo 2^64. So generation 0 has plain times, and
-//! every time that a clock can reach is exact as an `i64` and as an `f64`.
+//! every time of a key that a clock can reach is exact as an `i64` and as an `f64`.
 
 use serde::{Deserialize, Serialize};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 const GENERATION_SHIFT: u32 = 48;
 /// In the year 10889. A later clock counts as this time.
 const MAX_BOUND_UNIX_MS: u64 = (1 << GENERATION_SHIFT) - 1;
 /// An `f64` has 53 bits.
-const MAX_GENERATION_COUNT: usize = 32;
+pub const KEY_GENERATIONS: Range<usize> = 0..32;
+pub const TOMBSTONE_GENERATIONS: Range<usize> = 32..34;
 /// The stored times of all generations but 0.
 pub const LATER_GENERATION_TIMES: RangeInclusive<u64> = 1 << 63..=u64::MAX;
 
@@ -73,12 +77,13 @@ impl ExpiredTimes {
 
     /// Returns the stored time of a deadline that has not passed, which no bound hides. Only if the
     /// clock has stepped back below the bounds of all generations is it later than `unix_ms`.
-    pub fn encode_deadline(&self, unix_ms: u64) -> u64 {
+    pub fn encode_deadline(&self, generations: Range<usize>, unix_ms: u64) -> u64 {
         let encode = |generation| (unix_ms.max(self.get_bound(generation) + 1), generation);
-        let (unix_ms, generation) = (0..MAX_GENERATION_COUNT.min(self.0.len() + 1))
+        let (unix_ms, generation) = generations
+            .take(self.0.len() + 1)
             .map(encode)
             .min()
-            .expect("generation 0 exists");
+            .expect("generations is not empty");
         encode_expiry(generation, unix_ms)
     }
 
@@ -93,7 +98,7 @@ impl ExpiredTimes {
     }
 
     pub(crate) fn is_valid(&self) -> bool {
-        self.0.len() <= MAX_GENERATION_COUNT
+        self.0.len() <= TOMBSTONE_GENERATIONS.end
             && self.0.last() != Some(&0)
             && self.0.iter().all(|&bound| bound <= MAX_BOUND_UNIX_MS)
     }
@@ -106,9 +111,9 @@ mod tests {
     #[test]
     fn keep_each_deadline_exact_until_all_generations_hide_it() {
         let mut times = ExpiredTimes::default();
-        for generation in 0..MAX_GENERATION_COUNT {
+        for generation in KEY_GENERATIONS {
             let unix_ms = 1_800_000_000_000 - generation as u64;
-            let stored_time = times.encode_deadline(unix_ms);
+            let stored_time = times.encode_deadline(KEY_GENERATIONS, unix_ms);
             assert_eq!(decode_expiry(stored_time), (generation, unix_ms));
             assert_eq!(stored_time as i64 as f64 as i64, stored_time as i64);
             assert!(!times.contains_time(stored_time));
@@ -116,8 +121,11 @@ mod tests {
             times.set_bound(generation, unix_ms);
             assert!(times.contains_time(stored_time) && times.is_valid());
         }
-        assert!(!times.contains_time(times.encode_deadline(1)));
+        assert!(!times.contains_time(times.encode_deadline(KEY_GENERATIONS, 1)));
         let last_unix_ms = i64::MAX as u64;
-        assert_eq!(times.encode_deadline(last_unix_ms), last_unix_ms);
+        assert_eq!(
+            times.encode_deadline(KEY_GENERATIONS, last_unix_ms),
+            last_unix_ms
+        );
     }
 }

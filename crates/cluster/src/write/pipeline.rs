@@ -88,6 +88,12 @@ impl<'a> Pipeline<'a> {
         else {
             return None;
         };
+        // Otherwise the first write would date the leadership, and count as late.
+        context.find_leadership_start()?;
+        context
+            .leadership_observer
+            .get()
+            .inspect(|observer| observer());
         let mut status = context.get_consensus().watch_status();
         let local = &context.local;
         let catch_up = async {
@@ -114,6 +120,7 @@ impl<'a> Pipeline<'a> {
             report_time: Instant::now(),
         };
         pipeline.planner.version_retention = pipeline.context.config.version_retention;
+        pipeline.update_cluster_time();
         let nonce = rand::random();
         let new_cluster = new_cluster_id.map(|cluster_id| Maintenance::BeginCluster { cluster_id });
         let leadership = Maintenance::BeginLeadership { nonce, is_forced };
@@ -130,6 +137,10 @@ impl<'a> Pipeline<'a> {
         pipeline.commit_batch(batch).then_some(pipeline)
     }
 
+    fn update_cluster_time(&mut self) {
+        self.planner.cluster_unix_ms = Some(self.context.get_consensus().get_cluster_unix_ms());
+    }
+
     fn is_leading(&self) -> bool {
         matches!(self.context.get_role(), Role::Leader { leadership_id, .. } if leadership_id == self.leadership_id)
     }
@@ -142,6 +153,7 @@ impl<'a> Pipeline<'a> {
     /// Returns false if the pipeline must begin again before it plans.
     fn process_batch(&mut self) -> bool {
         let context = self.context;
+        self.update_cluster_time();
         let has_pending_work = !matches!(self.decide_admission(), Admission::Nothing(_))
             && self.planner.poll_pending_work(&self.store, get_unix_ms());
         let timeout = match has_pending_work {

@@ -68,6 +68,13 @@ impl ClusterView {
         self.position
     }
 
+    /// The leadership `nonce` has acknowledged a write at `position`, which no report may have shown.
+    pub fn record_write(&mut self, nonce: u64, position: Position) {
+        if self.lineage.get_latest_nonce() == Some(nonce) {
+            self.position = self.position.max(position);
+        }
+    }
+
     pub(super) fn list_addresses(&self) -> impl Iterator<Item = &NodeAddress> {
         self.nodes.keys()
     }

@@ -154,6 +154,19 @@ fn refuse_a_lone_primary_that_returns_with_an_old_disk() {
 }
 
 #[test]
+fn refuse_an_old_disk_that_lacks_only_a_relayed_write() {
+    let mut view = create_view();
+    record_reports(
+        &mut view,
+        &[create_report("a", NodeRole::Primary, &[FIRST], 40)],
+    );
+    view.record_write(FIRST.0, Position(41));
+    let primary = create_report("a", NodeRole::Primary, &[FIRST, (2, 40, false)], 41);
+    record_reports(&mut view, &[primary]);
+    assert_eq!(format_routes(&view), ":");
+}
+
+#[test]
 fn use_the_most_current_nodes_without_a_primary() {
     let mut view = create_view();
     let mut reports = [("a", 90), ("b", 100), ("c", 100)].map(|(address, position)| {

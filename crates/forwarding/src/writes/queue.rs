@@ -170,7 +170,7 @@ impl<Client: WriteClient> WriteQueue<Client> {
             return Err(LinkError::UnexpectedMessage);
         }
         self.validity_factor = match decided_count == 0 && !self.confirmed.is_empty() {
-            true => (2 * self.validity_factor).min(MAX_VALIDITY_FACTOR),
+            true => 2 * self.validity_factor,
             false => (self.validity_factor / 2).max(1),
         };
         for (write, _) in self.confirmed.drain(decided_count..).rev() {
@@ -179,7 +179,11 @@ impl<Client: WriteClient> WriteQueue<Client> {
         let decided =
             (self.confirmed.drain(..)).filter(|(_, decision)| *decision != Decision::Withdraw);
         self.submitted.extend(decided.map(|(write, _)| write));
-        Ok(())
+        // The next link measures the round trip again.
+        match self.validity_factor > MAX_VALIDITY_FACTOR {
+            true => Err(LinkError::LateDecisions),
+            false => Ok(()),
+        }
     }
 
     fn handle_outcome(&mut self, outcome: RequestOutcome) -> Result<(), LinkError> {
@@ -272,4 +276,40 @@ fn describe_unknown_outcome() -> CommandError {
     CommandError::Timeout(
         "the primary has not answered the router; the write may or may not take effect".into(),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct OpenClient;
+
+    impl WriteClient for OpenClient {
+        fn find_end_of_input(&self, _now: Instant) -> Option<Instant> {
+            None
+        }
+
+        fn send_outcome(self, outcome: RequestOutcome) {
+            panic!("a write that was never submitted got {:?}", outcome.err());
+        }
+    }
+
+    #[test]
+    fn end_a_link_whose_decisions_keep_expiring() {
+        let (mut queue, now) = (WriteQueue::new(), Instant::now());
+        queue.push_write(RelayedWrite {
+            request: EncodedRequest::default(),
+            arrival_time: now,
+            conflict_start: now,
+            client: Some(OpenClient),
+        });
+        let result = (0..20).try_for_each(|_| {
+            queue.start_round(Duration::ZERO, now).unwrap();
+            queue.handle_reply(WriteReply::EndOfRound { decided_count: 0 })
+        });
+        assert!(matches!(result, Err(LinkError::LateDecisions)));
+        queue.handle_link_end();
+        let round = queue.start_round(Duration::ZERO, now).unwrap();
+        assert_eq!(round.new_writes.len(), 1);
+    }
 }

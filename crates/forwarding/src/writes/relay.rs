@@ -1,13 +1,15 @@
 //! Keeps a router's link to the primary, and drives its queue of writes.
 
+use super::messages::WriteReply;
 use super::queue::{PRIMARY_TIMEOUT, RelayedWrite, WriteClient, WriteQueue};
 use crate::link::{IDLE_TIMEOUT, compute_size_allowance, open_link};
-use crate::{LinkError, LinkKind, Routes, Target, WriteLinkRequest};
+use crate::{ClusterWatcher, LinkError, LinkKind, Target, WriteLinkRequest};
 use parking_lot::Mutex;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::sleep;
 use vecgraft_model::CommandError;
 use vecgraft_transport::{PeerConnection, Transport, TransportError};
@@ -19,7 +21,7 @@ const SETTLE_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct WriteRelay<Client> {
     queue: Mutex<WriteQueue<Client>>,
-    routes: watch::Receiver<Routes>,
+    cluster: Arc<ClusterWatcher>,
     /// A link to the current primary is open.
     is_connected: AtomicBool,
     queue_changed: Notify,
@@ -27,10 +29,10 @@ pub struct WriteRelay<Client> {
 }
 
 impl<Client: WriteClient> WriteRelay<Client> {
-    pub fn new(routes: watch::Receiver<Routes>) -> Self {
+    pub fn new(cluster: Arc<ClusterWatcher>) -> Self {
         Self {
             queue: Mutex::new(WriteQueue::new()),
-            routes,
+            cluster,
             is_connected: AtomicBool::new(false),
             queue_changed: Notify::new(),
             capacity_freed: Notify::new(),
@@ -110,7 +112,7 @@ impl<Client: WriteClient> WriteRelay<Client> {
         &self,
         condition: impl Fn(Option<&Target>) -> bool,
     ) -> Option<Target> {
-        let mut routes = self.routes.clone();
+        let mut routes = self.cluster.watch_routes();
         let routes = routes
             .wait_for(|routes| condition(routes.primary.as_ref()))
             .await;
@@ -141,6 +143,12 @@ impl<Client: WriteClient> WriteRelay<Client> {
                     result => result,
                 }?;
                 reader.shrink_buffers();
+                if let WriteReply::Outcomes(outcomes) = &reply
+                    && let Some(result) = outcomes.iter().flatten().next_back()
+                {
+                    (self.cluster.lock_view())
+                        .record_write(primary.leadership_nonce, result.position);
+                }
                 self.queue.lock().handle_reply(reply)?;
                 self.queue_changed.notify_one();
             }

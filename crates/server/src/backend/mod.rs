@@ -7,6 +7,7 @@ use crate::node_commands::NodeReply;
 use crate::requester::{CloseReason, ReadRequest, Requester, WriteRequest};
 use crate::sentinel::SentinelEvent;
 use crate::server::Server;
+use crate::write_order::RecentWrites;
 use bytes::Bytes;
 use std::sync::Arc;
 use tokio::sync::broadcast;
@@ -56,6 +57,12 @@ pub trait Backend: Send + Sized + Sync + 'static {
         requester: &mut impl Requester,
         request: &WriteRequest,
     ) -> impl Future<Output = Result<Result<(), CommandError>, CloseReason>> + Send;
+
+    /// Tells `writes` of those that another node may have accepted. The error refuses the next write.
+    fn record_unknown_writes(
+        server: &Server<Self>,
+        writes: &mut RecentWrites,
+    ) -> Result<(), CommandError>;
 
     /// The writes of all connections take effect in the order of these calls.
     fn submit_write(

@@ -8,6 +8,7 @@ use crate::reads;
 use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason, WriteRequest};
 use crate::sentinel::{SentinelEvent, is_writing_to_former_primary, subscribe_to_events};
 use crate::server::Server;
+use crate::write_order::RecentWrites;
 use bytes::Bytes;
 use std::io;
 use std::sync::Arc;
@@ -61,6 +62,14 @@ impl Backend for Arc<Node> {
             requester.wait_for(WaitReason::Other, capacity).await?;
         }
         Ok(result)
+    }
+
+    fn record_unknown_writes(
+        server: &Server,
+        writes: &mut RecentWrites,
+    ) -> Result<(), CommandError> {
+        writes.record_unknown_writes(server.node.get_leadership_start()?);
+        Ok(())
     }
 
     fn submit_write(

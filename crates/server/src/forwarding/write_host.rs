@@ -115,9 +115,7 @@ impl WriteHost for LinkWriter<'_> {
     }
 
     fn finish_submissions(&self) {
-        if let Err(error) = self.server.accept_order.mark_queue() {
-            tracing::debug!(%error, "cannot read the accept queue");
-        }
+        self.server.mark_accept_queue();
     }
 }
 

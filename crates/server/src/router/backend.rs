@@ -11,6 +11,7 @@ use crate::node_commands::NodeReply;
 use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason, WriteRequest};
 use crate::sentinel::SentinelEvent;
 use crate::server::Server;
+use crate::write_order::RecentWrites;
 use bytes::Bytes;
 use std::sync::Arc;
 use std::time::Instant;
@@ -68,6 +69,14 @@ impl Backend for Router {
         }
         let capacity = server.node.writes.wait_for_capacity(arrival_time);
         requester.wait_for(WaitReason::Other, capacity).await
+    }
+
+    /// The relay and the primary check the writes of other paths.
+    fn record_unknown_writes(
+        _server: &Server<Self>,
+        _writes: &mut RecentWrites,
+    ) -> Result<(), CommandError> {
+        Ok(())
     }
 
     fn submit_write(

@@ -29,7 +29,7 @@ impl Router {
         let cluster = ClusterWatcher::new(seed_addresses);
         Self {
             transport: Arc::new(transport),
-            writes: WriteRelay::new(cluster.watch_routes()),
+            writes: WriteRelay::new(cluster.clone()),
             cluster,
             shown_position: AtomicU64::new(0),
             events: broadcast::Sender::new(1),

@@ -98,6 +98,15 @@ impl RecentWrites {
         }
     }
 
+    /// Any key may have been written elsewhere until `end_time`. Such writes count as purged.
+    pub fn record_unknown_writes(&mut self, end_time: Instant) {
+        self.of_purged_keys.merge_writes(LastWrites {
+            writer_id: 0,
+            time: self.convert_time(end_time),
+            other_time: self.convert_time(end_time),
+        });
+    }
+
     /// Returns whether another writer is known to have written in `scope` since `start_time`.
     pub fn has_conflict(&self, scope: &WriteScope, writer_id: u64, start_time: Instant) -> bool {
         let start_time = self.convert_time(start_time);
@@ -119,9 +128,10 @@ impl RecentWrites {
 
     /// Returns whether `has_purged_write` is true, or may become so at the next purge.
     pub fn may_purge_write(&self, writer_id: u64, start_time: Instant) -> bool {
-        let start_time = self.convert_time(start_time);
-        start_time < self.generation_start
-            && self.of_any_key.get_time_of_others(writer_id) >= start_time
+        let timestamp = self.convert_time(start_time);
+        self.has_purged_write(writer_id, start_time)
+            || timestamp < self.generation_start
+                && self.of_any_key.get_time_of_others(writer_id) >= timestamp
     }
 
     /// Makes the next purge keep what other writers have written since `start_time`, if that fits.

@@ -125,6 +125,9 @@ impl<B: Backend> Channel<B> {
                     read_socket_status(&mut self.socket, may_read_ahead)
                 };
                 let mut writes = server.recent_writes.lock();
+                if let Err(error) = B::record_unknown_writes(server, &mut writes) {
+                    return Ok(B::PendingWrite::from_error(error));
+                }
                 match self
                     .machine
                     .decide_write(&mut writes, &scope, Instant::now(), read_status)?
