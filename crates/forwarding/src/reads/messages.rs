@@ -40,6 +40,8 @@ pub(super) enum ReadMessage {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct BatchReply {
+    /// Set if `FAILOVER FORCE` has abandoned the first read's `min_position`. Only that read has run.
+    pub lost_position_error: Option<CommandError>,
     /// For the first reads of the batch.
     pub outcomes: Vec<RequestOutcome>,
     pub end: BatchEnd,

@@ -116,6 +116,10 @@ impl BatchRequester {
             if self.reply.end != BatchEnd::Finished {
                 break;
             }
+            if self.reply.outcomes.is_empty() {
+                let check = server.node.check_position(read.min_position);
+                self.reply.lost_position_error = check.await.err();
+            }
             (self.version, self.pipeline_wait) =
                 (get_resp_version(&read.request), read.pipeline_wait);
             match (server.node.check_position(read.client_min_position).await)
@@ -130,6 +134,7 @@ impl BatchRequester {
                 Err(error) => self.reply.outcomes.push(Err(error)),
             }
             if self.reply.end != BatchEnd::Finished
+                || self.reply.lost_position_error.is_some()
                 || first_reply_time.get_or_insert_with(Instant::now).elapsed() > MAX_BATCH_DURATION
             {
                 break;

@@ -12,7 +12,7 @@ use crate::server::Server;
 use bytes::Bytes;
 use std::time::Instant;
 use vecgraft_forwarding::{BatchEnd, BatchReply, ForwardedRead, ReadBatch, RequestOutcome};
-use vecgraft_model::{CommandError, MIN_FORCED_POSITION_GAP, Position};
+use vecgraft_model::{CommandError, Position};
 use vecgraft_protocol::RespVersion;
 
 /// A reply may exceed its reservation by its size divided by this, because the data change meanwhile.
@@ -65,8 +65,13 @@ impl RoutedReads {
         let (start_time, mut is_reserved) = (Instant::now(), false);
         loop {
             let mut reply = fetch_reply(server, requester, &batch).await?;
-            self.report_lost_position(server, requester, &mut reply)
-                .await?;
+            if let Some(error) = reply.lost_position_error.take()
+                && let Some(Ok(result)) = reply.outcomes.first()
+            {
+                // The connection goes on in the new history.
+                self.position = result.position;
+                reply.outcomes[0] = Err(error);
+            }
             let result = match reply.end {
                 BatchEnd::ReplyTooLarge(byte_count) if reply.outcomes.is_empty() => Err(byte_count),
                 _ => self.write_replies(server, requester, reply.outcomes, start_time, is_reserved),
@@ -85,33 +90,6 @@ impl RoutedReads {
         tickets.into_iter().for_each(Ticket::finish);
         server.node.record_position(self.position);
         requester.finish_deferred_reply().await
-    }
-
-    /// Fails the first reads after `FAILOVER FORCE` has abandoned a write that this connection has seen.
-    async fn report_lost_position(
-        &mut self,
-        server: &Server<Router>,
-        requester: &mut impl Requester,
-        reply: &mut BatchReply,
-    ) -> Result<(), CloseReason> {
-        for outcome in &mut reply.outcomes {
-            if let Ok(result) = outcome
-                && self.position.0 > 0
-                && result.position.0 >= self.position.0 + MIN_FORCED_POSITION_GAP
-            {
-                let check = wait_for_position(server, requester.get_loop_index(), self.position);
-                if let Err(error) = requester
-                    .wait_for(WaitReason::Other, Box::pin(check))
-                    .await?
-                {
-                    if let CommandError::Invalid(_) = error {
-                        self.position = result.position;
-                    }
-                    *outcome = Err(error);
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Writes the replies for which there is room. Fails with the size of the first if there is none.
