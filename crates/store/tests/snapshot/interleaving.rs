@@ -10,6 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use vecgraft_store::{ChunkId, ExportSnapshot, Loader, Manifest, Store};
 
 const MAX_SHARD_COUNT: u32 = 96;
+/// Each of these keys changes many times before and after its chunk is copied.
+const HOT_KEY_COUNT: u32 = 12;
 
 fn commit_random_changes(source: &mut Source) {
     match source.random.random_range(0..100) {
@@ -18,6 +20,7 @@ fn commit_random_changes(source: &mut Source) {
             let command_count = source.random.random_range(0..24);
             source.write_documents(command_count);
         }
+        30..50 => source.edit_fields(HOT_KEY_COUNT, 16),
         _ => {}
     }
 }
@@ -127,6 +130,7 @@ fn equal_the_source_when_copied_during_apply() {
             scope.spawn(|| {
                 while !is_copied.load(Ordering::Relaxed) {
                     source.write_documents(64);
+                    source.edit_fields(HOT_KEY_COUNT, 16);
                 }
             });
             let copy = scope.spawn(|| {

@@ -120,6 +120,15 @@ impl Source {
         self.commit_batch(commands, &[]);
     }
 
+    /// Commits sets and deletes of single fields of the first `key_count` keys. Few names and values
+    /// occur, so the fields change their order, and a document returns to an earlier content.
+    pub fn edit_fields(&mut self, key_count: u32, command_count: usize) {
+        let commands = (0..command_count)
+            .map(|_| self.create_field_command(key_count))
+            .collect();
+        self.commit_batch(commands, &[]);
+    }
+
     /// Creates or drops an index, or rarely flushes everything.
     pub fn change_catalog(&mut self) {
         let name = INDEX_NAMES[self.random.random_range(0..INDEX_NAMES.len())];
@@ -210,6 +219,30 @@ impl Source {
                     conditions: Default::default(),
                 }
             }
+        }
+    }
+
+    fn create_field_command(&mut self, key_count: u32) -> WriteCommand {
+        let key = format_key(self.random.random_range(0..key_count));
+        let name = ["tag", "number", "vector", "payload", "note"][self.random.random_range(0..5)];
+        let digit = self.random.random_range(0..2).to_string();
+        let value = match name {
+            "vector" => self.create_vector(),
+            "payload" => digit.repeat(100).into(),
+            "tag" => format!("t{digit}").into(),
+            _ => format!("{digit}.5").into(),
+        };
+        match self.random.random_range(0..40) {
+            0 => WriteCommand::Delete { keys: vec![key] },
+            1..10 => WriteCommand::HashDelete {
+                key,
+                fields: vec![name.into()],
+            },
+            _ => WriteCommand::HashSet {
+                key,
+                fields: vec![(name.into(), value)],
+                replies_ok: false,
+            },
         }
     }
 
