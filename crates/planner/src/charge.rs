@@ -146,8 +146,8 @@ impl BatchPlan<'_> {
         }
     }
 
-    /// A record has the whole document, and one copy of a new vector for each table that receives it.
-    /// With `shared`, the result leaves out the terms.
+    /// Counts the whole document, to which every node expands a patch, and one copy of a new vector for
+    /// each table that receives it. With `shared`, the result leaves out the terms.
     fn estimate_charge(&self, entry: &Entry, mut shared: Option<&mut SharedMemory>) -> Charge {
         let mut charge = Charge {
             record_bytes: NODE_BYTES * entry.stored_node_count,

@@ -20,7 +20,7 @@ use vecgraft_state::catalog::{Catalog, TableEntry};
 use vecgraft_state::decoded_document::DecodedDocument;
 use vecgraft_state::document::{Document, DocumentBuilder, ReferenceList, VectorReference};
 use vecgraft_state::overlay::Overlay;
-use vecgraft_state::record::{DocumentChange, Record, TableChange};
+use vecgraft_state::record::{DocumentChange, DocumentPatch, Record, TableChange};
 use vecgraft_state::table::Table;
 use vecgraft_vectors::StorageConfig;
 
@@ -82,7 +82,7 @@ impl BatchPlan<'_> {
         };
         // Growing by doubling would hold two copies.
         let mut document_bytes = Vec::with_capacity(self.charge.record_bytes);
-        let changes = encode_entries(
+        let (changes, patches) = encode_entries(
             &self.overlay,
             &self.moved_vectors,
             self.get_tombstone_expiry(),
@@ -112,6 +112,7 @@ impl BatchPlan<'_> {
             catalog: matches!(self.overlay.catalog, Cow::Owned(_))
                 .then(|| Arc::new(catalog.clone())),
             changes,
+            patches,
             table_changes: plans
                 .iter_mut()
                 .filter_map(TablePlan::take_change)
@@ -121,6 +122,7 @@ impl BatchPlan<'_> {
         if record.position == state.cursor.position {
             if record.catalog.is_none()
                 && record.changes.is_empty()
+                && record.patches.is_empty()
                 && record.table_changes.is_empty()
             {
                 return Ok((None, repair_steps));
@@ -166,7 +168,7 @@ fn plan_graphs(
     Ok((digest, RepairSteps { steps, timeout }))
 }
 
-/// Encodes the written documents into `output`, and adds their vector changes to `plans`.
+/// Encodes the written documents, or their patches, into `output`, and adds their vector changes to `plans`.
 fn encode_entries<'a: 'o, 'o>(
     overlay: &'a Overlay,
     moved_vectors: &MovedVectors,
@@ -174,7 +176,8 @@ fn encode_entries<'a: 'o, 'o>(
     plans: &mut [TablePlan<'a>],
     output: &'o mut Vec<u8>,
     digest: &mut u64,
-) -> Vec<DocumentChange<'o>> {
+) -> (Vec<DocumentChange<'o>>, Vec<DocumentPatch<'o>>) {
+    let (mut patch_ranges, mut patch_bytes) = (Vec::new(), Vec::new());
     let mut changes: Vec<(&[u8], Range<usize>)> = Vec::with_capacity(overlay.entries.len());
     let entries = overlay.entries.iter().enumerate();
     for (entry_index, entry) in entries.filter(|(_, entry)| entry.is_written) {
@@ -219,13 +222,26 @@ fn encode_entries<'a: 'o, 'o>(
                 find_plan(plans, table_id).releases.push(node_id);
             }
         }
-        changes.push((entry.key, start..output.len()));
+        if let (Some(old), Some(new)) = (entry.stored, document)
+            && DocumentPatch::encode_patch((old, old_digest), (new, new_digest), &mut patch_bytes)
+        {
+            output.truncate(start);
+            output.append(&mut patch_bytes);
+            patch_ranges.push(start..output.len());
+        } else {
+            changes.push((entry.key, start..output.len()));
+        }
     }
     let to_change = |(key, range): (_, Range<usize>)| match range.is_empty() {
         true => DocumentChange::Delete { key },
         false => DocumentChange::Store(Document::from_valid_bytes(&output[range])),
     };
-    changes.into_iter().map(to_change).collect()
+    let to_patch =
+        |range| DocumentPatch::parse(&output[range]).expect("the patch was just encoded");
+    (
+        changes.into_iter().map(to_change).collect(),
+        patch_ranges.into_iter().map(to_patch).collect(),
+    )
 }
 
 /// A field refers to the table of every index that contains the document and has it as a vector.

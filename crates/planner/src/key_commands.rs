@@ -12,7 +12,7 @@ use vecgraft_state::decoded_document::{DECODED_FIELD_BYTES, DecodedDocument, Fie
 use vecgraft_state::keyspace::PREFETCH_GROUP_SIZE;
 use vecgraft_state::value_check::check_written_field;
 
-/// A write ships its whole document, so this also bounds the cost of one write.
+/// Every node rewrites the whole document, so this also bounds the cost of one write.
 const MAX_DOCUMENT_BYTES: usize = 64 << 20;
 
 impl<'a> BatchPlan<'a> {

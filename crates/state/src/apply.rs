@@ -15,7 +15,7 @@ use crate::keyspace::{DocumentId, KeyLocation};
 use crate::local_graph::GraphMode;
 use crate::local_graph::PendingLinks;
 use crate::record::{DocumentChange, Record};
-use crate::record_check::{check_documents, check_structure, compare_digest};
+use crate::record_check::{check_documents, check_structure, compare_digest, expand_patches};
 use crate::replay::*;
 use crate::slices::{SlicePolicy, TimedSlices, write_in_slices};
 use crate::store::{State, Store};
@@ -114,7 +114,11 @@ impl Store {
             return Ok(ApplyOutcome::Skipped);
         }
         let entries = [(log_index, bytes)];
-        let run = decode_entries(&entries, state.cursor.record_hash)?;
+        let mut patched_bytes = Vec::new();
+        let mut run = decode_entries(&entries, state.cursor.record_hash)?;
+        if let [Entry { record, .. }] = &mut run[..] {
+            expand_patches(log_index, record, &state.keyspace, &mut patched_bytes)?;
+        }
         let [entry @ Entry { record, .. }] = &run[..] else {
             drop(state);
             self.started_index.store(log_index, Ordering::SeqCst);

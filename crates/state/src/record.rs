@@ -4,16 +4,21 @@
 //! record       = u8 format_version, u8 flags, u8 sweep_percent,
 //!                u64 parent_hash, u64 position, u64 × 3 digests,
 //!                [u64 epoch_links_digest] [string(catalog)]
-//!                varint(change_count) change* varint(table_count) table_change*
+//!                varint(change_count) change* [varint(patch_count) string(patch)*]
+//!                varint(table_count) table_change*
 //! change       = varint(byte_count << 1 | is_delete) (document | key)
 //! table_change = varint(table_id) varint(slot_count) string(u32 inserted_node*) string(vector*)
 //!                string(u32 released_node*) string(graph_delta)
 //!                string((u32 first_cleared_slot, u32 end_slot)*)     (absent in version 1)
 //! ```
 //!
-//! Integers are little-endian. Every effect overwrites, and none names a shard. A stored document
-//! also overwrites the labels of all nodes that it refers to; a released node's label is cleared.
+//! Integers are little-endian. Every effect overwrites, and none names a shard. A stored or patched
+//! document also overwrites the labels of all its nodes; a released node's label is cleared.
 //! The hash of a record covers `parent_hash`, so it identifies the whole history.
+
+mod patch;
+
+pub use patch::{DocumentPatch, MAX_PATCHED_DOCUMENT_BYTES};
 
 use crate::catalog::Catalog;
 use crate::document::Document;
@@ -29,6 +34,8 @@ const BEGINS_GRAPH_EPOCH: u8 = 2;
 const HAS_CATALOG: u8 = 4;
 /// Never set before version 4.
 const LACKS_CLIENT_WRITE: u8 = 8;
+/// Never set before version 4.
+const HAS_PATCHES: u8 = 16;
 
 #[derive(Debug, Default)]
 pub struct Record<'a> {
@@ -46,8 +53,9 @@ pub struct Record<'a> {
     /// Set if the record begins a graph epoch: the link digest of the graphs that it was planned on.
     pub epoch_links_digest: Option<u64>,
     pub catalog: Option<Arc<Catalog>>,
-    /// Each key occurs at most once.
+    /// Each key occurs at most once, here or in `patches`.
     pub changes: Vec<DocumentChange<'a>>,
+    pub patches: Vec<DocumentPatch<'a>>,
     /// Sorted by table id.
     pub table_changes: Vec<TableChange<'a>>,
 }
@@ -105,7 +113,8 @@ impl<'a> Record<'a> {
         let flags = (u8::from(self.clears_keyspace) * CLEARS_KEYSPACE)
             | (u8::from(self.epoch_links_digest.is_some()) * BEGINS_GRAPH_EPOCH)
             | (u8::from(self.catalog.is_some()) * HAS_CATALOG)
-            | (u8::from(!self.has_client_write) * LACKS_CLIENT_WRITE);
+            | (u8::from(!self.has_client_write) * LACKS_CLIENT_WRITE)
+            | (u8::from(!self.patches.is_empty()) * HAS_PATCHES);
         output.extend([FORMAT_VERSION, flags, self.sweep_percent]);
         let Digests {
             documents,
@@ -127,6 +136,10 @@ impl<'a> Record<'a> {
                 (change.get_bytes().len() as u64) << 1 | is_delete,
             );
             output.extend_from_slice(change.get_bytes());
+        }
+        if !self.patches.is_empty() {
+            push_varint(&mut output, self.patches.len() as u64);
+            (self.patches.iter()).for_each(|patch| push_string(&mut output, patch.get_bytes()));
         }
         push_varint(&mut output, self.table_changes.len() as u64);
         for change in &self.table_changes {
@@ -176,7 +189,7 @@ impl<'a> Record<'a> {
             )
         };
         let [format_version, flags, sweep_percent] = take_array(input).ok_or_else(truncated)?;
-        if !(1..=FORMAT_VERSION).contains(&format_version) || flags >= 2 * LACKS_CLIENT_WRITE {
+        if !(1..=FORMAT_VERSION).contains(&format_version) || flags >= 2 * HAS_PATCHES {
             return Err(format!(
                 "format_version {format_version} with flags {flags:#x} is not supported: expected version 1 to {FORMAT_VERSION}"
             ));
@@ -210,12 +223,30 @@ impl<'a> Record<'a> {
         let invalid_at =
             |input: &[u8]| format!("invalid data before offset {}", bytes.len() - input.len());
         record.changes = take_list(input, take_document_change).ok_or_else(|| invalid_at(input))?;
+        if flags & HAS_PATCHES != 0 {
+            record.patches = take_list(input, |input| DocumentPatch::parse(take_string(input)?))
+                .ok_or_else(|| invalid_at(input))?;
+        }
         record.table_changes = take_list(input, |input| take_table_change(input, format_version))
             .ok_or_else(|| invalid_at(input))?;
         match input.len() {
             0 => Ok(record),
             byte_count => Err(format!("{byte_count} bytes follow the end of the record")),
         }
+    }
+
+    /// Lists the stored documents, and the changed part of each patched one.
+    pub fn list_new_documents(&self) -> impl Iterator<Item = Document<'a>> {
+        (self
+            .changes
+            .iter()
+            .filter_map(|change| change.get_document()))
+        .chain(self.patches.iter().map(|patch| patch.body))
+    }
+
+    /// Returns the size of the documents that the patches yield.
+    pub fn count_patched_bytes(&self) -> usize {
+        self.patches.iter().map(|patch| patch.new_byte_count).sum()
     }
 
     pub(crate) fn find_table_change(&self, table_id: TableId) -> Option<&TableChange<'a>> {
@@ -238,7 +269,9 @@ impl<'a> Record<'a> {
         let document_bytes = self
             .changes
             .iter()
-            .map(|change| change.get_bytes().len() + 4);
+            .map(|change| change.get_bytes())
+            .chain(self.patches.iter().map(DocumentPatch::get_bytes))
+            .map(|bytes| bytes.len() + 4);
         let table_bytes = self.table_changes.iter().map(|change| {
             let node_count = change.inserts.len() + change.releases.len();
             32 + 4 * node_count + change.count_vector_bytes() + change.graph_delta.len()

@@ -9,10 +9,11 @@ use crate::catalog::Catalog;
 use crate::document::{Document, VectorReference};
 use crate::keyspace::{KeyLocation, Keyspace, PREFETCH_GROUP_SIZE};
 use crate::local_graph::GraphMode;
-use crate::record::Record;
+use crate::record::{DocumentChange, Record};
 use crate::replay::get_checked_table;
 use crate::store::State;
 use crate::table::{Table, find_table};
+use smallvec::SmallVec;
 use std::num::Wrapping;
 use std::sync::Arc;
 use vecgraft_graph::GraphError;
@@ -39,6 +40,41 @@ pub(crate) fn check_structure(
     check_slot_counts(record, &tables).map_err(malformed)?;
     check_effects(record, catalog, &tables).map_err(malformed)?;
     Ok(tables)
+}
+
+/// Replaces each patch of `record` by a change that stores its result, which it writes to `buffer`.
+pub(crate) fn expand_patches<'a>(
+    log_index: LogIndex,
+    record: &mut Record<'a>,
+    keyspace: &Keyspace,
+    buffer: &'a mut Vec<u8>,
+) -> Result<(), ApplyError> {
+    let malformed = || ApplyError::Malformed {
+        log_index,
+        reason: "a patch does not yield the document that it describes".to_owned(),
+    };
+    let patches = std::mem::take(&mut record.patches);
+    buffer.clear();
+    for group in patches.chunks(PREFETCH_GROUP_SIZE) {
+        let locations = SmallVec::<[_; PREFETCH_GROUP_SIZE]>::from_iter(
+            (group.iter()).map(|patch| keyspace.layout.locate_key(patch.get_key())),
+        );
+        keyspace.prefetch_lookups(locations.iter().copied());
+        for (patch, location) in group.iter().zip(locations) {
+            let old_document = (keyspace.locate_document(location, patch.get_key()))
+                .filter(|_| !record.clears_keyspace);
+            let actual = old_document.map_or(0, Document::compute_digest);
+            compare_digest(log_index, "document", patch.old_digest, actual)?;
+            (old_document.and_then(|old| patch.apply_to(old, buffer))).ok_or_else(malformed)?;
+        }
+    }
+    let mut remainder = &buffer[..];
+    record.changes.extend(patches.iter().map(|patch| {
+        let bytes;
+        (bytes, remainder) = remainder.split_at(patch.new_byte_count);
+        DocumentChange::Store(Document::from_valid_bytes(bytes))
+    }));
+    Ok(())
 }
 
 /// Checks `record` against the documents that it replaces, and returns the location of each key and
@@ -76,9 +112,11 @@ pub fn check_proposal(
     storage: &StorageConfig,
 ) -> Result<(), ApplyError> {
     let log_index = state.cursor.log_index + 1;
-    let record = Record::decode_record(bytes)
+    let mut patched_bytes = Vec::new();
+    let mut record = Record::decode_record(bytes)
         .map_err(|reason| ApplyError::Malformed { log_index, reason })?;
     let tables = check_structure(log_index, &record, state, storage)?;
+    expand_patches(log_index, &mut record, &state.keyspace, &mut patched_bytes)?;
     let check_data = || {
         check_documents(log_index, &record, state)?;
         let vector_digest = preview_vector_digest(&record, &tables);
@@ -249,11 +287,7 @@ pub(crate) fn check_effects(
             check_node(change.table_id, *node_id)?;
         }
     }
-    for document in record
-        .changes
-        .iter()
-        .filter_map(|change| change.get_document())
-    {
+    for document in record.list_new_documents() {
         if document.get_catalog_version() > catalog.version {
             return Err(format!(
                 "a document has catalog version {}: expected at most {}",

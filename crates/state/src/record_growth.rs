@@ -71,7 +71,7 @@ impl State {
         let mut catalog = &self.catalog;
         for record in records {
             catalog = record.catalog.as_ref().unwrap_or(catalog);
-            for document in (record.changes.iter()).filter_map(|change| change.get_document()) {
+            for document in record.list_new_documents() {
                 self.visit_document_texts(catalog, document, &mut visit);
             }
         }
@@ -91,7 +91,10 @@ impl State {
         for index in
             (catalog.list_matching_indexes(key)).filter(|index| document.is_member(index.id))
         {
-            let has_node = |table_id: &TableId| document.find_node_id(*table_id).is_some();
+            // The body of a patch lacks the nodes that the document keeps.
+            let has_node = |table_id: &TableId| {
+                (stored.iter().chain([&document])).any(|own| own.find_node_id(*table_id).is_some())
+            };
             let table_ids = index.table_ids.iter().flatten().copied();
             let mut filter_ids = SmallVec::<[_; 2]>::from_iter(table_ids.filter(has_node).map(Ok));
             if !index.find_first_table().as_ref().is_some_and(has_node) {

@@ -4,13 +4,15 @@
 //! Within a run only the order of effects on the same key, slot or link matters, so documents are
 //! partitioned by stripe and vectors by slot.
 //! Labels need no order: all released ones are cleared, then the final documents set theirs.
+//! A patch is skipped if the copy has a later version of its document.
 //! The node filters get the net effect of the run, partitioned by segment.
 
 use crate::apply::ApplyError;
+use crate::document::Document;
 use crate::keyspace::{KeyLocation, PREFETCH_GROUP_SIZE, SlotAddress, Stripe, StripeChanges};
 use crate::local_graph::GraphMode;
 use crate::local_graph::PendingLinks;
-use crate::record::{DocumentChange, TableChange};
+use crate::record::{DocumentChange, DocumentPatch, TableChange};
 use crate::record_check::{check_effects, check_header, check_slot_counts};
 use crate::replay::*;
 use crate::slices::TimedSlices;
@@ -21,6 +23,49 @@ use rayon::prelude::*;
 use std::sync::atomic::Ordering;
 use vecgraft_model::LogIndex;
 use vecgraft_vectors::VectorError;
+
+/// A run keeps a copy of each document that it replaces, of which a patch holds only a part. So it
+/// ends once its patches yield as many bytes as all entries have, or this many if that is more.
+const MIN_RUN_PATCHED_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy)]
+enum KeyEffect<'a> {
+    Change(DocumentChange<'a>),
+    Patch(&'a DocumentPatch<'a>),
+}
+
+impl<'a> KeyEffect<'a> {
+    fn get_key(self) -> &'a [u8] {
+        match self {
+            Self::Change(change) => change.get_key(),
+            Self::Patch(patch) => patch.get_key(),
+        }
+    }
+
+    /// Returns `None` if a later record has written the key. Verification finds any other cause.
+    fn resolve_change(
+        self,
+        stripe: &Stripe,
+        stripe_hash: u32,
+        buffer: &'a mut Vec<u8>,
+    ) -> Option<DocumentChange<'a>> {
+        let patch = match self {
+            Self::Change(change) => return Some(change),
+            Self::Patch(patch) => patch,
+        };
+        let (_, stored) = (stripe.get_documents()).find_document(stripe_hash, patch.get_key())?;
+        buffer.clear();
+        Some(DocumentChange::Store(match stored.compute_digest() {
+            digest if digest == patch.old_digest => patch.apply_to(stored, buffer)?,
+            // Storing it again sets its labels, which an earlier record may have cleared.
+            digest if digest == patch.new_digest => {
+                buffer.extend_from_slice(stored.get_bytes());
+                Document::from_valid_bytes(buffer)
+            }
+            _ => return None,
+        }))
+    }
+}
 
 impl Store {
     /// Has the effect of [`Store::apply`] on each entry in order, but compares no digests.
@@ -35,6 +80,8 @@ impl Store {
         state.undo_log.end_list();
         self.started_index.store(last_index, Ordering::SeqCst);
         let (mut run, mut resume_index) = (Vec::new(), None);
+        let entry_bytes: usize = entries.iter().map(|(_, bytes)| bytes.len()).sum();
+        let mut patched_bytes = 0;
         for entry in decode_entries(entries, state.cursor.record_hash)? {
             let (log_index, record) = (entry.cursor.log_index, &entry.record);
             let malformed = |reason| ApplyError::Malformed { log_index, reason };
@@ -43,9 +90,12 @@ impl Store {
                 || record.clears_keyspace
                 || (record.table_changes.iter()).any(|change| state.must_begin_run(change))
                 || record.epoch_links_digest.is_some()
+                || patched_bytes > entry_bytes.max(MIN_RUN_PATCHED_BYTES)
             {
                 state.redo_run(&std::mem::take(&mut run))?;
+                patched_bytes = 0;
             }
+            patched_bytes += record.count_patched_bytes();
             match state.get_graph_mode_for(record) {
                 GraphMode::Local if !state.may_be_torn => {
                     resume_index = Some(log_index);
@@ -119,16 +169,20 @@ impl State {
         Ok(())
     }
 
-    fn redo_documents<'a>(&mut self, run: &[Entry<'a>]) {
+    fn redo_documents<'a>(&mut self, run: &'a [Entry<'a>]) {
         let layout = self.keyspace.layout;
-        let partition_by_stripe = |entries: &[Entry<'a>]| {
+        let partition_by_stripe = |entries: &'a [Entry<'a>]| {
             let mut partitions = vec![Vec::new(); layout.get_stripe_count()];
-            for &change in entries.iter().flat_map(|entry| &entry.record.changes) {
+            let list_effects = |Entry { record, .. }: &'a Entry<'a>| {
+                (record.changes.iter().copied().map(KeyEffect::Change))
+                    .chain(record.patches.iter().map(KeyEffect::Patch))
+            };
+            for effect in entries.iter().flat_map(list_effects) {
                 let KeyLocation {
                     stripe_index,
                     stripe_hash,
-                } = layout.locate_key(change.get_key());
-                partitions[stripe_index as usize].push((stripe_hash, change));
+                } = layout.locate_key(effect.get_key());
+                partitions[stripe_index as usize].push((stripe_hash, effect));
             }
             partitions
         };
@@ -138,11 +192,15 @@ impl State {
             .map(partition_by_stripe)
             .collect();
         let redo_stripe = |(stripe_index, stripe): (usize, &mut Stripe)| {
-            let mut net_changes = StripeChanges::default();
+            let (mut net_changes, mut buffer) = (StripeChanges::default(), Vec::new());
             let changes = groups.iter().map(|partitions| &partitions[stripe_index]);
             for group in changes.flat_map(|changes| changes.chunks(PREFETCH_GROUP_SIZE)) {
                 prefetch_changes(stripe, group);
-                for &(stripe_hash, change) in group {
+                for &(stripe_hash, effect) in group {
+                    let Some(change) = effect.resolve_change(stripe, stripe_hash, &mut buffer)
+                    else {
+                        continue;
+                    };
                     stripe.write_document(
                         &self.catalog,
                         stripe_hash,
@@ -170,7 +228,7 @@ impl State {
     }
 }
 
-fn prefetch_changes(stripe: &Stripe, changes: &[(u32, DocumentChange)]) {
+fn prefetch_changes(stripe: &Stripe, changes: &[(u32, KeyEffect)]) {
     let documents = stripe.get_documents();
     let hashes = changes.iter().map(|(stripe_hash, _)| *stripe_hash);
     crate::keyspace::prefetch_lookups(hashes.map(|stripe_hash| (documents, stripe_hash)));

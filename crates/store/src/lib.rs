@@ -15,7 +15,7 @@ pub use vecgraft_state::effort::Calibration;
 pub use vecgraft_state::keyspace::MAX_SHARD_COUNT;
 pub use vecgraft_state::query_sampler::QuerySample;
 pub use vecgraft_state::read::get_unix_ms;
-pub use vecgraft_state::record::{Record, compute_record_hash};
+pub use vecgraft_state::record::{MAX_PATCHED_DOCUMENT_BYTES, Record, compute_record_hash};
 pub use vecgraft_state::reply_budget::{
     ExpectedInput, ReplyCharge, has_process_capacity, is_reply_budget_contended, set_reply_budget,
 };

@@ -5,6 +5,8 @@ use crate::unfair_mutex::UnfairMutex;
 
 /// The most bytes of documents in one reply, unless a single document has more.
 pub const MAX_PART_BYTES: usize = 2 << 20;
+// A larger document is omitted if it changes in transit, and a patch could not restore it.
+const _: () = assert!(vecgraft_store::MAX_PATCHED_DOCUMENT_BYTES <= MAX_PART_BYTES);
 
 /// Holds at most as many buffers as were in use at once.
 #[derive(Default)]

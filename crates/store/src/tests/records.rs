@@ -7,13 +7,14 @@ use vecgraft_model::*;
 use vecgraft_state::record::Record;
 use vecgraft_state::record_check::check_proposal;
 
-/// Its last record has a catalog, stored and deleted keys, and inserted and released nodes.
+/// Its last record has a catalog, stored, patched and deleted keys, and inserted and released nodes.
 fn create_primary_with_history() -> Primary {
     let mut primary = Primary::new(2);
     primary.write_all(
         [create_index("i", "p:")]
             .into_iter()
-            .chain((0..12).map(set_point)),
+            .chain((0..12).map(set_point))
+            .chain([set_field("p:3", "payload", [7; 1500])]),
     );
     let expire = WriteCommand::Expire {
         key: "p:2".into(),
@@ -21,12 +22,15 @@ fn create_primary_with_history() -> Primary {
         conditions: Default::default(),
     };
     primary.write_all([
+        set_field("p:3", "n", "1"),
         create_index("j", "p:1"),
         delete_key("p:0"),
         set_point(20),
-        set_field("p:3", "n", "1"),
+        set_field("p:4", "n", "1"),
         expire,
     ]);
+    let record = Record::decode_record(&primary.log[1].1).unwrap();
+    assert_eq!(record.patches.len(), 1);
     primary
 }
 
@@ -36,6 +40,33 @@ fn create_follower_before_last_record(primary: &Primary) -> Store {
         follower.apply(*log_index, record).unwrap();
     }
     follower
+}
+
+#[test]
+fn log_only_the_fields_that_change() {
+    let mut primary = create_primary_with_history();
+    primary.finish_background_work();
+    let delete_field = WriteCommand::HashDelete {
+        key: "p:3".into(),
+        fields: vec!["n".into()],
+    };
+    // This write brings the document to the current catalog version.
+    primary.write_one(set_field("p:3", "n", "2"));
+    for command in [add_version(9, set_field("p:3", "n", "3")), delete_field] {
+        primary.write_one(command);
+        assert!(primary.log.last().unwrap().1.len() < 100);
+    }
+    let (follower, redone_follower) = (create_store(3), create_store(5));
+    primary.feed_follower(&follower);
+    redone_follower.redo(&primary.log).unwrap();
+    for store in [&follower, &redone_follower] {
+        assert_eq!(get_field(store, "p:3", "n"), Reply::Nil);
+        assert_eq!(
+            get_field(store, "p:3", "payload"),
+            Reply::Bulk(to_bytes([7; 1500]))
+        );
+        check_derived_state(store);
+    }
 }
 
 #[test]
