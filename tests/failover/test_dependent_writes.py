@@ -38,7 +38,7 @@ def list_commands(round_index, client_index):
 
 
 def read_replies(client, client_index, replies):
-    """Adds (client_index, reply) to `replies` by command name and round, unless the write failed."""
+    """Adds (client_index, reply) to `replies` by command and round, unless the write failed."""
     with contextlib.suppress(EOFError, ConnectionError):
         for round_index in range(ROUND_COUNT):
             for name in list_commands(round_index, client_index):

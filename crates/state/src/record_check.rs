@@ -37,8 +37,8 @@ pub(crate) fn check_structure(
     check_header(record, &state.cursor, &state.catalog).map_err(malformed)?;
     let catalog = record.catalog.as_ref().unwrap_or(&state.catalog);
     let tables = state.list_tables(catalog, storage);
-    check_slot_counts(record, &tables).map_err(malformed)?;
-    check_effects(record, catalog, &tables).map_err(malformed)?;
+    check_slot_counts(record, &tables, Table::get_slot_count).map_err(malformed)?;
+    check_effects(record, catalog, &tables, Table::get_slot_count).map_err(malformed)?;
     Ok(tables)
 }
 
@@ -221,8 +221,13 @@ pub(crate) fn check_header(record: &Record, cursor: &Cursor, old: &Catalog) -> R
     Ok(())
 }
 
-/// Checks that each table exists and grows by no more than its inserts.
-pub(crate) fn check_slot_counts(record: &Record, tables: &[Arc<Table>]) -> Result<(), String> {
+/// Checks that each table exists and grows by no more than its inserts. `get_slot_count` returns a
+/// table's slot count before the record.
+pub(crate) fn check_slot_counts(
+    record: &Record,
+    tables: &[Arc<Table>],
+    get_slot_count: impl Fn(&Table) -> u32,
+) -> Result<(), String> {
     if !record
         .table_changes
         .is_sorted_by(|left, right| left.table_id < right.table_id)
@@ -233,7 +238,7 @@ pub(crate) fn check_slot_counts(record: &Record, tables: &[Arc<Table>]) -> Resul
         let table_id = change.table_id.0;
         let table = find_table(tables, change.table_id)
             .ok_or_else(|| format!("table {table_id} does not exist"))?;
-        let max_slot_count = table.get_slot_count() as usize + change.inserts.len();
+        let max_slot_count = get_slot_count(table) as usize + change.inserts.len();
         if change.slot_count as usize > max_slot_count {
             return Err(format!(
                 "slot_count {} of table {table_id} exceeds {max_slot_count}",
@@ -267,11 +272,12 @@ pub(crate) fn check_effects(
     record: &Record,
     catalog: &Catalog,
     tables: &[Arc<Table>],
+    get_slot_count: impl Fn(&Table) -> u32,
 ) -> Result<(), String> {
     let check_node = |table_id: TableId, node_id: NodeId| {
         let slot_count = match record.find_table_change(table_id) {
             Some(change) => change.slot_count,
-            None => find_table(tables, table_id).map_or(0, |table| table.get_slot_count()),
+            None => find_table(tables, table_id).map_or(0, |table| get_slot_count(table)),
         };
         if node_id.0 < slot_count {
             return Ok(());
@@ -313,14 +319,6 @@ struct Preview {
 /// Looks up the documents that `record` replaces. That also brings them into the CPU cache, which
 /// shortens the time under the publish lock. `locations` has the location of each changed key.
 fn preview_changes(record: &Record, locations: &[KeyLocation], keyspace: &Keyspace) -> Preview {
-    let hash_reference = |VectorReference { table_id, node_id }| {
-        Wrapping(xxh3_64(
-            &(u64::from(table_id.0) << 32 | u64::from(node_id.0)).to_le_bytes(),
-        ))
-    };
-    let hash_references = |document: Document| -> Wrapping<u64> {
-        document.get_vector_references().map(hash_reference).sum()
-    };
     let mut document_digest = Wrapping(if record.clears_keyspace {
         0
     } else {
@@ -352,19 +350,31 @@ fn preview_changes(record: &Record, locations: &[KeyLocation], keyspace: &Keyspa
             }
         }
     }
-    for change in &record.table_changes {
-        let hash_node = |node_id| {
-            hash_reference(VectorReference {
-                table_id: change.table_id,
-                node_id,
-            })
-        };
-        (change.inserts.iter()).for_each(|(node_id, _)| node_balance -= hash_node(*node_id));
-        (change.releases.iter()).for_each(|node_id| node_balance += hash_node(*node_id));
-    }
     Preview {
         document_digest: document_digest.0,
         replaced_bytes,
-        has_matching_nodes: node_balance.0 == 0,
+        has_matching_nodes: node_balance == hash_node_changes(record),
     }
+}
+
+fn hash_reference(table_id: TableId, node_id: NodeId) -> Wrapping<u64> {
+    let word = u64::from(table_id.0) << 32 | u64::from(node_id.0);
+    Wrapping(xxh3_64(&word.to_le_bytes()))
+}
+
+pub(crate) fn hash_references(document: Document) -> Wrapping<u64> {
+    (document.get_vector_references())
+        .map(|VectorReference { table_id, node_id }| hash_reference(table_id, node_id))
+        .sum()
+}
+
+/// Returns what `record` must add to the sum of [`hash_references`] over all documents.
+pub(crate) fn hash_node_changes(record: &Record) -> Wrapping<u64> {
+    let mut sum = Wrapping(0);
+    for change in &record.table_changes {
+        let hash_node = |node_id| hash_reference(change.table_id, node_id);
+        (change.inserts.iter()).for_each(|(node_id, _)| sum += hash_node(*node_id));
+        (change.releases.iter()).for_each(|node_id| sum -= hash_node(*node_id));
+    }
+    sum
 }

@@ -108,7 +108,7 @@ impl Store {
                 Some(catalog) => state.list_tables(catalog, &self.options.vector_storage),
                 None => state.tables.clone(),
             };
-            check_slot_counts(record, &tables).map_err(malformed)?;
+            check_slot_counts(record, &tables, Table::get_slot_count).map_err(malformed)?;
             state.begin_record(&entry, &tables);
             prepare_slots(record, &tables)?;
             run.push(entry);
@@ -150,7 +150,7 @@ impl State {
         }
         run.par_iter().try_for_each(|Entry { cursor, record }| {
             let log_index = cursor.log_index;
-            check_effects(record, &self.catalog, &self.tables)
+            check_effects(record, &self.catalog, &self.tables, Table::get_slot_count)
                 .map(|()| release_labels(record, &self.tables))
                 .map_err(|reason| ApplyError::Malformed { log_index, reason })
         })?;
