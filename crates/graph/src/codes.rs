@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use std::cell::RefCell;
 use std::ops::Range;
 use vecgraft_distance::{CodeLine, CodeQuery, EncodeScratch, Measure, Quantizer};
-use vecgraft_memory::{AtomicTable, prefetch_cache_line};
+use vecgraft_memory::AtomicTable;
 use vecgraft_model::NodeId;
 
 /// Slots that one task encodes.
@@ -87,13 +87,21 @@ impl CodeTable {
         self.prefetch_codes(&[node]);
     }
 
+    /// `nodes` may exceed the capacity.
     #[inline(always)]
     pub fn prefetch_codes(&self, nodes: &[u32]) {
-        let get_code = self.create_code_getter();
-        for line_index in 0..self.quantizer.get_line_count() {
-            for &node in nodes {
-                prefetch_cache_line(std::ptr::from_ref(&get_code(node)[line_index]).cast());
-            }
+        self.lines.prefetch_rows(nodes);
+    }
+
+    /// Replaces `estimates` with those of the current codes of `nodes`, which are below the capacity.
+    #[inline(always)]
+    #[allow(dead_code)]
+    pub fn estimate_distances(&self, query: &CodeQuery, nodes: &[u32], estimates: &mut Vec<f32>) {
+        match query.get_line_count() {
+            _ if nodes.is_empty() => estimates.clear(),
+            1 => query.estimate_distances(nodes, self.lines.create_array_getter::<1>(), estimates),
+            2 => query.estimate_distances(nodes, self.lines.create_array_getter::<2>(), estimates),
+            _ => query.estimate_distances(nodes, self.create_code_getter(), estimates),
         }
     }
 
