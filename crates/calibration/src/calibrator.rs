@@ -1,8 +1,9 @@
 //! Keeps a window of recent measurements for each table, within a CPU budget.
 
-use crate::probe::{Measurement, Prober};
+use crate::decision::TableEvidence;
+use crate::measurement::Measurement;
+use crate::probe::Prober;
 use crate::query_window::QueryWindow;
-use crate::selection::{Evidence, MIN_MEASUREMENT_COUNT};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
@@ -13,7 +14,7 @@ use vecgraft_graph::{Graph, SearchScratch, SlotCounts, VectorSource};
 use vecgraft_model::{Filter, NodeId, TableId};
 use vecgraft_search::SearchContext;
 use vecgraft_state::Store;
-use vecgraft_state::effort::{Calibration, EffortModel, get_min_level};
+use vecgraft_state::effort::{Calibration, EffortModel, MIN_MEASUREMENT_COUNT};
 use vecgraft_state::query_sampler::{decode_query, push_bounded};
 use vecgraft_state::search_cost::is_traversal_useful;
 use vecgraft_state::table::Table;
@@ -63,6 +64,10 @@ impl GraphVersion {
         self.counts.dead_count > self.counts.live_count / LIVE_NODES_PER_DEAD_NODE
     }
 
+    pub fn is_similar(self, later: Self) -> bool {
+        !self.is_under_repair() && !self.has_more_nodes(later) && !later.has_more_nodes(self)
+    }
+
     fn has_more_nodes(self, other: Self) -> bool {
         f64::from(self.counts.live_count) > URGENT_SIZE_RATIO * f64::from(other.counts.live_count)
     }
@@ -71,7 +76,7 @@ impl GraphVersion {
 /// A stored vector is replaced by another one, and not measured again.
 struct StoredProbe {
     version: GraphVersion,
-    measurement: Measurement,
+    measurements: [Measurement; 2],
 }
 
 #[derive(Default)]
@@ -85,7 +90,7 @@ struct TableState {
 
 pub struct CalibrationStep {
     /// Set if it should replace the current one.
-    pub calibration: Option<Calibration>,
+    pub calibration: Option<Arc<Calibration>>,
     /// The time to wait before the next step, to stay within the CPU budget.
     pub pause: Duration,
 }
@@ -143,11 +148,6 @@ impl Calibrator {
         };
         let cpu_time = get_thread_cpu_time().saturating_sub(start_cpu_time);
         let pause = (cpu_time * pause_factor).min(cpu_time.max(LONG_PAUSE));
-        if let Some(calibration) = result
-            && observation.model.calibration.map(|old| old.level) != Some(calibration.level)
-        {
-            tracing::info!(?calibration, "new search effort");
-        }
         Some(CalibrationStep {
             calibration: result,
             pause,
@@ -159,7 +159,7 @@ impl Calibrator {
         store: &Store,
         observation: &Observation,
         priority: Priority,
-    ) -> Option<Calibration> {
+    ) -> Option<Arc<Calibration>> {
         let Observation {
             table,
             graph,
@@ -167,13 +167,10 @@ impl Calibrator {
             version,
         } = observation;
         let (state, version) = (self.tables.get_mut(&table.id)?, *version);
-        let target_recall = table.options.target_recall;
-        let min_level = get_min_level(target_recall);
         let mut prober = Prober {
             store,
             table,
             graph,
-            first_level: min_level,
             context: &mut self.context,
             scratch: &mut self.scratch,
             // A thread that does not yield keeps a core for a whole scheduler slice, which shows in
@@ -207,34 +204,42 @@ impl Calibrator {
             if needs_stored_probe
                 && let Some(node) = draw_node(table, &mut self.random)
                 && let vector = table.read_vector(node, &mut buffer).to_vec()
-                && let Some(measurement) = prober.measure_query(&vector, Filter::All, Some(node))
+                && let Some(result) = prober.measure_query(&vector, Filter::All, Some(node))
             {
                 let probe = StoredProbe {
                     version,
-                    measurement,
+                    measurements: result.measurements,
                 };
                 push_bounded(&mut state.stored_probes, probe, STORED_WINDOW_LENGTH);
             }
         }
         state.last_step_time = Some(Instant::now());
-        let evidence = Evidence {
+        (state.windows.iter_mut()).for_each(|window| window.drop_outdated_results(version));
+        let evidence = TableEvidence {
             table_id: table.id,
-            target_recall,
-            stored: (state.stored_probes.iter().map(|probe| probe.measurement)).collect(),
-            queries: state
-                .windows
-                .iter()
-                .flat_map(QueryWindow::list_distinct_measurements)
-                .collect(),
-            traffic: state
-                .windows
-                .iter()
-                .flat_map(QueryWindow::list_traffic_measurements)
-                .collect(),
+            target_recall: table.options.target_recall,
+            stored: (state.stored_probes.iter().map(|probe| probe.measurements)).collect(),
+            windows: &state.windows,
             precedes_mass_delete: state.precedes_mass_delete(version),
         };
-        evidence.select_calibration(model)
+        let (current, shared) = match store.holds_shared_graph() {
+            true => (model.shared.as_deref(), None),
+            false => (model.local.as_deref(), model.shared.as_deref()),
+        };
+        let calibration = evidence.select_calibration(current, shared)?;
+        let efforts = summarize_efforts(&calibration);
+        if current.map(summarize_efforts) != Some(efforts) {
+            tracing::info!(table_id = table.id.0, unfiltered = ?efforts[0], filtered = ?efforts[1], "new search effort");
+        }
+        Some(Arc::new(calibration))
     }
+}
+
+/// Returns the levels and the number of hard topics of each kind.
+fn summarize_efforts(calibration: &Calibration) -> [[([u8; 3], usize); 2]; 2] {
+    calibration.efforts.each_ref().map(|efforts| {
+        (efforts.each_ref()).map(|effort| (effort.levels.to_array(), effort.hard_topics.len()))
+    })
 }
 
 impl TableState {
@@ -272,7 +277,7 @@ impl TableState {
                 .any(|window| window.has_backlog() && !window.is_full());
         let has_graph_changed = self.list_oldest_versions().any(|old| old != version);
         let has_grown = (self.list_oldest_versions()).any(|old| version.has_more_nodes(old));
-        if observation.model.calibration.is_none() {
+        if observation.model.shared.is_none() && observation.model.local.is_none() {
             Some(Priority::First)
         } else if is_window_open
             || has_grown

@@ -1,15 +1,26 @@
 //! Chooses the search effort that meets `TARGET_RECALL`.
 //!
-//! The target alone gives the least effort level (`effort`), which is safe for queries that nobody
-//! has measured. The node that plans links measures recall at every level (`probe`) on stored
-//! vectors and on the queries that all nodes sample (`query_window`), within a CPU budget (`calibrator`),
-//! and selects a higher level if they need one (`selection`, `groups`). The resulting [`Calibration`] travels
-//! in the stream, so every node turns a request into the same effort.
+//! The target alone gives the least effort, which is safe for queries that nobody has measured. The
+//! node that plans links measures recall at every effort (`probe`) on stored vectors and on the queries
+//! that all nodes sample (`query_window`), within a CPU budget (`calibrator`). It then applies the
+//! narrowest remedy first (`decision`):
+//!
+//! 1. A frequent query gets the neighbors that it misses (`frequent_queries`).
+//! 2. A hard topic gets an effort of its own (`topics`).
+//! 3. A budget rises, which costs only the searches that reach it, or else the beam (`selection`).
+//!
+//! The result travels in the stream, so every node turns a request into the same effort.
 
 mod calibrator;
+mod decision;
+mod frequent_queries;
 mod groups;
+mod measurement;
 mod probe;
 mod query_window;
 mod selection;
+#[cfg(test)]
+mod tests;
+mod topics;
 
 pub use calibrator::{CalibrationStep, Calibrator};

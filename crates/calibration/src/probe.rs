@@ -1,8 +1,9 @@
-//! Measures the recall of one query at every effort level.
+//! Measures the recall of one query at every effort.
 //!
 //! The ground truth is a scan of codes, which follows no link. It is computed for each measurement and
 //! then dropped, so later writes cannot invalidate it.
 
+use crate::measurement::{Measurement, WIDEST_LEVELS};
 use vecgraft_graph::{Graph, Neighbor, SearchQuery, SearchScratch};
 use vecgraft_model::{Filter, KnnClause, NodeId, Projection, SearchRequest, SearchResponse};
 use vecgraft_search::{ExecuteReads, SearchContext};
@@ -10,14 +11,18 @@ use vecgraft_state::Store;
 use vecgraft_state::effort::*;
 use vecgraft_state::table::Table;
 
+/// No higher effort is tried once a search misses at most this share of what the target allows.
+const NEGLIGIBLE_MISS_SHARE: f32 = 0.4;
+
 /// The result for one query.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Measurement {
-    /// The true neighbors that a search misses, for each level from `Prober::first_level`.
-    pub miss_counts: [u8; EXACT_LEVEL + 1],
-    /// To the last true neighbor. Hard queries tend to be far from the data.
-    pub distance: f32,
-    pub is_filtered: bool,
+#[derive(Clone)]
+pub(crate) struct ProbeResult {
+    /// For each of `MEASURED_NEIGHBOR_COUNTS`.
+    pub measurements: [Measurement; 2],
+    /// The true neighbors that any of the searches has missed. Sorted and distinct.
+    pub missed_nodes: Vec<NodeId>,
+    pub vector_hash: u64,
+    pub sketch: QuerySketch,
 }
 
 /// Measures queries on one graph.
@@ -25,11 +30,18 @@ pub(crate) struct Prober<'a> {
     pub store: &'a Store,
     pub table: &'a Table,
     pub graph: &'a Graph,
-    pub first_level: usize,
     pub scratch: &'a mut SearchScratch,
     pub context: &'a mut SearchContext,
     /// Called every few hundred microseconds, except within a filtered search.
     pub pause: fn(),
+}
+
+struct ProbeQuery<'a> {
+    vector: &'a [u8],
+    source_node: Option<NodeId>,
+    /// Set if there is a filter.
+    request: Option<SearchRequest>,
+    missed_nodes: Vec<NodeId>,
 }
 
 impl Prober<'_> {
@@ -42,39 +54,83 @@ impl Prober<'_> {
         vector: &[u8],
         filter: Filter,
         source_node: Option<NodeId>,
+    ) -> Option<ProbeResult> {
+        let mut query = ProbeQuery {
+            vector,
+            source_node,
+            request: match filter {
+                Filter::All => None,
+                filter => Some(self.create_request(vector, filter)?),
+            },
+            missed_nodes: Vec::new(),
+        };
+        let [small_count, large_count] = MEASURED_NEIGHBOR_COUNTS;
+        let levels = EffortLevels::from_level(self.get_first_level());
+        let truth = self.find_neighbors(&mut query, levels, large_count, true)?;
+        let measurements = [
+            self.measure_misses(&mut query, truth.get(..small_count)?, small_count)?,
+            self.measure_misses(&mut query, &truth, large_count)?,
+        ];
+        query.missed_nodes.sort_unstable();
+        query.missed_nodes.dedup();
+        Some(ProbeResult {
+            measurements,
+            missed_nodes: query.missed_nodes,
+            vector_hash: compute_vector_hash(vector),
+            sketch: QuerySketch::from_vector(&self.table.options, vector),
+        })
+    }
+
+    fn get_first_level(&self) -> u8 {
+        let levels = EffortLevels::from_target_recall(self.table.options.target_recall);
+        levels.beam.min(WIDEST_LEVELS.beam)
+    }
+
+    /// Raises all limits until the search finds `truth`, and then lowers one at a time.
+    fn measure_misses(
+        &mut self,
+        query: &mut ProbeQuery,
+        truth: &[Neighbor],
+        neighbor_count: usize,
     ) -> Option<Measurement> {
-        let table = self.table;
-        let create_query = |level| {
-            Some(SearchQuery {
-                excluded: source_node,
-                ..create_level_query(table, level, vector)?
-            })
-        };
-        let mut request = match filter {
-            Filter::All => None,
-            filter => Some(self.create_request(vector, filter)?),
-        };
-        let first_query = create_query(self.first_level.min(EXACT_LEVEL - 1))?;
-        let true_neighbors = self.find_neighbors(first_query, request.as_mut(), true)?;
-        let mut measurement = Measurement {
-            distance: true_neighbors.get(MEASURED_NEIGHBOR_COUNT - 1)?.distance,
-            is_filtered: request.is_some(),
-            ..Measurement::default()
-        };
-        // This includes the levels that a scan replaces, which are traversals once the table grows.
-        let traversals = (self.first_level..).map_while(create_query);
-        for (level, query) in (self.first_level..).zip(traversals) {
-            let found = self.find_neighbors(query, request.as_mut(), false)?;
-            // A tie with the last true neighbor counts as found.
-            let is_found = |neighbor: &&Neighbor| neighbor.distance <= measurement.distance;
+        let (table, first_level) = (self.table, self.get_first_level());
+        let last_distance = truth.last()?.distance;
+        let mut count_misses = |levels| {
+            let found = self.find_neighbors(query, levels, neighbor_count, false)?;
             // A neighbor that was deleted since the ground truth was computed is not missed.
-            let is_live = |neighbor: &&Neighbor| table.get_label(neighbor.node).is_some();
-            let miss_count = (true_neighbors.iter().filter(is_live).count())
-                .saturating_sub(found.iter().filter(is_found).count());
-            if miss_count == 0 {
-                break;
+            let live_nodes = (truth.iter().map(|neighbor| neighbor.node))
+                .filter(|&node| table.get_label(node).is_some());
+            // A tie with the last true neighbor counts as found.
+            let near_neighbors = found.iter().filter(|found| found.distance <= last_distance);
+            let miss_count = (live_nodes.clone().count()).saturating_sub(near_neighbors.count());
+            let is_missed = |&node: &NodeId| found.iter().all(|found| found.node != node);
+            if miss_count > 0 {
+                query.missed_nodes.extend(live_nodes.filter(is_missed));
             }
-            measurement.miss_counts[level] = miss_count as u8;
+            Some(miss_count as u8)
+        };
+        let allowed_count = (1.0 - table.options.target_recall) * truth.len() as f32;
+        let negligible_count = (NEGLIGIBLE_MISS_SHARE * allowed_count) as u8;
+        let mut high_levels = EffortLevels::from_level(first_level);
+        let mut least_count = count_misses(high_levels)?;
+        while least_count > negligible_count && high_levels != WIDEST_LEVELS {
+            high_levels = match high_levels.beam + 1 {
+                EXACT_LEVEL => WIDEST_LEVELS,
+                level => EffortLevels::from_level(level),
+            };
+            least_count = count_misses(high_levels)?;
+        }
+        let mut measurement = Measurement::without_misses(truth.len(), last_distance);
+        for (index, miss_counts) in measurement.miss_counts.iter_mut().enumerate() {
+            miss_counts.fill(least_count);
+            let mut levels = high_levels.to_array();
+            for level in first_level..high_levels.to_array()[index] {
+                levels[index] = level;
+                match count_misses(EffortLevels::from_array(levels))? {
+                    count if count > least_count => miss_counts[usize::from(level)] = count,
+                    _ => break,
+                }
+            }
         }
         Some(measurement)
     }
@@ -91,7 +147,7 @@ impl Prober<'_> {
             filter,
             knn: Some(KnnClause {
                 attribute: definition.fields[field_index].attribute.clone(),
-                neighbor_count: MEASURED_NEIGHBOR_COUNT,
+                neighbor_count: 0,
                 vector: vector.to_vec().into(),
                 score_field: None,
                 ef_runtime: None,
@@ -105,29 +161,33 @@ impl Prober<'_> {
         })
     }
 
-    /// Returns the results of `query`, nearest first, among the matches of `request` if there is one.
+    /// Returns the results of `query`, nearest first.
     fn find_neighbors(
         &mut self,
-        query: SearchQuery<'_>,
-        request: Option<&mut SearchRequest>,
+        query: &mut ProbeQuery,
+        levels: EffortLevels,
+        neighbor_count: usize,
         is_scan: bool,
     ) -> Option<Vec<Neighbor>> {
         let (table, graph) = (self.table, self.graph);
         (self.pause)();
-        let Some(request) = request else {
+        let Some(request) = &mut query.request else {
+            let query = SearchQuery {
+                excluded: query.source_node,
+                ..create_level_query(table, levels, query.vector, neighbor_count)?
+            };
             return Some(Vec::from(match is_scan {
                 true => graph.scan_all_nodes(query, table, self.scratch, self.pause),
                 false => graph.search(query, table, self.scratch),
             }));
         };
-        let knn = request.knn.as_mut()?;
-        (knn.ef_runtime, knn.epsilon) = (Some(query.effort), query.slack);
-        self.context.scans_matches = is_scan;
+        request.knn.as_mut()?.neighbor_count = neighbor_count;
+        (self.context.fixed_levels, self.context.scans_matches) = (Some(levels), is_scan);
         let response = &mut SearchResponse::default();
         self.store.search(request, self.context, response).ok()?;
         let mut neighbors = self.context.get_neighbors().to_vec();
         neighbors.sort_by(|left, right| left.distance.total_cmp(&right.distance));
-        neighbors.truncate(MEASURED_NEIGHBOR_COUNT);
+        neighbors.truncate(neighbor_count);
         Some(neighbors)
     }
 }

@@ -1,42 +1,45 @@
 //! The sampled queries of one table: those that wait for a measurement, and the latest measured ones.
 //!
-//! A vector here includes the filter that follows it.
+//! A query here is a vector and the filter that follows it.
 
 use crate::calibrator::GraphVersion;
-use crate::probe::Measurement;
-use crate::selection::WeightedMeasurement;
+use crate::probe::ProbeResult;
 use rand::rngs::SmallRng;
 use std::collections::{HashMap, VecDeque};
-use std::hash::{DefaultHasher, Hash, Hasher};
+use vecgraft_state::effort::compute_vector_hash;
 use vecgraft_state::query_sampler::{PEAK_SAMPLE_COUNT, Reservoir, push_bounded};
 
 /// The samples that are kept, and the distinct queries. The mean recall of 1,024 has a standard error
 /// of about 0.003.
-const WINDOW_LENGTH: usize = 1024;
+pub(crate) const WINDOW_LENGTH: usize = 1024;
+/// The earlier queries whose results are kept, but not measured again. Then 3% of all are 128 queries,
+/// whose mean no two unlucky ones decide.
+const RETIRED_RESULT_COUNT: usize = 3 * WINDOW_LENGTH;
 
-struct QueryProbe {
-    vector: Vec<u8>,
-    vector_hash: u64,
-    /// Of the latest sample with this vector.
+pub(crate) struct QueryProbe {
+    query: Vec<u8>,
+    pub query_hash: u64,
+    /// Of the latest sample with this query.
     sample_number: u64,
     version: GraphVersion,
-    measurement: Measurement,
+    pub result: ProbeResult,
 }
 
 #[derive(Default)]
 pub(crate) struct QueryWindow {
     /// Samples that arrive faster than they are measured are merged, which keeps their weight.
     backlog: Reservoir,
-    /// The vector hash and the weight of each of the latest samples, oldest first.
+    /// The query hash and the weight of each of the latest samples, oldest first.
     samples: VecDeque<(u64, u64)>,
     sample_count: u64,
-    /// One for each of the latest distinct vectors, with the oldest measurement first.
+    /// One for each of the latest distinct queries, with the oldest measurement first.
     probes: VecDeque<QueryProbe>,
+    retired_results: VecDeque<(GraphVersion, ProbeResult)>,
 }
 
 impl QueryWindow {
-    pub fn add_sample(&mut self, vector: Vec<u8>, weight: u64, random: &mut SmallRng) {
-        self.backlog.add_sample(vector, weight);
+    pub fn add_sample(&mut self, query: Vec<u8>, weight: u64, random: &mut SmallRng) {
+        self.backlog.add_sample(query, weight);
         // A longer backlog would delay the measurement of new queries.
         let max_length = (WINDOW_LENGTH - self.samples.len()).max(PEAK_SAMPLE_COUNT);
         self.backlog.shrink_to_length(max_length, random);
@@ -63,83 +66,101 @@ impl QueryWindow {
     pub fn measure_due_query(
         &mut self,
         version: GraphVersion,
-        measure_vector: impl FnOnce(&[u8]) -> Option<Measurement>,
+        measure_query: impl FnOnce(&[u8]) -> Option<ProbeResult>,
     ) -> bool {
-        let (vector, vector_hash, sample_number) = match self.backlog.take_heaviest_sample() {
-            Some((vector, weight)) => {
-                let vector_hash = compute_vector_hash(&vector);
-                push_bounded(&mut self.samples, (vector_hash, weight), WINDOW_LENGTH);
+        let (query, query_hash, sample_number) = match self.backlog.take_heaviest_sample() {
+            Some((query, weight)) => {
+                let query_hash = compute_vector_hash(&query);
+                push_bounded(&mut self.samples, (query_hash, weight), WINDOW_LENGTH);
                 self.sample_count += 1;
-                let is_current = |probe: &QueryProbe| {
-                    (probe.vector_hash, probe.version) == (vector_hash, version)
-                };
+                let is_current =
+                    |probe: &QueryProbe| (probe.query_hash, probe.version) == (query_hash, version);
                 if let Some(probe) = self.probes.iter_mut().find(|probe| is_current(probe)) {
                     probe.sample_number = self.sample_count;
                     return true;
                 }
-                self.probes.retain(|probe| probe.vector_hash != vector_hash);
-                (vector, vector_hash, self.sample_count)
+                self.probes.retain(|probe| probe.query_hash != query_hash);
+                (query, query_hash, self.sample_count)
             }
             None => match self.probes.pop_front_if(|probe| probe.version != version) {
-                Some(probe) => (probe.vector, probe.vector_hash, probe.sample_number),
+                Some(probe) => (probe.query, probe.query_hash, probe.sample_number),
                 None => return false,
             },
         };
-        if let Some(measurement) = measure_vector(&vector) {
+        if let Some(result) = measure_query(&query) {
             self.probes.push_back(QueryProbe {
-                vector,
-                vector_hash,
+                query,
+                query_hash,
                 sample_number,
                 version,
-                measurement,
+                result,
             });
         }
         if self.probes.len() > WINDOW_LENGTH
             && let Some(index) =
                 (0..self.probes.len()).min_by_key(|&index| self.probes[index].sample_number)
+            && let Some(mut probe) = self.probes.remove(index)
         {
-            self.probes.remove(index);
+            probe.result.missed_nodes = Vec::new();
+            push_bounded(
+                &mut self.retired_results,
+                (probe.version, probe.result),
+                RETIRED_RESULT_COUNT,
+            );
         }
         true
     }
 
-    /// Lists the distinct queries in the order of their latest samples.
-    pub fn list_distinct_measurements(&self) -> Vec<Measurement> {
+    /// Forgets the retired results that describe a graph of another size than `version`.
+    pub fn drop_outdated_results(&mut self, version: GraphVersion) {
+        self.retired_results
+            .retain(|&(old, _)| old.is_similar(version));
+    }
+
+    /// Lists the distinct queries in the order of their latest samples, the retired ones first.
+    pub fn list_distinct_results(&self) -> impl Iterator<Item = &ProbeResult> {
         let mut probes = Vec::from_iter(&self.probes);
         probes.sort_by_key(|probe| probe.sample_number);
-        probes.iter().map(|probe| probe.measurement).collect()
+        (self.retired_results.iter().map(|(_, result)| result))
+            .chain(probes.into_iter().map(|probe| &probe.result))
     }
 
-    /// Lists the samples, oldest first. A frequent query occurs several times.
-    pub fn list_traffic_measurements(&self) -> Vec<WeightedMeasurement> {
+    /// Lists the samples with their weights, oldest first. A frequent query occurs several times.
+    pub fn list_traffic(&self) -> Vec<(&ProbeResult, u64)> {
         let probes = self.probes.iter();
-        let measurements: HashMap<_, _> =
-            (probes.map(|probe| (probe.vector_hash, probe.measurement))).collect();
+        let results: HashMap<_, _> =
+            (probes.map(|probe| (probe.query_hash, &probe.result))).collect();
         (self.samples.iter())
-            .filter_map(|(vector_hash, weight)| Some((*measurements.get(vector_hash)?, *weight)))
+            .filter_map(|(query_hash, weight)| Some((*results.get(query_hash)?, *weight)))
             .collect()
     }
-}
 
-fn compute_vector_hash(vector: &[u8]) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    vector.hash(&mut hasher);
-    hasher.finish()
+    /// Lists each measured query with the number of its samples.
+    pub fn count_samples(&self) -> impl Iterator<Item = (&QueryProbe, usize)> {
+        let mut counts = HashMap::<u64, usize>::new();
+        for &(query_hash, _) in &self.samples {
+            *counts.entry(query_hash).or_default() += 1;
+        }
+        (self.probes.iter()).filter_map(move |probe| Some((probe, *counts.get(&probe.query_hash)?)))
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::measurement::Measurement;
     use rand::SeedableRng;
 
     /// Measures all due queries, and returns the number of measurements.
     fn measure_queries(window: &mut QueryWindow, digest: u64) -> usize {
         let (counts, mut measurement_count) = (Default::default(), 0);
-        while window.measure_due_query(GraphVersion { digest, counts }, |vector| {
+        while window.measure_due_query(GraphVersion { digest, counts }, |query| {
             measurement_count += 1;
-            Some(Measurement {
-                distance: vector.len() as f32,
-                ..Measurement::default()
+            Some(ProbeResult {
+                measurements: [Measurement::without_misses(10, query.len() as f32); 2],
+                missed_nodes: Vec::new(),
+                vector_hash: 0,
+                sketch: Default::default(),
             })
         }) {}
         measurement_count
@@ -157,8 +178,8 @@ mod tests {
         assert_eq!(measurement_count, 3001);
         assert_eq!(measure_queries(&mut window, 1), WINDOW_LENGTH);
         let mut weights = [0, 0];
-        for (measurement, weight) in window.list_traffic_measurements() {
-            weights[usize::from(measurement.distance == 1.0)] += weight;
+        for (result, weight) in window.list_traffic() {
+            weights[usize::from(result.measurements[0].distance == 1.0)] += weight;
         }
         assert_eq!(weights, [512, 3 * 512]);
     }
@@ -170,7 +191,7 @@ mod tests {
             window.add_sample(number.to_le_bytes().to_vec(), 2, &mut random);
         }
         assert_eq!(measure_queries(&mut window, 0), WINDOW_LENGTH);
-        let traffic = window.list_traffic_measurements();
+        let traffic = window.list_traffic();
         assert_eq!(
             traffic.iter().map(|(_, weight)| weight).sum::<u64>(),
             10_000

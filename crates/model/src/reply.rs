@@ -84,4 +84,5 @@ pub struct VectorFieldInfo {
     /// Calibrated search effort, or `None` while searches are exact.
     pub search_effort: Option<u32>,
     pub measured_recall: Option<f32>,
+    pub measured_recall_at_100: Option<f32>,
 }

@@ -40,6 +40,7 @@ use finalize::GraphInputs;
 use memory::{MemoryEstimator, MemoryUse};
 use record_size::{MAX_RECORD_BYTES, check_record_bytes};
 use std::mem::take;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use sweep::Sweep;
 use vecgraft_model::*;
@@ -77,7 +78,7 @@ pub enum Maintenance {
     },
     /// Makes this node's graph the shared one. Planning a transaction on a local graph implies it.
     BeginGraphEpoch,
-    Calibration(Calibration),
+    Calibration(Arc<Calibration>),
 }
 
 pub struct PlannedBatch {
@@ -489,7 +490,7 @@ impl BatchPlan<'_> {
                         && table.calibration.as_ref() != Some(calibration)
                 });
                 if let Some(table_index) = table_index {
-                    self.edit_catalog().tables[table_index].calibration = Some(*calibration);
+                    self.edit_catalog().tables[table_index].calibration = Some(calibration.clone());
                 }
             }
         }

@@ -3,7 +3,7 @@
 use crate::exact::NearestCollector;
 use crate::nearest::NearestQuery;
 use crate::pinned_matches::PinnedMatches;
-use crate::plan::SearchPlan;
+use crate::plan::{SearchPlan, VectorClause};
 use crate::range::RangeMatches;
 use crate::source::ClauseSource;
 use crate::view::PartitionReader;
@@ -47,6 +47,29 @@ impl NodeFilter for MatchFilter<'_, '_> {
 }
 
 impl Search<'_> {
+    /// Keeps those of the live `nodes` that match the filter.
+    pub(crate) fn retain_matches(
+        &mut self,
+        clause: &VectorClause,
+        nodes: &mut Vec<NodeId>,
+    ) -> Result<(), Interruption> {
+        if self.plan.filter.matches_all_documents() {
+            return Ok(());
+        }
+        let pinned = self.pin_matches(clause.table.id);
+        let mut filter = MatchFilter {
+            store: self.store,
+            plan: self.plan,
+            ranges: &self.ranges,
+            source: &ClauseSource::new(self.store, self.undo, clause),
+            pinned,
+            unfiltered_nodes: Vec::new(),
+            interruption: None,
+        };
+        filter.retain_nodes(nodes);
+        filter.interruption.map_or(Ok(()), Err)
+    }
+
     /// Returns fewer than `result_count` neighbors only if no more match.
     pub(crate) fn find_nearest_matches(
         &mut self,

@@ -11,6 +11,7 @@
 
 mod exact;
 mod filtered;
+mod missed_nodes;
 mod nearest;
 mod order;
 mod pinned_matches;
@@ -37,6 +38,7 @@ use vecgraft_graph::{Graph, Neighbor, PinnedGraph, SearchScratch};
 use vecgraft_model::{NodeId, SearchRequest, SearchResponse};
 use vecgraft_state::Store;
 use vecgraft_state::catalog::{Catalog, IndexEntry};
+use vecgraft_state::effort::EffortLevels;
 use vecgraft_state::keyspace::DocumentId;
 use vecgraft_state::pin::{Pin, ReadError, UndoReader};
 use vecgraft_state::pinned_index::PinnedIndex;
@@ -56,6 +58,8 @@ pub struct SearchContext {
     pub rejects_long_search: bool,
     /// Whether a filtered `KNN` search scans its matches instead of traversing, as a ground truth.
     pub scans_matches: bool,
+    /// Replaces the calibration of `KNN` searches, which are then not sampled.
+    pub fixed_levels: Option<EffortLevels>,
     /// The estimate by which the last filtered `KNN` search chose between a traversal and a scan.
     pub estimated_match_count: Option<f64>,
     /// Whether the searches are left out of `list_work_totals`.

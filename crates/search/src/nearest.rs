@@ -6,7 +6,8 @@ use crate::resolve::Proposal;
 use crate::source::ClauseSource;
 use crate::{Hit, Interruption, Search, SearchContext};
 use vecgraft_graph::{Graph, Neighbor, SearchQuery};
-use vecgraft_model::{CommandError, KnnClause};
+use vecgraft_model::{CommandError, Filter, KnnClause};
+use vecgraft_state::effort::{SearchKind, plan_traversal};
 
 /// Above this many slots per live node, listing the documents is cheaper than reading all labels.
 const MAX_SCANNED_SLOTS_PER_NODE: u32 = 32;
@@ -48,9 +49,13 @@ impl Search<'_> {
         let (graph, live_count) = self.load_graph(clause).ok_or(Interruption::Restart)?;
         let result_count = self.attempt.add_spare_hits(knn.neighbor_count);
         let pinned = self.find_pinned_graph(clause);
-        let traversal = clause.effort_model.plan_traversal(
+        let kind = SearchKind::new(self.request.filter != Filter::All, knn.neighbor_count);
+        let levels = (self.context.fixed_levels)
+            .or_else(|| clause.effort_model.find_levels(table, &clause.vector, kind));
+        let traversal = plan_traversal(
             table,
             live_count,
+            levels,
             &clause.vector,
             result_count,
             Some(knn),
@@ -76,9 +81,13 @@ impl Search<'_> {
         } else {
             self.find_nearest_matches(query, &mut neighbors)?;
         }
+        let is_calibrated = knn.ef_runtime.is_none() && self.context.fixed_levels.is_none();
+        if is_calibrated && traversal.is_some() {
+            self.add_missed_nodes(query, &mut neighbors)?;
+        }
         // A search that is restarted, or repeated on a pool thread, counts once.
         // A `VECTOR_RANGE` term is sampled by itself.
-        if knn.ef_runtime.is_none() && self.attempt.spare_factor == 0 && self.ranges.is_empty() {
+        if is_calibrated && self.attempt.spare_factor == 0 && self.ranges.is_empty() {
             (self.store.query_sampler).offer_query(table, &clause.vector, &self.request.filter);
         }
         for neighbor in &neighbors {

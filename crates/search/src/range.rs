@@ -10,6 +10,7 @@ use vecgraft_distance::compute_max_distance;
 use vecgraft_filter::RangeClause;
 use vecgraft_graph::{Neighbor, SearchQuery};
 use vecgraft_model::{CommandError, Filter, TableId};
+use vecgraft_state::effort::{EffortLevels, MEASURED_NEIGHBOR_COUNTS, SearchKind, plan_traversal};
 use vecgraft_state::keyspace::DocumentId;
 use vecgraft_state::pin::ReadError;
 use vecgraft_state::search_cost::compute_traversal_budget;
@@ -108,10 +109,15 @@ impl Search<'_> {
             return self.measure_all_nodes(clause, visit);
         };
         (self.store.query_sampler).offer_query(table, &clause.vector, &Filter::All);
+        let levels = (MEASURED_NEIGHBOR_COUNTS.into_iter())
+            .map(|neighbor_count| SearchKind::new(false, neighbor_count))
+            .filter_map(|kind| clause.effort_model.find_levels(table, &clause.vector, kind))
+            .reduce(EffortLevels::raise_to);
         let plan_query = |result_count| {
-            (clause.effort_model).plan_traversal(
+            plan_traversal(
                 table,
                 live_count,
+                levels,
                 &clause.vector,
                 result_count,
                 None,

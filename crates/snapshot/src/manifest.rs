@@ -275,7 +275,8 @@ impl Manifest {
             // Version 1 also lacks the last two fields.
             1 => decode_old_version::<vecgraft_state::version_1::Catalog>(body, &[0, 0]),
             2 => decode_old_version::<vecgraft_state::version_2::Catalog>(body, &[]),
-            3 | FORMAT_VERSION => postcard::from_bytes(body),
+            3 => decode_old_version::<vecgraft_state::version_3::Catalog>(body, &[]),
+            FORMAT_VERSION => postcard::from_bytes(body),
             _ => {
                 return Err(SnapshotError::UnsupportedVersion {
                     expected: FORMAT_VERSION,

@@ -56,7 +56,7 @@ pub struct TableEntry {
     /// False once the index is dropped. The table then has no graph, takes only the vectors of a
     /// sparse table without an index, and is removed when no document refers to it.
     pub is_indexed: bool,
-    pub calibration: Option<Calibration>,
+    pub calibration: Option<Arc<Calibration>>,
 }
 
 /// A `FT.DROPINDEX … DD` whose documents no longer exist for clients but may still be stored.
@@ -263,6 +263,7 @@ impl Catalog {
         let catalog = match format_version {
             1 => postcard::from_bytes::<crate::version_1::Catalog>(bytes).map(Self::from),
             2 => postcard::from_bytes::<crate::version_2::Catalog>(bytes).map(Self::from),
+            3 => postcard::from_bytes::<crate::version_3::Catalog>(bytes).map(Self::from),
             _ => postcard::from_bytes(bytes),
         };
         let catalog = catalog.map_err(|error| error.to_string())?;

@@ -2,6 +2,7 @@
 
 use crate::catalog::Catalog;
 use crate::document::Document;
+use crate::effort::MEASURED_NEIGHBOR_COUNTS;
 use crate::overlay::Overlay;
 use hashbrown::HashMap;
 use vecgraft_model::{CommandError, FieldDefinition, IndexInfo, TableId, VectorFieldInfo};
@@ -49,10 +50,13 @@ pub fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo,
         let graph = state
             .find_table(table_id)
             .and_then(|table| table.graph.load_full());
-        let (search_effort, measured_recall) = match graph {
-            Some(_) => state.describe_calibration(table_id),
+        let [
+            (search_effort, measured_recall),
+            (_, measured_recall_at_100),
+        ] = MEASURED_NEIGHBOR_COUNTS.map(|neighbor_count| match graph {
+            Some(_) => state.describe_calibration(table_id, neighbor_count),
             None => (None, None),
-        };
+        });
         let has_graph_work = graph
             .as_ref()
             .is_some_and(|graph| graph.has_background_work());
@@ -70,6 +74,7 @@ pub fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo,
             has_background_work: has_graph_work || expired_count > 0,
             search_effort,
             measured_recall,
+            measured_recall_at_100,
         })
     };
     Ok(IndexInfo {

@@ -38,6 +38,7 @@ pub mod varint;
 pub mod verify;
 pub mod version_1;
 pub mod version_2;
+pub mod version_3;
 
 pub use apply::{ApplyError, ApplyOutcome};
 pub use local_graph::Rebuild;

@@ -5,6 +5,7 @@
 //! or on the node, so all nodes give the same answer.
 
 use crate::Store;
+use crate::effort::{SearchKind, plan_traversal};
 use crate::store::State;
 use crate::table::Table;
 use vecgraft_filter::{FilterIndex, find_field_index};
@@ -120,9 +121,11 @@ impl Store {
 
 fn estimate_knn_bytes(state: &State, table: &Table, knn: &KnnClause) -> u64 {
     let (live_count, model) = (table.count_live_nodes(), state.get_effort_model(table));
-    let traversal = model.plan_traversal(
+    let kind = SearchKind::new(false, knn.neighbor_count);
+    let traversal = plan_traversal(
         table,
         live_count,
+        model.find_levels(table, &[], kind),
         &knn.vector,
         knn.neighbor_count,
         Some(knn),

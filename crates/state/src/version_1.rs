@@ -159,7 +159,7 @@ impl From<TableEntry> for catalog::TableEntry {
             id: old.id,
             options: old.options.into(),
             is_indexed: old.is_indexed,
-            calibration: old.calibration.map(Into::into),
+            calibration: old.calibration.map(|old| Arc::new(old.into())),
         }
     }
 }
@@ -167,6 +167,7 @@ impl From<TableEntry> for catalog::TableEntry {
 impl From<Calibration> for effort::Calibration {
     fn from(old: Calibration) -> Self {
         let slack = old.effort.map(|word| (word >> 16) as f32 / 1000.0);
-        Self::from_slack(old.table_id, slack, old.measured_recall)
+        let levels = effort::EffortLevels::from_slack(slack);
+        Self::from_levels(old.table_id, levels, old.measured_recall, 0)
     }
 }

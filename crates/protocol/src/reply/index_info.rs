@@ -182,5 +182,9 @@ fn build_vector_statistics(field: &VectorFieldInfo) -> Reply {
             "measured_recall",
             field.measured_recall.map_or(Reply::Nil, build_text),
         ),
+        (
+            "measured_recall_at_100",
+            field.measured_recall_at_100.map_or(Reply::Nil, build_text),
+        ),
     ])
 }

@@ -244,8 +244,13 @@ fn write_index_metrics(text: &mut MetricsText, indexes: &[IndexInfo]) {
     );
     write_gauge(
         "measured_recall",
-        "Recall against exact search at the calibrated effort.",
+        "Recall@10 against exact search at the calibrated effort.",
         |field| Some(field.measured_recall?.to_string()),
+    );
+    write_gauge(
+        "measured_recall_at_100",
+        "Recall@100 against exact search at the calibrated effort.",
+        |field| Some(field.measured_recall_at_100?.to_string()),
     );
     write_gauge("search_effort", "Calibrated search effort.", |field| {
         Some(field.search_effort?.to_string())

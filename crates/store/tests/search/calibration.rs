@@ -4,7 +4,9 @@ use crate::fixture::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::ops::Range;
+use std::sync::Arc;
 use vecgraft_model::*;
+use vecgraft_state::effort::{EffortLevels, SearchKind};
 use vecgraft_store::{Calibration, Maintenance};
 use vecgraft_vectors::StorageConfig;
 
@@ -91,6 +93,41 @@ fn report_the_recall_of_traffic_with_a_frequent_query() {
 }
 
 #[test]
+fn repair_a_frequent_query_at_no_cost_to_the_others() {
+    let mut fixture = create_fixture(15_000, 0.9);
+    fixture.commit_calibration();
+    let queries = generate_queries(300);
+    for query in &queries {
+        measure_recall(&fixture, query);
+    }
+    fixture.commit_due_calibrations();
+    let search_effort = fixture.get_vector_info().search_effort;
+    let is_hard = |query: &&Vec<f32>| measure_recall(&fixture, query) <= 0.8;
+    let hard_query = queries.iter().find(is_hard).unwrap();
+    for _ in 0..1000 {
+        measure_recall(&fixture, hard_query);
+    }
+    fixture.commit_calibration();
+    assert_eq!(measure_recall(&fixture, hard_query), 1.0);
+    assert_eq!(fixture.get_vector_info().search_effort, search_effort);
+
+    // A replicated neighbor is a hit only while it matches and exists.
+    let search_keys = |fixture: &Fixture, filter| {
+        let request = create_knn_request(filter, hard_query, 10, None);
+        list_keys(&fixture.search(&request).unwrap())
+    };
+    let filter = Filter::Tag {
+        attribute: "t".into(),
+        tags: vec!["absent".into()],
+    };
+    assert!(search_keys(&fixture, filter).is_empty());
+    let keys = search_keys(&fixture, Filter::All);
+    fixture.commit_writes(keys.iter().map(|key| create_delete(key)));
+    let later_keys = search_keys(&fixture, Filter::All);
+    assert!(later_keys.len() == 10 && later_keys.iter().all(|key| !keys.contains(key)));
+}
+
+#[test]
 fn report_the_recall_of_filtered_traffic() {
     let mut fixture = create_fixture(15_000, LOW_TARGET_RECALL);
     let add_tag = |number| create_write(&format!("d:{number}"), [("t", "rare".into())]);
@@ -157,11 +194,13 @@ fn measure_a_level_that_a_scan_replaces_until_the_table_grows() {
 fn follow_a_later_raise_of_the_primary_on_a_rebuilt_graph() {
     let mut fixture = create_fixture(2000, LOW_TARGET_RECALL);
     let table = fixture.store.state.read().tables[0].clone();
-    let create_calibration = |level| Calibration {
-        table_id: table.id,
-        level,
-        measured_recall: 1.0,
-        query_count: 0,
+    let create_calibration = |level| {
+        Arc::new(Calibration::from_levels(
+            table.id,
+            EffortLevels::from_level(level),
+            1.0,
+            0,
+        ))
     };
     for (primary_level, expected_level) in [(2, 4), (6, 6)] {
         let maintenance = Maintenance::Calibration(create_calibration(primary_level));
@@ -170,6 +209,9 @@ fn follow_a_later_raise_of_the_primary_on_a_rebuilt_graph() {
         assert!(!fixture.store.holds_shared_graph());
         fixture.store.apply_local_calibration(create_calibration(4));
         let model = fixture.store.state.read().get_effort_model(&table);
-        assert_eq!(model.get_level(LOW_TARGET_RECALL), Some(expected_level));
+        assert_eq!(
+            model.find_levels(&table, &[], SearchKind::default()),
+            Some(EffortLevels::from_level(expected_level))
+        );
     }
 }

@@ -1,0 +1,92 @@
+//! Turns all measurements of a table into its next calibration.
+
+use crate::frequent_queries::{has_nodes, select_frequent_queries};
+use crate::measurement::Measurement;
+use crate::query_window::QueryWindow;
+use crate::selection::Evidence;
+use vecgraft_model::TableId;
+use vecgraft_state::effort::*;
+
+/// A change of `measured_recall` alone is published only if it exceeds this, about a standard error.
+const RECALL_TOLERANCE: f32 = 0.003;
+
+pub(crate) struct TableEvidence<'a> {
+    pub table_id: TableId,
+    pub target_recall: f32,
+    pub stored: Vec<[Measurement; 2]>,
+    /// The unfiltered queries and the filtered ones.
+    pub windows: &'a [QueryWindow; 2],
+    pub precedes_mass_delete: bool,
+}
+
+impl TableEvidence<'_> {
+    /// Returns the calibration that should replace `current`, if any. On a rebuilt graph, `shared` is
+    /// the primary's.
+    pub fn select_calibration(
+        &self,
+        current: Option<&Calibration>,
+        shared: Option<&Calibration>,
+    ) -> Option<Calibration> {
+        let current_queries = current.map_or(&[][..], |current| &current.frequent_queries);
+        let frequent_queries =
+            select_frequent_queries(self.windows, current_queries, self.target_recall);
+        let mut efforts: [[KindEffort; 2]; 2] = Default::default();
+        for (count_index, &neighbor_count) in MEASURED_NEIGHBOR_COUNTS.iter().enumerate() {
+            for is_filtered in [false, true] {
+                let kind = SearchKind::new(is_filtered, neighbor_count);
+                let mut effort = (self.collect_evidence(kind, &frequent_queries, shared))
+                    .select_effort(current.map(|current| current.get_effort(kind)))?;
+                if is_filtered && usize::from(effort.query_count) < MIN_MEASUREMENT_COUNT {
+                    effort.levels = effort.levels.raise_to(efforts[0][count_index].levels);
+                }
+                efforts[usize::from(is_filtered)][count_index] = effort;
+            }
+        }
+        let is_unchanged = current.is_some_and(|current| {
+            let mut pairs = (current.efforts.as_flattened().iter()).zip(efforts.as_flattened());
+            current.frequent_queries == frequent_queries
+                && pairs.all(|(old, new)| is_equivalent(old, new))
+        });
+        (!is_unchanged).then_some(Calibration {
+            table_id: self.table_id,
+            efforts,
+            frequent_queries,
+        })
+    }
+
+    fn collect_evidence(
+        &self,
+        kind: SearchKind,
+        frequent_queries: &[FrequentQuery],
+        shared: Option<&Calibration>,
+    ) -> Evidence<'_> {
+        let (window, index) = (
+            &self.windows[usize::from(kind.is_filtered)],
+            kind.count_index,
+        );
+        let traffic = window.list_traffic().into_iter().map(|(result, weight)| {
+            let mut measurement = result.measurements[index];
+            if has_nodes(frequent_queries, result.vector_hash, &result.missed_nodes) {
+                measurement.miss_counts = Default::default();
+            }
+            (measurement, &result.sketch, weight)
+        });
+        Evidence {
+            target_recall: self.target_recall,
+            stored: self.stored.iter().map(|pair| pair[index]).collect(),
+            queries: (window.list_distinct_results())
+                .map(|result| (result.measurements[index], &result.sketch))
+                .collect(),
+            traffic: traffic.collect(),
+            precedes_mass_delete: self.precedes_mass_delete,
+            shared_levels: shared.map(|shared| shared.get_effort(kind).levels),
+        }
+    }
+}
+
+fn is_equivalent(old: &KindEffort, new: &KindEffort) -> bool {
+    (old.levels, &old.hard_topics) == (new.levels, &new.hard_topics)
+        && (old.measured_recall - new.measured_recall).abs() <= RECALL_TOLERANCE
+        && usize::from(new.query_count)
+            < MIN_MEASUREMENT_COUNT.max(2 * usize::from(old.query_count))
+}

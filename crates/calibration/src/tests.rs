@@ -1,0 +1,266 @@
+//! Which effort follows from which measurements.
+
+use crate::measurement::Measurement;
+use crate::selection::*;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use std::sync::LazyLock;
+use vecgraft_model::Metric;
+use vecgraft_state::effort::*;
+
+const TARGET_RECALL: f32 = 0.97;
+const MIN_LEVEL: u8 = 6;
+
+/// Unrelated queries, one for each index.
+static SKETCHES: LazyLock<Vec<QuerySketch>> = LazyLock::new(|| generate_sketches(4096, 0.0));
+
+fn generate_sketches(count: usize, offset: f32) -> Vec<QuerySketch> {
+    let mut random = SmallRng::seed_from_u64(count as u64);
+    let generate_sketch = |_| {
+        let values = [0; 64].map(|_| offset + random.random_range(-1.0..1.0));
+        QuerySketch::from_values(Metric::L2, &values)
+    };
+    (0..count).map(generate_sketch).collect()
+}
+
+/// Each measurement misses two neighbors while the beam is below `needed_level`.
+fn create_measurements(count: usize, needed_level: usize, distance: f32) -> Vec<Measurement> {
+    let mut measurement = Measurement::without_misses(10, distance);
+    measurement.miss_counts[0][..needed_level].fill(2);
+    vec![measurement; count]
+}
+
+fn create_effort(level: u8, query_count: u16) -> KindEffort {
+    KindEffort {
+        levels: EffortLevels::from_level(level),
+        hard_topics: Vec::new(),
+        measured_recall: 0.98,
+        query_count,
+    }
+}
+
+fn create_evidence<'a>(stored: &[Measurement], queries: &[Measurement]) -> Evidence<'a> {
+    let queries = Vec::from_iter(queries.iter().copied().zip(&*SKETCHES));
+    Evidence {
+        target_recall: TARGET_RECALL,
+        stored: stored.to_vec(),
+        traffic: queries.iter().map(|query| (query.0, query.1, 1)).collect(),
+        queries,
+        precedes_mass_delete: false,
+        shared_levels: None,
+    }
+}
+
+/// Returns the beam level after one selection, and checks that a second one changes nothing.
+/// `current` is a level and its query count.
+fn select_level(
+    current: Option<(u8, u16)>,
+    stored: &[Measurement],
+    queries: &[Measurement],
+) -> Option<u8> {
+    let current = current.map(|(level, query_count)| create_effort(level, query_count));
+    let effort = create_evidence(stored, queries).select_effort(current.as_ref());
+    let next_effort = create_evidence(stored, queries).select_effort(effort.as_ref());
+    assert_eq!(next_effort, effort);
+    Some(effort?.levels.beam)
+}
+
+#[test]
+fn keep_the_level_of_the_target_when_all_measurements_are_easy() {
+    let easy = create_measurements(512, 0, 0.0);
+    assert_eq!(select_level(Some((10, 0)), &easy, &easy), Some(MIN_LEVEL));
+}
+
+#[test]
+fn start_above_the_level_of_the_target_until_queries_are_sampled() {
+    let easy = create_measurements(512, 0, 0.0);
+    let start_level = MIN_LEVEL + START_LEVEL_MARGIN;
+    assert_eq!(select_level(None, &easy[..99], &[]), None);
+    assert_eq!(select_level(None, &easy, &easy[..99]), Some(start_level));
+    let hard = create_measurements(512, 12, 0.0);
+    assert_eq!(select_level(None, &hard, &[]), Some(12));
+}
+
+#[test]
+fn lower_the_level_only_with_as_many_queries_as_it_rests_on() {
+    let (easy, current) = (create_measurements(512, 0, 0.0), Some((10, 512)));
+    for query_count in [0, 20, 511] {
+        assert_eq!(select_level(current, &easy, &easy[..query_count]), Some(10));
+    }
+    assert!(select_level(current, &easy, &easy) < Some(10));
+    let hard = create_measurements(32, 12, 0.0);
+    assert_eq!(select_level(current, &easy, &hard), Some(12));
+}
+
+#[test]
+fn raise_the_level_for_a_distant_or_recent_minority_that_the_mean_hides() {
+    let easy = create_measurements(1000, 0, 0.0);
+    let (mut with_distant, mut with_recent) = (easy.clone(), easy.clone());
+    for index in (0..1000).step_by(20) {
+        with_distant[index] = create_measurements(1, 9, 1.0)[0];
+    }
+    with_recent.extend(create_measurements(24, 9, 0.0));
+    let current = Some((MIN_LEVEL, 1000));
+    assert_eq!(select_level(current, &easy, &with_distant), Some(9));
+    assert_eq!(
+        select_level(current, &with_distant, &easy),
+        Some(9 - HIDDEN_NODE_LEVEL_COST)
+    );
+    assert_eq!(select_level(current, &easy, &with_recent), Some(9));
+}
+
+#[test]
+fn raise_the_level_until_a_mass_delete_is_measured() {
+    let easy = create_measurements(512, 0, 0.0);
+    for (level, expected_level) in [(MIN_LEVEL, MIN_LEVEL + MASS_DELETE_LEVEL_MARGIN), (12, 12)] {
+        let evidence = Evidence {
+            precedes_mass_delete: true,
+            ..create_evidence(&easy, &easy)
+        };
+        let effort = evidence.select_effort(Some(&create_effort(level, 512)));
+        assert_eq!(effort.unwrap().levels.beam, expected_level);
+    }
+}
+
+#[test]
+fn follow_the_primary_on_a_rebuilt_graph_unless_measurements_contradict_it() {
+    let [easy, hard] = [0, 9].map(|level| create_measurements(200, level, 0.0));
+    for (queries, expected_level) in [(&easy[..0], 0), (&easy, 0), (&hard, 9)] {
+        let evidence = Evidence {
+            shared_levels: Some(EffortLevels::from_level(MIN_LEVEL)),
+            ..create_evidence(&easy, queries)
+        };
+        let effort = evidence.select_effort(None).unwrap();
+        assert_eq!(effort.levels.beam, expected_level);
+    }
+}
+
+#[test]
+fn raise_the_level_for_a_minority_whose_queries_miss_all_or_nothing() {
+    let easy = create_measurements(1024, 0, 0.0);
+    // The group has recall 0.875, and lies among the others or beyond them.
+    for group_distance in [500.5, 2000.0] {
+        let mut queries = easy.clone();
+        for (index, query) in queries.iter_mut().enumerate() {
+            query.distance = index as f32;
+            if index % 32 == 0 {
+                query.distance = group_distance;
+            }
+            if index % 256 == 0 {
+                query.miss_counts[0][..9].fill(10);
+            }
+        }
+        let level = select_level(Some((MIN_LEVEL, 1024)), &easy, &queries);
+        assert_eq!(level, Some(9));
+    }
+}
+
+#[test]
+fn weigh_queries_by_their_frequency() {
+    let easy = create_measurements(1000, 0, 0.0);
+    let hard = create_measurements(1, 9, 0.0)[0];
+    // Every eighth sample is the hard query. With equal weights the mean is 0.975.
+    for (hard_weight, expected_level, expected_recall) in [(1, MIN_LEVEL, 0.975), (5, 9, 1.0)] {
+        let mut evidence = create_evidence(&easy, &easy);
+        evidence.queries.push((hard, &SKETCHES[1000]));
+        for sample in evidence.traffic.iter_mut().step_by(8) {
+            *sample = (hard, &SKETCHES[1000], hard_weight);
+        }
+        let effort = evidence.select_effort(Some(&create_effort(MIN_LEVEL, 1001)));
+        let effort = effort.unwrap();
+        assert_eq!(effort.levels.beam, expected_level);
+        assert!((effort.measured_recall - expected_recall).abs() < 1e-6);
+    }
+}
+
+#[test]
+fn keep_the_level_of_a_few_frequent_queries_after_a_failover() {
+    let easy = create_measurements(512, 0, 0.0);
+    assert_eq!(select_level(Some((10, 16)), &easy, &[]), Some(10));
+    let mut evidence = create_evidence(&easy, &easy[..16]);
+    evidence.traffic.extend_from_within(..);
+    let effort = evidence.select_effort(Some(&create_effort(10, 16)));
+    assert_eq!(effort.unwrap().levels.beam, 10);
+}
+
+#[test]
+fn keep_the_level_that_the_stored_vectors_need_while_the_queries_are_easy() {
+    let easy = create_measurements(512, 0, 0.0);
+    let mut stored = easy.clone();
+    // The recall is 0.95, so no group falls short.
+    for measurement in stored.iter_mut().step_by(2) {
+        measurement.miss_counts[0][..9].fill(1);
+    }
+    assert_eq!(select_level(Some((10, 512)), &stored, &easy), Some(9));
+}
+
+#[test]
+fn ignore_one_query_that_no_level_answers() {
+    let easy = create_measurements(512, 0, 0.0);
+    let mut queries = easy.clone();
+    queries[511].miss_counts.as_flattened_mut().fill(10);
+    let level = select_level(Some((MIN_LEVEL, 512)), &easy, &queries);
+    assert_eq!(level, Some(MIN_LEVEL));
+}
+
+#[test]
+fn raise_only_the_budget_that_a_minority_exhausts() {
+    let easy = create_measurements(1024, 0, 0.0);
+    for (limit_index, needed_level) in [(1, 10), (2, 12), (2, EXACT_LEVEL)] {
+        let mut queries = easy.clone();
+        for query in queries.iter_mut().step_by(20) {
+            query.miss_counts[limit_index][..needed_level.into()].fill(9);
+        }
+        let effort = create_evidence(&easy, &queries)
+            .select_effort(None)
+            .unwrap();
+        let mut expected_levels = [MIN_LEVEL; 3];
+        expected_levels[limit_index] = needed_level;
+        assert_eq!(effort.levels.to_array(), expected_levels);
+        let effort = create_evidence(&easy, &easy).select_effort(Some(&effort));
+        assert_eq!(effort.unwrap().levels.to_array(), [MIN_LEVEL; 3]);
+    }
+}
+
+#[test]
+fn raise_the_level_only_within_a_hard_topic() {
+    let (easy, hard) = (
+        create_measurements(1024, 0, 0.0),
+        create_measurements(1, 11, 1.0)[0],
+    );
+    let topic_sketches = generate_sketches(1024, 1.0);
+    let mut evidence = create_evidence(&easy, &easy);
+    for index in (0..1024).step_by(20) {
+        evidence.queries[index] = (hard, &topic_sketches[index]);
+        evidence.traffic[index] = (hard, &topic_sketches[index], 1);
+    }
+    let effort = evidence.select_effort(None).unwrap();
+    let count_raised_queries = |sketches: &[QuerySketch]| {
+        let levels = (sketches.iter()).map(|sketch| effort.find_levels(|| *sketch));
+        levels.filter(|levels| levels.beam == 11).count()
+    };
+    assert_eq!(effort.levels.beam, MIN_LEVEL);
+    assert!(count_raised_queries(&topic_sketches) > 970);
+    assert!(count_raised_queries(&SKETCHES[1024..2048]) < 30);
+    // The topic outlasts a failover, and ends with its queries.
+    for (queries, expected_count) in [(&easy[..500], 1), (&easy, 0)] {
+        let effort = create_evidence(&easy, queries).select_effort(Some(&effort));
+        assert_eq!(effort.unwrap().hard_topics.len(), expected_count);
+    }
+}
+
+#[test]
+fn rarely_find_a_topic_in_uniform_traffic() {
+    let mut random = SmallRng::seed_from_u64(0);
+    let has_topic = |_: &u32| {
+        let mut queries = create_measurements(1024, 0, 0.0);
+        for query in &mut queries {
+            let miss_count = (random.random::<f32>().powi(40) * 11.0) as u8;
+            query.miss_counts[0][..9].fill(miss_count);
+        }
+        let effort = create_evidence(&[], &queries).select_effort(None);
+        !effort.unwrap().hard_topics.is_empty()
+    };
+    let window_count = (0..40).filter(has_topic).count();
+    assert!(window_count <= 4, "{window_count} of 40 windows");
+}

@@ -1,0 +1,102 @@
+//! The table of effort levels, and the search that a choice of levels stands for.
+
+use crate::table::Table;
+use serde::{Deserialize, Serialize};
+use vecgraft_graph::SearchQuery;
+
+/// The K to which the values of `EFFORT_LEVELS` apply.
+const BASE_NEIGHBOR_COUNT: usize = 10;
+
+/// For each effort level: the highest `TARGET_RECALL` that may use it, the beam width and the slack.
+/// At that recall the slack is the least with which the hardest measured groups of queries reach
+/// their target: see `journal/calibration.md`. A level costs about a third more than the one before
+/// it. Calibrations store indexes into this table.
+const EFFORT_LEVELS: [(f32, u32, f32); 14] = [
+    (0.8, 32, 0.12),
+    (0.85, 32, 0.15),
+    (0.9, 32, 0.18),
+    (0.93, 40, 0.2),
+    (0.95, 48, 0.22),
+    (0.96, 56, 0.24),
+    (0.97, 64, 0.26),
+    (0.977, 80, 0.28),
+    (0.983, 100, 0.3),
+    (0.99, 144, 0.33),
+    (0.994, 208, 0.36),
+    (0.997, 320, 0.4),
+    (0.999, 512, 0.45),
+    (0.9999, 1024, 0.5),
+];
+/// As a beam level, an exact search. As the level of a budget, no limit.
+pub const EXACT_LEVEL: u8 = EFFORT_LEVELS.len() as u8;
+
+/// The three limits of a search, each as a level. Neither budget is below `beam`.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+pub struct EffortLevels {
+    /// The beam width and the slack, which decide the cost of every search.
+    pub beam: u8,
+    /// The work after which a search ends although it has not converged.
+    pub budget: u8,
+    /// The work of a search whose query the codes cannot rank.
+    pub escalation: u8,
+}
+
+impl EffortLevels {
+    pub const fn from_level(level: u8) -> Self {
+        Self::from_array([level; 3])
+    }
+
+    /// Returns the least levels of a table with `target_recall`.
+    pub fn from_target_recall(target_recall: f32) -> Self {
+        Self::from_level(EFFORT_LEVELS.partition_point(|level| level.0 < target_recall) as u8)
+    }
+
+    /// Converts a result of format version 1. `slack` is `None` for exact searches.
+    pub(crate) fn from_slack(slack: Option<f32>) -> Self {
+        let count_lower_levels = |slack| EFFORT_LEVELS.partition_point(|level| level.2 < slack);
+        Self::from_level(slack.map_or(EXACT_LEVEL, |slack| count_lower_levels(slack) as u8))
+    }
+
+    pub const fn from_array([beam, budget, escalation]: [u8; 3]) -> Self {
+        Self {
+            beam,
+            budget,
+            escalation,
+        }
+    }
+
+    /// A limit precedes those that fewer searches reach.
+    pub fn to_array(self) -> [u8; 3] {
+        [self.beam, self.budget, self.escalation]
+    }
+
+    pub fn raise_to(self, other: Self) -> Self {
+        Self {
+            beam: self.beam.max(other.beam),
+            budget: self.budget.max(other.budget),
+            escalation: self.escalation.max(other.escalation),
+        }
+    }
+}
+
+/// Returns the traversal of `levels` for at least `result_count` results, or `None` if it is exact.
+pub fn create_level_query<'a>(
+    table: &Table,
+    levels: EffortLevels,
+    vector: &'a [u8],
+    result_count: usize,
+) -> Option<SearchQuery<'a>> {
+    let &(_, beam_width, slack) = EFFORT_LEVELS.get(usize::from(levels.beam))?;
+    let query = SearchQuery {
+        vector,
+        result_count: BASE_NEIGHBOR_COUNT,
+        effort: beam_width.max(table.options.ef_runtime.unwrap_or(0)),
+        slack,
+        ..SearchQuery::default()
+    };
+    // Fewer results get the measured search too: the slack would give them less effort.
+    Some(match result_count > BASE_NEIGHBOR_COUNT {
+        true => query.scale_to_count(result_count),
+        false => query,
+    })
+}

@@ -1,0 +1,149 @@
+//! Derives the effort of one search from `TARGET_RECALL` and the latest calibration.
+//!
+//! Invariant: no calibration lowers the effort below the level of the target. So one that is
+//! outdated, or was measured on easy queries only, does not lower the recall of other queries.
+
+mod calibration;
+mod levels;
+mod sketch;
+
+pub use calibration::*;
+pub use levels::*;
+pub use sketch::QuerySketch;
+
+use crate::Store;
+use crate::catalog::Catalog;
+use crate::local_graph::GraphMode;
+use crate::search_cost::{get_nominal_width, is_traversal_useful};
+use crate::store::State;
+use crate::table::Table;
+use std::sync::Arc;
+use vecgraft_graph::SearchQuery;
+use vecgraft_model::{KnnClause, NodeId, TableId};
+
+/// The calibrations that apply to a table on this node. A search gets the higher effort of the two.
+#[derive(Clone, Default)]
+pub struct EffortModel {
+    /// The primary's.
+    pub shared: Option<Arc<Calibration>>,
+    /// What a graph that this node has rebuilt needs beyond `shared`.
+    pub local: Option<Arc<Calibration>>,
+}
+
+impl EffortModel {
+    /// Returns the model of a node that holds the shared graph.
+    pub fn from_catalog(catalog: &Catalog, table_id: TableId) -> Self {
+        Self {
+            shared: (catalog.find_table(table_id)).and_then(|entry| entry.calibration.clone()),
+            local: None,
+        }
+    }
+
+    fn iterate_calibrations(&self) -> impl Iterator<Item = &Arc<Calibration>> {
+        self.local.iter().chain(&self.shared)
+    }
+
+    /// Returns `None` before the first calibration. An empty `vector` belongs to no hard topic.
+    pub fn find_levels(
+        &self,
+        table: &Table,
+        vector: &[u8],
+        kind: SearchKind,
+    ) -> Option<EffortLevels> {
+        let get_sketch = || QuerySketch::from_vector(&table.options, vector);
+        let levels = (self.iterate_calibrations())
+            .map(|calibration| calibration.get_effort(kind))
+            .map(|effort| match vector {
+                [] => effort.levels,
+                _ => effort.find_levels(get_sketch),
+            })
+            .reduce(EffortLevels::raise_to)?;
+        let target_recall = table.options.target_recall;
+        Some(levels.raise_to(EffortLevels::from_target_recall(target_recall)))
+    }
+
+    /// Lists the neighbors that searches for `vector` have missed. A node can occur twice.
+    pub fn iterate_missed_nodes(&self, vector: &[u8]) -> impl Iterator<Item = &NodeId> {
+        (self.iterate_calibrations())
+            .map(|calibration| &calibration.frequent_queries)
+            .filter(|queries| !queries.is_empty())
+            .flat_map(|queries| {
+                FrequentQuery::find_missed_nodes(queries, compute_vector_hash(vector))
+            })
+    }
+}
+
+/// Returns a traversal for at least `result_count` results, or `None` for an exact search.
+/// The `EF_RUNTIME` and `EPSILON` of `knn` replace `levels`.
+pub fn plan_traversal<'a>(
+    table: &Table,
+    live_count: u32,
+    levels: Option<EffortLevels>,
+    vector: &'a [u8],
+    result_count: usize,
+    knn: Option<&KnnClause>,
+) -> Option<SearchQuery<'a>> {
+    let query = match knn.and_then(|knn| Some((knn.ef_runtime?, knn.epsilon))) {
+        Some((effort, slack)) => SearchQuery {
+            vector,
+            result_count,
+            effort,
+            slack,
+            ..SearchQuery::default()
+        },
+        None => create_level_query(table, levels?, vector, result_count)?,
+    };
+    is_traversal_useful(table, live_count, get_nominal_width(&query)).then_some(query)
+}
+
+impl State {
+    #[inline]
+    pub fn get_effort_model(&self, table: &Table) -> EffortModel {
+        let is_local = self.graph_mode == GraphMode::Local;
+        EffortModel {
+            local: (is_local.then(|| table.local_calibration.load_full())).flatten(),
+            ..EffortModel::from_catalog(&self.catalog, table.id)
+        }
+    }
+
+    /// Returns the beam width of a default search for `neighbor_count` results, if it is not exact, and
+    /// the measured recall of such searches.
+    pub(crate) fn describe_calibration(
+        &self,
+        table_id: TableId,
+        neighbor_count: usize,
+    ) -> (Option<u32>, Option<f32>) {
+        let Some(table) = self.find_table(table_id) else {
+            return (None, None);
+        };
+        let model = self.get_effort_model(table);
+        let kinds = [false, true].map(|is_filtered| SearchKind::new(is_filtered, neighbor_count));
+        let (levels, live_count) = (
+            model.find_levels(table, &[], kinds[0]),
+            table.count_live_nodes(),
+        );
+        let query = plan_traversal(table, live_count, levels, &[], neighbor_count, None);
+        let Some((query, calibration)) = query.zip(model.iterate_calibrations().next()) else {
+            return (None, Some(1.0));
+        };
+        let efforts = kinds.map(|kind| calibration.get_effort(kind));
+        let recall = (efforts.iter())
+            .filter(|effort| usize::from(effort.query_count) >= MIN_MEASUREMENT_COUNT)
+            .map(|effort| effort.measured_recall)
+            .reduce(f32::min);
+        (
+            Some(get_nominal_width(&query) as u32),
+            recall.or(Some(efforts[0].measured_recall)),
+        )
+    }
+}
+
+impl Store {
+    /// Sets the calibration of a graph that this node has built itself. It is used only while
+    /// [`Store::holds_shared_graph`] is false.
+    pub fn apply_local_calibration(&self, calibration: Arc<Calibration>) {
+        if let Some(table) = self.state.read().find_table(calibration.table_id) {
+            table.local_calibration.store(Some(calibration));
+        }
+    }
+}
