@@ -57,6 +57,7 @@ product as it is.
 - [Search and insert speed](graph-traversal.md)
 - [The traversal loop at 20M: page walks, and bursts of prefetches](traversal-page-walks.md)
 - [Choosing the search effort](calibration.md)
+- [Calibration that a minority cannot make costly](stable-calibration.md)
 - [Filtered search](filtered-search.md)
 - [Convergence, links between clusters, and the recall promise measured as a whole](recall-convergence.md)
 - [Recall with placeholders, across data, metrics, shares and orders](placeholder-matrix.md)
