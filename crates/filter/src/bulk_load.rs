@@ -1,11 +1,12 @@
-//! Fills an empty segment in one pass over its documents, which lie scattered in memory.
+//! Builds a segment in one pass over its documents, which lie scattered in memory.
 
+use crate::index::FilterIndex;
 use crate::numeric_index::{NumericIndexBuilder, parse_numeric};
 use crate::segment::*;
 use crate::term_batch::TermBatch;
 use crate::term_index::TermIndex;
 use roaring::RoaringBitmap;
-use vecgraft_model::FieldDefinition;
+use vecgraft_model::{FieldDefinition, FieldKind};
 
 /// The first this many documents predict the size of a field's batch.
 const SAMPLE_DOCUMENT_COUNT: usize = 1024;
@@ -62,14 +63,14 @@ enum FieldBuilder {
 }
 
 impl FieldBuilder {
-    fn new(field: &FieldIndex) -> Self {
-        match field {
-            FieldIndex::Terms(..) => {
+    fn new(definition: &FieldDefinition, is_required: bool) -> Self {
+        match definition.kind {
+            FieldKind::Tag { .. } | FieldKind::Text => {
                 Self::Terms(Default::default(), Default::default(), Default::default())
             }
-            FieldIndex::Numeric(_) => Self::Numeric(Default::default()),
-            FieldIndex::Vector(_) => Self::Vector(Default::default()),
-            FieldIndex::RequiredVector => Self::RequiredVector,
+            FieldKind::Numeric => Self::Numeric(Default::default()),
+            FieldKind::Vector(_) if is_required => Self::RequiredVector,
+            FieldKind::Vector(_) => Self::Vector(Default::default()),
         }
     }
 
@@ -116,29 +117,29 @@ impl FieldBuilder {
                 FieldIndex::Terms(terms, present.to_bitmap(first_row))
             }
             Self::Numeric(numbers) => FieldIndex::Numeric(numbers.finish_index()),
-            Self::Vector(present) => FieldIndex::Vector(present.to_bitmap(first_row)),
+            Self::Vector(present) => FieldIndex::Rows(present.to_bitmap(first_row)),
             Self::RequiredVector => FieldIndex::RequiredVector,
         }
     }
 }
 
-impl Segment {
-    pub(crate) fn insert_documents<Document: DocumentFields>(
-        &mut self,
-        definitions: &[FieldDefinition],
+impl FilterIndex {
+    /// Indexes `documents`, several times faster than one update at a time. Their rows lie in one
+    /// segment, in any order. Pass the result to [`Self::insert_segment`].
+    pub fn build_segment<Document: DocumentFields>(
+        &self,
+        segment_index: usize,
         mut documents: Vec<(u32, Document)>,
-    ) {
-        let mut members = OffsetSet::default();
+    ) -> Segment {
+        let (definitions, mut members) = (&self.definition.fields, OffsetSet::default());
         let is_repeated =
             |(row, _): &mut (u32, Document)| !members.insert_offset(*row % SEGMENT_ROW_COUNT);
-        let repeated_documents = Vec::from_iter(documents.extract_if(.., is_repeated));
-        self.members = members.to_bitmap(self.first_row);
+        let contested_rows = (documents.extract_if(.., is_repeated).map(|(row, _)| row)).collect();
         let order = members.order_offsets(documents.iter().map(|(row, _)| row % SEGMENT_ROW_COUNT));
-        let mut builders = Vec::from_iter(
-            self.fields[..definitions.len()]
-                .iter()
-                .map(FieldBuilder::new),
-        );
+        let create_builder = |(field_index, definition)| {
+            FieldBuilder::new(definition, Some(field_index) == self.required_field_index)
+        };
+        let mut builders = Vec::from_iter(definitions.iter().enumerate().map(create_builder));
         let mut expiries = NumericIndexBuilder::default();
         for (rank, &index) in order.iter().enumerate() {
             let find_later = |distance| {
@@ -165,18 +166,13 @@ impl Segment {
         }
         drop((documents, order));
         builders.push(FieldBuilder::Numeric(expiries));
-        self.fields = Vec::from_iter(
-            builders
-                .into_iter()
-                .map(|builder| builder.finish_index(self.first_row)),
-        );
-        for (row, document) in repeated_documents {
-            let update = RowUpdate {
-                row,
-                old_document: None,
-                new_document: Some(document),
-            };
-            self.update_rows(definitions, &[update], TermUpdate::Immediate);
+        let first_row = *get_segment_rows(segment_index).start();
+        let fields = (builders.into_iter())
+            .map(|builder| builder.finish_index(first_row))
+            .chain([FieldIndex::Rows(members.to_bitmap(first_row))]);
+        Segment {
+            contested_rows,
+            ..Segment::new(segment_index, fields.collect())
         }
     }
 }

@@ -6,15 +6,35 @@ use crate::document_match::{has_term, matches_predicate};
 use crate::numeric_index::ALL_KEYS;
 use crate::predicate::{CompiledFilter, Predicate};
 use crate::reader::IndexReader;
-use crate::segment::{DocumentFields, FieldIndex, get_segment_index, get_segment_rows};
+use crate::segment::*;
 use crate::term_index::Term;
-use std::convert::Infallible;
+use roaring::RoaringBitmap;
 use vecgraft_model::IndexDefinition;
 
 /// An estimate reads at most this many segments, at about 1 µs for each term and segment.
 const MAX_ESTIMATE_SEGMENT_COUNT: usize = 16;
-/// The counts that it reads in one hold of the lock.
-const MAX_COUNTS_PER_LOCK: usize = 256;
+
+/// The rows of a filter index that have changed since an earlier state.
+pub trait ChangedRows {
+    /// Includes every row whose update began before the call. It must not wait for a lock.
+    fn list_changed_rows(&mut self) -> &RoaringBitmap;
+
+    /// Returns the document that a listed row had in the earlier state, if it was a member.
+    fn find_old_document(&self, row: u32) -> Option<impl DocumentFields>;
+}
+
+#[derive(Default)]
+struct NoChanges(RoaringBitmap);
+
+impl ChangedRows for NoChanges {
+    fn list_changed_rows(&mut self) -> &RoaringBitmap {
+        &self.0
+    }
+
+    fn find_old_document(&self, _row: u32) -> Option<impl DocumentFields> {
+        None::<VectorOnlyDocument>
+    }
+}
 
 /// A set of rows whose size in a segment is known.
 #[derive(Clone, Copy)]
@@ -26,37 +46,99 @@ enum RowSet<'a> {
 }
 
 impl RowSet<'_> {
-    fn count_rows(self, reader: &impl IndexReader, segment_index: usize) -> u64 {
-        let segment = (reader.get_index()).and_then(|index| index.segments.get(segment_index));
-        match (self, segment) {
-            (Self::Matches(Predicate::VectorRange { range_index }), _) => {
-                let rows = get_segment_rows(segment_index);
-                (reader.get_range_matches(*range_index))
-                    .map_or(0, |matches| matches.range_cardinality(rows))
+    /// Returns the size in the state before `changes`. Whatever part of its update a changed row has
+    /// received, its share is subtracted under the lock, and that of its old document is added.
+    fn count_rows(
+        self,
+        reader: &mut impl IndexReader,
+        segment_index: usize,
+        changes: &mut impl ChangedRows,
+    ) -> f64 {
+        reader.check_cancellation();
+        let Some(index) = reader.get_index() else {
+            return 0.0;
+        };
+        let segment_rows = get_segment_rows(segment_index);
+        let field_index = match self {
+            Self::Members => index.get_member_field_index(),
+            Self::Matches(&Predicate::Missing { field_index })
+                if index.required_field_index == Some(field_index) =>
+            {
+                return 0.0;
             }
-            (_, None) => 0,
-            (Self::Members, Some(segment)) => segment.members.len(),
-            (Self::Term(field_index, term), Some(segment)) => {
-                let postings = segment.get_terms(field_index).find_postings(term);
-                postings.map_or(0, |postings| postings.get_document_count())
+            Self::Term(field_index, _)
+            | Self::Matches(
+                &(Predicate::Numeric { field_index, .. } | Predicate::Missing { field_index }),
+            ) => field_index,
+            Self::Matches(Predicate::VectorRange { range_index }) => {
+                return (reader.get_range_matches(*range_index))
+                    .map_or(0.0, |rows| rows.range_cardinality(segment_rows) as f64);
             }
-            (Self::Matches(Predicate::Numeric { field_index, keys }), Some(segment)) => {
-                segment.get_numbers(*field_index).count_range(keys) as u64
+            Self::Matches(predicate) => unreachable!("{predicate:?} has no count of its own"),
+        };
+        let Some(segment) = index.segments.get(segment_index) else {
+            return 0.0;
+        };
+        // This call does most of the work of the next, without the lock.
+        changes.list_changed_rows();
+        let field = segment.fields[field_index].read();
+        let changed_rows = Vec::from_iter(changes.list_changed_rows().range(segment_rows));
+        let stored_rows = changed_rows
+            .iter()
+            .filter(|&&row| self.is_stored(&field, row));
+        let unchanged_count = self.count_stored_rows(&field) - stored_rows.count();
+        drop(field);
+        let old_documents = (changed_rows.into_iter())
+            .filter_map(|row| changes.find_old_document(row))
+            .filter(|document| self.would_store(&index.definition, document));
+        let count = (unchanged_count + old_documents.count()) as f64;
+        match self {
+            Self::Matches(Predicate::Missing { .. }) => {
+                Self::Members.count_rows(reader, segment_index, changes) - count
             }
-            (Self::Matches(Predicate::Missing { field_index }), Some(segment)) => {
-                let member_count = segment.members.len();
-                member_count.saturating_sub(match &segment.fields[*field_index] {
-                    FieldIndex::Terms(_, present) | FieldIndex::Vector(present) => present.len(),
-                    FieldIndex::Numeric(numbers) => numbers.count_range(&ALL_KEYS) as u64,
-                    FieldIndex::RequiredVector => member_count,
-                })
+            _ => count,
+        }
+    }
+
+    /// For `Missing`, a field stores the rows that do not match.
+    fn count_stored_rows(self, field: &FieldIndex) -> usize {
+        match (self, field) {
+            (Self::Term(_, term), _) => (field.get_terms().find_postings(term))
+                .map_or(0, |postings| postings.get_document_count() as usize),
+            (Self::Matches(Predicate::Numeric { keys, .. }), _) => {
+                field.get_numbers().count_range(keys)
             }
-            (Self::Matches(predicate), _) => unreachable!("{predicate:?} has no count of its own"),
+            (_, FieldIndex::Numeric(numbers)) => numbers.count_range(&ALL_KEYS),
+            (_, FieldIndex::Terms(_, rows) | FieldIndex::Rows(rows)) => rows.len() as usize,
+            (_, FieldIndex::RequiredVector) => unreachable!("a required field stores no rows"),
+        }
+    }
+
+    fn is_stored(self, field: &FieldIndex, row: u32) -> bool {
+        match self {
+            // The fingerprint of a row can be cleared before the last of its postings.
+            Self::Term(_, term) => (field.get_terms().find_postings(term))
+                .is_some_and(|postings| postings.contains_row(row)),
+            Self::Matches(Predicate::Numeric { keys, .. }) => {
+                (field.get_numbers()).is_in_range(row % SEGMENT_ROW_COUNT, keys)
+            }
+            _ => field.has_value(row),
+        }
+    }
+
+    fn would_store(self, definition: &IndexDefinition, document: &impl DocumentFields) -> bool {
+        match self {
+            Self::Members => true,
+            Self::Term(field_index, term) => has_term(definition, document, field_index, term),
+            Self::Matches(predicate) => {
+                matches_predicate(predicate, definition, document, &|_| false)
+                    != matches!(predicate, Predicate::Missing { .. })
+            }
         }
     }
 }
 
-/// Estimates the matches among `member_count` rows. The calls of `count_rows` depend only on `predicate`.
+/// Estimates the matches among `member_count` rows.
 fn combine_counts<'a>(
     predicate: &'a Predicate,
     member_count: f64,
@@ -82,126 +164,31 @@ fn combine_counts<'a>(
     count.clamp(0.0, member_count)
 }
 
-/// The counts that an estimate has read in one hold of the lock.
-pub struct CountCorrection<'a> {
-    sets: &'a [RowSet<'a>],
-    segment_indexes: &'a [usize],
-    /// For each of `sets` in turn, one for each of `segment_indexes`.
-    counts: &'a mut [i64],
-}
-
-impl CountCorrection<'_> {
-    fn find_column(&self, row: u32) -> Option<usize> {
-        (self.segment_indexes.iter()).position(|&index| index == get_segment_index(row))
-    }
-
-    /// Subtracts the postings that `row` has. Call it in the hold of the lock that read the counts.
-    pub fn subtract_postings(&mut self, reader: &impl IndexReader, row: u32) {
-        let segment =
-            (reader.get_index()).and_then(|index| index.segments.get(get_segment_index(row)));
-        let Some((segment, column)) = segment.zip(self.find_column(row)) else {
-            return;
-        };
-        for (set, counts) in
-            (self.sets.iter()).zip(self.counts.chunks_mut(self.segment_indexes.len()))
-        {
-            if let RowSet::Term(field_index, term) = *set
-                && let Some(postings) = segment.get_terms(field_index).find_postings(term)
-            {
-                counts[column] -= i64::from(postings.contains_row(row));
-            }
-        }
-    }
-
-    /// Adds `change` to each count of the filter index that includes `document` at `row`, but to
-    /// those of terms only with `includes_terms`.
-    pub fn add_document(
-        &mut self,
-        definition: &IndexDefinition,
-        row: u32,
-        document: &impl DocumentFields,
-        change: i64,
-        includes_terms: bool,
-    ) {
-        let Some(column) = self.find_column(row) else {
-            return;
-        };
-        for (set, counts) in
-            (self.sets.iter()).zip(self.counts.chunks_mut(self.segment_indexes.len()))
-        {
-            let is_counted = match *set {
-                RowSet::Members => true,
-                RowSet::Term(field_index, term) => {
-                    includes_terms && has_term(definition, document, field_index, term)
-                }
-                RowSet::Matches(predicate) => {
-                    matches_predicate(predicate, definition, document, &|_| false)
-                }
-            };
-            counts[column] += change * i64::from(is_counted);
-        }
-    }
-}
-
 impl CompiledFilter {
     /// Estimates the number of members that match, from evenly spaced segments, the last among them.
     pub fn estimate_match_count(&self, reader: &mut impl IndexReader) -> f64 {
         let index_size = (reader.get_index()).map_or((0, 0), |index| {
             (index.get_segment_count(), index.get_document_count())
         });
-        let Ok(count) =
-            self.estimate_corrected_count(reader, index_size, |_, _| Ok::<_, Infallible>(()));
-        count
+        self.estimate_earlier_count(reader, index_size, &mut NoChanges::default())
     }
 
-    /// Like `estimate_match_count` for an earlier state of the index, which had the given counts.
-    /// `correct_counts` is called in the same hold of the lock in which its counts were read.
-    pub fn estimate_corrected_count<Reader: IndexReader, Error>(
+    /// Like `estimate_match_count` for the state before `changes`, which had the given counts.
+    pub fn estimate_earlier_count(
         &self,
-        reader: &mut Reader,
+        reader: &mut impl IndexReader,
         (segment_count, document_count): (usize, u64),
-        mut correct_counts: impl FnMut(&mut Reader, &mut CountCorrection) -> Result<(), Error>,
-    ) -> Result<f64, Error> {
+        changes: &mut impl ChangedRows,
+    ) -> f64 {
         let stride = segment_count.div_ceil(MAX_ESTIMATE_SEGMENT_COUNT).max(1);
-        let segment_indexes = &Vec::from_iter((0..segment_count).rev().step_by(stride))[..];
-        let (mut sets, mut counts) = (vec![RowSet::Members], Vec::new());
-        let mut list_set = |set| {
-            sets.push(set);
-            0.0
-        };
-        reader.run_unlocked(|| _ = combine_counts(&self.root, 0.0, &mut list_set));
-        for sets in sets.chunks(MAX_COUNTS_PER_LOCK / segment_indexes.len().max(1)) {
-            reader.yield_lock();
-            let start = counts.len();
-            for set in sets {
-                let count_rows = |&index: &usize| set.count_rows(reader, index) as i64;
-                counts.extend(segment_indexes.iter().map(count_rows));
-            }
-            let counts = &mut counts[start..];
-            correct_counts(
-                reader,
-                &mut CountCorrection {
-                    sets,
-                    segment_indexes,
-                    counts,
-                },
-            )?;
-        }
         let (mut match_count, mut sampled_count) = (0.0, 0.0);
-        let mut sum_counts = || {
-            for column in 0..segment_indexes.len() {
-                let mut counts = counts[column..].iter().step_by(segment_indexes.len());
-                let mut take_count = |_| counts.next().map_or(0.0, |&count| count.max(0) as f64);
-                let member_count = take_count(RowSet::Members);
-                match_count += combine_counts(&self.root, member_count, &mut take_count);
-                sampled_count += member_count;
-            }
-        };
-        match counts.len() > MAX_COUNTS_PER_LOCK {
-            true => reader.run_unlocked(sum_counts),
-            false => sum_counts(),
+        for segment_index in (0..segment_count).rev().step_by(stride) {
+            let mut count_rows = |set: RowSet| set.count_rows(reader, segment_index, changes);
+            let member_count = count_rows(RowSet::Members);
+            match_count += combine_counts(&self.root, member_count, &mut count_rows);
+            sampled_count += member_count;
         }
-        Ok(match_count * (document_count as f64 / sampled_count.max(1.0)))
+        match_count * (document_count as f64 / sampled_count.max(1.0))
     }
 }
 
@@ -214,17 +201,19 @@ pub(crate) struct Estimator {
 
 impl Estimator {
     pub fn new(reader: &mut impl IndexReader, segment_index: usize) -> Self {
-        reader.yield_lock();
         Self {
             segment_index,
-            member_count: RowSet::Members.count_rows(reader, segment_index) as f64,
+            member_count: RowSet::Members.count_rows(
+                reader,
+                segment_index,
+                &mut NoChanges::default(),
+            ),
         }
     }
 
     pub fn estimate_count(self, reader: &mut impl IndexReader, predicate: &Predicate) -> f64 {
         combine_counts(predicate, self.member_count, &mut |set| {
-            reader.yield_lock();
-            set.count_rows(reader, self.segment_index) as f64
+            set.count_rows(reader, self.segment_index, &mut NoChanges::default())
         })
     }
 }

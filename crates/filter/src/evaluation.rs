@@ -70,7 +70,7 @@ impl<Reader: IndexReader> Evaluator<'_, Reader> {
                 }),
             Predicate::Not(operand) => {
                 let matches = self.select_matches(operand);
-                self.read_rows(|segment| &segment.members - matches)
+                self.read_rows(|segment| &*segment.read_members() - matches)
             }
             Predicate::Term { field_index, term } => self.select_term(*field_index, term, None),
             Predicate::Phrase { field_index, words } => {
@@ -83,15 +83,14 @@ impl<Reader: IndexReader> Evaluator<'_, Reader> {
                 })
             }
             Predicate::Numeric { field_index, keys } => self.read_rows(|segment| {
-                (segment.get_numbers(*field_index)).select_range(keys, segment.first_row)
+                (segment.read_numbers(*field_index)).select_range(keys, segment.first_row)
             }),
             Predicate::Missing { field_index } => {
-                self.read_rows(|segment| match &segment.fields[*field_index] {
-                    FieldIndex::Terms(_, present) | FieldIndex::Vector(present) => {
-                        &segment.members - present
-                    }
+                let members = self.select_conjunction(&[]);
+                self.read_rows(|segment| match &*segment.fields[*field_index].read() {
+                    FieldIndex::Terms(_, present) | FieldIndex::Rows(present) => members - present,
                     FieldIndex::Numeric(numbers) => {
-                        &segment.members - numbers.select_range(&ALL_KEYS, segment.first_row)
+                        members - numbers.select_range(&ALL_KEYS, segment.first_row)
                     }
                     FieldIndex::RequiredVector => RoaringBitmap::new(),
                 })
@@ -108,13 +107,13 @@ impl<Reader: IndexReader> Evaluator<'_, Reader> {
     /// particular order and may repeat, because their bitmap would cost more than the rest of a scan.
     fn append_offsets(&mut self, predicate: &Predicate, offsets: &mut Vec<u32>) {
         if offsets.len() > SEGMENT_ROW_COUNT as usize * 2 {
-            self.reader.run_unlocked(|| sort_offsets(offsets));
+            sort_offsets(offsets);
         }
         match predicate {
             Predicate::Numeric { field_index, keys } => {
                 if let Some(segment) = open_segment(self.reader, self.segment_index) {
                     segment
-                        .get_numbers(*field_index)
+                        .read_numbers(*field_index)
                         .append_offsets(keys, offsets);
                 }
             }
@@ -137,15 +136,9 @@ impl<Reader: IndexReader> Evaluator<'_, Reader> {
         let mut ranked: SmallVec<[_; 8]> = (operands.iter())
             .map(|operand| (estimator.estimate_count(self.reader, operand), operand))
             .collect();
-        let is_long = ranked.spilled();
-        let mut sort_operands =
-            || ranked.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
-        match is_long {
-            true => self.reader.run_unlocked(sort_operands),
-            false => sort_operands(),
-        }
+        ranked.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
         let Some(((_, first), rest)) = ranked.split_first() else {
-            return self.read_rows(|segment| segment.members.clone());
+            return self.read_rows(|segment| segment.read_members().clone());
         };
         let mut matches = self.select_matches(first);
         for &(estimated_count, operand) in rest {
@@ -171,7 +164,8 @@ impl<Reader: IndexReader> Evaluator<'_, Reader> {
         candidates: Option<RoaringBitmap>,
     ) -> RoaringBitmap {
         self.read_rows(|segment| {
-            let postings = segment.get_terms(field_index).find_postings(term);
+            let terms = segment.read_terms(field_index);
+            let postings = terms.find_postings(term);
             let rows = postings
                 .map(|postings| postings.to_bitmap())
                 .unwrap_or_default();

@@ -1,7 +1,7 @@
 //! Predicts the memory that indexing a value adds, so that a write can be refused before it commits.
 
 use crate::postings::MAX_LIST_GROWTH;
-use crate::segment::{FieldIndex, visit_terms};
+use crate::segment::{FIELD_BYTES, visit_terms};
 use crate::term_index::{count_heap_bytes, hash_term};
 use crate::term_table::TERM_BYTES;
 use vecgraft_model::{FieldDefinition, FieldKind};
@@ -24,7 +24,7 @@ pub fn has_terms(definition: &FieldDefinition) -> bool {
 
 /// Returns the memory of a segment with one row, without the terms of that row.
 pub fn estimate_segment_bytes(definitions: &[FieldDefinition]) -> usize {
-    (definitions.len() + 1) * (size_of::<FieldIndex>() + FIELD_HEAP_BYTES)
+    (definitions.len() + 2) * (FIELD_BYTES + FIELD_HEAP_BYTES)
 }
 
 /// Returns an upper bound of the memory of the terms of a TAG or TEXT value, in constant time. A

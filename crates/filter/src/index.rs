@@ -2,131 +2,85 @@
 
 use crate::numeric_index::LEAST_KEY;
 use crate::predicate::encode_expired_keys;
-use crate::segment::{
-    DocumentFields, FieldIndex, RowUpdate, SEGMENT_ROW_COUNT, Segment, TermUpdate,
-    get_segment_index, get_segment_rows,
-};
-use rayon::prelude::*;
+use crate::segment::{Segment, VectorOnlyDocument, get_segment_index, get_segment_rows};
+use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use vecgraft_model::IndexDefinition;
 
-/// Holds one bit per row if the schema has only the required vector field.
+/// Holds one bit per row if the schema has only the required vector field. A clone shares the
+/// segments that exist, and sees their updates.
+#[derive(Clone)]
 pub struct FilterIndex {
     pub(crate) definition: Arc<IndexDefinition>,
-    required_field_index: Option<usize>,
-    pub(crate) segments: Vec<Segment>,
-    document_count: u64,
+    pub(crate) required_field_index: Option<usize>,
+    pub(crate) segments: Vec<Arc<Segment>>,
+    pub(crate) totals: Arc<Totals>,
+}
+
+#[derive(Default)]
+pub(crate) struct Totals {
+    pub document_count: AtomicIsize,
+    pub memory_bytes: AtomicIsize,
+    pub contested_rows: Mutex<RoaringBitmap>,
 }
 
 impl FilterIndex {
     /// `required_field_index` names a VECTOR field that every member has.
-    pub fn new(definition: Arc<IndexDefinition>, required_field_index: Option<usize>) -> Self {
-        Self {
+    pub fn new(definition: Arc<IndexDefinition>, required_field_index: Option<usize>) -> Arc<Self> {
+        Arc::new(Self {
             definition,
             required_field_index,
             segments: Vec::new(),
-            document_count: 0,
-        }
-    }
-
-    /// Indexes `documents`, several times faster than one update at a time. Their rows lie in one
-    /// segment, in any order. Pass the result to [`Self::insert_segment`].
-    pub fn build_segment<Document: DocumentFields>(
-        &self,
-        segment_index: usize,
-        documents: Vec<(u32, Document)>,
-    ) -> Segment {
-        let mut segment = self.create_segment(segment_index);
-        segment.insert_documents(&self.definition.fields, documents);
-        segment
+            totals: Arc::default(),
+        })
     }
 
     /// The index must have no member among the rows of `segment`.
-    pub fn insert_segment(&mut self, segment: Segment) {
-        let segment_index = get_segment_index(segment.first_row);
-        self.reserve_segments(segment_index + 1);
-        self.document_count += segment.members.len();
-        self.segments[segment_index] = segment;
+    pub fn insert_segment(self: &mut Arc<Self>, mut segment: Segment) {
+        self.reserve_row(segment.first_row);
+        let Self {
+            segments, totals, ..
+        } = Arc::make_mut(self);
+        let old_segment = &mut segments[get_segment_index(segment.first_row)];
+        let added_bytes =
+            segment.get_memory_bytes() as isize - old_segment.get_memory_bytes() as isize;
+        totals.memory_bytes.fetch_add(added_bytes, Relaxed);
+        (totals.document_count).fetch_add(segment.read_members().len() as isize, Relaxed);
+        (totals.contested_rows.lock()).extend(std::mem::take(&mut segment.contested_rows));
+        *old_segment = Arc::new(segment);
     }
 
-    /// `update.old_document` must have been inserted at that row.
+    /// Adds the segments up to that of `row`. Other references to the index do not get them.
     #[inline]
-    pub fn update_row<Document: DocumentFields>(&mut self, update: RowUpdate<Document>) {
-        self.update_row_with(update, TermUpdate::Immediate);
-    }
-
-    #[inline]
-    pub fn update_row_with<Document: DocumentFields>(
-        &mut self,
-        update: RowUpdate<Document>,
-        term_update: TermUpdate,
-    ) {
-        let segment_index = get_segment_index(update.row);
-        self.reserve_segments(segment_index + 1);
-        let segment = &mut self.segments[segment_index];
-        self.document_count -= segment.members.len();
-        segment.update_rows(&self.definition.fields, &[update], term_update);
-        self.document_count += segment.members.len();
-    }
-
-    /// Performs a part of a deferred update. For each field that it changed, remove all terms of the
-    /// old value and then insert those of the new one. Until then, results about `row` are wrong.
-    #[inline]
-    pub fn edit_posting(&mut self, row: u32, field_index: usize, term: &[u8], is_insert: bool) {
-        let segment = &mut self.segments[get_segment_index(row)];
-        if let FieldIndex::Terms(terms, _) = &mut segment.fields[field_index] {
-            match is_insert {
-                true => terms.insert_postings(term, &[row]),
-                false => terms.remove_posting(term, row),
-            }
+    pub fn reserve_row(self: &mut Arc<Self>, row: u32) {
+        while self.segments.len() <= get_segment_index(row) {
+            let segment = self.build_segment::<VectorOnlyDocument>(self.segments.len(), Vec::new());
+            (self.totals.memory_bytes).fetch_add(segment.get_memory_bytes() as isize, Relaxed);
+            Arc::make_mut(self).segments.push(Arc::new(segment));
         }
     }
 
-    /// Applies `list_updates(segment_index)` to each of the first `segment_count` segments, on the
-    /// current rayon pool. The removals from a row must precede its insertions.
-    pub fn update_segments<Document: DocumentFields>(
-        &mut self,
-        segment_count: usize,
-        list_updates: impl Fn(usize) -> Vec<RowUpdate<Document>> + Sync,
-    ) {
-        self.reserve_segments(segment_count);
-        let definitions = &self.definition.fields;
-        (self.segments[..segment_count].par_iter_mut().enumerate())
-            .with_max_len(1)
-            .for_each(|(index, segment)| {
-                segment.update_rows(definitions, &list_updates(index), TermUpdate::Batched)
-            });
-        self.document_count = (self.segments.iter().map(|segment| segment.members.len())).sum();
+    /// Returns and clears the rows at which a document was inserted beside another one. Once such a
+    /// row has a single document, removing and inserting that makes the row exact.
+    pub fn take_contested_rows(&self) -> RoaringBitmap {
+        std::mem::take(&mut self.totals.contested_rows.lock())
     }
 
-    /// Returns and clears, for each segment, the rows at which a document was inserted beside another
-    /// one. Once such a row has a single document, removing and inserting that makes the row exact.
-    pub fn take_contested_rows(&mut self) -> Vec<RoaringBitmap> {
-        let take_rows = |segment: &mut Segment| std::mem::take(&mut segment.contested_rows);
-        self.segments.iter_mut().map(take_rows).collect()
-    }
-
+    /// Returns the index of the members among the fields of a segment.
     #[inline]
-    fn reserve_segments(&mut self, segment_count: usize) {
-        while self.segments.len() < segment_count {
-            self.segments.push(self.create_segment(self.segments.len()));
-        }
-    }
-
-    fn create_segment(&self, segment_index: usize) -> Segment {
-        let definitions = &self.definition.fields;
-        Segment::new(segment_index, definitions, self.required_field_index)
+    pub(crate) fn get_member_field_index(&self) -> usize {
+        self.definition.fields.len() + 1
     }
 
     pub fn contains_row(&self, row: u32) -> bool {
-        self.find_segment(row)
-            .is_some_and(|segment| segment.members.contains(row))
+        (self.read_field(self.get_member_field_index())).has_value(row)
     }
 
     pub fn get_document_count(&self) -> u64 {
-        self.document_count
+        self.totals.document_count.load(Relaxed) as u64
     }
 
     /// Returns the number of members whose stored expiry time is in one of the disjoint `ranges`.
@@ -134,7 +88,7 @@ impl FilterIndex {
         let field_index = self.definition.fields.len();
         let count_rows = |keys| {
             (self.segments.iter())
-                .map(|segment| segment.get_numbers(field_index).count_range(&keys) as u64)
+                .map(|segment| segment.read_numbers(field_index).count_range(&keys) as u64)
                 .sum::<u64>()
         };
         encode_expired_keys(ranges).map(count_rows).sum()
@@ -143,19 +97,13 @@ impl FilterIndex {
     /// Returns one more than the index of the last segment that has a member.
     pub fn get_segment_count(&self) -> usize {
         (self.segments.iter())
-            .rposition(|segment| !segment.members.is_empty())
+            .rposition(|segment| !segment.read_members().is_empty())
             .map_or(0, |segment_index| segment_index + 1)
     }
 
-    /// Returns an estimate, in time proportional to the segment count.
+    /// Returns an estimate, in constant time.
     pub fn get_memory_bytes(&self) -> usize {
-        size_of_val(&self.segments[..])
-            + (self.segments.iter().map(Segment::get_memory_bytes)).sum::<usize>()
-    }
-
-    /// Returns an integer that is ordered like the value of a row's NUMERIC field.
-    pub fn get_numeric_key(&self, row: u32, field_index: usize) -> Option<u64> {
-        (self.find_segment(row)?.get_numbers(field_index)).get_key(row % SEGMENT_ROW_COUNT)
+        size_of::<(Self, Totals)>() + self.totals.memory_bytes.load(Relaxed) as usize
     }
 
     /// Returns keys of a NUMERIC field up to which, from the least or the greatest, at least `count`
@@ -179,7 +127,7 @@ impl FilterIndex {
             let segment_rows = get_segment_rows(segment_index);
             (rows.range_cardinality(segment_rows) >= count as u64).then_some(())?;
             let is_counted = |offset| rows.contains(segment.first_row + offset);
-            (segment.get_numbers(field_index)).find_key_at_rank(count, is_descending, is_counted)
+            (segment.read_numbers(field_index)).find_key_at_rank(count, is_descending, is_counted)
         });
         Some(match is_descending {
             true => last_keys.max()?..=u64::MAX,
@@ -195,11 +143,6 @@ impl FilterIndex {
         segment_index: usize,
     ) -> RoaringBitmap {
         let segment = &self.segments[segment_index];
-        (segment.get_numbers(field_index)).select_range(keys, segment.first_row)
-    }
-
-    #[inline]
-    fn find_segment(&self, row: u32) -> Option<&Segment> {
-        self.segments.get(get_segment_index(row))
+        (segment.read_numbers(field_index)).select_range(keys, segment.first_row)
     }
 }

@@ -3,13 +3,14 @@
 //! A [`FilterIndex`] covers documents of one search index, each named by a row number that the
 //! caller chooses. It is derived state: every result, estimates and order included, is a function
 //! of the rows and their documents, and not of the order of the updates. This crate knows nothing
-//! of keys, shards, locks or vector contents.
+//! of keys, shards, positions or vector contents.
 
 mod bulk_load;
 mod column;
 mod document_match;
 mod estimate;
 mod evaluation;
+mod field_reader;
 pub mod growth;
 mod index;
 mod numeric_index;
@@ -22,13 +23,16 @@ mod term_batch;
 mod term_index;
 mod term_table;
 mod tokenizer;
+mod update;
 
-pub use estimate::CountCorrection;
+pub use estimate::ChangedRows;
+pub use field_reader::FieldReader;
 pub use index::FilterIndex;
 pub use numeric_index::{parse_numeric, parse_numeric_key};
 pub use predicate::{CompiledFilter, RangeClause, find_field_index};
 pub use reader::IndexReader;
 pub use segment::{
-    DocumentFields, RowUpdate, SEGMENT_ROW_COUNT, Segment, TermUpdate, VectorOnlyDocument,
-    get_segment_index, get_segment_rows, visit_terms,
+    DocumentFields, SEGMENT_ROW_COUNT, Segment, VectorOnlyDocument, get_segment_index,
+    get_segment_rows, visit_terms,
 };
+pub use update::{DefaultHoldPolicy, HoldPolicy, RowUpdate, update_filters};

@@ -4,10 +4,12 @@
 //! Invariant: a document with a value is in exactly one bucket, the last whose lower bound is not
 //! above its (key, offset) pair. Including the offset lets buckets of equal values split.
 
-use crate::column::Column;
+use crate::column::{Column, Element};
 use crate::segment::SEGMENT_ROW_COUNT;
 use roaring::RoaringBitmap;
 use std::ops::{Bound, Range, RangeInclusive};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use vecgraft_memory::prefetch_bytes;
 
 const MAX_BUCKET_LENGTH: usize = 256;
@@ -21,7 +23,7 @@ const COLUMN_SCAN_DIVISOR: usize = 5;
 /// A search for a rank gives up after this many buckets, which take about 0.3 ms.
 const MAX_RANKED_BUCKET_COUNT: usize = 128;
 /// The key of a NaN, which is never stored.
-const ABSENT_KEY: u64 = 0;
+pub(crate) const ABSENT_KEY: u64 = 0;
 pub(crate) const LEAST_KEY: u64 = ABSENT_KEY + 1;
 pub(crate) const ALL_KEYS: RangeInclusive<u64> = LEAST_KEY..=u64::MAX;
 
@@ -79,7 +81,7 @@ fn partition_into_buckets(pairs: &mut [u128]) {
 /// Collects the values of a [`NumericIndex`].
 #[derive(Default)]
 pub(crate) struct NumericIndexBuilder {
-    keys: Column<u64>,
+    keys: Column<AtomicU64>,
     offsets: Vec<u32>,
 }
 
@@ -114,7 +116,7 @@ impl NumericIndexBuilder {
 
 /// Documents are named by their offset in the segment.
 pub(crate) struct NumericIndex {
-    keys: Column<u64>,
+    keys: Column<AtomicU64>,
     lower_bounds: Vec<u128>,
     /// An entry is an offset below a digit of its key, which spares a range from reading most keys
     /// of its outer buckets.
@@ -138,9 +140,8 @@ impl NumericIndex {
         Some(self.keys.get_value(offset)).filter(|&key| key != ABSENT_KEY)
     }
 
-    #[inline]
-    pub fn get_key_address(&self, offset: u32) -> *const u8 {
-        self.keys.get_address(offset)
+    pub fn share_keys(&self) -> Option<Arc<[AtomicU64]>> {
+        self.keys.share_values()
     }
 
     #[inline]
@@ -329,8 +330,9 @@ impl NumericIndex {
             && let Some(keys) = self.keys.get_dense_values()
         {
             let (first_key, span) = (*range.start(), range.end() - range.start());
-            let create_byte = |keys: &[u64]| {
-                let is_inside = |key: &u64| u8::from(key.wrapping_sub(first_key) <= span);
+            let create_byte = |keys: &[AtomicU64]| {
+                let is_inside =
+                    |key: &AtomicU64| u8::from(key.get_value().wrapping_sub(first_key) <= span);
                 keys.iter().rfold(0, |byte, key| byte << 1 | is_inside(key))
             };
             let (groups, last_keys) = keys.as_chunks::<8>();

@@ -2,6 +2,7 @@
 
 use roaring::RoaringBitmap;
 use std::borrow::Cow;
+use vecgraft_memory::prefetch_bytes;
 
 /// A longer list becomes a bitmap, which needs five allocations but only 2 bytes for each row.
 const MAX_LIST_LENGTH: usize = 256;
@@ -33,6 +34,15 @@ impl Postings {
             Self::Single(only_row) => *only_row == row,
             Self::List(rows) => rows.binary_search(&row).is_ok(),
             Self::Bitmap(rows) => rows.contains(row),
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_rows(&self) {
+        match self {
+            Self::Single(_) => {}
+            Self::List(rows) => prefetch_bytes(rows.as_ptr().cast(), size_of_val(&rows[..])),
+            Self::Bitmap(rows) => prefetch_bytes(std::ptr::from_ref(&**rows).cast(), 1),
         }
     }
 

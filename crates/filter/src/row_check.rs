@@ -1,11 +1,13 @@
 //! Evaluates a predicate on given rows, one term at a time for up to 64 rows.
 
 use crate::document_match::contains_phrase;
+use crate::field_reader::FieldReader;
+use crate::index::FilterIndex;
 use crate::predicate::{CompiledFilter, Predicate};
 use crate::reader::IndexReader;
-use crate::segment::{FieldIndex, SEGMENT_ROW_COUNT, Segment, get_segment_index};
 use crate::term_index::Term;
 use smallvec::SmallVec;
+use std::ops::ControlFlow;
 use vecgraft_memory::prefetch_cache_line;
 
 /// Bit `n` stands for the row at index `n` of a group.
@@ -29,11 +31,14 @@ impl CompiledFilter {
                 self.prefetch_columns(reader, later_items.iter().map(|&item| get_row(item)));
             }
             let matches = check_rows(reader, &self.root, rows, select_all(rows));
-            match self.implies_membership {
-                true => matches,
-                false => check_each(reader, rows, matches, |segment, row| {
-                    segment.members.contains(row)
-                }),
+            match reader.get_index().map(FilterIndex::get_member_field_index) {
+                _ if self.implies_membership => matches,
+                Some(field_index) => {
+                    check_each(reader, field_index, rows, matches, |members, row| {
+                        members.has_value(row)
+                    })
+                }
+                None => 0,
             }
         });
     }
@@ -44,18 +49,12 @@ impl CompiledFilter {
         rows: impl Iterator<Item = u32> + Clone,
     ) {
         for &field_index in &self.column_fields {
-            reader.yield_lock();
+            reader.check_cancellation();
             let Some(index) = reader.get_index() else {
                 return;
             };
-            let find_address = |row| {
-                let offset = row % SEGMENT_ROW_COUNT;
-                match &index.segments.get(get_segment_index(row))?.fields[field_index] {
-                    FieldIndex::Numeric(numbers) => Some(numbers.get_key_address(offset)),
-                    FieldIndex::Terms(terms, _) => Some(terms.get_fingerprint_address(offset)),
-                    FieldIndex::Vector(_) | FieldIndex::RequiredVector => None,
-                }
-            };
+            let field = index.read_field(field_index);
+            let find_address = |row| field.find_address(row);
             let addresses: SmallVec<[_; PREFETCH_GROUP_COUNT * GROUP_ROW_COUNT]> =
                 rows.clone().filter_map(find_address).collect();
             addresses.into_iter().for_each(prefetch_cache_line);
@@ -153,25 +152,17 @@ fn check_rows(
             check_phrase(reader, *field_index, words, rows, candidates)
         }
         Predicate::Numeric { field_index, keys } => {
-            check_each(reader, rows, candidates, |segment, row| {
-                (segment.get_numbers(*field_index)).is_in_range(row % SEGMENT_ROW_COUNT, keys)
+            check_each(reader, *field_index, rows, candidates, |field, row| {
+                field.get_key(row).is_some_and(|key| keys.contains(&key))
             })
         }
         Predicate::Missing { field_index } => {
-            check_each(reader, rows, candidates, |segment, row| {
-                match &segment.fields[*field_index] {
-                    FieldIndex::Terms(_, present) | FieldIndex::Vector(present) => {
-                        !present.contains(row)
-                    }
-                    FieldIndex::Numeric(numbers) => {
-                        numbers.get_key(row % SEGMENT_ROW_COUNT).is_none()
-                    }
-                    FieldIndex::RequiredVector => false,
-                }
+            check_each(reader, *field_index, rows, candidates, |field, row| {
+                !field.has_value(row)
             })
         }
         Predicate::VectorRange { range_index } => {
-            reader.yield_lock();
+            reader.check_cancellation();
             (reader.get_range_matches(*range_index)).map_or(0, |matches| {
                 filter_mask(candidates, |index| matches.contains(rows[index]))
             })
@@ -180,7 +171,7 @@ fn check_rows(
 }
 
 #[inline]
-fn filter_mask(candidates: RowMask, is_kept: impl Fn(usize) -> bool) -> RowMask {
+fn filter_mask(candidates: RowMask, mut is_kept: impl FnMut(usize) -> bool) -> RowMask {
     list_indexes(candidates).fold(0, |mask, index| {
         mask | RowMask::from(is_kept(index)) << index
     })
@@ -189,15 +180,15 @@ fn filter_mask(candidates: RowMask, is_kept: impl Fn(usize) -> bool) -> RowMask 
 #[inline]
 fn check_each(
     reader: &mut impl IndexReader,
+    field_index: usize,
     rows: &[u32],
     candidates: RowMask,
-    is_match: impl Fn(&Segment, u32) -> bool,
+    is_match: impl Fn(&mut FieldReader, u32) -> bool,
 ) -> RowMask {
-    reader.yield_lock();
-    let segments = reader.get_index().map_or(&[][..], |index| &index.segments);
-    filter_mask(candidates, |index| {
-        (segments.get(get_segment_index(rows[index])))
-            .is_some_and(|segment| is_match(segment, rows[index]))
+    reader.check_cancellation();
+    reader.get_index().map_or(0, |index| {
+        let mut field = index.read_field(field_index);
+        filter_mask(candidates, |index| is_match(&mut field, rows[index]))
     })
 }
 
@@ -208,8 +199,8 @@ fn check_term(
     rows: &[u32],
     candidates: RowMask,
 ) -> RowMask {
-    check_each(reader, rows, candidates, |segment, row| {
-        segment.get_terms(field_index).has_term(term, row)
+    check_each(reader, field_index, rows, candidates, |field, row| {
+        field.has_term(term, row)
     })
 }
 
@@ -221,29 +212,27 @@ fn check_phrase(
     rows: &[u32],
     candidates: RowMask,
 ) -> RowMask {
-    let (mut matches, mut indexes) = (0, list_indexes(candidates).peekable());
+    let (mut matches, mut unchecked) = (0, candidates);
     let (mut bytes, mut values) = (Vec::new(), SmallVec::<[_; GROUP_ROW_COUNT]>::new());
-    while indexes.peek().is_some()
+    while unchecked != 0
         && let Some(filter_index) = reader.get_index()
     {
         let identifier = &filter_index.definition.fields[field_index].identifier;
-        while bytes.len() < MAX_COPIED_BYTES
-            && let Some(index) = indexes.next()
-        {
-            let start = bytes.len();
-            bytes.extend_from_slice(
-                reader
-                    .get_value(rows[index], identifier)
-                    .unwrap_or_default(),
-            );
-            values.push((index, start..bytes.len()));
-        }
-        reader.run_unlocked(|| {
-            for (index, range) in values.drain(..) {
-                matches |= RowMask::from(contains_phrase(&bytes[range], words)) << index;
+        let unchecked_rows = list_indexes(unchecked).map(|index| rows[index]);
+        reader.visit_values(unchecked_rows, identifier, |value| {
+            values.push(bytes.len()..bytes.len() + value.len());
+            bytes.extend_from_slice(value);
+            match bytes.len() < MAX_COPIED_BYTES {
+                true => ControlFlow::Continue(()),
+                false => ControlFlow::Break(()),
             }
         });
+        for (range, index) in values.drain(..).zip(list_indexes(unchecked)) {
+            matches |= RowMask::from(contains_phrase(&bytes[range], words)) << index;
+            unchecked &= !(1 << index);
+        }
         bytes.clear();
+        reader.check_cancellation();
     }
     matches
 }

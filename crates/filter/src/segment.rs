@@ -1,26 +1,28 @@
 //! The field indexes of one aligned range of rows.
 //!
-//! Segments share nothing. That bounds the time of every single operation (a hash table resize, the
-//! evaluation of a predicate), so a caller can release its lock between segments, and lets threads
-//! build and update them in parallel.
+//! Segments share nothing, and each field of a segment has its own lock. That bounds the time of every
+//! hold (a hash table resize, the evaluation of a term), lets threads build and update fields in
+//! parallel, and makes it rare that a search and an update meet. No thread holds two of these locks.
 //!
 //! In a torn copy several documents can claim one row. Such a row is *contested*: it has only terms
 //! of its current claimants, but may lack some. Every other row is exact.
 
-use crate::numeric_index::{NumericIndex, parse_numeric};
-use crate::term_batch::TermBatch;
+use crate::numeric_index::NumericIndex;
 use crate::term_index::TermIndex;
 use crate::tokenizer::{split_tags, visit_words};
+use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use roaring::RoaringBitmap;
 use std::ops::RangeInclusive;
-use vecgraft_model::{FieldDefinition, FieldKind};
+use std::sync::atomic::{AtomicU8, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use vecgraft_model::FieldKind;
 
 /// Rows that share `row / SEGMENT_ROW_COUNT` are in one segment.
 pub const SEGMENT_ROW_COUNT: u32 = 1 << 18;
 /// A loop over documents prefetches this many ahead, which covers the latency of memory.
-const PREFETCH_DISTANCE: usize = 8;
-/// Fewer updates share too few terms to repay grouping them by term.
-const MIN_BATCH_UPDATE_COUNT: usize = 1024;
+pub(crate) const PREFETCH_DISTANCE: usize = 8;
+/// The memory of one field of an empty segment.
+pub(crate) const FIELD_BYTES: usize = size_of::<(RwLock<FieldIndex>, OnceLock<SharedColumn>)>();
 
 #[inline]
 pub fn get_segment_index(row: u32) -> usize {
@@ -61,210 +63,142 @@ impl DocumentFields for VectorOnlyDocument {
     }
 }
 
-/// Replaces the document of a row. `None` means that the row is not a member.
-#[derive(Clone, Copy)]
-pub struct RowUpdate<Document> {
-    pub row: u32,
-    pub old_document: Option<Document>,
-    pub new_document: Option<Document>,
-}
-
-/// How an update changes the postings of TAG and TEXT fields.
-#[derive(Clone, Copy, Eq, PartialEq)]
-pub enum TermUpdate {
-    Immediate,
-    /// Grouped by term. The removals from a row must precede its insertions.
-    Batched,
-    /// Left to the caller: see [`FilterIndex::edit_posting`](crate::FilterIndex::edit_posting).
-    Deferred,
-}
-
 pub(crate) enum FieldIndex {
     /// A TAG or TEXT field, and the rows that have the field.
     Terms(TermIndex, RoaringBitmap),
     Numeric(NumericIndex),
-    /// The rows that have a VECTOR field.
-    Vector(RoaringBitmap),
+    /// The rows that have a VECTOR field, or the members.
+    Rows(RoaringBitmap),
     /// A VECTOR field that every member has.
     RequiredVector,
 }
 
+/// The column of a field, once it covers the whole segment.
+pub(crate) enum SharedColumn {
+    Keys(Arc<[AtomicU64]>),
+    Fingerprints(Arc<[AtomicU8]>),
+}
+
 impl FieldIndex {
     #[inline]
-    fn update_rows<'a, Document: DocumentFields + 'a>(
-        &mut self,
-        definition: &FieldDefinition,
-        updates: impl Iterator<Item = RowUpdate<&'a Document>>,
-        term_update: TermUpdate,
-    ) {
-        let identifier = &definition.identifier;
-        let get_value = |document: Option<&'a Document>| document?.get_value(identifier);
+    pub fn get_terms(&self) -> &TermIndex {
         match self {
-            Self::Terms(terms, present) => {
-                let mut batch = (term_update == TermUpdate::Batched).then(TermBatch::default);
-                for RowUpdate {
-                    row,
-                    old_document,
-                    new_document,
-                } in updates
-                {
-                    let (old_value, new_value) = (get_value(old_document), get_value(new_document));
-                    if old_value == new_value {
-                        continue;
-                    }
-                    if term_update == TermUpdate::Deferred {
-                        _ = match new_value {
-                            Some(_) => present.insert(row),
-                            None => present.remove(row),
-                        };
-                        continue;
-                    }
-                    if let Some(value) = old_value {
-                        present.remove(row);
-                        visit_terms(&definition.kind, value, |term| {
-                            terms.remove_posting(term, row)
-                        });
-                    }
-                    if let Some(value) = new_value {
-                        present.insert(row);
-                        if let Some(batch) = &mut batch {
-                            batch.begin_row(row);
-                        }
-                        visit_terms(&definition.kind, value, |term| match &mut batch {
-                            Some(batch) => terms.push_term(batch, term),
-                            None => terms.insert_postings(term, &[row]),
-                        });
-                    }
-                }
-                if let Some(batch) = batch {
-                    terms.insert_batch(batch);
-                }
-            }
-            Self::Numeric(numbers) => updates.for_each(|update| {
-                let number = get_value(update.new_document).and_then(parse_numeric);
-                numbers.set_value(update.row % SEGMENT_ROW_COUNT, number);
-            }),
-            Self::Vector(present) => updates.for_each(|update| {
-                match update
-                    .new_document
-                    .is_some_and(|document| document.has_vector(identifier))
-                {
-                    true => present.insert(update.row),
-                    false => present.remove(update.row),
-                };
-            }),
-            Self::RequiredVector => {}
+            Self::Terms(terms, _) => terms,
+            _ => unreachable!("the field must have the type TAG or TEXT"),
+        }
+    }
+
+    #[inline]
+    pub fn get_numbers(&self) -> &NumericIndex {
+        match self {
+            Self::Numeric(numbers) => numbers,
+            _ => unreachable!("the field must have the type NUMERIC"),
+        }
+    }
+
+    /// The result for a row that is not a member is unspecified.
+    #[inline]
+    pub fn has_value(&self, row: u32) -> bool {
+        match self {
+            Self::Terms(_, rows) | Self::Rows(rows) => rows.contains(row),
+            Self::Numeric(numbers) => numbers.get_key(row % SEGMENT_ROW_COUNT).is_some(),
+            Self::RequiredVector => true,
+        }
+    }
+
+    /// Returns whether that changes the rows that have the field.
+    pub fn set_presence(&mut self, row: u32, is_present: bool) -> bool {
+        match self {
+            Self::Terms(_, rows) | Self::Rows(rows) if is_present => rows.insert(row),
+            Self::Terms(_, rows) | Self::Rows(rows) => rows.remove(row),
+            Self::Numeric(_) | Self::RequiredVector => unreachable!("the field must have a bitmap"),
+        }
+    }
+
+    fn share_column(&self) -> Option<SharedColumn> {
+        match self {
+            Self::Terms(terms, _) => terms.share_fingerprints().map(SharedColumn::Fingerprints),
+            Self::Numeric(numbers) => numbers.share_keys().map(SharedColumn::Keys),
+            Self::Rows(_) | Self::RequiredVector => None,
+        }
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        match self {
+            Self::Terms(terms, rows) => terms.get_memory_bytes() + rows.serialized_size(),
+            Self::Numeric(numbers) => numbers.get_memory_bytes(),
+            Self::Rows(rows) => rows.serialized_size(),
+            Self::RequiredVector => 0,
         }
     }
 }
 
 pub struct Segment {
     pub(crate) first_row: u32,
-    pub(crate) members: RoaringBitmap,
-    pub(crate) contested_rows: RoaringBitmap,
-    /// Parallel to the schema's fields, and then a NUMERIC index of the expiry times.
-    pub(crate) fields: Vec<FieldIndex>,
+    /// Parallel to the schema's fields, then a NUMERIC index of the expiry times, and then the members.
+    pub(crate) fields: Box<[RwLock<FieldIndex>]>,
+    /// Parallel to `fields`.
+    pub(crate) columns: Box<[OnceLock<SharedColumn>]>,
+    /// The rows for which the bulk load had several documents, and indexed one.
+    pub(crate) contested_rows: Vec<u32>,
 }
 
 impl Segment {
-    pub(crate) fn new(
-        segment_index: usize,
-        definitions: &[FieldDefinition],
-        required_field_index: Option<usize>,
-    ) -> Self {
-        let create_index = |(field_index, definition): (_, &FieldDefinition)| match definition.kind
-        {
-            FieldKind::Tag { .. } | FieldKind::Text => {
-                FieldIndex::Terms(TermIndex::default(), RoaringBitmap::new())
-            }
-            FieldKind::Numeric => FieldIndex::Numeric(NumericIndex::new()),
-            FieldKind::Vector(_) if Some(field_index) == required_field_index => {
-                FieldIndex::RequiredVector
-            }
-            FieldKind::Vector(_) => FieldIndex::Vector(RoaringBitmap::new()),
-        };
+    pub(crate) fn new(segment_index: usize, fields: Vec<FieldIndex>) -> Self {
+        let share_column =
+            |field: &FieldIndex| (field.share_column()).map_or_else(OnceLock::new, OnceLock::from);
         Self {
             first_row: segment_index as u32 * SEGMENT_ROW_COUNT,
-            members: RoaringBitmap::new(),
-            contested_rows: RoaringBitmap::new(),
-            fields: (definitions.iter().enumerate().map(create_index))
-                .chain([FieldIndex::Numeric(NumericIndex::new())])
-                .collect(),
+            columns: fields.iter().map(share_column).collect(),
+            fields: fields.into_iter().map(RwLock::new).collect(),
+            contested_rows: Vec::new(),
         }
     }
 
-    /// Applies `updates` one field at a time. The removals from a row must precede its insertions.
-    #[inline]
-    pub(crate) fn update_rows<Document: DocumentFields>(
-        &mut self,
-        definitions: &[FieldDefinition],
-        updates: &[RowUpdate<Document>],
-        mut term_update: TermUpdate,
-    ) {
-        if term_update == TermUpdate::Batched && updates.len() < MIN_BATCH_UPDATE_COUNT {
-            term_update = TermUpdate::Immediate;
+    /// Runs `edit` under the field's lock, and returns the bytes that it has added.
+    pub(crate) fn edit_field(
+        &self,
+        field_index: usize,
+        edit: impl FnOnce(&mut FieldIndex),
+    ) -> isize {
+        let mut field = self.fields[field_index].write();
+        let old_bytes = field.get_memory_bytes();
+        edit(&mut field);
+        if self.columns[field_index].get().is_none()
+            && let Some(column) = field.share_column()
+        {
+            self.columns[field_index].get_or_init(|| column);
         }
-        for update in updates {
-            if update.new_document.is_none() {
-                self.members.remove(update.row);
-            } else if !self.members.insert(update.row) && update.old_document.is_none() {
-                self.contested_rows.insert(update.row);
-            }
-        }
-        for (field, definition) in self.fields.iter_mut().zip(definitions) {
-            let prefetched_updates = updates.iter().enumerate().map(|(index, update)| {
-                if let Some(later) = updates.get(index + PREFETCH_DISTANCE) {
-                    (later.old_document.iter().chain(&later.new_document))
-                        .for_each(Document::prefetch_fields);
-                }
-                RowUpdate {
-                    row: update.row,
-                    old_document: update.old_document.as_ref(),
-                    new_document: update.new_document.as_ref(),
-                }
-            });
-            field.update_rows(definition, prefetched_updates, term_update);
-        }
-        let expiries = self.get_expiries_mut();
-        for update in updates {
-            let time = update.new_document.as_ref().and_then(get_expiry);
-            expiries.set_value(update.row % SEGMENT_ROW_COUNT, time);
-        }
+        field.get_memory_bytes() as isize - old_bytes as isize
     }
 
     #[inline]
-    fn get_expiries_mut(&mut self) -> &mut NumericIndex {
-        match self.fields.last_mut() {
-            Some(FieldIndex::Numeric(expiries)) => expiries,
-            _ => unreachable!("the last field index must hold the expiry times"),
-        }
+    pub(crate) fn read_terms(&self, field_index: usize) -> MappedRwLockReadGuard<'_, TermIndex> {
+        RwLockReadGuard::map(self.fields[field_index].read(), FieldIndex::get_terms)
     }
 
     #[inline]
-    pub(crate) fn get_terms(&self, field_index: usize) -> &TermIndex {
-        match &self.fields[field_index] {
-            FieldIndex::Terms(terms, _) => terms,
-            _ => unreachable!("field_index {field_index} must name a TAG or TEXT field"),
-        }
+    pub(crate) fn read_numbers(
+        &self,
+        field_index: usize,
+    ) -> MappedRwLockReadGuard<'_, NumericIndex> {
+        RwLockReadGuard::map(self.fields[field_index].read(), FieldIndex::get_numbers)
     }
 
-    #[inline]
-    pub(crate) fn get_numbers(&self, field_index: usize) -> &NumericIndex {
-        match &self.fields[field_index] {
-            FieldIndex::Numeric(numbers) => numbers,
-            _ => unreachable!("field_index {field_index} must name a NUMERIC field"),
-        }
+    pub(crate) fn read_members(&self) -> MappedRwLockReadGuard<'_, RoaringBitmap> {
+        RwLockReadGuard::map(
+            self.fields[self.fields.len() - 1].read(),
+            |field| match field {
+                FieldIndex::Rows(members) => members,
+                _ => unreachable!("the last field index must hold the members"),
+            },
+        )
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        let bitmap_bytes = |bitmap: &RoaringBitmap| bitmap.serialized_size();
-        let field_bytes = self.fields.iter().map(|field| match field {
-            FieldIndex::Terms(terms, present) => terms.get_memory_bytes() + bitmap_bytes(present),
-            FieldIndex::Numeric(numbers) => numbers.get_memory_bytes(),
-            FieldIndex::Vector(present) => bitmap_bytes(present),
-            FieldIndex::RequiredVector => 0,
-        });
-        size_of_val(&self.fields[..]) + bitmap_bytes(&self.members) + field_bytes.sum::<usize>()
+        let count_bytes =
+            |field: &RwLock<FieldIndex>| FIELD_BYTES + field.read().get_memory_bytes();
+        size_of::<Self>() + self.fields.iter().map(count_bytes).sum::<usize>()
     }
 }
 

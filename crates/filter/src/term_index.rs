@@ -9,7 +9,8 @@ use crate::term_batch::TermBatch;
 use crate::term_table::TermTable;
 use smallvec::SmallVec;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::LazyLock;
+use std::sync::atomic::AtomicU8;
+use std::sync::{Arc, LazyLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const NO_TERM: u8 = 0;
@@ -17,6 +18,9 @@ const SEVERAL_TERMS: u8 = u8::MAX;
 
 /// Random per process, so that clients cannot choose colliding terms.
 static HASH_SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(0));
+
+/// The cache misses of this many edits overlap.
+const PREFETCH_GROUP_SIZE: usize = 16;
 
 const INLINE_TERM_BYTES: usize = 16;
 
@@ -50,13 +54,39 @@ impl Term {
             hash: hash_term(bytes),
         }
     }
+
+    /// Returns false if a row with `fingerprint` lacks this term.
+    #[inline]
+    pub fn may_match(&self, fingerprint: u8) -> bool {
+        [compute_fingerprint(self.hash), SEVERAL_TERMS].contains(&fingerprint)
+    }
+}
+
+/// Inserts or removes one posting.
+pub(crate) struct PostingEdit {
+    term: TermBytes,
+    hash: u64,
+    row: u32,
+    is_insert: bool,
+}
+
+impl PostingEdit {
+    #[inline]
+    pub fn new(term: &[u8], row: u32, is_insert: bool) -> Self {
+        Self {
+            term: TermBytes::from_slice(term),
+            hash: hash_term(term),
+            row,
+            is_insert,
+        }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct TermIndex {
     /// For each offset, the fingerprint of the document's only term, `NO_TERM` or `SEVERAL_TERMS`.
     /// It rejects most documents with one memory read, where a posting list takes about eight.
-    fingerprints: Column<u8>,
+    fingerprints: Column<AtomicU8>,
     entries: TermTable,
     /// The heap bytes of all terms and posting lists.
     entry_bytes: usize,
@@ -70,19 +100,33 @@ impl TermIndex {
 
     #[inline]
     pub fn has_term(&self, term: &Term, row: u32) -> bool {
-        let fingerprint = self.fingerprints.get_value(row % SEGMENT_ROW_COUNT);
-        [compute_fingerprint(term.hash), SEVERAL_TERMS].contains(&fingerprint)
+        term.may_match(self.fingerprints.get_value(row % SEGMENT_ROW_COUNT))
             && (self.find_postings(term)).is_some_and(|postings| postings.contains_row(row))
     }
 
-    #[inline]
-    pub fn get_fingerprint_address(&self, offset: u32) -> *const u8 {
-        self.fingerprints.get_address(offset)
+    pub fn share_fingerprints(&self) -> Option<Arc<[AtomicU8]>> {
+        self.fingerprints.share_values()
+    }
+
+    /// The removals of all of a row's terms must precede its insertions.
+    pub fn edit_postings(&mut self, edits: &[PostingEdit]) {
+        for edits in edits.chunks(PREFETCH_GROUP_SIZE) {
+            for edit in edits {
+                (self.fingerprints).prefetch_value(edit.row % SEGMENT_ROW_COUNT);
+            }
+            (self.entries).prefetch_postings(edits.iter().map(|edit| edit.hash));
+            for edit in edits {
+                match edit.is_insert {
+                    true => self.insert_postings(&edit.term, edit.hash, &[edit.row]),
+                    false => self.remove_posting(&edit.term, edit.hash, edit.row),
+                }
+            }
+        }
     }
 
     pub fn insert_batch(&mut self, mut batch: TermBatch) {
         self.entries.reserve_terms(batch.count_terms());
-        batch.visit_terms(|term, rows| self.insert_postings(term, rows));
+        batch.visit_terms(|term, rows| self.insert_postings(term, hash_term(term), rows));
     }
 
     /// Adds a term of the current row of `batch`, and inserts the batch if it is full.
@@ -95,8 +139,7 @@ impl TermIndex {
     }
 
     /// `rows` must be ascending, distinct and not empty.
-    pub fn insert_postings(&mut self, term: &[u8], rows: &[u32]) {
-        let hash = hash_term(term);
+    fn insert_postings(&mut self, term: &[u8], hash: u64, rows: &[u32]) {
         for offset in rows.iter().map(|row| row % SEGMENT_ROW_COUNT) {
             match self.fingerprints.get_value(offset) {
                 NO_TERM => (self.fingerprints).set_value(offset, compute_fingerprint(hash)),
@@ -115,8 +158,7 @@ impl TermIndex {
     }
 
     /// Does nothing if the posting is absent. The caller removes all of a document's terms together.
-    pub fn remove_posting(&mut self, term: &[u8], row: u32) {
-        let hash = hash_term(term);
+    fn remove_posting(&mut self, term: &[u8], hash: u64, row: u32) {
         let Some(number) = self.entries.find_number(term, hash) else {
             return;
         };

@@ -1,19 +1,23 @@
 //! The terms of a term index, in memory that grows and shrinks with each term.
 //!
 //! A hash table of whole entries would double inside `apply`, and all tables of a load would do so
-//! at about the same write. Here only the table of entry numbers doubles, and its largest size is
-//! counted from the start. So `TERM_BYTES` bounds what a term adds to the counted memory.
+//! at about the same write. Here only the table of entry numbers is rebuilt, and its largest size
+//! is counted from the start. So `TERM_BYTES` bounds what a term adds to the counted memory.
+//!
+//! That table uses linear probing, because `HashTable` cannot prefetch.
 
 use crate::postings::Postings;
 use crate::term_index::{TermBytes, hash_term};
-use hashbrown::HashTable;
+use vecgraft_memory::{prefetch_bytes, prefetch_cache_line};
 
 const CHUNK_LENGTH: usize = 256;
-/// A rebuilt table has room for its length divided by this, and `MIN_SPARE_COUNT` more.
+/// A chunk grows by the number of terms divided by this.
 const SPARE_DIVISOR: usize = 8;
+/// A rebuilt table has this many bytes for each term, and `MIN_SPARE_COUNT` buckets more.
+const NUMBER_BYTES: usize = 16;
 const MIN_SPARE_COUNT: usize = 2;
-/// A bucket has 5 bytes. A rebuilt table has up to 2 × 8/7 × 9/8 buckets for each term.
-const NUMBER_BYTES: usize = 13;
+/// A table is rebuilt when fewer than one in this many of its buckets are empty.
+const MAX_BUCKETS_PER_GAP: usize = 5;
 /// The memory of a short term that one document has.
 pub(crate) const TERM_BYTES: usize = size_of::<TermEntry>() + NUMBER_BYTES;
 
@@ -22,10 +26,23 @@ pub(crate) struct TermEntry {
     pub postings: Postings,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Bucket {
+    /// A part of the term's hash, which determines the first bucket to probe. It is 0 if empty.
+    tag: u32,
+    number: u32,
+}
+
+#[inline]
+fn compute_tag(hash: u64) -> u32 {
+    (hash as u32).max(1)
+}
+
 /// Invariant: entries are numbered without gaps, and each chunk but the last has `CHUNK_LENGTH`.
 #[derive(Default)]
 pub(crate) struct TermTable {
-    numbers: HashTable<u32>,
+    buckets: Vec<Bucket>,
+    term_count: usize,
     chunks: Vec<Vec<TermEntry>>,
 }
 
@@ -41,17 +58,65 @@ impl TermTable {
     }
 
     #[inline]
+    fn get_first_index(&self, tag: u32) -> usize {
+        ((u64::from(tag) * self.buckets.len() as u64) >> u32::BITS) as usize
+    }
+
+    /// Lists the indexes and buckets from `first_index` to the next empty bucket.
+    #[inline]
+    fn probe_buckets(&self, first_index: usize) -> impl Iterator<Item = (usize, Bucket)> {
+        let mut index = first_index;
+        std::iter::from_fn(move || {
+            let bucket = *self.buckets.get(index).filter(|bucket| bucket.tag != 0)?;
+            let next_index = self.get_next_index(index);
+            Some((std::mem::replace(&mut index, next_index), bucket))
+        })
+    }
+
+    #[inline]
+    fn get_next_index(&self, index: usize) -> usize {
+        match index + 1 == self.buckets.len() {
+            true => 0,
+            false => index + 1,
+        }
+    }
+
+    /// Lists the bucket indexes and numbers of the terms that may have `hash`.
+    #[inline]
+    fn list_candidates(&self, hash: u64) -> impl Iterator<Item = (usize, u32)> {
+        let tag = compute_tag(hash);
+        (self.probe_buckets(self.get_first_index(tag)))
+            .filter(move |(_, bucket)| bucket.tag == tag)
+            .map(|(index, bucket)| (index, bucket.number))
+    }
+
+    #[inline]
     pub fn find_number(&self, term: &[u8], hash: u64) -> Option<u32> {
-        let has_term = |&number: &u32| *self.get_entry(number).term == *term;
-        self.numbers.find(hash, has_term).copied()
+        let mut numbers = self.list_candidates(hash).map(|(_, number)| number);
+        numbers.find(|&number| *self.get_entry(number).term == *term)
+    }
+
+    /// Prefetches the postings of a few terms in three passes, each of which reads what the one
+    /// before requested, so that the cache misses of a pass overlap.
+    #[inline]
+    pub fn prefetch_postings(&self, hashes: impl Iterator<Item = u64> + Clone) {
+        for hash in hashes.clone() {
+            let index = self.get_first_index(compute_tag(hash));
+            prefetch_cache_line(self.buckets.as_ptr().wrapping_add(index).cast());
+        }
+        let entries =
+            hashes.filter_map(|hash| Some(self.get_entry(self.list_candidates(hash).next()?.1)));
+        for entry in entries.clone() {
+            prefetch_bytes(std::ptr::from_ref(entry).cast(), size_of::<TermEntry>());
+        }
+        entries.for_each(|entry| entry.postings.prefetch_rows());
     }
 
     /// Adds an absent term without postings, and returns its number.
     pub fn insert_term(&mut self, term: &[u8], hash: u64) -> u32 {
-        let length = self.numbers.len();
-        if length == self.numbers.capacity() {
-            self.rebuild_numbers(length);
-        }
+        let length = self.term_count;
+        self.term_count += 1;
+        self.reserve_terms(self.term_count);
         if length.is_multiple_of(CHUNK_LENGTH) {
             self.chunks.push(Vec::new());
         }
@@ -63,61 +128,83 @@ impl TermTable {
             term: TermBytes::from_slice(term),
             postings: Postings::default(),
         });
-        insert_number(&mut self.numbers, hash, length as u32);
-        length as u32
+        let (tag, number) = (compute_tag(hash), length as u32);
+        self.insert_bucket(Bucket { tag, number });
+        number
+    }
+
+    #[inline]
+    fn insert_bucket(&mut self, bucket: Bucket) {
+        let mut index = self.get_first_index(bucket.tag);
+        while self.buckets[index].tag != 0 {
+            index = self.get_next_index(index);
+        }
+        self.buckets[index] = bucket;
+    }
+
+    fn find_bucket_index(&self, number: u32, hash: u64) -> usize {
+        let bucket = self.list_candidates(hash).find(|&(_, own)| own == number);
+        bucket.expect("number must be in the table").0
+    }
+
+    /// Moves later buckets into the gap, so that no probe ends early.
+    fn remove_bucket(&mut self, mut gap_index: usize) {
+        loop {
+            // Orders the indexes cyclically from the one after the gap.
+            let get_rank = |index: usize| index.wrapping_sub(gap_index + 1);
+            let moved_bucket = (self.probe_buckets(self.get_next_index(gap_index)))
+                .find(|&(index, own)| get_rank(self.get_first_index(own.tag)) > get_rank(index));
+            let Some((index, bucket)) = moved_bucket else {
+                self.buckets[gap_index] = Bucket::default();
+                return;
+            };
+            (self.buckets[gap_index], gap_index) = (bucket, index);
+        }
     }
 
     /// The last entry takes the number of the removed one.
     pub fn remove_term(&mut self, number: u32, hash: u64) {
-        let entry = self.numbers.find_entry(hash, |&other| other == number);
-        entry.expect("number must be in the table").remove();
-        let last_number = self.numbers.len() as u32;
+        self.remove_bucket(self.find_bucket_index(number, hash));
+        self.term_count -= 1;
+        let last_number = self.term_count as u32;
         let last_entry = self.chunks.last_mut().and_then(Vec::pop);
         let last_entry = last_entry.expect("no chunk is empty");
         self.chunks.pop_if(|chunk| chunk.is_empty());
         if number != last_number {
-            let last_hash = hash_term(&last_entry.term);
-            let moved_number = (self.numbers).find_mut(last_hash, |&other| other == last_number);
-            *moved_number.expect("last_number must be in the table") = number;
+            let index = self.find_bucket_index(last_number, hash_term(&last_entry.term));
+            self.buckets[index].number = number;
             *self.get_entry_mut(number) = last_entry;
         }
-        if self.numbers.allocation_size() > 2 * NUMBER_BYTES * (self.numbers.len() + CHUNK_LENGTH) {
-            self.rebuild_numbers(self.numbers.len());
+        if size_of_val(&self.buckets[..]) > 2 * NUMBER_BYTES * (self.term_count + CHUNK_LENGTH) {
+            self.rebuild_buckets(self.term_count);
             self.chunks.shrink_to_fit();
         }
     }
 
     /// Makes room for `term_count` terms in all.
     pub fn reserve_terms(&mut self, term_count: usize) {
-        if term_count > self.numbers.capacity() {
-            self.rebuild_numbers(term_count);
+        if term_count + self.buckets.len() / MAX_BUCKETS_PER_GAP >= self.buckets.len() {
+            self.rebuild_buckets(term_count);
         }
     }
 
-    /// The old table is freed first.
+    /// It reads no entry, and both tables in order.
     #[cold]
-    fn rebuild_numbers(&mut self, term_count: usize) {
-        self.numbers = HashTable::new();
-        self.numbers =
-            HashTable::with_capacity(term_count + term_count / SPARE_DIVISOR + MIN_SPARE_COUNT);
-        for (entry, number) in self.chunks.iter().flatten().zip(0..) {
-            insert_number(&mut self.numbers, hash_term(&entry.term), number);
+    fn rebuild_buckets(&mut self, term_count: usize) {
+        let bucket_count = term_count * NUMBER_BYTES / size_of::<Bucket>() + MIN_SPARE_COUNT;
+        let old_buckets =
+            std::mem::replace(&mut self.buckets, vec![Bucket::default(); bucket_count]);
+        for bucket in old_buckets.into_iter().filter(|bucket| bucket.tag != 0) {
+            self.insert_bucket(bucket);
         }
     }
 
     pub fn get_memory_bytes(&self) -> usize {
         let spare_count = (self.chunks.last()).map_or(0, |chunk| chunk.capacity() - chunk.len());
-        (self.numbers.len() + spare_count) * size_of::<TermEntry>()
-            + (self.numbers.allocation_size()).max(NUMBER_BYTES * self.numbers.len())
+        (self.term_count + spare_count) * size_of::<TermEntry>()
+            + size_of_val(&self.buckets[..]).max(NUMBER_BYTES * self.term_count)
             + self.chunks.capacity() * size_of::<Vec<TermEntry>>()
     }
-}
-
-#[inline]
-fn insert_number(numbers: &mut HashTable<u32>, hash: u64, number: u32) {
-    numbers.insert_unique(hash, number, |_| {
-        unreachable!("the table must have spare capacity")
-    });
 }
 
 #[cfg(test)]
@@ -143,7 +230,7 @@ mod tests {
                 let number = find_number(&table, old_value).unwrap();
                 table.remove_term(number, hash_term(&old_value.to_le_bytes()));
             }
-            let max_bytes = (TERM_BYTES + NUMBER_BYTES + 1) * table.numbers.len() + SLACK_BYTES;
+            let max_bytes = (TERM_BYTES + NUMBER_BYTES + 1) * table.term_count + SLACK_BYTES;
             assert!(table.get_memory_bytes() <= max_bytes.min(old_bytes + SLACK_BYTES));
         }
     }

@@ -5,11 +5,11 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use roaring::RoaringBitmap;
 use std::collections::BTreeMap;
-use std::ops::{Bound, Range, RangeBounds};
+use std::ops::{Bound, ControlFlow, Range, RangeBounds};
 use std::sync::Arc;
 use vecgraft_filter::{
-    CompiledFilter, DocumentFields, FilterIndex, IndexReader, RowUpdate, SEGMENT_ROW_COUNT,
-    get_segment_index,
+    CompiledFilter, DefaultHoldPolicy, DocumentFields, FilterIndex, IndexReader, RowUpdate,
+    SEGMENT_ROW_COUNT, get_segment_index, update_filters,
 };
 use vecgraft_model::{
     ElementType, FieldDefinition, FieldKind, Filter, IndexDefinition, Metric, VectorAlgorithm,
@@ -49,19 +49,21 @@ impl IndexReader for Reader<'_> {
         Some(self.0)
     }
 
-    fn get_value(&self, row: u32, identifier: &[u8]) -> Option<&[u8]> {
-        self.1.documents[&row].get_value(identifier)
+    fn visit_values(
+        &self,
+        rows: impl Iterator<Item = u32>,
+        identifier: &[u8],
+        visit: impl FnMut(&[u8]) -> ControlFlow<()>,
+    ) {
+        let values = rows.map(|row| self.1.documents[&row].get_value(identifier));
+        let _ = values.map(Option::unwrap_or_default).try_for_each(visit);
     }
 
     fn get_range_matches(&self, _: usize) -> Option<&RoaringBitmap> {
         Some(&self.1.range_matches)
     }
 
-    fn yield_lock(&mut self) {}
-
-    fn run_unlocked(&mut self, task: impl FnOnce()) {
-        task();
-    }
+    fn check_cancellation(&mut self) {}
 }
 
 fn create_definition() -> IndexDefinition {
@@ -268,7 +270,7 @@ fn check_filter(
     estimate
 }
 
-fn build_index<'a>(documents: impl Iterator<Item = (&'a u32, &'a Document)>) -> FilterIndex {
+fn build_index<'a>(documents: impl Iterator<Item = (&'a u32, &'a Document)>) -> Arc<FilterIndex> {
     let mut index = FilterIndex::new(Arc::new(create_definition()), None);
     let mut segments = BTreeMap::<_, Vec<_>>::new();
     for (&row, document) in documents {
@@ -281,12 +283,19 @@ fn build_index<'a>(documents: impl Iterator<Item = (&'a u32, &'a Document)>) -> 
     index
 }
 
-fn update_row(index: &mut FilterIndex, row: u32, old: Option<&Document>, new: Option<&Document>) {
-    index.update_row(RowUpdate {
+fn update_row(
+    index: &mut Arc<FilterIndex>,
+    row: u32,
+    old: Option<&Document>,
+    new: Option<&Document>,
+) {
+    let update = RowUpdate {
         row,
         old_document: old.cloned(),
         new_document: new.cloned(),
-    });
+    };
+    index.reserve_row(row);
+    update_filters([(&**index, &[update][..])], false, &DefaultHoldPolicy);
 }
 
 fn create_source() -> Source {
@@ -353,7 +362,7 @@ fn restore_rows_that_several_documents_have_claimed() {
             source.documents.insert(row, document);
         }
     }
-    for row in index.take_contested_rows().into_iter().flatten() {
+    for row in index.take_contested_rows() {
         update_row(&mut index, row, source.documents.get(&row), None);
         update_row(&mut index, row, None, source.documents.get(&row));
     }

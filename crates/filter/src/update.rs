@@ -1,0 +1,210 @@
+//! Updates filter indexes while searches read them.
+//!
+//! A task changes one field of one segment. It compares, parses and splits the values without a lock,
+//! and takes the field's lock for a bounded number of edits, and not at all if no value changes.
+
+use crate::index::FilterIndex;
+use crate::numeric_index::parse_numeric;
+use crate::segment::*;
+use crate::term_index::PostingEdit;
+use rayon::prelude::*;
+use std::cmp::Reverse;
+use std::sync::atomic::Ordering::Relaxed;
+use vecgraft_model::{FieldDefinition, FieldKind};
+
+/// Bounds the holds of a lock by a writer. Tests shorten them, and read between them.
+pub trait HoldPolicy: Sync {
+    /// Returns the most postings, values or documents that one thread changes in one hold.
+    fn get_max_edit_count(&self) -> usize {
+        1024
+    }
+
+    /// Is called after each hold.
+    fn finish_hold(&self) {}
+}
+
+pub struct DefaultHoldPolicy;
+
+impl HoldPolicy for DefaultHoldPolicy {}
+
+/// Replaces the document of a row. `None` means that the row is not a member.
+#[derive(Clone, Copy)]
+pub struct RowUpdate<Document> {
+    pub row: u32,
+    pub old_document: Option<Document>,
+    pub new_document: Option<Document>,
+}
+
+/// Applies each list of updates to its filter index, whose rows must be reserved. A list ascends by
+/// row, and the removals from a row precede its insertions. Until the call returns, results about
+/// those rows are wrong. With `is_parallel` it uses the current rayon pool.
+pub fn update_filters<'a, Document: DocumentFields + Sync + 'a>(
+    lists: impl IntoIterator<Item = (&'a FilterIndex, &'a [RowUpdate<Document>])>,
+    is_parallel: bool,
+    policy: &'a dyn HoldPolicy,
+) {
+    let mut tasks = Vec::new();
+    for (index, updates) in lists {
+        let is_same_segment = |left: &RowUpdate<_>, right: &RowUpdate<_>| {
+            get_segment_index(left.row) == get_segment_index(right.row)
+        };
+        for updates in updates.chunk_by(is_same_segment) {
+            let segment = &*index.segments[get_segment_index(updates[0].row)];
+            tasks.extend((0..segment.fields.len()).map(|field_index| FieldTask {
+                index,
+                segment,
+                field_index,
+                updates,
+                policy,
+            }));
+        }
+    }
+    // A waiting writer blocks new readers, so a field that is being read comes last.
+    let run_if_free = |task: &FieldTask<_>| {
+        let is_free = !task.segment.fields[task.field_index].is_locked();
+        is_free.then(|| task.update_field()).is_some()
+    };
+    if is_parallel {
+        tasks.sort_by_key(|task| Reverse(task.updates.len()));
+        (tasks.par_iter().with_max_len(1)).for_each(FieldTask::update_field);
+    } else {
+        tasks.retain(|task| !run_if_free(task));
+        tasks.iter().for_each(FieldTask::update_field);
+    }
+}
+
+struct FieldTask<'a, Document> {
+    index: &'a FilterIndex,
+    segment: &'a Segment,
+    field_index: usize,
+    updates: &'a [RowUpdate<Document>],
+    policy: &'a dyn HoldPolicy,
+}
+
+impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
+    fn update_field(&self) {
+        let definitions = &self.index.definition.fields;
+        let Some(definition) = definitions.get(self.field_index) else {
+            return match self.field_index == definitions.len() {
+                true => self.update_numbers(self.list_changes(get_expiry), Some),
+                false => self.update_members(),
+            };
+        };
+        let identifier = &definition.identifier;
+        match definition.kind {
+            FieldKind::Tag { .. } | FieldKind::Text => self.update_terms(definition),
+            FieldKind::Numeric => {
+                let changes = self.list_changes(|document| document.get_value(identifier));
+                self.update_numbers(changes, parse_numeric);
+            }
+            FieldKind::Vector(_) if self.index.required_field_index == Some(self.field_index) => {}
+            FieldKind::Vector(_) => {
+                let changes = self.list_changes(|own| own.has_vector(identifier).then_some(()));
+                self.apply_edits(changes, |field, edits| {
+                    for &(row, _, vector) in edits {
+                        field.set_presence(row, vector.is_some());
+                    }
+                });
+            }
+        }
+    }
+
+    /// Lists the row, the old value and the new value of each update that changes the value.
+    fn list_changes<Value: PartialEq>(
+        &self,
+        get_value: impl Fn(&'a Document) -> Option<Value>,
+    ) -> impl Iterator<Item = (u32, Option<Value>, Option<Value>)> {
+        (self.updates.iter().enumerate()).filter_map(move |(update_index, update)| {
+            if let Some(later) = self.updates.get(update_index + PREFETCH_DISTANCE) {
+                (later.old_document.iter().chain(&later.new_document))
+                    .for_each(Document::prefetch_fields);
+            }
+            let [old_value, new_value] = [&update.old_document, &update.new_document]
+                .map(|document| document.as_ref().and_then(&get_value));
+            (old_value != new_value).then_some((update.row, old_value, new_value))
+        })
+    }
+
+    fn edit_field(&self, edit: impl FnOnce(&mut FieldIndex)) {
+        let added_bytes = self.segment.edit_field(self.field_index, edit);
+        if added_bytes != 0 {
+            (self.index.totals.memory_bytes).fetch_add(added_bytes, Relaxed);
+        }
+        self.policy.finish_hold();
+    }
+
+    fn apply_edits<Edit>(
+        &self,
+        edits: impl Iterator<Item = Edit>,
+        mut apply: impl FnMut(&mut FieldIndex, &[Edit]),
+    ) {
+        for edits in Vec::from_iter(edits).chunks(self.policy.get_max_edit_count()) {
+            self.edit_field(|field| apply(field, edits));
+        }
+    }
+
+    fn update_members(&self) {
+        self.apply_edits(self.list_changes(|_| Some(())), |field, edits| {
+            let mut added_count = 0;
+            for &(row, _, document) in edits {
+                match (document, field.set_presence(row, document.is_some())) {
+                    (Some(()), true) => added_count += 1,
+                    (Some(()), false) => _ = self.index.totals.contested_rows.lock().insert(row),
+                    (None, is_removed) => added_count -= isize::from(is_removed),
+                }
+            }
+            (self.index.totals.document_count).fetch_add(added_count, Relaxed);
+        });
+    }
+
+    fn update_numbers<Value>(
+        &self,
+        changes: impl Iterator<Item = (u32, Option<Value>, Option<Value>)>,
+        parse_value: impl Fn(Value) -> Option<f64>,
+    ) {
+        let edits =
+            changes.map(|(row, _, value)| (row % SEGMENT_ROW_COUNT, value.and_then(&parse_value)));
+        self.apply_edits(edits, |field, edits| {
+            let FieldIndex::Numeric(numbers) = field else {
+                unreachable!("field_index {} must name a NUMERIC field", self.field_index);
+            };
+            (edits.iter()).for_each(|&(offset, number)| numbers.set_value(offset, number));
+        });
+    }
+
+    fn update_terms(&self, definition: &FieldDefinition) {
+        let (mut edits, mut presences) = (Vec::new(), Vec::new());
+        let flush_edits = |edits: &mut Vec<PostingEdit>, presences: &mut Vec<(u32, bool)>| {
+            self.edit_field(|field| {
+                for (row, is_present) in presences.drain(..) {
+                    field.set_presence(row, is_present);
+                }
+                let FieldIndex::Terms(terms, _) = field else {
+                    unreachable!("field_index {} must have terms", self.field_index);
+                };
+                terms.edit_postings(edits);
+            });
+            edits.clear();
+        };
+        let max_edit_count = self.policy.get_max_edit_count();
+        for (row, old_value, new_value) in
+            self.list_changes(|document| document.get_value(&definition.identifier))
+        {
+            if old_value.is_some() != new_value.is_some() {
+                presences.push((row, new_value.is_some()));
+            }
+            for (value, is_insert) in [(old_value, false), (new_value, true)] {
+                let Some(value) = value else { continue };
+                visit_terms(&definition.kind, value, |term| {
+                    edits.push(PostingEdit::new(term, row, is_insert));
+                    if edits.len() == max_edit_count {
+                        flush_edits(&mut edits, &mut presences);
+                    }
+                });
+            }
+        }
+        if edits.len() + presences.len() > 0 {
+            flush_edits(&mut edits, &mut presences);
+        }
+    }
+}
