@@ -4,7 +4,8 @@
 
 use crate::code_digests::{CodeDigests, hash_code, hash_new_code};
 use crate::codes::CodeTable;
-use crate::delta::Delta;
+use crate::delta::{CodeChange, Delta, MIN_PARALLEL_EDIT_COUNT, Preamble};
+use crate::header::decode_versioned;
 use crate::graph::View;
 use crate::rows::{Edit, FREE, STATE_COLUMN};
 use crate::{Graph, GraphError, HistoryBytes, VectorSource};
@@ -13,8 +14,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_model::NodeId;
 
-/// Below this number of edits, waking other threads costs more than it saves.
-const MIN_PARALLEL_EDIT_COUNT: usize = 1 << 14;
 /// The narrower a partition's range of slots, the more of its edits share a TLB entry.
 const MAX_PARTITION_COUNT: usize = 512;
 const MIN_PARTITION_EDIT_COUNT: usize = 1 << 10;
@@ -53,27 +52,45 @@ impl Graph {
     /// Applies a delta and compares the digests with the planned ones. Only a delta of version 1
     /// reads `vectors`.
     pub fn apply(&self, delta: &[u8], vectors: &dyn VectorSource) -> Result<(), GraphError> {
-        self.apply_delta(delta, vectors, None)
+        self.apply_deltas(&[delta], vectors, None)
     }
 
-    /// Like `apply`, but pinned searches keep their versions, at the expense of `history_bytes`. Call
-    /// `publish_version` afterwards, whatever the result.
+    /// Like `apply` for consecutive deltas, but pinned searches keep their versions, at the expense of
+    /// `history_bytes`. Call `publish_version` afterwards, whatever the result. Several deltas must
+    /// pass `can_merge_delta`, and insert only into distinct slots that are free before the first.
     pub fn apply_unpublished(
         &self,
-        delta: &[u8],
+        deltas: &[&[u8]],
         vectors: &dyn VectorSource,
         history_bytes: &HistoryBytes,
     ) -> Result<(), GraphError> {
-        self.apply_delta(delta, vectors, Some(history_bytes))
+        self.apply_deltas(deltas, vectors, Some(history_bytes))
     }
 
-    fn apply_delta(
+    /// Returns whether `delta` keeps the quantizers and the recode cursor that the graph has.
+    pub fn can_merge_delta(&self, delta: &[u8]) -> bool {
+        decode_versioned::<Preamble, CodeChange>(delta).is_ok_and(|(preamble, _, _)| {
+            preamble.quantizer_change.is_none()
+                && (self.view.load().find_recoded_slots(&preamble.header)).is_none()
+        })
+    }
+
+    fn decode_deltas<'a>(&self, deltas: &[&'a [u8]]) -> Result<Vec<Delta<'a>>, GraphError> {
+        let decode_delta = |delta: &&'a [u8]| Delta::decode_bytes(delta, self.config.row_width);
+        let byte_count: usize = deltas.iter().map(|delta| delta.len()).sum();
+        match byte_count < MIN_PARALLEL_EDIT_COUNT * size_of::<Edit>() {
+            true => deltas.iter().map(decode_delta).collect(),
+            false => deltas.par_iter().map(decode_delta).collect(),
+        }
+    }
+
+    fn apply_deltas(
         &self,
-        delta: &[u8],
+        deltas: &[&[u8]],
         vectors: &dyn VectorSource,
         history_bytes: Option<&HistoryBytes>,
     ) -> Result<(), GraphError> {
-        let delta = Delta::decode_bytes(delta, self.config.row_width)?;
+        let delta = Delta::merge_deltas(self.decode_deltas(deltas)?)?;
         let (expected, old_view) = (delta.digest, self.view.load_full());
         self.discard_outdated_audits(expected);
         let code_digests = (delta.get_code_digests())
@@ -182,10 +199,7 @@ impl Graph {
     /// Applies consecutive deltas in parallel to a copy that may be torn, without comparing digests.
     /// Afterwards call `set_codes` for the inserts of the same records, in their order.
     pub fn redo(&self, deltas: &[&[u8]], vectors: &dyn VectorSource) -> Result<(), GraphError> {
-        let decoded = deltas
-            .par_iter()
-            .map(|delta| Delta::decode_bytes(delta, self.config.row_width));
-        self.apply_decoded(&decoded.collect::<Result<Vec<_>, _>>()?, vectors, None)
+        self.apply_decoded(&self.decode_deltas(deltas)?, vectors, None)
     }
 
     /// With `history_bytes` there must be one delta.

@@ -1,6 +1,7 @@
 //! The order of hits: by a column, with documents that lack it last, and then by key.
 
 use crate::range::RangeMatches;
+use crate::selection::RowGroup;
 use crate::view::PartitionReader;
 use crate::{Hit, Search};
 use std::borrow::Cow;
@@ -180,29 +181,28 @@ pub(crate) fn compute_sort_key<'a>(
 }
 
 impl PartitionReader<'_> {
-    /// Returns the value of `row` if it can be read without the document.
-    pub fn find_sort_value(
+    /// Removes the rows that sort after `last_value`, if that is known without their documents.
+    pub fn remove_later_rows(
         &self,
         sort_plan: SortPlan,
-        row: u32,
         ranges: &[RangeMatches],
-    ) -> Option<SortValue<'static>> {
-        let integer = match sort_plan.column {
-            SortColumn::Number { field_index } => {
-                self.get_index()?.get_numeric_key(row, field_index)
+        last_value: &SortValue,
+        rows: &mut RowGroup,
+    ) {
+        let is_kept =
+            |integer| SortValue::from_optional_integer(integer, sort_plan.is_descending) <= *last_value;
+        match (sort_plan.column, self.get_index()) {
+            (SortColumn::Number { field_index }, Some(index)) => {
+                let mut field = index.read_field(field_index);
+                rows.retain(|row| is_kept(field.get_key(*row)));
             }
-            SortColumn::RangeDistance { range_index } => {
-                let distance = ranges[range_index]
-                    .distances
-                    .get(&self.find_document_id(row)?);
-                distance.copied().map(encode_distance)
+            (SortColumn::RangeDistance { range_index }, _) => {
+                let (state, distances) = (self.store.state.read(), &ranges[range_index].distances);
+                let find_distance = |row| distances.get(&self.find_document_id(&state, row)?).copied();
+                rows.retain(|row| is_kept(find_distance(*row).map(encode_distance)));
             }
-            SortColumn::KnnDistance | SortColumn::Text { .. } => return None,
-        };
-        Some(SortValue::from_optional_integer(
-            integer,
-            sort_plan.is_descending,
-        ))
+            _ => {}
+        }
     }
 }
 

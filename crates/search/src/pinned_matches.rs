@@ -5,12 +5,12 @@ use crate::plan::SearchPlan;
 use crate::range::RangeMatches;
 use crate::view::PartitionReader;
 use crate::{Interruption, Search};
+use hashbrown::HashMap;
 use roaring::RoaringBitmap;
-use vecgraft_filter::{CountCorrection, IndexReader, get_segment_rows};
+use vecgraft_filter::{ChangedRows, DocumentFields, get_segment_rows};
 use vecgraft_model::{IndexDefinition, NodeId, TableId};
 use vecgraft_state::Store;
-use vecgraft_state::keyspace::DocumentId;
-use vecgraft_state::pin::{ReadError, UndoReader};
+use vecgraft_state::pin::{ChangeAddress, ReadError, UndoReader};
 use vecgraft_state::pinned_index::PinnedTable;
 
 pub(crate) struct PinnedMatches<'a> {
@@ -18,9 +18,13 @@ pub(crate) struct PinnedMatches<'a> {
     table_id: TableId,
     plan: &'a SearchPlan,
     definition: &'a IndexDefinition,
-    /// The nodes whose documents have changed in the first `step_count` steps, and those that matched.
+    /// The nodes that documents have had or got in the first `step_count` steps, and those that matched.
     changed_nodes: RoaringBitmap,
     matching_nodes: RoaringBitmap,
+    /// Those of `changed_nodes` that had a document at the position.
+    old_documents: HashMap<u32, ChangeAddress>,
+    /// Those of them on which the filter has not been evaluated.
+    undecided_nodes: Vec<(u32, ChangeAddress)>,
     step_count: usize,
 }
 
@@ -34,6 +38,8 @@ impl<'a> Search<'a> {
             definition: &self.index.definition,
             changed_nodes: RoaringBitmap::new(),
             matching_nodes: RoaringBitmap::new(),
+old_documents: HashMap::new(),
+undecided_nodes: Vec::new(),
             step_count: 0,
         })
     }
@@ -44,35 +50,46 @@ impl PinnedMatches<'_> {
         self.table.segment_count
     }
 
+    fn read_changed_nodes(&mut self, undo: &mut UndoReader) -> Result<(), ReadError> {
+        undo.read_new_steps()?;
+        for (node, address) in undo.list_nodes_after(self.table_id, &mut self.step_count) {
+            if self.changed_nodes.insert(node.0)
+                && let Some(address) = address
+            {
+                self.old_documents.insert(node.0, address);
+                self.undecided_nodes.push((node.0, address));
+            }
+        }
+        Ok(())
+    }
+
     /// Call it after an evaluation of the filter index, and before correcting its result.
     pub fn read_changes(
         &mut self,
         undo: &mut UndoReader,
         ranges: &[RangeMatches],
     ) -> Result<(), ReadError> {
-        undo.read_new_steps()?;
-        for (_, document) in undo.list_changes_after(&mut self.step_count) {
-            if let Some(node) = document.find_node_id(self.table_id) {
-                let is_in_range = |index: usize| {
-                    (document.find_node_id(self.plan.clauses[index].table.id))
-                        .is_some_and(|node| ranges[index].nodes.contains(node.0))
-                };
-                self.changed_nodes.insert(node.0);
-                if (self.plan.filter).matches_fields(self.definition, &document, is_in_range) {
-                    self.matching_nodes.insert(node.0);
-                }
+        self.read_changed_nodes(undo)?;
+        for (node, address) in self.undecided_nodes.drain(..) {
+            let document = (undo.get_old_document(address)).expect("a removal must have a document");
+            let is_in_range = |index: usize| {
+                (document.find_node_id(self.plan.clauses[index].table.id))
+                    .is_some_and(|node| ranges[index].nodes.contains(node.0))
+            };
+            if (self.plan.filter).matches_fields(self.definition, &document, is_in_range) {
+                self.matching_nodes.insert(node);
             }
         }
         Ok(())
     }
 
     fn is_unchanged(&self, node: NodeId) -> bool {
-        !self.changed_nodes.contains(node.0) && self.table.graph.is_live(node)
+        !self.changed_nodes.contains(node.0)
     }
 
     /// Corrects `matches`, which the filter index has retained of `nodes`.
     pub fn correct_retained(&self, nodes: &[NodeId], matches: &mut Vec<NodeId>) {
-        if self.step_count > 0 {
+        if !self.changed_nodes.is_empty() {
             let mut current_matches = std::mem::take(matches).into_iter().peekable();
             matches.extend(nodes.iter().filter(|&node| {
                 current_matches.next_if_eq(node).is_some() && self.is_unchanged(*node)
@@ -83,7 +100,7 @@ impl PinnedMatches<'_> {
 
     /// Corrects `matches[start..]`, which are the ascending matches of one segment.
     pub fn correct_segment(&self, segment_index: usize, matches: &mut Vec<NodeId>, start: usize) {
-        if self.step_count > 0 {
+        if !self.changed_nodes.is_empty() {
             let current_matches = matches.split_off(start).into_iter();
             matches.extend(current_matches.filter(|&node| self.is_unchanged(node)));
             matches
@@ -94,58 +111,41 @@ impl PinnedMatches<'_> {
 
     /// Returns the estimate that the filter index gave at the position.
     pub fn estimate_match_count(
-        &self,
+        &mut self,
         store: &Store,
         undo: &mut UndoReader,
         ranges: &[RangeMatches],
     ) -> Result<f64, Interruption> {
-        let add_documents =
-            |undo: &mut UndoReader,
-             ids: &[DocumentId],
-             correction: &mut CountCorrection,
-             (change, partial_id): (i64, Option<DocumentId>)| {
-                undo.visit_documents(store, ids, DocumentId::clone, |index, document, _| {
-                    if let Some(document) = document
-                        && let Some(node) = document.find_node_id(self.table_id)
-                    {
-                        let includes_terms = Some(ids[index]) != partial_id;
-                        correction.add_document(
-                            self.definition,
-                            node.0,
-                            &document,
-                            change,
-                            includes_terms,
-                        );
-                    }
-                    Ok(())
-                })
-            };
-        let reader = &mut PartitionReader::open_reader(store, self.plan, ranges)?;
-        let member_count = self.table.graph.get_version().get_counts().live_count;
-        let index_size = (self.table.segment_count, u64::from(member_count));
-        let estimate = (self.plan.filter).estimate_corrected_count(
-            reader,
-            index_size,
-            |reader, correction| {
-                undo.read_new_steps()?;
-                if undo.has_changes() {
-                    let (counted, mut result) = (&mut reader.state.pin_keyspace(), Ok(()));
-                    let partial_document = reader.state.find_partial_document(self.table_id);
-                    for &row in partial_document.iter().flat_map(|(_, rows)| rows) {
-                        correction.subtract_postings(reader, row);
-                    }
-                    let partial_id = partial_document.map(|(document_id, _)| document_id);
-                    reader.run_unlocked(|| {
-                        let ids = Vec::from_iter(undo.list_changes().map(|(id, _)| id));
-                        result = add_documents(undo, &ids, correction, (1, None)).and_then(|()| {
-                            add_documents(counted, &ids, correction, (-1, partial_id))
-                        });
-                    });
-                    result?;
-                }
-                Ok::<_, ReadError>(())
-            },
-        )?;
-        Ok(estimate)
+        let (plan, table) = (self.plan, self.table);
+        let reader = &mut PartitionReader::open_reader(store, plan, ranges)?;
+        let member_count = table.graph.get_version().get_counts().live_count;
+        let index_size = (table.segment_count, u64::from(member_count));
+        let mut changes = ChangeReader {
+            matches: self,
+            undo,
+            result: Ok(()),
+        };
+        let estimate = (plan.filter).estimate_earlier_count(reader, index_size, &mut changes);
+        changes.result?;
+        reader.finish_step().map(|()| estimate)
+    }
+}
+
+struct ChangeReader<'a, 'b> {
+    matches: &'a mut PinnedMatches<'b>,
+    undo: &'a mut UndoReader,
+    result: Result<(), ReadError>,
+}
+
+impl ChangedRows for ChangeReader<'_, '_> {
+    fn list_changed_rows(&mut self) -> &RoaringBitmap {
+        if self.result.is_ok() {
+            self.result = self.matches.read_changed_nodes(self.undo);
+        }
+        &self.matches.changed_nodes
+    }
+
+    fn find_old_document(&self, row: u32) -> Option<impl DocumentFields> {
+        (self.undo).get_old_document(*self.matches.old_documents.get(&row)?)
     }
 }

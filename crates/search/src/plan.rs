@@ -6,7 +6,8 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use vecgraft_distance::convert_to_score;
-use vecgraft_filter::{CompiledFilter, find_field_index};
+use crate::view::RowLayout;
+use vecgraft_filter::{FilterIndex, CompiledFilter, find_field_index};
 use vecgraft_model::*;
 use vecgraft_state::catalog::{Catalog, IndexEntry, IndexId};
 use vecgraft_state::effort::EffortModel;
@@ -37,11 +38,14 @@ impl VectorClause {
 }
 
 pub(crate) struct SearchPlan {
-    index_id: IndexId,
+    pub index_id: IndexId,
     pub filter: CompiledFilter,
     /// The `VECTOR_RANGE` terms by `range_index`, then the KNN clause if there is one.
     pub clauses: SmallVec<[VectorClause; 1]>,
     pub sort_plan: Option<SortPlan>,
+    pub layout: RowLayout,
+    /// That of the row field, unless the search is an unfiltered KNN, which seldom needs it.
+    pub node_filter: Option<Arc<FilterIndex>>,
     /// For `filter`.
     _charge: ReplyCharge,
 }
@@ -96,6 +100,11 @@ impl SearchPlan {
                 &knn.score_field,
             )?);
         }
+        let knn_clause = clauses.get(filter.get_ranges().len());
+        let layout = RowLayout::new(knn_clause, index, state.keyspace.layout);
+        let node_filter = (layout.table_id)
+            .filter(|_| knn_clause.is_none() || !filter.matches_all_documents())
+            .and_then(|table_id| state.keyspace.node_filters.share_filter(table_id));
         drop(state);
         for clause in clauses.iter_mut().filter(|_| pinned_index.is_some()) {
             clause.effort_model = EffortModel::from_catalog(catalog, clause.table.id);
@@ -113,6 +122,8 @@ impl SearchPlan {
             filter,
             clauses,
             sort_plan: None,
+layout,
+node_filter,
             _charge: charge,
         };
         plan.check_score_aliases(definition)?;

@@ -2,15 +2,20 @@
 
 use crate::order::{SortColumn, SortKey, SortPlan, SortValue, compute_sort_key};
 use crate::resolve::Proposal;
-use crate::view::{MatchScan, PartitionReader, RowLayout, RowSets};
+use crate::view::{PartitionReader, RowLayout, RowSets, visit_partitions};
 use crate::{Hit, Interruption, Search};
 use roaring::RoaringBitmap;
 use smallvec::SmallVec;
 use std::collections::BinaryHeap;
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::RangeInclusive;
 use vecgraft_filter::IndexReader;
-use vecgraft_state::keyspace::{DocumentId, PREFETCH_GROUP_SIZE};
+use vecgraft_state::keyspace::DocumentId;
 use vecgraft_state::reply_budget::ReplyCharge;
+
+/// The rows whose documents a sort reads in one hold of the publish lock.
+const SORTED_GROUP_SIZE: usize = 32;
+
+pub(crate) type RowGroup = SmallVec<[u32; SORTED_GROUP_SIZE]>;
 
 /// Which matches `context.hits` holds.
 pub(crate) enum Shortlist {
@@ -44,16 +49,12 @@ impl Search<'_> {
         select_segment: impl Fn(&mut PartitionReader, usize) -> RoaringBitmap,
     ) -> Result<RowSets, Interruption> {
         let mut rows = layout.create_sets();
-        let visit_segment = |partition: &mut PartitionReader, segment_index| {
-            rows[partition.partition_index] |= select_segment(partition, segment_index);
-            ControlFlow::Continue(())
-        };
-        let _ = MatchScan::default().visit_segments(
-            self.store,
-            self.plan,
-            &self.ranges,
-            visit_segment,
-        )?;
+        visit_partitions(self.store, self.plan, &self.ranges, |partition| {
+            (0..partition.get_segment_count()).try_for_each(|segment_index| {
+                rows[partition.partition_index] |= select_segment(partition, segment_index);
+                partition.finish_step()
+            })
+        })?;
         Ok(rows)
     }
 
@@ -105,18 +106,23 @@ impl Search<'_> {
         matches: &[RoaringBitmap],
         hit_count: usize,
     ) -> Result<Option<RangeInclusive<u64>>, Interruption> {
-        let mut reader = PartitionReader::open_reader(self.store, self.plan, &[])?;
         let largest_index = (0..matches.len()).max_by_key(|&index| matches[index].len());
-        reader.partition_index = largest_index.expect("a search must have a partition");
-        let rows = &matches[reader.partition_index];
-        Ok(reader.get_index().and_then(|index| {
-            let match_fraction = rows.len() as f64 / index.get_document_count() as f64;
-            // The keys hold about `hit_count` matches in each segment, and the rows between them.
-            let visited_count =
-                hit_count as f64 * index.get_segment_count() as f64 / match_fraction;
-            (visited_count < rows.len() as f64)
-                .then(|| index.find_leading_keys(field_index, is_descending, rows, hit_count))?
-        }))
+        let mut keys = None;
+        visit_partitions(self.store, self.plan, &[], |partition| {
+            let is_largest = Some(partition.partition_index) == largest_index;
+            if let Some(index) = partition.get_index().filter(|_| is_largest) {
+                let rows = &matches[partition.partition_index];
+                let match_fraction = rows.len() as f64 / index.get_document_count() as f64;
+                // The keys hold about `hit_count` matches in each segment, and the rows between them.
+                let visited_count =
+                    hit_count as f64 * index.get_segment_count() as f64 / match_fraction;
+                if visited_count < rows.len() as f64 {
+                    keys = index.find_leading_keys(field_index, is_descending, rows, hit_count);
+                }
+            }
+            Ok(())
+        })?;
+        Ok(keys)
     }
 
     fn collect_first_matches(
@@ -127,27 +133,25 @@ impl Search<'_> {
     ) -> Result<Shortlist, Interruption> {
         let mut first_matches: BinaryHeap<(SortKey, DocumentId)> = BinaryHeap::new();
         let (mut charge, mut byte_count) = (ReplyCharge::default(), 0);
-        let mut reader = PartitionReader::open_reader(self.store, self.plan, &[])?;
-        for (partition_index, rows) in matches.iter().enumerate() {
-            reader.partition_index = partition_index;
-            let mut rows = rows.iter().peekable();
+        visit_partitions(self.store, self.plan, &[], |reader| {
+            let mut rows = matches[reader.partition_index].iter().peekable();
             while rows.peek().is_some() {
                 reader.finish_step()?;
                 let last_key = first_matches
                     .peek()
                     .filter(|_| first_matches.len() == hit_count);
-                let is_late = |row: u32| {
-                    last_key.is_some_and(|(last_key, _)| {
-                        (reader.find_sort_value(sort_plan, row, &self.ranges))
-                            .is_some_and(|value| value > last_key.value)
-                    })
-                };
-                let document_ids: SmallVec<[_; PREFETCH_GROUP_SIZE]> =
-                    (rows.by_ref().take(PREFETCH_GROUP_SIZE))
-                        .filter(|&row| !is_late(row))
-                        .filter_map(|row| reader.find_document_id(row))
-                        .collect();
-                let keyspace = &reader.state.keyspace;
+                let mut group = RowGroup::from_iter(rows.by_ref().take(SORTED_GROUP_SIZE));
+                if let Some((last_key, _)) = last_key {
+                    reader.remove_later_rows(sort_plan, &self.ranges, &last_key.value, &mut group);
+                }
+                if group.is_empty() {
+                    continue;
+                }
+                let state = self.store.state.read();
+                let document_ids = SmallVec::<[_; SORTED_GROUP_SIZE]>::from_iter(
+                    (group.iter()).filter_map(|&row| reader.find_document_id(&state, row)),
+                );
+                let keyspace = &state.keyspace;
                 keyspace.prefetch_documents(document_ids.iter().copied());
                 for document_id in document_ids {
                     let Some(document) = keyspace.get_document(document_id) else {
@@ -173,10 +177,8 @@ impl Search<'_> {
                     first_matches.push((key.into_owned(), document_id));
                 }
             }
-        }
-        // An index that was dropped meanwhile reads as empty.
-        self.plan.find_index(&reader.state)?;
-        drop(reader);
+            Ok(())
+        })?;
         let hits = first_matches.iter().map(|&(_, document_id)| Hit {
             document_id,
             distance: 0.0,

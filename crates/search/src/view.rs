@@ -1,22 +1,23 @@
-//! Access to one index's documents and filter indexes under the publish lock.
+//! Access to one index's documents and filter indexes.
 //!
 //! The documents that a search considers are divided into *partitions*, each with one filter index:
 //! - Partition 0 has those with a value in the search's *row field*: the field of its KNN clause, or
 //!   else the index's first vector field. Its rows are that field's `NodeId`s.
 //! - Without a KNN clause, partition `1 + s` has the other documents of stripe `s`, by slot index.
 
-use crate::plan::SearchPlan;
+use crate::plan::{SearchPlan, VectorClause};
 use crate::range::RangeMatches;
 use crate::{Interruption, Store};
-use parking_lot::RwLockReadGuard;
 use roaring::RoaringBitmap;
+use std::borrow::Cow;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use vecgraft_filter::{FilterIndex, IndexReader};
 use vecgraft_model::{NodeId, TableId};
 use vecgraft_state::cancellation::{
-    check_cancellation, describe_cancellation, is_cancelled, is_scheduling_due,
+    check_cancellation, describe_cancellation,
 };
-use vecgraft_state::catalog::{IndexEntry, IndexId};
+use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::document::Document;
 use vecgraft_state::keyspace::{DocumentId, ShardLayout, SlotAddress};
 use vecgraft_state::store::State;
@@ -42,8 +43,8 @@ pub(crate) struct RowLayout {
 }
 
 impl RowLayout {
-    pub fn new(plan: &SearchPlan, index: &IndexEntry, shards: ShardLayout) -> Self {
-        let (table_id, partition_count) = match plan.clauses.get(plan.filter.get_ranges().len()) {
+    pub fn new(knn_clause: Option<&VectorClause>, index: &IndexEntry, shards: ShardLayout) -> Self {
+        let (table_id, partition_count) = match knn_clause {
             Some(knn_clause) => (Some(knn_clause.table.id), 1),
             None => (index.find_first_table(), 1 + shards.get_stripe_count()),
         };
@@ -84,12 +85,12 @@ impl RowLayout {
     }
 }
 
-/// Holds the publish lock. An evaluation yields it to a waiting `apply` after each term.
+/// Holds no lock. Its filter index has every row of the pinned position, even after a drop.
 pub(crate) struct PartitionReader<'a> {
-    pub state: RwLockReadGuard<'a, State>,
     pub partition_index: usize,
-    layout: RowLayout,
-    index_id: IndexId,
+    pub store: &'a Store,
+    plan: &'a SearchPlan,
+    filter: Option<Cow<'a, Arc<FilterIndex>>>,
     ranges: &'a [RangeMatches],
     /// The index then reads as empty, which ends an evaluation soon.
     is_cancelled: bool,
@@ -100,26 +101,44 @@ impl<'a> PartitionReader<'a> {
     #[inline]
     pub fn open_reader(
         store: &'a Store,
-        plan: &SearchPlan,
+        plan: &'a SearchPlan,
         ranges: &'a [RangeMatches],
     ) -> Result<Self, Interruption> {
         check_cancellation()?;
-        let state = store.state.read();
-        let index = plan.find_index(&state)?;
+        let mut filter = plan.node_filter.as_ref().map(Cow::Borrowed);
+        if let (None, Some(table_id)) = (&filter, plan.layout.table_id) {
+            let state = store.state.read();
+            plan.find_index(&state)?;
+            filter = (state.keyspace.node_filters.share_filter(table_id)).map(Cow::Owned);
+        }
         Ok(Self {
             partition_index: NODE_PARTITION_INDEX,
-            layout: RowLayout::new(plan, index, state.keyspace.layout),
-            index_id: index.id,
-            state,
+            store,
+            plan,
+            filter,
             ranges,
             is_cancelled: false,
         })
     }
 
-    /// Lets `apply` and cheaper reads run. Fails if the read was cancelled.
+    /// Moves to the next partition that has a filter index. Returns false if there is none.
+    pub fn advance_partition(&mut self) -> Result<bool, Interruption> {
+        let state = self.store.state.read();
+        self.plan.find_index(&state)?;
+        for partition_index in self.partition_index + 1..self.plan.layout.partition_count {
+            let stripe = &state.keyspace.stripes[partition_index - 1];
+            if let Some(filter) = stripe.share_slot_filter(self.plan.index_id) {
+                (self.partition_index, self.filter) = (partition_index, Some(Cow::Owned(filter)));
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Lets cheaper reads run. Fails if the read was cancelled.
     #[inline]
     pub fn finish_step(&mut self) -> Result<(), Interruption> {
-        self.yield_lock();
+        self.check_cancellation();
         match self.is_cancelled {
             true => Err(describe_cancellation().into()),
             false => Ok(()),
@@ -132,12 +151,11 @@ impl<'a> PartitionReader<'a> {
 
     /// Returns the document that now has `row`. A slot may hold one that is not a member any more.
     #[inline]
-    pub fn find_document_id(&self, row: u32) -> Option<DocumentId> {
+    pub fn find_document_id(&self, state: &State, row: u32) -> Option<DocumentId> {
+        let layout = self.plan.layout;
         match self.partition_index {
-            NODE_PARTITION_INDEX => {
-                (self.state.find_table(self.layout.table_id?)?).get_label(NodeId(row))
-            }
-            partition_index => Some(self.layout.get_slot_id(partition_index, row)),
+            NODE_PARTITION_INDEX => state.find_table(layout.table_id?)?.get_label(NodeId(row)),
+            partition_index => Some(layout.get_slot_id(partition_index, row)),
         }
     }
 }
@@ -145,20 +163,21 @@ impl<'a> PartitionReader<'a> {
 impl IndexReader for PartitionReader<'_> {
     #[inline]
     fn get_index(&self) -> Option<&FilterIndex> {
-        let keyspace = &self.state.keyspace;
-        match self.partition_index.checked_sub(1) {
-            _ if self.is_cancelled => None,
-            Some(stripe_index) => keyspace.stripes[stripe_index].find_slot_filter(self.index_id),
-            None => keyspace.node_filters.find_filter(self.layout.table_id?),
-        }
+        Some(self.filter.as_deref().filter(|_| !self.is_cancelled)?)
     }
 
-    fn get_value(&self, row: u32, identifier: &[u8]) -> Option<&[u8]> {
-        let document = self
-            .state
-            .keyspace
-            .get_document(self.find_document_id(row)?)?;
-        document.find_inline_value(identifier)
+    fn visit_values(
+        &self,
+        rows: impl Iterator<Item = u32>,
+        identifier: &[u8],
+        visit: impl FnMut(&[u8]) -> ControlFlow<()>,
+    ) {
+        let state = self.store.state.read();
+        let find_value = |row| {
+            let document = (state.keyspace).get_document(self.find_document_id(&state, row)?)?;
+            document.find_inline_value(identifier)
+        };
+        let _ = (rows.map(|row| find_value(row).unwrap_or_default())).try_for_each(visit);
     }
 
     fn get_range_matches(&self, range_index: usize) -> Option<&RoaringBitmap> {
@@ -166,54 +185,22 @@ impl IndexReader for PartitionReader<'_> {
     }
 
     #[inline]
-    fn yield_lock(&mut self) {
-        if is_scheduling_due() {
-            return self.run_unlocked(|| {});
-        }
-        RwLockReadGuard::bump(&mut self.state);
-        self.is_cancelled = is_cancelled();
-    }
-
-    fn run_unlocked(&mut self, task: impl FnOnce()) {
-        self.is_cancelled = RwLockReadGuard::unlocked(&mut self.state, || {
-            task();
-            check_cancellation().is_err()
-        });
+    fn check_cancellation(&mut self) {
+        self.is_cancelled = check_cancellation().is_err();
     }
 }
 
-/// A scan of all documents that match a plan's filter, one segment of one partition at a time.
-#[derive(Default)]
-pub(crate) struct MatchScan {
-    partition_index: usize,
-    segment_index: usize,
-}
-
-impl MatchScan {
-    /// Calls `visit` with the reader and index of each further segment. Returns `Break` if `visit`
-    /// does; the scan can then be continued.
-    pub fn visit_segments(
-        &mut self,
-        store: &Store,
-        plan: &SearchPlan,
-        ranges: &[RangeMatches],
-        mut visit: impl FnMut(&mut PartitionReader, usize) -> ControlFlow<()>,
-    ) -> Result<ControlFlow<()>, Interruption> {
-        let mut reader = PartitionReader::open_reader(store, plan, ranges)?;
-        while self.partition_index < reader.layout.partition_count {
-            reader.partition_index = self.partition_index;
-            if self.segment_index >= reader.get_segment_count() {
-                (self.partition_index, self.segment_index) = (self.partition_index + 1, 0);
-                continue;
-            }
-            self.segment_index += 1;
-            if visit(&mut reader, self.segment_index - 1).is_break() {
-                return Ok(ControlFlow::Break(()));
-            }
-            reader.finish_step()?;
-        }
-        // An index that was dropped meanwhile reads as empty.
-        plan.find_index(&reader.state)?;
-        Ok(ControlFlow::Continue(()))
+/// Calls `visit` with the reader of each partition that has a filter index.
+pub(crate) fn visit_partitions(
+    store: &Store,
+    plan: &SearchPlan,
+    ranges: &[RangeMatches],
+    mut visit: impl FnMut(&mut PartitionReader) -> Result<(), Interruption>,
+) -> Result<(), Interruption> {
+    let mut reader = PartitionReader::open_reader(store, plan, ranges)?;
+    visit(&mut reader)?;
+    while reader.advance_partition()? {
+        visit(&mut reader)?;
     }
+    reader.finish_step()
 }

@@ -1,32 +1,37 @@
-//! Applies one committed record to a store that may be serving.
+//! Applies committed records to a store that may be serving, one [run] at a time.
 //!
 //! The order of the steps keeps every concurrent read exact:
-//! 1. Check the record and its document digest. A malformed one changes nothing.
-//! 2. Write vectors and codes to slots that no visible document refers to, and check their digest.
-//! 3. Change the shared graphs. Searches still read their preceding versions.
-//! 4. Under the publish lock, change the catalog, documents, labels, cursor and graph versions. The
-//!    documents of a large record take many holds (`slices`).
-//! 5. Change the graphs that this node plans itself. Until then searches find the new documents in
+//! 1. Check the records, and the digest of their net changes. A malformed run changes nothing.
+//! 2. In any order, while reads pin the preceding position:
+//!    - Write vectors and codes to slots that no visible document refers to, check their digest,
+//!      and change the shared graphs.
+//!    - Write the documents, their labels and their filter rows (`slices`).
+//! 3. Under the publish lock, change the catalog, the cursor and the graph versions.
+//! 4. Change the graphs that this node plans itself. Until then searches find the new documents in
 //!    the undo log.
 //!
-//! Steps 2 to 4 first copy what a running read may still need.
+//! Step 2 first copies what a running read may still need.
 
-use crate::keyspace::{DocumentId, KeyLocation};
-use crate::local_graph::GraphMode;
-use crate::local_graph::PendingLinks;
-use crate::record::{DocumentChange, Record};
-use crate::record_check::{check_documents, check_structure, compare_digest, expand_patches};
+mod run;
+
+use crate::document::VectorReference;
+use crate::local_graph::{GraphMode, PendingLinks};
+use crate::publish_lock::StateAccess;
+use crate::record::Record;
+use crate::record_check::compare_digest;
 use crate::replay::*;
-use crate::slices::{SlicePolicy, TimedSlices, write_in_slices};
+use crate::slices::SliceWriter;
 use crate::store::{State, Store};
 use crate::table::Table;
-use crate::undo_log::StepBuilder;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use vecgraft_filter::TermUpdate;
-use vecgraft_graph::{GraphError, GraphVersion, HistoryBytes};
-use vecgraft_model::{LogIndex, TableId};
-use vecgraft_vectors::VectorError;
+use vecgraft_filter::{DefaultHoldPolicy, HoldPolicy};
+use vecgraft_graph::{GraphError, HistoryBytes};
+use vecgraft_model::LogIndex;
+
+/// A run of fewer changes takes about 1 ms on one thread. Waking the others would take more CPU time
+/// from the searches than the run does.
+const MIN_PARALLEL_CHANGE_COUNT: usize = 128;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum ApplyOutcome {
@@ -63,76 +68,98 @@ pub enum ApplyError {
 impl Store {
     /// Applies the committed log entry `log_index`. An empty `record` only advances the cursor.
     pub fn apply(&self, log_index: LogIndex, record: &[u8]) -> Result<ApplyOutcome, ApplyError> {
-        self.apply_with(log_index, record, &mut TimedSlices::default())
+        self.apply_with(&[(log_index, record)], &DefaultHoldPolicy)
     }
 
+    /// Applies all `entries`. The outcome is `Applied` if it is so for any.
     pub fn apply_with(
         &self,
-        log_index: LogIndex,
-        record: &[u8],
-        policy: &mut dyn SlicePolicy,
+        entries: &[(LogIndex, &[u8])],
+        policy: &dyn HoldPolicy,
     ) -> Result<ApplyOutcome, ApplyError> {
         let _gate = self.apply_gate.write();
         let mut pending_links = PendingLinks::default();
-        let outcome = self.apply_entry(log_index, record, &mut pending_links, policy)?;
+        let outcome = self.apply_entries(entries, &mut pending_links, policy, &mut |_| {})?;
         self.link_pending_nodes(&mut pending_links)?;
         Ok(outcome)
     }
 
-    /// Applies the next of `entries`. A store that plans its own links applies several, and links
-    /// their nodes together. `report_skipped` receives each entry that has a record and is skipped.
+    /// Applies `entries`. A store that plans its own links applies only as many as it links together.
+    /// `report_skipped` receives each entry that has a record and is skipped.
     pub fn apply_group<'a>(
         &self,
         entries: &mut impl Iterator<Item = (LogIndex, &'a [u8])>,
         mut report_skipped: impl FnMut(LogIndex),
     ) -> Result<(), ApplyError> {
         let _gate = self.apply_gate.write();
-        let mut pending_links = PendingLinks::default();
-        for (log_index, record) in entries {
-            let policy = &mut TimedSlices::default();
-            let outcome = self.apply_entry(log_index, record, &mut pending_links, policy)?;
-            if outcome == ApplyOutcome::Skipped && !record.is_empty() {
-                report_skipped(log_index);
+        let links = &mut PendingLinks::default();
+        while let Some(entry) = entries.next() {
+            let mut group = vec![entry];
+            if self.holds_shared_graph() {
+                group.extend(entries.by_ref());
             }
-            if pending_links.is_empty() || pending_links.is_full() {
+            self.apply_entries(&group, links, &DefaultHoldPolicy, &mut report_skipped)?;
+            if links.is_empty() {
                 break;
             }
         }
-        self.link_pending_nodes(&mut pending_links)
+        self.link_pending_nodes(links)
     }
 
     /// The caller holds the apply gate exclusively until it has called `link_pending_nodes`.
-    pub(crate) fn apply_entry(
+    pub(crate) fn apply_entries<Bytes: AsRef<[u8]> + Sync>(
         &self,
-        log_index: LogIndex,
-        bytes: &[u8],
+        entries: &[(LogIndex, Bytes)],
         pending_links: &mut PendingLinks,
-        policy: &mut dyn SlicePolicy,
+        policy: &dyn HoldPolicy,
+        report_skipped: &mut dyn FnMut(LogIndex),
     ) -> Result<ApplyOutcome, ApplyError> {
-        let state = self.state.read();
-        if log_index <= state.cursor.log_index {
-            return Ok(ApplyOutcome::Skipped);
+        let mut cursor = self.get_cursor();
+        let old_count = entries.partition_point(|(log_index, _)| *log_index <= cursor.log_index);
+        let decoded = decode_entries(&entries[old_count..], cursor.record_hash)?;
+        let mut decoded_indexes = (decoded.iter().map(|entry| entry.cursor.log_index)).peekable();
+        for (log_index, bytes) in entries {
+            if decoded_indexes.next_if_eq(log_index).is_none() && !bytes.as_ref().is_empty() {
+                report_skipped(*log_index);
+            }
         }
-        let entries = [(log_index, bytes)];
-        let mut patched_bytes = Vec::new();
-        let mut run = decode_entries(&entries, state.cursor.record_hash)?;
-        if let [Entry { record, .. }] = &mut run[..] {
-            expand_patches(log_index, record, &state.keyspace, &mut patched_bytes)?;
+        let mut remainder = &decoded[..];
+        while let [first, ..] = remainder {
+            if first.record.epoch_links_digest.is_some() {
+                // The record's graph mode depends on the digest of the complete graphs.
+                self.link_pending_nodes(pending_links)?;
+            }
+            let run;
+            (run, remainder) = remainder.split_at(self.state.read().count_run_entries(remainder));
+            self.apply_run(run, pending_links, policy)?;
+            cursor = run[run.len() - 1].cursor;
+            if pending_links.is_full() {
+                self.link_pending_nodes(pending_links)?;
+            }
         }
-        let [entry @ Entry { record, .. }] = &run[..] else {
-            drop(state);
+        if let Some(&(log_index, _)) = entries.last().filter(|last| last.0 > cursor.log_index) {
             self.started_index.store(log_index, Ordering::SeqCst);
             self.state.write().cursor.log_index = log_index;
-            return Ok(ApplyOutcome::Skipped);
-        };
-        if record.epoch_links_digest.is_some() && !pending_links.is_empty() {
-            // The record's graph mode depends on the digest of the complete graphs.
-            drop(state);
-            self.link_pending_nodes(pending_links)?;
-            return self.apply_entry(log_index, bytes, pending_links, policy);
         }
-        let tables = check_structure(log_index, record, &state, &self.options.vector_storage)?;
-        let (locations, replaced_bytes) = check_documents(log_index, record, &state)?;
+        Ok(match decoded.is_empty() {
+            true => ApplyOutcome::Skipped,
+            false => ApplyOutcome::Applied,
+        })
+    }
+
+    fn apply_run(
+        &self,
+        run: &[Entry],
+        pending_links: &mut PendingLinks,
+        policy: &dyn HoldPolicy,
+    ) -> Result<(), ApplyError> {
+        let last_entry @ Entry { cursor, record } = &run[run.len() - 1];
+        let change_count: usize = run.iter().map(|entry| entry.record.count_changes()).sum();
+        let is_parallel = change_count >= MIN_PARALLEL_CHANGE_COUNT;
+        let state = self.state.read();
+        let tables = &state.check_run(run, &self.options.vector_storage)?[..];
+        let net = state.keyspace.find_net_changes(run, is_parallel);
+        state.check_changes(run, &net)?;
         let graph_mode = state.get_graph_mode_for(record);
         let epoch_error = (record.epoch_links_digest)
             .filter(|_| graph_mode == GraphMode::Stale && state.has_usable_graph())
@@ -140,68 +167,82 @@ impl Store {
                 expected,
                 actual: state.sum_link_digests(),
             });
-        let get_table = |index: usize| get_checked_table(&tables, &record.table_changes[index]);
-        let overwritten_slots = (state.undo_log)
-            .list_overwritten_slots(&record.table_changes, |index| {
-                get_table(index).vectors.get_vector_bytes()
-            });
-        let history_bytes = state.undo_log.history_bytes.clone();
+        let overwritten_slots = state.undo_log.list_overwritten_slots(run, tables);
+        // Reads go on at the earlier position, with its catalog, and need every old document.
+        let admits_reads = state.keeps_indexes(record)
+            && (state.undo_log).has_capacity(net.changes.len(), net.replaced_bytes);
+        let history_bytes =
+            (graph_mode == GraphMode::Shared).then(|| state.undo_log.history_bytes.clone());
+        let unlinked_ids = state.get_published_version().list_unlinked_ids().to_vec();
         drop(state);
 
-        overwritten_slots.save_vectors(get_table)?;
-        self.started_index.store(log_index, Ordering::SeqCst);
+        overwritten_slots.save_vectors()?;
+        self.started_index.store(cursor.log_index, Ordering::SeqCst);
         std::sync::atomic::fence(Ordering::SeqCst);
-        prepare_slots(record, &tables)?;
-        for change in &record.table_changes {
-            let table = get_checked_table(&tables, change);
+        (run.iter()).try_for_each(|entry| prepare_slots(&entry.record, tables))?;
+        for change in run.iter().flat_map(|entry| &entry.record.table_changes) {
+            let table = get_checked_table(tables, change);
             // These labels are clear already. Writing them takes their page faults outside the lock.
             (change.inserts.iter()).for_each(|(node_id, _)| table.set_label(*node_id, None));
-            (change.releases.iter()).for_each(|node_id| table.prefetch_label(*node_id));
-            let graph = table.graph.load_full();
-            write_inserts(&run, table.id, |inserts| {
-                table.write_vectors(graph.as_deref(), inserts)
-            })?;
         }
-        let vector_digests = tables.iter().map(|table| table.get_vector_digest());
-        compare_digest(
-            log_index,
-            "vector",
-            record.digests.vectors,
-            vector_digests.fold(0, u64::wrapping_add),
-        )?;
-        let graph_result = match graph_mode {
-            GraphMode::Shared => apply_graph_deltas(record, &tables, &history_bytes),
-            _ => epoch_error.map_or(Ok(()), Err),
+        let write_tables = || self.write_tables(run, tables, history_bytes.as_ref());
+        // Unless they overlap, the tables come first, which shortens the time in which reads examine
+        // the changes. A search on a local graph needs the vector of every filter row.
+        let is_overlapped = is_parallel && admits_reads && graph_mode == GraphMode::Shared;
+        let early_result = (!is_overlapped).then(write_tables).transpose()?;
+        let mut exclusive_state = (!admits_reads).then(|| self.state.write());
+        let access = match &mut exclusive_state {
+            Some(state) => {
+                state.undo_log.end_list();
+                state.begin_record(last_entry, tables);
+                StateAccess::Exclusive(&mut **state)
+            }
+            None => StateAccess::Shared(&self.state),
         };
-        self.publishing_index.store(log_index, Ordering::Relaxed);
-        let superseded = {
-            let mut state = self.state.write();
-            let change_count = record.changes.len();
-            // Reads go on at the earlier position, with its catalog, and need every old document.
-            let sliced_ids = (policy.is_large_record(change_count, replaced_bytes + bytes.len())
-                && (record.catalog.as_ref()).is_none_or(|new| {
-                    new.version == state.catalog.version
-                        && new.next_table_id == state.catalog.next_table_id
-                })
-                && !record.clears_keyspace
-                && state.undo_log.has_capacity(change_count, replaced_bytes))
-            .then(|| write_in_slices(self, &mut state, (record, &locations), policy));
-            state.begin_record(entry, &tables);
-            let old_versions = publish_graph_versions(record, &tables);
-            state.publish_changes(record, &locations, &old_versions, sliced_ids);
-            state.graph_mode = match graph_result {
-                Ok(()) => graph_mode,
-                Err(_) => GraphMode::Stale,
-            };
-            (old_versions, state.published.take())
-        };
-        drop(superseded);
+        let mut writer = SliceWriter::new(access, is_parallel, policy);
+        writer.changed_ids = unlinked_ids;
+        let graph_result =
+            writer.write_slices(&net.changes, || early_result.map_or_else(write_tables, Ok))?;
+        let graph_result = epoch_error.map_or(graph_result, Err);
+        let next_mode = graph_result.as_ref().map_or(GraphMode::Stale, |()| graph_mode);
+        publish_run(writer, run, tables, next_mode);
+        drop(exclusive_state);
         self.limit_graph_history();
         match graph_mode {
             GraphMode::Local => pending_links.add_record(record),
             _ => self.finish_graphs(graph_result)?,
         }
-        Ok(ApplyOutcome::Applied)
+        Ok(())
+    }
+
+    /// Writes the vectors and codes of `run`. With `history_bytes` it then applies the graph deltas,
+    /// and returns the comparison of their digests.
+    fn write_tables(
+        &self,
+        run: &[Entry],
+        tables: &[Arc<Table>],
+        history_bytes: Option<&HistoryBytes>,
+    ) -> Result<Result<(), GraphError>, ApplyError> {
+        let (cursor, changed_tables) = (run[run.len() - 1].cursor, list_changed_tables(run, tables));
+        for table in &changed_tables {
+            let graph = table.graph.load_full();
+            write_inserts(run, table.id, |inserts| {
+                table.write_vectors(graph.as_deref(), inserts)
+            })?;
+        }
+        let digests = tables.iter().map(|table| table.get_vector_digest());
+        let digest = digests.fold(0, u64::wrapping_add);
+        compare_digest(cursor.log_index, "vector", cursor.digests.vectors, digest)?;
+        (self.publishing_index).store(cursor.log_index, Ordering::Relaxed);
+        Ok(changed_tables.into_iter().try_for_each(|table| {
+            let deltas = list_deltas(run, table.id);
+            match (table.graph.load_full(), history_bytes) {
+                (Some(graph), Some(bytes)) if !deltas.is_empty() => {
+                    graph.apply_unpublished(&deltas, table, bytes)
+                }
+                _ => Ok(()),
+            }
+        }))
     }
 
     /// Makes the running vector searches begin again if they hold too much.
@@ -216,74 +257,47 @@ impl Store {
 }
 
 impl State {
-    /// With `sliced_ids`, the documents are written already.
-    fn publish_changes(
-        &mut self,
-        record: &Record,
-        locations: &[KeyLocation],
-        old_versions: &[(TableId, Arc<GraphVersion>)],
-        sliced_ids: Option<Vec<DocumentId>>,
-    ) {
-        release_labels(record, &self.tables);
-        let mut undo_step = self.undo_log.begin_step(record.changes.len());
-        for (table_id, version) in old_versions {
-            undo_step.add_freed_slots(*table_id, version.list_freed_slots());
-        }
-        match sliced_ids {
-            Some(unlinked_ids) => undo_step.earlier_unlinked_ids = unlinked_ids,
-            None => {
-                for (&change, &location) in record.changes.iter().zip(locations) {
-                    self.write_change(&mut undo_step, change, location, TermUpdate::Immediate);
-                }
-            }
-        }
-        self.undo_log.finish_step(undo_step, &record.table_changes);
-    }
-
-    /// Returns `None` for the deletion of an absent key.
-    #[inline]
-    pub(crate) fn write_change(
-        &mut self,
-        undo_step: &mut StepBuilder,
-        change: DocumentChange,
-        location: KeyLocation,
-        term_update: TermUpdate,
-    ) -> Option<DocumentId> {
-        let (key, document) = (change.get_key(), change.get_document());
-        undo_step.begin_change(|| self.keyspace.locate_document(location, key));
-        let document_id =
-            (self.keyspace).write_document(&self.catalog, location, key, document, term_update)?;
-        if let Some(document) = document {
-            set_labels(&self.tables, document, document_id);
-        }
-        undo_step.finish_change(document_id);
-        Some(document_id)
+    /// Returns whether the documents of `record` can be written under the current catalog.
+    fn keeps_indexes(&self, record: &Record) -> bool {
+        !record.clears_keyspace
+            && (record.catalog.as_ref()).is_none_or(|new| {
+                new.version == self.catalog.version && new.next_table_id == self.catalog.next_table_id
+            })
     }
 }
 
-/// Unlike `edit_graph`, this compares each graph with the digest in its delta.
-fn apply_graph_deltas(
-    record: &Record,
-    tables: &[Arc<Table>],
-    history_bytes: &HistoryBytes,
-) -> Result<(), GraphError> {
-    for change in (record.table_changes.iter()).filter(|change| !change.graph_delta.is_empty()) {
-        let table = get_checked_table(tables, change);
-        if let Some(graph) = &*table.graph.load() {
-            graph.apply_unpublished(change.graph_delta, table, history_bytes)?;
+/// Makes reads pin the position after `run`, whose documents `writer` has written.
+fn publish_run(mut writer: SliceWriter, run: &[Entry], tables: &[Arc<Table>], graph_mode: GraphMode) {
+    let mut released_slots = Vec::new();
+    for Entry { record, .. } in run {
+        release_labels(record, tables);
+        for change in &record.table_changes {
+            let table_id = change.table_id;
+            let nodes = change.releases.iter();
+            released_slots.extend(nodes.map(|&node_id| VectorReference { table_id, node_id }));
         }
     }
-    Ok(())
-}
-
-/// Returns the versions that are no longer current.
-fn publish_graph_versions(
-    record: &Record,
-    tables: &[Arc<Table>],
-) -> Vec<(TableId, Arc<GraphVersion>)> {
-    let publish_version = |change| {
-        let table = get_checked_table(tables, change);
-        Some((table.id, table.graph.load().as_ref()?.publish_version()?))
-    };
-    (record.table_changes.iter().filter_map(publish_version)).collect()
+    let graphs = (list_changed_tables(run, tables).into_iter())
+        .filter_map(|table| Some((table.id, table.graph.load_full()?)));
+    let graphs = Vec::from_iter(graphs);
+    for &(table_id, ref graph) in &graphs {
+        let version = graph.get_version();
+        let nodes = version.list_freed_slots();
+        released_slots.extend(nodes.map(|node_id| VectorReference { table_id, node_id }));
+    }
+    if graph_mode == GraphMode::Shared {
+        writer.changed_ids = Vec::new();
+    }
+    let has_begun = matches!(writer.access, StateAccess::Exclusive(_));
+    // It is freed after the lock is released.
+    let _superseded = writer.access.write_state(|state| {
+        if !has_begun {
+            state.begin_record(&run[run.len() - 1], tables);
+        }
+        state.keyspace.remove_empty_filters(&writer.emptied_filters);
+        state.undo_log.finish_run(released_slots, writer.changed_ids);
+        state.graph_mode = graph_mode;
+        let versions = graphs.iter().map(|(_, graph)| graph.publish_version());
+        (Vec::from_iter(versions), state.published.take())
+    });
 }

@@ -99,6 +99,7 @@ impl Store {
         &self,
         mut read: impl FnMut() -> Result<Output, ReadError>,
     ) -> Result<Output, CommandError> {
+        let mut partial_position = None;
         for _ in 0..MAX_PIN_COUNT {
             match read() {
                 Ok(output) => return Ok(output),
@@ -106,7 +107,9 @@ impl Store {
                 Err(ReadError::PinLost) => {}
             }
             // A new pin would have to examine the same changes.
-            if self.state.read().has_partial_record() {
+            let state = self.state.read();
+            let position = state.cursor.position;
+            if state.has_partial_record() && partial_position.replace(position) == Some(position) {
                 return Err(CommandError::LoadingData(
                     "a large write is being applied, and this read has no memory for its changes"
                         .to_owned(),
@@ -121,7 +124,7 @@ impl Store {
 }
 
 /// Locates an old document: the number of steps after the pinned version, and the change in that step.
-type ChangeAddress = (usize, usize);
+pub type ChangeAddress = (usize, usize);
 
 /// The part of the undo log that follows one position.
 pub struct UndoReader {
@@ -193,7 +196,7 @@ impl UndoReader {
         }
     }
 
-    fn get_old_document(&self, (step_index, change_index): ChangeAddress) -> Option<Document<'_>> {
+    pub fn get_old_document(&self, (step_index, change_index): ChangeAddress) -> Option<Document<'_>> {
         let step = self.get_version(step_index).next_step.get()?.as_ref()?;
         step.old_documents.get_document(change_index)
     }
@@ -201,10 +204,7 @@ impl UndoReader {
     /// Lists the documents of the position whose nodes the graphs do not have yet. A search that
     /// starts afterwards finds every other document of the position in the graphs.
     pub fn list_unlinked_ids(&self) -> impl Iterator<Item = &DocumentId> {
-        self.pinned_version
-            .list_unlinked_ids()
-            .into_iter()
-            .flatten()
+        self.pinned_version.list_unlinked_ids().iter()
     }
 
     #[inline]
@@ -238,6 +238,25 @@ impl UndoReader {
                     let address = address.filter(|&address| self.changes[&id] == address)?;
                     Some((id, self.get_old_document(address)?))
                 })
+        })
+    }
+
+    /// Lists the nodes of a table that documents have had or got in the steps after `step_count`, and
+    /// advances that. The first entry of a node locates its document at the position, if it had one.
+    pub fn list_nodes_after<'a>(
+        &'a self,
+        table_id: TableId,
+        step_count: &mut usize,
+    ) -> impl Iterator<Item = (NodeId, Option<ChangeAddress>)> + use<'a> {
+        let first_index = std::mem::replace(step_count, self.later_versions.len());
+        (first_index..*step_count).flat_map(move |step_index| {
+            let step = self.get_version(step_index).next_step.get();
+            let rows = (step.and_then(Option::as_ref))
+                .map_or(&[][..], |step| step.old_documents.find_node_rows(table_id));
+            rows.iter().map(move |change| {
+                let address = (step_index, change.change_index as usize);
+                (NodeId(change.row), (!change.is_insertion).then_some(address))
+            })
         })
     }
 

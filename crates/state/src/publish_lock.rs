@@ -5,17 +5,15 @@
 
 use parking_lot::{RwLock, RwLockReadGuard};
 use std::ops::Deref;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 const MAX_YIELD_DURATION: Duration = Duration::from_millis(1);
 
-/// The flag is set when a reader has to sleep.
-pub struct PublishLock<State>(RwLock<State>, AtomicBool);
+pub struct PublishLock<State>(RwLock<State>);
 
 impl<State> PublishLock<State> {
     pub fn new(state: State) -> Self {
-        Self(RwLock::new(state), AtomicBool::new(false))
+        Self(RwLock::new(state))
     }
 
     #[inline]
@@ -29,15 +27,30 @@ impl<State> PublishLock<State> {
         while self.0.is_locked_exclusive() && start_time.elapsed() < MAX_YIELD_DURATION {
             std::thread::yield_now();
         }
-        self.0.try_read().unwrap_or_else(|| {
-            self.1.store(true, Relaxed);
-            self.0.read()
-        })
+        self.0.read()
+    }
+}
+
+/// How the only writer of a state reaches it.
+pub(crate) enum StateAccess<'a, State> {
+    /// Reads go on between its calls.
+    Shared(&'a PublishLock<State>),
+    Exclusive(&'a mut State),
+}
+
+impl<State> StateAccess<'_, State> {
+    pub fn read_state<Output>(&self, read: impl FnOnce(&State) -> Output) -> Output {
+        match self {
+            Self::Shared(lock) => read(&lock.read()),
+            Self::Exclusive(state) => read(state),
+        }
     }
 
-    /// Returns whether a reader has gone to sleep since the last call.
-    pub(crate) fn take_contention(&self) -> bool {
-        self.1.swap(false, Relaxed)
+    pub fn write_state<Output>(&mut self, write: impl FnOnce(&mut State) -> Output) -> Output {
+        match self {
+            Self::Shared(lock) => write(&mut lock.write()),
+            Self::Exclusive(state) => write(state),
+        }
     }
 }
 

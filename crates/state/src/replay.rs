@@ -16,8 +16,8 @@ use vecgraft_model::{Cursor, LogIndex, NodeId, TableId};
 use vecgraft_threads::drop_in_background;
 use vecgraft_vectors::{StorageConfig, VectorError};
 
-/// Vectors of fewer bytes are written on the calling thread, where they cost less than a handoff.
-const PARALLEL_MIN_VECTOR_BYTES: usize = 256 << 10;
+/// Records or vectors of fewer bytes stay on the calling thread, where they cost less than a handoff.
+const PARALLEL_MIN_BYTES: usize = 256 << 10;
 /// This many adjacent slots are written by one thread, so that threads do not share cache lines.
 const TASK_SLOT_COUNT: u32 = 64;
 
@@ -34,16 +34,18 @@ pub fn decode_entries<Bytes: AsRef<[u8]> + Sync>(
     entries: &[(LogIndex, Bytes)],
     mut record_hash: u64,
 ) -> Result<Vec<Entry<'_>>, ApplyError> {
-    let mut entries: Vec<_> = (entries.par_iter())
+    let byte_count: usize = entries.iter().map(|(_, bytes)| bytes.as_ref().len()).sum();
+    let entries = (entries.iter())
         .map(|(log_index, bytes)| (*log_index, bytes.as_ref()))
-        .filter(|(_, bytes)| !bytes.is_empty())
-        .map(|(log_index, bytes)| {
-            let record = Record::decode_record(bytes)
-                .map_err(|reason| ApplyError::Malformed { log_index, reason })?;
-            let cursor = record.get_cursor(log_index, compute_record_hash(bytes));
-            Ok(Entry { cursor, record })
-        })
-        .collect::<Result<_, ApplyError>>()?;
+        .filter(|(_, bytes)| !bytes.is_empty());
+    let is_parallel = byte_count >= PARALLEL_MIN_BYTES;
+    let entries = map_tasks(Vec::from_iter(entries), is_parallel, |(log_index, bytes)| {
+        let record = Record::decode_record(bytes)
+            .map_err(|reason| ApplyError::Malformed { log_index, reason })?;
+        let cursor = record.get_cursor(log_index, compute_record_hash(bytes));
+        Ok(Entry { cursor, record })
+    });
+    let mut entries = (entries.into_iter()).collect::<Result<Vec<_>, ApplyError>>()?;
     entries.retain(|entry| {
         let is_next = entry.record.parent_hash == record_hash;
         record_hash = if is_next {
@@ -63,6 +65,31 @@ fn list_changes<'a>(
     (run.iter()).filter_map(move |entry| entry.record.find_table_change(table_id))
 }
 
+pub(crate) fn list_deltas<'a>(run: &'a [Entry], table_id: TableId) -> Vec<&'a [u8]> {
+    let deltas = list_changes(run, table_id).map(|change| change.graph_delta);
+    deltas.filter(|delta| !delta.is_empty()).collect()
+}
+
+pub(crate) fn list_changed_tables<'a>(run: &[Entry], tables: &'a [Arc<Table>]) -> Vec<&'a Table> {
+    let changes = run.iter().flat_map(|entry| &entry.record.table_changes);
+    let mut tables = Vec::from_iter(changes.map(|change| get_checked_table(tables, change)));
+    tables.sort_unstable_by_key(|table| table.id);
+    tables.dedup_by_key(|table| table.id);
+    tables
+}
+
+/// Returns the result of each task in order. With `is_parallel` it uses the current rayon pool.
+pub(crate) fn map_tasks<Task, Output: Send>(
+    tasks: impl IntoIterator<Item = Task> + IntoParallelIterator<Item = Task>,
+    is_parallel: bool,
+    run_task: impl Fn(Task) -> Output + Send + Sync,
+) -> Vec<Output> {
+    match is_parallel {
+        true => tasks.into_par_iter().map(run_task).collect(),
+        false => tasks.into_iter().map(run_task).collect(),
+    }
+}
+
 /// Calls `write` with the vectors that `run` inserts into a table. Calls for different slots may be
 /// concurrent; those for one slot are in the stream's order.
 pub fn write_inserts(
@@ -74,7 +101,7 @@ pub fn write_inserts(
     if changes()
         .map(TableChange::count_vector_bytes)
         .sum::<usize>()
-        < PARALLEL_MIN_VECTOR_BYTES
+        < PARALLEL_MIN_BYTES
     {
         return changes().try_for_each(|change| write(&change.inserts));
     }
@@ -90,8 +117,7 @@ pub fn write_inserts(
 /// Applies the link edits of `run` to `graph`. The codes of the run's inserts must be set
 /// afterwards: the run may replace the quantizer, and may carry older codes for their slots.
 pub fn edit_graph(run: &[Entry], table: &Table, graph: &Graph) -> Result<(), GraphError> {
-    let deltas = list_changes(run, table.id).map(|change| change.graph_delta);
-    let deltas: Vec<_> = deltas.filter(|delta| !delta.is_empty()).collect();
+    let deltas = list_deltas(run, table.id);
     match deltas.is_empty() {
         true => Ok(()),
         false => graph.redo(&deltas, table),
@@ -150,7 +176,6 @@ impl State {
         if record.clears_keyspace {
             let keyspace = Keyspace::new(self.keyspace.layout, &Catalog::default());
             drop_in_background(std::mem::replace(&mut self.keyspace, keyspace));
-            self.undo_log.end_list();
         } else if record.catalog.is_none() {
             return;
         }

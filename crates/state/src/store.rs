@@ -1,7 +1,8 @@
 //! The store and its two locks.
 //!
 //! - The *publish lock* guards [`State`]. `apply` holds it exclusively only while it changes
-//!   documents, labels and the cursor. Hold it briefly: a waiting `apply` blocks new readers.
+//!   documents, labels and the cursor. Hold it briefly: a waiting `apply` blocks new readers. Filter
+//!   indexes have their own locks, under which it must not be taken.
 //! - The *apply gate* is held exclusively for the whole of an `apply`. Holding it shared freezes the
 //!   entire store, graphs included, and delays writes but no search. Take it first, and never
 //!   inside a rayon task. A client's read pins a position instead (`pin`).
@@ -19,7 +20,6 @@ use crate::undo_log::UndoLog;
 use parking_lot::RwLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use vecgraft_filter::FilterIndex;
 use vecgraft_model::{Cursor, Digests, Lineage, LogIndex, TableId};
 use vecgraft_vectors::{StorageConfig, VectorError};
 
@@ -46,7 +46,7 @@ pub struct State {
     /// One for each of `catalog.tables`, in that order.
     pub tables: Vec<Arc<Table>>,
     pub undo_log: UndoLog,
-    /// Set while `keyspace` has a part of the record after `cursor`.
+    /// Set while `keyspace` has a part of the records after `cursor`.
     pub(crate) published: Option<PublishedPosition>,
     pub(crate) graph_mode: GraphMode,
     /// True from the start of a snapshot load until verification or a rebuild succeeds.
@@ -86,17 +86,6 @@ impl State {
         match &self.published {
             Some(published) => published.key_count,
             None => Overlay::new(self, 0).count_visible_keys(),
-        }
-    }
-
-    /// Returns the segment count of a table's filter index at `cursor`.
-    pub(crate) fn count_segments(&self, table_id: TableId) -> usize {
-        let mut old_counts =
-            (self.published.iter()).flat_map(|published| &published.segment_counts);
-        match old_counts.find(|(id, _)| *id == table_id) {
-            Some(&(_, segment_count)) => segment_count,
-            None => (self.keyspace.node_filters.find_filter(table_id))
-                .map_or(0, FilterIndex::get_segment_count),
         }
     }
 

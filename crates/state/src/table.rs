@@ -1,7 +1,7 @@
 //! The state of one vector field: its vectors, their labels and their graph, all by `NodeId`.
 //!
-//! Invariants: a label changes only under the publish lock, and between records it is set
-//! exactly while a stored document refers to the node. A slot's vector is overwritten only by a
+//! Invariants: a label is set under the publish lock, and cleared once its document is in the undo log.
+//! Between runs it is set exactly while a stored document refers to the node. A slot's vector is overwritten only by a
 //! record that follows the one that cleared its label.
 
 use crate::catalog::TableEntry;
@@ -77,7 +77,8 @@ impl Table {
         self.vectors.reserve_slots(slot_count);
     }
 
-    /// Returns the document that refers to a node. Exact under the publish lock, a hint outside it.
+    /// Returns the document that refers to a node. It is exact for a document that has not changed
+    /// since a pinned position.
     #[inline]
     pub fn get_label(&self, node_id: NodeId) -> Option<DocumentId> {
         if node_id.to_index() >= self.labels.get_capacity() {

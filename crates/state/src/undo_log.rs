@@ -1,13 +1,13 @@
 //! The values that records overwrite, kept for reads that began before those records.
 //!
-//! The log is a linked list with one [`Version`] for each record or slice. A read holds the version at which
+//! The log is a linked list with one [`Version`] for each slice and each run. A read holds the version at which
 //! it began, and thereby all later ones; a version that no read holds is freed. `apply` never waits
 //! for a read. If the reads hold more than the byte limit, it ends the list and starts another, and
 //! those reads begin again.
 
 use crate::document::{Document, VectorReference};
-use crate::keyspace::DocumentId;
-use crate::record::TableChange;
+use crate::keyspace::{DocumentId, FilterId, Keyspace, NetChange, RowChange, list_node_rows};
+use crate::replay::{Entry, get_checked_table, map_tasks};
 use crate::table::Table;
 use bytes::Bytes;
 use hashbrown::HashMap;
@@ -30,33 +30,27 @@ const MIN_HISTORY_DIVISOR: usize = 4;
 /// Bytes that a change costs beyond its old document: in the log, and in a read's map of changes.
 const CHANGE_OVERHEAD_BYTES: usize = 64;
 
-/// The state after one record.
+/// The state after one slice or run.
 #[derive(Default)]
 pub struct Version {
-    /// The documents that the record wrote or deleted. An id can occur twice, if it was reused.
+    /// The documents that the slice wrote or deleted. An id can occur twice, if it was reused.
     pub changed_ids: Vec<DocumentId>,
-    /// The `changed_ids` of the earlier records whose nodes are linked together with this one's.
-    pub earlier_unlinked_ids: Vec<DocumentId>,
+    /// On a node that plans its own links, the documents whose nodes are linked together.
+    unlinked_ids: Vec<DocumentId>,
     /// True from the publication of the record until the graphs have its nodes.
     pub awaits_links: AtomicBool,
     /// The vectors that the next record overwrites. Set before it writes them.
     pub overwritten_vectors: OnceLock<Vec<(VectorReference, OldVector)>>,
-    /// Set when the next record is published. `None` if the list ends here.
+    /// Set with the next slice, or when the run is published. `None` if the list ends here.
     pub next_step: OnceLock<Option<Step>>,
 }
 
 impl Version {
-    /// Returns what the last change of the following step has replaced.
-    pub(crate) fn get_last_replaced_document(&self) -> Option<Document<'_>> {
-        let old_documents = &self.next_step.get()?.as_ref()?.old_documents;
-        old_documents.get_document(old_documents.end_offsets.len().checked_sub(1)?)
-    }
-
-    /// Returns the documents whose nodes the graphs may not have yet, in two parts.
-    pub fn list_unlinked_ids(&self) -> [&[DocumentId]; 2] {
+    /// Returns the documents whose nodes the graphs may not have yet.
+    pub fn list_unlinked_ids(&self) -> &[DocumentId] {
         match self.awaits_links.load(Ordering::Acquire) {
-            true => [&self.earlier_unlinked_ids, &self.changed_ids],
-            false => Default::default(),
+            true => &self.unlinked_ids,
+            false => &[],
         }
     }
 }
@@ -70,29 +64,61 @@ pub enum OldVector {
     },
 }
 
-/// What one record replaced.
+/// What one slice replaced.
 pub struct Step {
-    pub old_documents: OldDocuments,
+    pub old_documents: Arc<OldDocuments>,
     pub next_version: Arc<Version>,
 }
 
 /// The former content of each of a version's `changed_ids`.
 #[derive(Default)]
 pub struct OldDocuments {
-    bytes: Vec<u8>,
-    end_offsets: Vec<usize>,
+    documents: Vec<Option<Box<[u8]>>>,
+    /// The nodes of these documents and of their replacements, in ascending order.
+    pub(crate) node_rows: Vec<RowChange>,
 }
 
 impl OldDocuments {
+    /// Copies what `changes` will replace.
+    pub(crate) fn copy_documents(keyspace: &Keyspace, changes: &[NetChange], is_parallel: bool) -> Self {
+        let copy_document = |change: &NetChange| {
+            let stripe = &keyspace.stripes[change.location.stripe_index as usize];
+            let document = (stripe.get_documents()).get_document(change.old_slot_index?)?;
+            Some(document.get_bytes().into())
+        };
+        Self {
+            documents: map_tasks(changes, is_parallel, copy_document),
+            node_rows: Vec::new(),
+        }
+    }
+
+    pub(crate) fn index_nodes(&mut self, changes: &[NetChange]) {
+        self.node_rows = list_node_rows(changes, self);
+    }
+
     /// Returns `None` if the id was free.
+    #[inline]
     pub fn get_document(&self, change_index: usize) -> Option<Document<'_>> {
-        let start = (change_index.checked_sub(1)).map_or(0, |index| self.end_offsets[index]);
-        let bytes = &self.bytes[start..self.end_offsets[change_index]];
-        (!bytes.is_empty()).then(|| Document::from_valid_bytes(bytes))
+        (self.documents[change_index].as_deref()).map(Document::from_valid_bytes)
+    }
+
+    pub(crate) fn list_tables(&self) -> impl Iterator<Item = TableId> {
+        let lists = (self.node_rows).chunk_by(|left, right| left.filter_id == right.filter_id);
+        lists.filter_map(|rows| match rows[0].filter_id {
+            FilterId::Node(table_id) => Some(table_id),
+            FilterId::Slot(..) => None,
+        })
+    }
+
+    pub(crate) fn find_node_rows(&self, table_id: TableId) -> &[RowChange] {
+        let (rows, filter_id) = (&self.node_rows, FilterId::Node(table_id));
+        let rows = &rows[rows.partition_point(|own| own.filter_id < filter_id)..];
+        &rows[..rows.partition_point(|own| own.filter_id == filter_id)]
     }
 
     fn count_bytes(&self) -> usize {
-        self.bytes.len() + self.end_offsets.len() * CHANGE_OVERHEAD_BYTES
+        let lengths = self.documents.iter().flatten().map(|bytes| bytes.len());
+        lengths.sum::<usize>() + self.documents.len() * CHANGE_OVERHEAD_BYTES
     }
 }
 
@@ -121,8 +147,9 @@ struct Retention {
     /// Oldest first.
     versions: VecDeque<RetainedVersion>,
     byte_count: usize,
-    /// The slots that were released or freed after the oldest of `versions`, each with its release count.
+    /// The slots that the first `indexed_count` of `versions` have released, each with its release count.
     released_slots: HashMap<VectorReference, u32>,
+    indexed_count: usize,
     /// Bytes of the `overwritten_vectors` of the newest version.
     newest_vector_bytes: usize,
 }
@@ -134,56 +161,23 @@ struct RetainedVersion {
 }
 
 impl Retention {
-    fn forget_freed_versions(&mut self) {
+    /// Forgets the versions that no read holds, which most often are all, and indexes the others.
+    fn update_released_slots(&mut self) {
         let is_freed = |retained: &mut RetainedVersion| retained.version.strong_count() == 0;
         while let Some(retained) = self.versions.pop_front_if(is_freed) {
             self.byte_count -= retained.byte_count;
+            if self.indexed_count == 0 {
+                continue;
+            }
+            self.indexed_count -= 1;
             for slot in retained.released_slots {
                 (self.released_slots.entry(slot))
                     .and_replace_entry_with(|_, count| (count > 1).then(|| count - 1));
             }
         }
-    }
-}
-
-/// Collects the changes of the record that is being published.
-pub struct StepBuilder {
-    changed_ids: Vec<DocumentId>,
-    /// `None` if no read needs them, or if they exceed `remaining_bytes`.
-    old_documents: Option<OldDocuments>,
-    remaining_bytes: usize,
-    freed_slots: Vec<VectorReference>,
-    /// For the version after the step.
-    pub(crate) earlier_unlinked_ids: Vec<DocumentId>,
-}
-
-impl StepBuilder {
-    /// Keeps the vectors of the dead nodes that a graph has freed: a search still routes through them.
-    pub fn add_freed_slots(&mut self, table_id: TableId, nodes: impl Iterator<Item = NodeId>) {
-        if self.old_documents.is_some() {
-            (self.freed_slots).extend(nodes.map(|node_id| VectorReference { table_id, node_id }));
-        }
-    }
-
-    /// Call it before each change, and [`Self::finish_change`] after it. `find_document` returns
-    /// what the key holds.
-    #[inline]
-    pub fn begin_change<'a>(&mut self, find_document: impl FnOnce() -> Option<Document<'a>>) {
-        if let Some(old_documents) = &mut self.old_documents {
-            let bytes = find_document().map_or(&[][..], Document::get_bytes);
-            match old_documents.count_bytes() + bytes.len() <= self.remaining_bytes {
-                true => old_documents.bytes.extend_from_slice(bytes),
-                false => self.old_documents = None,
-            }
-        }
-    }
-
-    /// The call is omitted for the deletion of an absent key.
-    #[inline]
-    pub fn finish_change(&mut self, document_id: DocumentId) {
-        self.changed_ids.push(document_id);
-        if let Some(old_documents) = &mut self.old_documents {
-            old_documents.end_offsets.push(old_documents.bytes.len());
+        let start = std::mem::replace(&mut self.indexed_count, self.versions.len());
+        for &slot in (self.versions.range(start..)).flat_map(|own| &own.released_slots) {
+            *self.released_slots.entry(slot).or_default() += 1;
         }
     }
 }
@@ -213,19 +207,19 @@ impl UndoLog {
             && history_bytes + self.retention.lock().byte_count > self.byte_limit
     }
 
-    /// Lists the slots that `changes` overwrite although a read may still need their vectors. Pass
-    /// the result to [`OverwrittenSlots::save_vectors`] before writing them.
-    pub(crate) fn list_overwritten_slots(
+    /// Lists the slots that `run` overwrites although a read may still need their vectors. Call
+    /// [`OverwrittenSlots::save_vectors`] before writing them.
+    pub(crate) fn list_overwritten_slots<'a>(
         &self,
-        changes: &[TableChange],
-        get_vector_bytes: impl Fn(usize) -> usize,
-    ) -> OverwrittenSlots {
+        run: &[Entry],
+        tables: &'a [Arc<Table>],
+    ) -> OverwrittenSlots<'a> {
         let mut retention = self.retention.lock();
-        retention.forget_freed_versions();
-        let mut tables = Vec::new();
+        retention.update_released_slots();
+        let mut slots = Vec::new();
         if !retention.released_slots.is_empty() {
-            for (change_index, change) in changes.iter().enumerate() {
-                let table_id = change.table_id;
+            for change in run.iter().flat_map(|entry| &entry.record.table_changes) {
+                let (table_id, table) = (change.table_id, get_checked_table(tables, change));
                 let node_ids: Vec<_> = (change.inserts.iter())
                     .map(|&(node_id, _)| node_id)
                     .chain(change.iterate_cleared_slots())
@@ -235,82 +229,48 @@ impl UndoLog {
                     })
                     .collect();
                 if !node_ids.is_empty() {
-                    retention.newest_vector_bytes +=
-                        node_ids.len() * get_vector_bytes(change_index);
-                    tables.push((change_index, node_ids));
+                    retention.newest_vector_bytes += node_ids.len() * table.vectors.get_vector_bytes();
+                    slots.push((table, node_ids));
                 }
             }
         }
         OverwrittenSlots {
-            version: (!tables.is_empty()).then(|| self.newest_version.clone()),
-            tables,
-        }
-    }
-
-    pub fn begin_step(&mut self, change_count: usize) -> StepBuilder {
-        let retention = self.retention.get_mut();
-        let is_needed = Arc::strong_count(&self.newest_version) > 1;
-        let used_bytes = retention.byte_count + retention.newest_vector_bytes;
-        StepBuilder {
-            changed_ids: Vec::with_capacity(change_count),
-            old_documents: (is_needed && used_bytes <= self.byte_limit).then(OldDocuments::default),
-            remaining_bytes: self.byte_limit.saturating_sub(used_bytes),
-            freed_slots: Vec::new(),
-            earlier_unlinked_ids: self.newest_version.list_unlinked_ids().concat(),
+            version: (!slots.is_empty()).then(|| self.newest_version.clone()),
+            slots,
         }
     }
 
     /// Returns whether `change_count` changes that replace `byte_count` bytes fit the limit.
-    pub(crate) fn has_capacity(&mut self, change_count: usize, byte_count: usize) -> bool {
-        let retention = self.retention.get_mut();
+    pub(crate) fn has_capacity(&self, change_count: usize, byte_count: usize) -> bool {
+        let retention = self.retention.lock();
         let used_bytes = retention.byte_count + retention.newest_vector_bytes;
         used_bytes + byte_count + change_count * CHANGE_OVERHEAD_BYTES <= self.byte_limit
     }
 
-    /// Begins a step for a part of a record. It never ends the list.
-    pub(crate) fn begin_slice(&self) -> StepBuilder {
-        StepBuilder {
-            changed_ids: Vec::new(),
-            old_documents: Some(OldDocuments::default()),
-            remaining_bytes: usize::MAX,
-            freed_slots: Vec::new(),
-            earlier_unlinked_ids: Vec::new(),
-        }
+    /// Appends the version after a slice.
+    pub fn append_slice(&mut self, changed_ids: Vec<DocumentId>, old_documents: Arc<OldDocuments>) {
+        let mut next_version = Version::default();
+        next_version.changed_ids = changed_ids;
+        self.append_step(next_version, old_documents, Vec::new());
     }
 
-    /// Returns the version before the slice.
-    pub(crate) fn finish_slice(&mut self, builder: StepBuilder) -> Arc<Version> {
-        let version = self.newest_version.clone();
-        self.finish_step(builder, &[]);
-        version
+    /// Appends the version after a run. `released_slots` includes the dead nodes that a graph has
+    /// freed, through which a search still routes. `unlinked_ids` are the documents that the graphs lack.
+    pub(crate) fn finish_run(&mut self, released_slots: Vec<VectorReference>, unlinked_ids: Vec<DocumentId>) {
+        let mut next_version = Version::default();
+        next_version.unlinked_ids = unlinked_ids;
+        next_version.awaits_links = AtomicBool::new(true);
+        self.append_step(next_version, Arc::default(), released_slots);
     }
 
-    /// Appends the version after a record with `table_changes`.
-    pub fn finish_step(&mut self, builder: StepBuilder, table_changes: &[TableChange]) {
-        let next_version = Arc::new(Version {
-            changed_ids: builder.changed_ids,
-            earlier_unlinked_ids: builder.earlier_unlinked_ids,
-            awaits_links: AtomicBool::new(true),
-            overwritten_vectors: OnceLock::new(),
-            next_step: OnceLock::new(),
-        });
-        let Some(old_documents) = builder.old_documents else {
-            return self.start_list(next_version);
-        };
-        let released_slots: Vec<_> = (table_changes.iter())
-            .flat_map(|change| {
-                (change.releases.iter()).map(|&node_id| VectorReference {
-                    table_id: change.table_id,
-                    node_id,
-                })
-            })
-            .chain(builder.freed_slots)
-            .collect();
-        let retention = self.retention.get_mut();
-        for &slot in &released_slots {
-            *retention.released_slots.entry(slot).or_default() += 1;
-        }
-        let byte_count = size_of::<Version>()
+    fn append_step(
+        &mut self,
+        next_version: Version,
+        old_documents: Arc<OldDocuments>,
+        released_slots: Vec<VectorReference>,
+    ) {
+        let (retention, next_version) = (self.retention.get_mut(), Arc::new(next_version));
+        let byte_count = size_of::<(Version, OldDocuments, RetainedVersion)>()
             + old_documents.count_bytes()
             + std::mem::take(&mut retention.newest_vector_bytes);
         retention.byte_count += byte_count;
@@ -329,11 +289,7 @@ impl UndoLog {
 
     /// Makes all running reads begin again, for a change that is not logged.
     pub(crate) fn end_list(&mut self) {
-        self.start_list(Arc::default());
-    }
-
-    fn start_list(&mut self, first_version: Arc<Version>) {
-        let version = std::mem::replace(&mut self.newest_version, first_version);
+        let version = std::mem::take(&mut self.newest_version);
         version.next_step.get_or_init(|| None);
         *self.retention.get_mut() = Retention::default();
     }
@@ -344,26 +300,22 @@ impl UndoLog {
     }
 }
 
-/// Slots that a record is about to overwrite, by index into its table changes.
-pub struct OverwrittenSlots {
+/// Slots that a run is about to overwrite.
+pub struct OverwrittenSlots<'a> {
     /// `None` if there are no slots.
     version: Option<Arc<Version>>,
-    tables: Vec<(usize, Vec<NodeId>)>,
+    slots: Vec<(&'a Table, Vec<NodeId>)>,
 }
 
-impl OverwrittenSlots {
+impl OverwrittenSlots<'_> {
     /// Copies the vectors into the log. A read that sees any later write to one of the slots also
     /// finds the copy, after the fence in `UndoReader::visit_local_vectors`.
-    pub fn save_vectors<'a>(
-        self,
-        get_table: impl Fn(usize) -> &'a Table,
-    ) -> Result<(), VectorError> {
+    pub fn save_vectors(self) -> Result<(), VectorError> {
         let Some(version) = self.version else {
             return Ok(());
         };
         let (mut vectors, mut buffer) = (Vec::new(), AlignedBuffer::default());
-        for (change_index, node_ids) in self.tables {
-            let table = get_table(change_index);
+        for (table, node_ids) in self.slots {
             let get_reference = |node_id| VectorReference {
                 table_id: table.id,
                 node_id,

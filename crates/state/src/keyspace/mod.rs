@@ -3,29 +3,37 @@
 mod arena;
 mod buffer;
 mod counts;
-mod deferred_terms;
 mod document_table;
 mod expiry_queue;
+mod filter_updates;
 mod layout;
+mod net_changes;
 mod node_filters;
 mod slot_filters;
 mod stripe;
 
-pub(crate) use deferred_terms::list_term_edits;
+pub(crate) use filter_updates::{FilterId, RowChange, list_node_rows};
+pub(crate) use net_changes::{NetChange, NetChanges};
 pub use document_table::prefetch_lookups;
 pub use layout::*;
-pub use node_filters::{NodeFilters, RowLists, SegmentId, StripeChanges};
+pub use node_filters::{NodeFilters, RowLists, SegmentId};
 pub use stripe::Stripe;
 pub(crate) use stripe::compute_reference_digest;
 
 use crate::catalog::{Catalog, IndexSet};
 use crate::document::{Document, VectorReference};
-use vecgraft_filter::{DocumentFields, FilterIndex, TermUpdate};
+use crate::replay::{map_tasks, set_labels};
+use crate::table::Table;
+use std::sync::Arc;
+use vecgraft_filter::{DocumentFields, FilterIndex};
 use vecgraft_memory::prefetch_bytes;
 use vecgraft_model::TableId;
 
 /// The number of lookups whose cache misses are overlapped.
 pub const PREFETCH_GROUP_SIZE: usize = 16;
+
+/// One thread writes about this many documents at a time: about 50 µs of work.
+const TASK_CHANGE_COUNT: usize = 128;
 
 /// A prefetch loads this much of a document, which is all of a typical one.
 const PREFETCHED_DOCUMENT_BYTES: usize = 256;
@@ -73,7 +81,7 @@ impl Keyspace {
     }
 
     /// Replaces `old_catalog`, and returns the filter indexes of the indexes that were dropped.
-    pub fn set_catalog(&mut self, old_catalog: &Catalog, catalog: &Catalog) -> Vec<FilterIndex> {
+    pub fn set_catalog(&mut self, old_catalog: &Catalog, catalog: &Catalog) -> Vec<Arc<FilterIndex>> {
         let mut dropped_filters = self.node_filters.set_catalog(catalog);
         let dropped_ids = (old_catalog.indexes.iter().map(|index| index.id))
             .filter(|id| (catalog.indexes.binary_search_by_key(id, |index| index.id)).is_err());
@@ -94,37 +102,57 @@ impl Keyspace {
         dropped_filters
     }
 
-    /// Stores `document` under `key`, or deletes the key if it is `None`. Returns the key's id, or
-    /// `None` if there was nothing to delete.
-    #[inline]
-    pub(crate) fn write_document(
+    /// Writes the documents of `changes` and sets their labels. Returns their ids, and the rows of slot
+    /// filters that must follow, in ascending order.
+    pub(crate) fn write_documents(
         &mut self,
         catalog: &Catalog,
-        location: KeyLocation,
-        key: &[u8],
-        document: Option<Document>,
-        term_update: TermUpdate,
-    ) -> Option<DocumentId> {
-        let KeyLocation {
-            stripe_index,
-            stripe_hash,
-        } = location;
-        let update_filters = |_, old: Option<Document>| {
-            self.node_filters
-                .update_document(old, document, term_update)
-        };
-        let stripe = &mut self.stripes[stripe_index as usize];
-        let slot_index = stripe.write_document_with(
-            catalog,
-            stripe_hash,
-            (key, document),
-            term_update,
-            update_filters,
-        )?;
-        Some(self.layout.get_document_id(SlotAddress {
-            stripe_index,
-            slot_index,
-        }))
+        tables: &[Arc<Table>],
+        changes: &[NetChange],
+        is_parallel: bool,
+    ) -> (Vec<DocumentId>, Vec<RowChange>) {
+        let get_stripe_index = |change: &NetChange| change.location.stripe_index as usize;
+        // Each task has a range of changes, and the stripes from that of its first one.
+        let (mut tasks, mut stripes, mut end) = (Vec::new(), &mut self.stripes[..], changes.len());
+        while end > 0 {
+            let stripe_index = get_stripe_index(&changes[end.saturating_sub(TASK_CHANGE_COUNT)]);
+            let start = changes.partition_point(|change| get_stripe_index(change) < stripe_index);
+            let task_stripes;
+            (stripes, task_stripes) = stripes.split_at_mut(stripe_index);
+            tasks.push((start..std::mem::replace(&mut end, start), task_stripes));
+        }
+        tasks.reverse();
+        let layout = self.layout;
+        let results = map_tasks(tasks, is_parallel, |(change_indexes, stripes)| {
+            let first_index = get_stripe_index(&changes[change_indexes.start]);
+            let mut rows = Vec::new();
+            let ids = Vec::from_iter(change_indexes.map(|change_index| {
+                let change = &changes[change_index];
+                let KeyLocation { stripe_index, stripe_hash } = change.location;
+                let slot_index = stripes[stripe_index as usize - first_index].write_document(
+                    catalog,
+                    (stripe_hash, change.old_slot_index),
+                    change.get_document(),
+                    |index_id, row, is_insertion| {
+                        rows.push(RowChange {
+                            filter_id: FilterId::Slot(stripe_index, index_id),
+                            row,
+                            is_insertion,
+                            change_index: change_index as u32,
+                        })
+                    },
+                );
+                let document_id = layout.get_document_id(SlotAddress { stripe_index, slot_index });
+                if let Some(document) = change.get_document() {
+                    set_labels(tables, document, document_id);
+                }
+                document_id
+            }));
+            rows.sort_unstable();
+            (ids, rows)
+        });
+        let (ids, rows): (Vec<_>, Vec<_>) = results.into_iter().unzip();
+        (ids.concat(), rows.concat())
     }
 
     /// Makes the node filters of a formerly torn copy exact. `get_label` must be exact.
@@ -132,9 +160,7 @@ impl Keyspace {
         &mut self,
         get_label: impl Fn(VectorReference) -> Option<DocumentId> + Sync,
     ) {
-        let mut node_filters = std::mem::take(&mut self.node_filters);
-        node_filters.repair_contested_rows(|reference| self.get_document(get_label(reference)?));
-        self.node_filters = node_filters;
+        self.node_filters.repair_contested_rows(|reference| self.get_document(get_label(reference)?));
     }
 
     /// Returns the stored document, which [`Catalog::is_deleted`] may hide from clients.

@@ -8,7 +8,8 @@ use super::document_table::DocumentTable;
 use crate::catalog::{Catalog, IndexEntry, IndexId, IndexSet};
 use crate::document::Document;
 use std::collections::BTreeMap;
-use vecgraft_filter::{FilterIndex, RowUpdate, TermUpdate, get_segment_index};
+use std::sync::Arc;
+use vecgraft_filter::{FilterIndex, get_segment_index};
 use vecgraft_model::TableId;
 
 impl IndexEntry {
@@ -26,9 +27,9 @@ impl IndexEntry {
     }
 }
 
-/// Invariant: no filter index is empty.
+/// Invariant: between runs, no filter index is empty.
 #[derive(Default)]
-pub struct SlotFilters(BTreeMap<IndexId, FilterIndex>);
+pub struct SlotFilters(BTreeMap<IndexId, Arc<FilterIndex>>);
 
 impl SlotFilters {
     /// Indexes those of `slot_indexes` that are occupied.
@@ -58,37 +59,30 @@ impl SlotFilters {
         filters
     }
 
-    fn open_filter(&mut self, index: &IndexEntry) -> &mut FilterIndex {
+    pub(crate) fn open_filter(&mut self, index: &IndexEntry) -> &mut Arc<FilterIndex> {
         (self.0.entry(index.id)).or_insert_with(|| FilterIndex::new(index.definition.clone(), None))
     }
 
     #[inline]
-    pub fn find_filter(&self, index_id: IndexId) -> Option<&FilterIndex> {
+    pub fn find_filter(&self, index_id: IndexId) -> Option<&Arc<FilterIndex>> {
         self.0.get(&index_id)
     }
 
-    pub(crate) fn find_filter_mut(&mut self, index_id: IndexId) -> Option<&mut FilterIndex> {
+    pub(crate) fn find_filter_mut(&mut self, index_id: IndexId) -> Option<&mut Arc<FilterIndex>> {
         self.0.get_mut(&index_id)
     }
 
-    pub(crate) fn remove_filter(&mut self, index_id: IndexId) -> Option<FilterIndex> {
+    pub(crate) fn remove_filter(&mut self, index_id: IndexId) -> Option<Arc<FilterIndex>> {
         self.0.remove(&index_id)
     }
 
-    pub fn update_row(
-        &mut self,
-        index: &IndexEntry,
-        update: RowUpdate<Document>,
-        term_update: TermUpdate,
-    ) {
-        let filter = self.open_filter(index);
-        filter.update_row_with(update, term_update);
-        if filter.get_document_count() == 0 {
-            self.0.remove(&index.id);
+    pub(crate) fn remove_empty_filter(&mut self, index_id: IndexId) {
+        if (self.0.get(&index_id)).is_some_and(|filter| filter.get_document_count() == 0) {
+            self.0.remove(&index_id);
         }
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.0.values().map(FilterIndex::get_memory_bytes).sum()
+        self.0.values().map(|filter| filter.get_memory_bytes()).sum()
     }
 }

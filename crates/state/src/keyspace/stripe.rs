@@ -13,7 +13,8 @@ use crate::catalog::{Catalog, IndexId, IndexSet};
 use crate::document::{Document, VectorReference};
 use crate::expired_times::ExpiredTimes;
 use smallvec::SmallVec;
-use vecgraft_filter::{FilterIndex, RowUpdate, TermUpdate};
+use std::sync::Arc;
+use vecgraft_filter::FilterIndex;
 use vecgraft_model::TableId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -26,7 +27,8 @@ type ReferenceCounts = SmallVec<[(TableId, u32); 4]>;
 #[repr(align(128))]
 pub struct Stripe {
     documents: DocumentTable,
-    slot_filters: SlotFilters,
+    /// Its rows follow the documents: see `filter_updates`.
+    pub(super) slot_filters: SlotFilters,
     /// The appended documents that belong in `slot_filters`, until those are built.
     deferred_slots: Vec<u32>,
     counts: DocumentCounts,
@@ -54,11 +56,12 @@ impl Stripe {
     /// Returns `None` if all of the index's documents in this stripe have its first vector field.
     #[inline]
     pub fn find_slot_filter(&self, index_id: IndexId) -> Option<&FilterIndex> {
-        self.slot_filters.find_filter(index_id)
+        self.slot_filters.find_filter(index_id).map(Arc::as_ref)
     }
 
-    pub(crate) fn find_slot_filter_mut(&mut self, index_id: IndexId) -> Option<&mut FilterIndex> {
-        self.slot_filters.find_filter_mut(index_id)
+    /// Like `find_slot_filter`, for use without the publish lock.
+    pub fn share_slot_filter(&self, index_id: IndexId) -> Option<Arc<FilterIndex>> {
+        self.slot_filters.find_filter(index_id).cloned()
     }
 
     pub fn get_counts(&self) -> &DocumentCounts {
@@ -110,7 +113,7 @@ impl Stripe {
             slot_index,
             Write::Append,
             Some(document),
-            TermUpdate::Immediate,
+            |_, _, _| {},
         );
         slot_index
     }
@@ -118,7 +121,8 @@ impl Stripe {
     /// Makes the appended documents findable. Of those with equal keys, it keeps one.
     pub fn index_keys(&mut self, catalog: &Catalog) {
         for (stripe_hash, key) in self.documents.rebuild_key_table() {
-            self.write_document(catalog, stripe_hash, &key, None, |_, _| {});
+            let slot_index = self.documents.find_document(stripe_hash, &key).unzip().0;
+            self.write_document(catalog, (stripe_hash, slot_index), None, |_, _, _| {});
         }
     }
 
@@ -137,7 +141,7 @@ impl Stripe {
         &mut self,
         catalog: &Catalog,
         removed_ids: &[IndexId],
-    ) -> Vec<FilterIndex> {
+    ) -> Vec<Arc<FilterIndex>> {
         self.counts.regroup_documents(catalog, removed_ids);
         self.reference_counts
             .retain(|(_, reference_count)| *reference_count > 0);
@@ -145,56 +149,29 @@ impl Stripe {
         removed_ids.iter().filter_map(remove_filter).collect()
     }
 
-    /// Loads what `write_document` will touch into the CPU cache. `slot_index` is that of the key,
-    /// if it is stored.
-    pub(crate) fn prefetch_write(&self, slot_index: Option<u32>, document: Option<Document>) {
-        self.documents.prefetch_write(slot_index, document);
-    }
-
-    /// Stores `document` under `key`, or deletes the key if it is `None`. Returns the key's slot
-    /// index, or `None` if there was nothing to delete. It passes that index and the replaced
-    /// document to `observe_write`.
+    /// Replaces the document in `old_slot_index` by `document`, one of which must be given, and returns
+    /// the slot index. For each slot filter that the old one leaves or the new one enters, it calls
+    /// `observe_row(index_id, slot_index, is_insertion)`.
     #[inline]
     pub(crate) fn write_document(
         &mut self,
         catalog: &Catalog,
-        stripe_hash: u32,
-        key: &[u8],
+        (stripe_hash, old_slot_index): (u32, Option<u32>),
         document: Option<Document>,
-        observe_write: impl FnOnce(u32, Option<Document>),
-    ) -> Option<u32> {
-        self.write_document_with(
-            catalog,
-            stripe_hash,
-            (key, document),
-            TermUpdate::Immediate,
-            observe_write,
-        )
-    }
-
-    #[inline]
-    pub(crate) fn write_document_with(
-        &mut self,
-        catalog: &Catalog,
-        stripe_hash: u32,
-        (key, document): (&[u8], Option<Document>),
-        term_update: TermUpdate,
-        observe_write: impl FnOnce(u32, Option<Document>),
-    ) -> Option<u32> {
-        let Some((slot_index, old_document)) = self.documents.find_document(stripe_hash, key)
-        else {
-            let slot_index = self.documents.insert_document(stripe_hash, document?);
-            observe_write(slot_index, None);
-            self.update_derived_state(catalog, slot_index, Write::Insert, document, term_update);
-            return Some(slot_index);
+        observe_row: impl FnMut(IndexId, u32, bool),
+    ) -> u32 {
+        let Some(slot_index) = old_slot_index else {
+            let new_document = document.expect("an absent key must not be deleted");
+            let slot_index = self.documents.insert_document(stripe_hash, new_document);
+            self.update_derived_state(catalog, slot_index, Write::Insert, document, observe_row);
+            return slot_index;
         };
-        observe_write(slot_index, Some(old_document));
-        self.update_derived_state(catalog, slot_index, Write::Replace, document, term_update);
+        self.update_derived_state(catalog, slot_index, Write::Replace, document, observe_row);
         match document {
             Some(document) => self.documents.replace_document(slot_index, document),
             None => self.documents.remove_document(slot_index),
         }
-        Some(slot_index)
+        slot_index
     }
 
     /// Accounts for `document` in `slot_index`.
@@ -205,7 +182,7 @@ impl Stripe {
         slot_index: u32,
         write: Write,
         document: Option<Document>,
-        term_update: TermUpdate,
+        mut observe_row: impl FnMut(IndexId, u32, bool),
     ) {
         let old_document = (write == Write::Replace)
             .then(|| self.documents.get_document(slot_index))
@@ -247,16 +224,15 @@ impl Stripe {
             document.inspect(|_| self.counts.add_documents(&membership, 1));
         }
         for index in &catalog.indexes {
-            let update = RowUpdate {
-                row: slot_index,
-                old_document: old_document.filter(|&old| index.has_slot_row(old, &old_membership)),
-                new_document: document.filter(|&new| index.has_slot_row(new, &membership)),
-            };
-            if update.old_document.is_some() || update.new_document.is_some() {
+            if old_document.is_some_and(|old| index.has_slot_row(old, &old_membership)) {
+                observe_row(index.id, slot_index, false);
+            }
+            if document.is_some_and(|new| index.has_slot_row(new, &membership)) {
                 if write == Write::Append {
                     return self.deferred_slots.push(slot_index);
                 }
-                self.slot_filters.update_row(index, update, term_update);
+                self.slot_filters.open_filter(index);
+                observe_row(index.id, slot_index, true);
             }
         }
     }
@@ -298,13 +274,18 @@ mod tests {
         let (mut appended, mut expected) = (Stripe::default(), Stripe::default());
         // Ten keys share each hash, and the first 200 keys are appended twice or three times.
         let get_hash = |number: u32| (number / 10).wrapping_mul(0x9e37_79b9);
+        let find_address = |stripe: &Stripe, number: u32| {
+            let entry = (stripe.documents).find_document(get_hash(number), &number.to_le_bytes());
+            (get_hash(number), entry.unzip().0)
+        };
         for number in (0..1000_u32).chain(0..200).chain(0..50) {
             let (key, mut bytes) = (number.to_le_bytes(), Vec::new());
             push_string(&mut bytes, &key);
             bytes.push(0);
             let document = Document::parse(&bytes).unwrap();
             appended.append_document(&catalog, get_hash(number), document);
-            expected.write_document(&catalog, get_hash(number), &key, Some(document), |_, _| {});
+            let address = find_address(&expected, number);
+            expected.write_document(&catalog, address, Some(document), |_, _, _| {});
         }
         appended.index_keys(&catalog);
         assert_eq!(appended.get_digest(), expected.get_digest());
@@ -313,19 +294,9 @@ mod tests {
             1000
         );
         for number in 0..1000_u32 {
-            let mut delete_key = || {
-                appended.write_document(
-                    &catalog,
-                    get_hash(number),
-                    &number.to_le_bytes(),
-                    None,
-                    |_, _| {},
-                )
-            };
-            assert!(
-                delete_key().is_some() && delete_key().is_none(),
-                "key {number}"
-            );
+            let address = find_address(&appended, number);
+            appended.write_document(&catalog, address, None, |_, _, _| {});
+            assert_eq!(find_address(&appended, number).1, None, "key {number}");
         }
     }
 }

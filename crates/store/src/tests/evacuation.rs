@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::prelude::*;
 use std::collections::BTreeMap;
 use vecgraft_model::*;
-use vecgraft_state::slices::SlicePolicy;
+use vecgraft_filter::HoldPolicy;
 use vecgraft_vectors::StorageConfig;
 
 const DIMENSION: usize = 1024;
@@ -15,20 +15,10 @@ const KEY_COUNT: usize = 400;
 /// Writes every record in slices, if the record allows that.
 struct ForcedSlices;
 
-impl SlicePolicy for ForcedSlices {
-    fn is_large_record(&self, _: usize, _: usize) -> bool {
-        true
+impl HoldPolicy for ForcedSlices {
+    fn get_max_edit_count(&self) -> usize {
+        1
     }
-
-    fn is_large_change(&self, _: usize) -> bool {
-        false
-    }
-
-    fn is_hold_over(&mut self) -> bool {
-        true
-    }
-
-    fn wait_for_reads(&mut self, _: &Store) {}
 }
 
 /// Each byte is a letter, so a TAG field accepts it too.
@@ -149,7 +139,7 @@ fn keep_every_vector_across_deletes_backfills_and_new_planners() {
             }
             for (log_index, record) in &primary.log[sliced_store.get_cursor().log_index as usize..]
             {
-                (sliced_store.apply_with(*log_index, record, &mut ForcedSlices)).unwrap();
+                (sliced_store.apply_with(&[(*log_index, record)], &ForcedSlices)).unwrap();
             }
             check_derived_state(&sliced_store);
         }

@@ -238,8 +238,7 @@ fn free_a_long_undo_log_without_recursion() {
     let pin = store.state.read().pin_position();
     let undo_log = &mut store.state.write().undo_log;
     for _ in 0..500_000 {
-        let step = undo_log.begin_step(0);
-        undo_log.finish_step(step, &[]);
+        undo_log.append_slice(Vec::new(), Default::default());
     }
     drop(pin);
     assert_eq!(

@@ -1,4 +1,4 @@
-//! Reads between the holds of the publish lock in which one record is written.
+//! Reads between the holds of the locks in which records are written.
 
 use super::fixture::*;
 use super::pinned_reads::sort_keys;
@@ -6,35 +6,42 @@ use crate::*;
 use rand::prelude::*;
 use vecgraft_model::*;
 use vecgraft_search::PinnedSource;
-use vecgraft_state::slices::SlicePolicy;
+use vecgraft_filter::HoldPolicy;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const KEY_COUNT: usize = 40;
 const WORD_COUNT: usize = 6;
 
-/// Pauses after every document and term, and compares reads with those before the record.
-struct CheckedSlices<'a> {
-    commands: &'a [ReadCommand],
-    expected: TransactionResult,
-    pause_count: usize,
+/// Calls `check_reads` after every document, value and term.
+struct CheckedHolds<'a, Check> {
+    store: &'a Store,
+    check_reads: Check,
+    pause_count: AtomicUsize,
 }
 
-impl SlicePolicy for CheckedSlices<'_> {
-    fn is_large_record(&self, _: usize, _: usize) -> bool {
-        true
+impl<Check: Fn() + Sync> HoldPolicy for CheckedHolds<'_, Check> {
+    fn get_max_edit_count(&self) -> usize {
+        1
     }
 
-    fn is_large_change(&self, byte_count: usize) -> bool {
-        !byte_count.is_multiple_of(3)
+    fn finish_hold(&self) {
+if !self.store.state.is_locked_exclusive() {
+        self.pause_count.fetch_add(1, Relaxed);
+        (self.check_reads)();}
     }
+}
 
-    fn is_hold_over(&mut self) -> bool {
-        true
-    }
-
-    fn wait_for_reads(&mut self, store: &Store) {
-        self.pause_count += 1;
-        check_replies(store.read(self.commands), &self.expected, self.commands);
-    }
+/// Applies the records that `follower` lacks, and returns the number of pauses in which it could read.
+fn apply_with_pauses(primary: &Primary, follower: &Store, check_reads: impl Fn() + Sync) -> usize {
+    let entries = &primary.log[follower.get_cursor().log_index as usize..];
+    let entries = Vec::from_iter(entries.iter().map(|(index, record)| (*index, &record[..])));
+    let policy = CheckedHolds {
+        store: follower,
+        check_reads,
+        pause_count: AtomicUsize::new(0),
+    };
+    follower.apply_with(&entries, &policy).unwrap();
+    policy.pause_count.into_inner()
 }
 
 /// Omits what `FT.INFO` takes from the graph, which differs on a node that has rebuilt it.
@@ -187,21 +194,14 @@ fn answer_at_the_earlier_position_until_the_last_slice_of_a_record() {
         let (expected, old_length) = (primary.store.read(commands), primary.log.len());
         primary.write_all((0..12).map(|_| generate_write(&mut random)));
         assert_eq!(primary.log.len(), old_length + 1);
-        let (log_index, record) = &primary.log[old_length];
         hiding_record_count +=
             usize::from(primary.store.state.read().catalog.expired_times != old_times);
         for follower in &followers {
             let earlier_read = PinnedSource::pin_position(follower, commands).unwrap();
-            let mut policy = CheckedSlices {
-                commands,
-                expected: expected.clone(),
-                pause_count,
-            };
-            follower
-                .apply_with(*log_index, record, &mut policy)
-                .unwrap();
-            assert!(policy.pause_count > pause_count);
-            pause_count = policy.pause_count;
+            let check_reads = || check_replies(follower.read(commands), &expected, commands);
+            let new_pause_count = apply_with_pauses(&primary, follower, check_reads);
+            assert!(new_pause_count > 0);
+            pause_count += new_pause_count;
             check_replies(
                 earlier_read.execute_commands(commands).unwrap(),
                 &expected,
@@ -217,32 +217,6 @@ fn answer_at_the_earlier_position_until_the_last_slice_of_a_record() {
         assert!(record_count < 60 || pause_count > 1000, "{pause_count}");
     }
     assert!(hiding_record_count > 0);
-}
-
-/// Collects the estimates of a search after every document and term.
-struct EstimatedSlices<'a> {
-    request: &'a SearchRequest,
-    estimates: Vec<f64>,
-}
-
-impl SlicePolicy for EstimatedSlices<'_> {
-    fn is_large_record(&self, _: usize, _: usize) -> bool {
-        true
-    }
-
-    fn is_large_change(&self, _: usize) -> bool {
-        true
-    }
-
-    fn is_hold_over(&mut self) -> bool {
-        true
-    }
-
-    fn wait_for_reads(&mut self, store: &Store) {
-        let mut context = SearchContext::default();
-        (store.search(self.request, &mut context, &mut SearchResponse::default())).unwrap();
-        self.estimates.push(context.estimated_match_count.unwrap());
-    }
 }
 
 #[test]
@@ -292,16 +266,16 @@ fn estimate_the_matches_of_the_earlier_position_while_a_text_is_indexed() {
         set_vector(2, 9999),
         delete_key("p:4"),
     ];
-    let estimates = Vec::new();
-    let mut policy = EstimatedSlices { request, estimates };
-    policy.wait_for_reads(&follower);
+    let estimate_matches = || {
+        let mut context = SearchContext::default();
+        (follower.search(request, &mut context, &mut SearchResponse::default())).unwrap();
+        context.estimated_match_count.unwrap()
+    };
+    let expected = estimate_matches();
     primary.write_all(writes);
-    let (log_index, record) = primary.log.last().unwrap();
-    (follower.apply_with(*log_index, record, &mut policy)).unwrap();
-    assert_eq!(
-        policy.estimates,
-        vec![policy.estimates[0]; policy.estimates.len().max(10)]
-    );
+    primary.write_all([set_text(0, "b b"), set_text(1, "c"), set_vector(POINT_COUNT, 5)]);
+    let check_estimate = || assert_eq!(estimate_matches(), expected);
+    assert!(apply_with_pauses(&primary, &follower, check_estimate) >= 10);
 }
 
 #[test]
@@ -325,13 +299,8 @@ fn serve_reads_during_a_large_transaction_that_creates_an_index() {
     let transaction = [create_index("i", "p:"), set_point(1)].map(DataCommand::Write);
     primary.run_batch(&[transaction.into()], &[]);
     let commands = &[ReadCommand::DatabaseSize];
-    let mut policy = CheckedSlices {
-        commands,
-        expected: follower.read(commands),
-        pause_count: 0,
-    };
-    follower
-        .apply_with(1, &primary.log[0].1, &mut policy)
-        .unwrap();
-    assert!(policy.pause_count > 0, "known issue: it takes one hold");
+    let expected = follower.read(commands);
+    let check_reads = || check_replies(follower.read(commands), &expected, commands);
+    let pause_count = apply_with_pauses(&primary, &follower, check_reads);
+    assert!(pause_count > 0, "known issue: it takes one hold");
 }
