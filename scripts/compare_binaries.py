@@ -11,6 +11,7 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import socket
 import statistics
 import subprocess
@@ -24,10 +25,11 @@ from typing import Any
 
 Figures = dict[str, float | None]
 
-SECTIONS = ["search", "write", "sync", "spike"]
+SECTIONS = ["search", "write", "replica", "sync", "spike"]
 CORES = sorted(os.sched_getaffinity(0))
 PRIMARY_CORES = CORES[: len(CORES) // 2]
 REPLICA_CORES = CORES[len(CORES) // 2 : len(CORES) * 7 // 8]
+CLIENT_CORES = CORES[len(CORES) * 7 // 8 :]
 
 
 def format_cores(cores: list[int]) -> str:
@@ -39,6 +41,39 @@ def call_command(port: int, command: bytes) -> bytes:
     with socket.create_connection(("127.0.0.1", port)) as connection:
         connection.sendall(command + b"\r\n")
         return connection.makefile("rb").readline()
+
+
+def fetch_info(port: int) -> dict[str, str]:
+    with socket.create_connection(("127.0.0.1", port)) as connection:
+        connection.sendall(b"INFO\r\n")
+        reader = connection.makefile("rb")
+        lines = reader.read(int(reader.readline()[1:])).decode().splitlines()
+    return dict(line.split(":", 1) for line in lines if ":" in line)
+
+
+def is_ready(port: int) -> bool:
+    """Returns whether the node answers reads and has all vectors."""
+    with contextlib.suppress(ConnectionError):
+        is_serving = call_command(port, b"DBSIZE").startswith(b":")
+        return is_serving and fetch_info(port)["local_vector_percent"] == "100"
+    return False
+
+
+def measure_catch_up(port: int, start_position: int, end_position: int) -> float | None:
+    """Returns the changes/s, or None if the node stops serving.
+
+    The first twentieth of the changes is left out, because the node may reconnect during it.
+    """
+    start_time, first_position, position = time.monotonic(), start_position, start_position
+    while position < end_position:
+        time.sleep(0.002)
+        info = fetch_info(port)
+        if info["state"] != "serving":
+            return None
+        position = int(info["position"])
+        if position < start_position + (end_position - start_position) / 20:
+            start_time, first_position = time.monotonic(), position
+    return (end_position - first_position) / (time.monotonic() - start_time)
 
 
 @dataclass
@@ -64,24 +99,31 @@ class Subject:
         return self.run_bench(cores, flags, "--binary", self.binary, "--data-dir", directory)
 
     @contextlib.contextmanager
-    def start_primary(self, data_directory: Path) -> Iterator[int]:
+    def start_node(
+        self, name: str, cores: list[int], *flags: str
+    ) -> Iterator[tuple[int, subprocess.Popen[bytes]]]:
+        """Yields the port and the process."""
         with socket.create_server(("127.0.0.1", 0)) as listener:
             port = listener.getsockname()[1]
-        command = ["taskset", "-c", format_cores(PRIMARY_CORES), str(self.binary), "server"]
-        command += ["--port", str(port), "--data-dir", str(data_directory)]
-        log_path = self.directory / "primary.log"
+        command = ["taskset", "-c", format_cores(cores), str(self.binary), "server"]
+        command += ["--port", str(port), *flags]
+        log_path = self.directory / f"{name}.log"
         with log_path.open("w") as log, subprocess.Popen(command, stderr=log) as process:
             try:
                 while process.poll() is None:
-                    with contextlib.suppress(ConnectionError):
-                        if call_command(port, b"DBSIZE").startswith(b":"):
-                            break
+                    if is_ready(port):
+                        break
                     time.sleep(0.05)
                 else:
                     sys.exit(f"{self.binary} has ended:\n{log_path.read_text()}")
-                yield port
+                yield port, process
             finally:
                 process.kill()
+
+    @contextlib.contextmanager
+    def start_primary(self, data_directory: Path) -> Iterator[int]:
+        with self.start_node("primary", PRIMARY_CORES, "--data-dir", str(data_directory)) as node:
+            yield node[0]
 
     def run_client(self, port: int, flags: str, *arguments: str | Path) -> Any:
         cores = CORES[len(PRIMARY_CORES) :]
@@ -114,6 +156,8 @@ class Subject:
                 figures |= self.measure_searches(port)
             if "write" in sections:
                 figures |= self.measure_writes(port)
+            if "replica" in sections:
+                figures |= self.measure_replica(port)
         shutil.rmtree(data_directory.parent)
         return figures
 
@@ -149,6 +193,34 @@ class Subject:
             "Highest churn writes/s": churn["writes_per_second"],
         }
 
+    def measure_replica(self, primary_port: int) -> Figures:
+        """Measures what following the writes costs a replica, and how fast it applies a backlog."""
+        options, primary = self.options, f"127.0.0.1:{primary_port}"
+        with self.start_node("replica", REPLICA_CORES, "--replica-of", primary) as (port, process):
+            flags = f"search --address 127.0.0.1:{port},{primary} --seconds {options.seconds}"
+            churn = f"--write-rate {options.write_rate}"
+            # The first run lets the calibration settle.
+            _, before, following, after = (
+                self.run_bench(CLIENT_CORES, f"{flags} --recall-queries 0 {write_flags}")
+                for write_flags in (churn, "", churn, "")
+            )
+            idle_rate = statistics.mean(run["searches_per_second"] for run in (before, after))
+            figures: Figures = {
+                "A saturated replica's searches/s": idle_rate,
+                "The share that it keeps under churn": following["searches_per_second"] / idle_rate,
+                "Its churn writes/s": following["writes_per_second"],
+            }
+            for mix in ("churn", "fields"):
+                start_position = int(fetch_info(port)["position"])
+                process.send_signal(signal.SIGSTOP)
+                flags = f"write --closed-loop --seconds {options.seconds} --write-mix {mix}"
+                self.run_client(primary_port, flags)
+                end_position = int(fetch_info(primary_port)["position"])
+                process.send_signal(signal.SIGCONT)
+                rate = measure_catch_up(port, start_position, end_position)
+                figures[f"A serving replica's catch-up, {mix}, changes/s"] = rate
+        return figures
+
     def measure_sync(self) -> Figures:
         options = self.options
         flags = (
@@ -158,7 +230,7 @@ class Subject:
             f"--replica-cores {format_cores(REPLICA_CORES)}"
         )
         flags += f" --link-mbit {options.link_mbit}" if options.link_mbit else ""
-        trial = self.run_with_own_nodes(CORES[len(PRIMARY_CORES + REPLICA_CORES) :], flags)
+        trial = self.run_with_own_nodes(CLIENT_CORES, flags)
         [replica] = trial["replicas"]
         seconds = replica["time_to_serve_seconds"]
         return {

@@ -28,6 +28,7 @@ use std::sync::atomic::Ordering;
 use vecgraft_filter::{DefaultHoldPolicy, HoldPolicy};
 use vecgraft_graph::{GraphError, HistoryBytes};
 use vecgraft_model::LogIndex;
+use vecgraft_vectors::VectorError;
 
 /// A run of fewer changes takes about 1 ms on one thread. Waking the others would take more CPU time
 /// from the searches than the run does.

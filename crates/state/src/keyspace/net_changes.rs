@@ -105,10 +105,10 @@ impl Keyspace {
             self.prefetch_lookups(histories.iter().map(|history| history[0].location));
             for history in histories {
                 let KeyEffect { location, key, .. } = history[0];
-                let documents = self.stripes[location.stripe_index as usize].get_documents();
-                let stored = documents.find_document(location.stripe_hash, key);
+                let stripe = &self.stripes[location.stripe_index as usize];
+                let stored = (stripe.get_documents()).find_document(location.stripe_hash, key);
                 if let Some(change) = changes.add_history(history, stored.filter(|_| !is_cleared)) {
-                    documents.prefetch_write(change.old_slot_index, change.get_document());
+                    stripe.prefetch_write(change.old_slot_index, change.get_document());
                 }
             }
         }

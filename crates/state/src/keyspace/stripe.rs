@@ -149,6 +149,12 @@ impl Stripe {
         removed_ids.iter().filter_map(remove_filter).collect()
     }
 
+    /// Loads what `write_document` will touch into the CPU cache. `slot_index` is that of the key,
+    /// if it is stored.
+    pub(crate) fn prefetch_write(&self, slot_index: Option<u32>, document: Option<Document>) {
+        self.documents.prefetch_write(slot_index, document);
+    }
+
     /// Replaces the document in `old_slot_index` by `document`, one of which must be given, and returns
     /// the slot index. For each slot filter that the old one leaves or the new one enters, it calls
     /// `observe_row(index_id, slot_index, is_insertion)`.
