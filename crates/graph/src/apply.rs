@@ -5,8 +5,8 @@
 use crate::code_digests::{CodeDigests, hash_code, hash_new_code};
 use crate::codes::CodeTable;
 use crate::delta::{CodeChange, Delta, MIN_PARALLEL_EDIT_COUNT, Preamble};
-use crate::header::decode_versioned;
 use crate::graph::View;
+use crate::header::decode_versioned;
 use crate::rows::{Edit, FREE, STATE_COLUMN};
 use crate::{Graph, GraphError, HistoryBytes, VectorSource};
 use rayon::prelude::*;

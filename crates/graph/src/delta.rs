@@ -159,8 +159,10 @@ impl<'a> Delta<'a> {
     /// change the quantizer or recode a slot, and none may use a slot that an earlier one frees.
     pub fn merge_deltas(deltas: Vec<Self>) -> Result<Self, GraphError> {
         if !deltas.is_sorted_by_key(|delta| delta.preamble.header.counts.slot_count) {
- return Err(GraphError::from_malformed("slot_count decreases between two deltas"));
-}
+            return Err(GraphError::from_malformed(
+                "slot_count decreases between two deltas",
+            ));
+        }
         let (delta_count, mut deltas) = (deltas.len(), deltas.into_iter());
         let mut merged = deltas.next().expect("deltas must not be empty");
         (merged.edits).reserve_exact(deltas.as_slice().iter().map(|own| own.edits.len()).sum());

@@ -23,7 +23,7 @@ struct MatchFilter<'a, 'b> {
     source: &'a ClauseSource<'b>,
     pinned: Option<PinnedMatches<'a>>,
     unfiltered_nodes: Vec<NodeId>,
-    /// Set if the index was dropped, or the position was lost, during the traversal.
+    /// Set if the read was cancelled, or the position was lost, during the traversal.
     interruption: Option<Interruption>,
 }
 
@@ -32,7 +32,7 @@ impl NodeFilter for MatchFilter<'_, '_> {
         self.unfiltered_nodes.clone_from(nodes);
         let check_nodes = |mut reader: PartitionReader| {
             (self.plan.filter).retain_matches(&mut reader, nodes, |node| node.0);
-            self.plan.find_index(&reader.state).map(drop)
+            reader.finish_step()
         };
         // After an error, the nodes stay accepted, which ends the traversal soon.
         let mut result =
@@ -80,8 +80,8 @@ impl Search<'_> {
             query.approximation.filter(|_| !self.context.scans_matches)
         {
             let (store, plan, ranges) = (self.store, self.plan, &self.ranges[..]);
-            let pinned = self.pin_matches(query.clause.table.id);
-            let match_count = match &pinned {
+            let mut pinned = self.pin_matches(query.clause.table.id);
+            let match_count = match &mut pinned {
                 Some(pinned) => pinned.estimate_match_count(store, self.undo, ranges)?,
                 None => (plan.filter)
                     .estimate_match_count(&mut PartitionReader::open_reader(store, plan, ranges)?),
@@ -149,12 +149,8 @@ impl Search<'_> {
                 && let Some(segment_index) = segment_indexes.next()
             {
                 let (mut reader, start) = (open_reader()?, node_ids.len());
-                if segment_index < reader.get_segment_count() {
-                    (self.plan.filter).append_matches(&mut reader, segment_index, NodeId, node_ids);
-                }
-                // An index that was dropped meanwhile reads as empty.
-                self.plan.find_index(&reader.state)?;
-                drop(reader);
+                (self.plan.filter).append_matches(&mut reader, segment_index, NodeId, node_ids);
+                reader.finish_step()?;
                 if let Some(pinned) = &mut pinned {
                     pinned.read_changes(self.undo, &self.ranges)?;
                     pinned.correct_segment(segment_index, node_ids, start);

@@ -43,7 +43,6 @@ use vecgraft_state::keyspace::DocumentId;
 use vecgraft_state::pin::{Pin, ReadError, UndoReader};
 use vecgraft_state::pinned_index::PinnedIndex;
 use vecgraft_vectors::AlignedBuffer;
-use view::RowLayout;
 
 /// Scratch vectors above this length are freed after a search.
 const MAX_RETAINED_LENGTH: usize = 1 << 19;
@@ -204,8 +203,7 @@ impl<'a> Search<'a> {
         if !self.plan.clauses.is_empty() && self.pinned_index.is_none() {
             (self.context.changed_ids).extend(self.undo.list_unlinked_ids());
         }
-        let shards = self.store.state.read().keyspace.layout;
-        let layout = RowLayout::new(self.plan, self.index, shards);
+        let layout = self.plan.layout;
         self.compute_ranges(layout)?;
         let proposal = match &self.request.knn {
             Some(knn) => self.propose_nearest(knn)?,

@@ -189,8 +189,9 @@ impl PartitionReader<'_> {
         last_value: &SortValue,
         rows: &mut RowGroup,
     ) {
-        let is_kept =
-            |integer| SortValue::from_optional_integer(integer, sort_plan.is_descending) <= *last_value;
+        let is_kept = |integer| {
+            SortValue::from_optional_integer(integer, sort_plan.is_descending) <= *last_value
+        };
         match (sort_plan.column, self.get_index()) {
             (SortColumn::Number { field_index }, Some(index)) => {
                 let mut field = index.read_field(field_index);
@@ -198,7 +199,8 @@ impl PartitionReader<'_> {
             }
             (SortColumn::RangeDistance { range_index }, _) => {
                 let (state, distances) = (self.store.state.read(), &ranges[range_index].distances);
-                let find_distance = |row| distances.get(&self.find_document_id(&state, row)?).copied();
+                let find_distance =
+                    |row| distances.get(&self.find_document_id(&state, row)?).copied();
                 rows.retain(|row| is_kept(find_distance(*row).map(encode_distance)));
             }
             _ => {}

@@ -38,8 +38,8 @@ impl<'a> Search<'a> {
             definition: &self.index.definition,
             changed_nodes: RoaringBitmap::new(),
             matching_nodes: RoaringBitmap::new(),
-old_documents: HashMap::new(),
-undecided_nodes: Vec::new(),
+            old_documents: HashMap::new(),
+            undecided_nodes: Vec::new(),
             step_count: 0,
         })
     }
@@ -71,7 +71,8 @@ impl PinnedMatches<'_> {
     ) -> Result<(), ReadError> {
         self.read_changed_nodes(undo)?;
         for (node, address) in self.undecided_nodes.drain(..) {
-            let document = (undo.get_old_document(address)).expect("a removal must have a document");
+            let document =
+                (undo.get_old_document(address)).expect("a removal must have a document");
             let is_in_range = |index: usize| {
                 (document.find_node_id(self.plan.clauses[index].table.id))
                     .is_some_and(|node| ranges[index].nodes.contains(node.0))

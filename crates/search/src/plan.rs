@@ -2,12 +2,12 @@
 
 use crate::Interruption;
 use crate::order::{SortColumn, SortPlan};
+use crate::view::RowLayout;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use vecgraft_distance::convert_to_score;
-use crate::view::RowLayout;
-use vecgraft_filter::{FilterIndex, CompiledFilter, find_field_index};
+use vecgraft_filter::{CompiledFilter, FilterIndex, find_field_index};
 use vecgraft_model::*;
 use vecgraft_state::catalog::{Catalog, IndexEntry, IndexId};
 use vecgraft_state::effort::EffortModel;
@@ -122,8 +122,8 @@ impl SearchPlan {
             filter,
             clauses,
             sort_plan: None,
-layout,
-node_filter,
+            layout,
+            node_filter,
             _charge: charge,
         };
         plan.check_score_aliases(definition)?;

@@ -80,7 +80,7 @@ impl Search<'_> {
         let leading_matches = self.select_rows(layout, |partition, segment_index| {
             let index = partition
                 .get_index()
-                .expect("a visited partition must have a filter index");
+                .expect("a visited segment must have a filter index");
             index.select_keys(field_index, &keys, segment_index)
                 & &matches[partition.partition_index]
         })?;

@@ -14,9 +14,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use vecgraft_filter::{FilterIndex, IndexReader};
 use vecgraft_model::{NodeId, TableId};
-use vecgraft_state::cancellation::{
-    check_cancellation, describe_cancellation,
-};
+use vecgraft_state::cancellation::{check_cancellation, describe_cancellation};
 use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::document::Document;
 use vecgraft_state::keyspace::{DocumentId, ShardLayout, SlotAddress};

@@ -170,8 +170,9 @@ impl Store {
             });
         let overwritten_slots = state.undo_log.list_overwritten_slots(run, tables);
         // Reads go on at the earlier position, with its catalog, and need every old document.
-        let admits_reads = state.keeps_indexes(record)
+        let is_undoable = !record.clears_keyspace
             && (state.undo_log).has_capacity(net.changes.len(), net.replaced_bytes);
+        let admits_reads = is_undoable && state.keeps_indexes(record);
         let history_bytes =
             (graph_mode == GraphMode::Shared).then(|| state.undo_log.history_bytes.clone());
         let unlinked_ids = state.get_published_version().list_unlinked_ids().to_vec();
@@ -194,18 +195,22 @@ impl Store {
         let mut exclusive_state = (!admits_reads).then(|| self.state.write());
         let access = match &mut exclusive_state {
             Some(state) => {
-                state.undo_log.end_list();
+                if !is_undoable {
+                    state.undo_log.end_list();
+                }
                 state.begin_record(last_entry, tables);
                 StateAccess::Exclusive(&mut **state)
             }
             None => StateAccess::Shared(&self.state),
         };
         let mut writer = SliceWriter::new(access, is_parallel, policy);
-        writer.changed_ids = unlinked_ids;
+        (writer.appends_steps, writer.changed_ids) = (is_undoable, unlinked_ids);
         let graph_result =
             writer.write_slices(&net.changes, || early_result.map_or_else(write_tables, Ok))?;
         let graph_result = epoch_error.map_or(graph_result, Err);
-        let next_mode = graph_result.as_ref().map_or(GraphMode::Stale, |()| graph_mode);
+        let next_mode = graph_result
+            .as_ref()
+            .map_or(GraphMode::Stale, |()| graph_mode);
         publish_run(writer, run, tables, next_mode);
         drop(exclusive_state);
         self.limit_graph_history();
@@ -224,7 +229,8 @@ impl Store {
         tables: &[Arc<Table>],
         history_bytes: Option<&HistoryBytes>,
     ) -> Result<Result<(), GraphError>, ApplyError> {
-        let (cursor, changed_tables) = (run[run.len() - 1].cursor, list_changed_tables(run, tables));
+        let (cursor, changed_tables) =
+            (run[run.len() - 1].cursor, list_changed_tables(run, tables));
         for table in &changed_tables {
             let graph = table.graph.load_full();
             write_inserts(run, table.id, |inserts| {
@@ -260,15 +266,19 @@ impl Store {
 impl State {
     /// Returns whether the documents of `record` can be written under the current catalog.
     fn keeps_indexes(&self, record: &Record) -> bool {
-        !record.clears_keyspace
-            && (record.catalog.as_ref()).is_none_or(|new| {
-                new.version == self.catalog.version && new.next_table_id == self.catalog.next_table_id
-            })
+        (record.catalog.as_ref()).is_none_or(|new| {
+            new.version == self.catalog.version && new.next_table_id == self.catalog.next_table_id
+        })
     }
 }
 
 /// Makes reads pin the position after `run`, whose documents `writer` has written.
-fn publish_run(mut writer: SliceWriter, run: &[Entry], tables: &[Arc<Table>], graph_mode: GraphMode) {
+fn publish_run(
+    mut writer: SliceWriter,
+    run: &[Entry],
+    tables: &[Arc<Table>],
+    graph_mode: GraphMode,
+) {
     let mut released_slots = Vec::new();
     for Entry { record, .. } in run {
         release_labels(record, tables);
@@ -296,7 +306,9 @@ fn publish_run(mut writer: SliceWriter, run: &[Entry], tables: &[Arc<Table>], gr
             state.begin_record(&run[run.len() - 1], tables);
         }
         state.keyspace.remove_empty_filters(&writer.emptied_filters);
-        state.undo_log.finish_run(released_slots, writer.changed_ids);
+        state
+            .undo_log
+            .finish_run(released_slots, writer.changed_ids);
         state.graph_mode = graph_mode;
         let versions = graphs.iter().map(|(_, graph)| graph.publish_version());
         (Vec::from_iter(versions), state.published.take())

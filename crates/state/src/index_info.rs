@@ -33,11 +33,10 @@ pub fn count_document(
         for (field, &table_id) in
             (info.vector_fields.iter_mut()).zip(index.table_ids.iter().flatten())
         {
-            if document.find_node_id(table_id).is_some() {
-                add_change(&mut field.live_count, !is_expired);
-                add_change(&mut field.dead_count, is_expired);
-                field.has_background_work |= is_expired;
-            }
+            add_change(
+                &mut field.live_count,
+                document.find_node_id(table_id).is_some(),
+            );
         }
     }
 }
@@ -61,11 +60,7 @@ pub fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo,
             .as_ref()
             .is_some_and(|graph| graph.has_background_work());
         let slot_counts = (graph.map(|graph| graph.get_version().get_counts())).unwrap_or_default();
-        let expired_count = (state.keyspace.node_filters.find_filter(table_id))
-            .filter(|_| catalog.has_expired_documents())
-            .map_or(0, |filter| {
-                filter.count_expired_rows(catalog.expired_times.list_ranges())
-            });
+        let expired_count = state.count_expired_nodes(table_id);
         Some(VectorFieldInfo {
             attribute: field.attribute.clone(),
             live_count: u64::from(state.keyspace.count_references(table_id)) - expired_count,

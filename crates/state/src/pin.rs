@@ -196,7 +196,10 @@ impl UndoReader {
         }
     }
 
-    pub fn get_old_document(&self, (step_index, change_index): ChangeAddress) -> Option<Document<'_>> {
+    pub fn get_old_document(
+        &self,
+        (step_index, change_index): ChangeAddress,
+    ) -> Option<Document<'_>> {
         let step = self.get_version(step_index).next_step.get()?.as_ref()?;
         step.old_documents.get_document(change_index)
     }
@@ -255,7 +258,10 @@ impl UndoReader {
                 .map_or(&[][..], |step| step.old_documents.find_node_rows(table_id));
             rows.iter().map(move |change| {
                 let address = (step_index, change.change_index as usize);
-                (NodeId(change.row), (!change.is_insertion).then_some(address))
+                (
+                    NodeId(change.row),
+                    (!change.is_insertion).then_some(address),
+                )
             })
         })
     }

@@ -43,7 +43,8 @@ impl Store {
             let (log_index, record) = (entry.cursor.log_index, &entry.record);
             let malformed = |reason| ApplyError::Malformed { log_index, reason };
             check_header(record, &state.cursor, &state.catalog).map_err(malformed)?;
-            if state.must_begin_run(record) || patched_bytes > entry_bytes.max(MIN_RUN_PATCHED_BYTES)
+            if state.must_begin_run(record)
+                || patched_bytes > entry_bytes.max(MIN_RUN_PATCHED_BYTES)
             {
                 state.redo_run(&std::mem::take(&mut run))?;
                 patched_bytes = 0;

@@ -39,12 +39,16 @@ pub fn decode_entries<Bytes: AsRef<[u8]> + Sync>(
         .map(|(log_index, bytes)| (*log_index, bytes.as_ref()))
         .filter(|(_, bytes)| !bytes.is_empty());
     let is_parallel = byte_count >= PARALLEL_MIN_BYTES;
-    let entries = map_tasks(Vec::from_iter(entries), is_parallel, |(log_index, bytes)| {
-        let record = Record::decode_record(bytes)
-            .map_err(|reason| ApplyError::Malformed { log_index, reason })?;
-        let cursor = record.get_cursor(log_index, compute_record_hash(bytes));
-        Ok(Entry { cursor, record })
-    });
+    let entries = map_tasks(
+        Vec::from_iter(entries),
+        is_parallel,
+        |(log_index, bytes)| {
+            let record = Record::decode_record(bytes)
+                .map_err(|reason| ApplyError::Malformed { log_index, reason })?;
+            let cursor = record.get_cursor(log_index, compute_record_hash(bytes));
+            Ok(Entry { cursor, record })
+        },
+    );
     let mut entries = (entries.into_iter()).collect::<Result<Vec<_>, ApplyError>>()?;
     entries.retain(|entry| {
         let is_next = entry.record.parent_hash == record_hash;

@@ -79,8 +79,11 @@ impl State {
     }
 
     fn describe_position(&self) -> PublishedPosition {
-        let expired_groups = (self.catalog.has_expired_documents())
-            .then(|| self.keyspace.list_expired_groups().filter(|(_, count)| *count > 0));
+        let expired_groups = (self.catalog.has_expired_documents()).then(|| {
+            self.keyspace
+                .list_expired_groups()
+                .filter(|(_, count)| *count > 0)
+        });
         PublishedPosition {
             version: self.undo_log.get_newest_version().clone(),
             key_count: self.count_keys(),
@@ -105,6 +108,8 @@ impl State {
 
 pub(crate) struct SliceWriter<'a> {
     pub access: StateAccess<'a, State>,
+    /// If false, the caller has ended the list of the undo log.
+    pub appends_steps: bool,
     is_parallel: bool,
     policy: &'a dyn HoldPolicy,
     pub changed_ids: Vec<DocumentId>,
@@ -113,11 +118,16 @@ pub(crate) struct SliceWriter<'a> {
 }
 
 impl<'a> SliceWriter<'a> {
-    /// With exclusive `access` the caller must end the list of the undo log, which gets no steps.
-    /// Otherwise it must publish the run, which may create no table and create or drop no index.
-    pub fn new(access: StateAccess<'a, State>, is_parallel: bool, policy: &'a dyn HoldPolicy) -> Self {
+    /// With shared `access`, the caller must publish the run, which may create no table and create or
+    /// drop no index.
+    pub fn new(
+        access: StateAccess<'a, State>,
+        is_parallel: bool,
+        policy: &'a dyn HoldPolicy,
+    ) -> Self {
         Self {
             access,
+            appends_steps: false,
             is_parallel,
             policy,
             changed_ids: Vec::new(),
@@ -131,7 +141,11 @@ impl<'a> SliceWriter<'a> {
         mut changes: &[NetChange],
         other_task: impl FnOnce() -> Output + Send,
     ) -> Output {
-        let factor = if self.is_parallel { PARALLEL_SLICE_FACTOR } else { 1 };
+        let factor = if self.is_parallel {
+            PARALLEL_SLICE_FACTOR
+        } else {
+            1
+        };
         loop {
             let mut byte_count = 0;
             let fits_slice = |change: &&NetChange| {
@@ -139,7 +153,12 @@ impl<'a> SliceWriter<'a> {
                 byte_count <= MAX_SLICE_BYTES
             };
             let max_length = factor * self.policy.get_max_edit_count();
-            let length = (changes.iter().take(max_length).take_while(fits_slice).count()).max(1);
+            let length = (changes
+                .iter()
+                .take(max_length)
+                .take_while(fits_slice)
+                .count())
+            .max(1);
             if length >= changes.len() {
                 return self.write_slice(changes, other_task);
             }
@@ -169,12 +188,16 @@ impl<'a> SliceWriter<'a> {
         let (old_documents, mut slot_rows) = (Arc::new(old_documents), Vec::new());
         let (node_rows, slot_rows) = (&old_documents.node_rows[..], &mut slot_rows);
         let changed_ids = &mut self.changed_ids;
-        let step_documents = has_readers.then(|| old_documents.clone());
+        let step_documents = self.appends_steps.then(|| old_documents.clone());
         let updates = self.access.write_state(move |state| {
             state.published = state.published.take().or(position);
             let ids;
-            (ids, *slot_rows) =
-                (state.keyspace).write_documents(&state.catalog, &state.tables, changes, is_parallel);
+            (ids, *slot_rows) = (state.keyspace).write_documents(
+                &state.catalog,
+                &state.tables,
+                changes,
+                is_parallel,
+            );
             changed_ids.extend_from_slice(&ids);
             if let Some(old_documents) = step_documents {
                 (old_documents.list_tables()).for_each(|id| state.keep_filter_counts(id));
@@ -183,7 +206,8 @@ impl<'a> SliceWriter<'a> {
             state.keyspace.reserve_rows([node_rows, &*{ slot_rows }])
         });
         policy.finish_hold();
-        let update_filters = || updates.update_filters(changes, &old_documents, is_parallel, policy);
+        let update_filters =
+            || updates.update_filters(changes, &old_documents, is_parallel, policy);
         let (output, emptied_filters) = match is_parallel {
             true => rayon::join(other_task, update_filters),
             false => (other_task(), update_filters()),

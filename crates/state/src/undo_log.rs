@@ -80,7 +80,11 @@ pub struct OldDocuments {
 
 impl OldDocuments {
     /// Copies what `changes` will replace.
-    pub(crate) fn copy_documents(keyspace: &Keyspace, changes: &[NetChange], is_parallel: bool) -> Self {
+    pub(crate) fn copy_documents(
+        keyspace: &Keyspace,
+        changes: &[NetChange],
+        is_parallel: bool,
+    ) -> Self {
         let copy_document = |change: &NetChange| {
             let stripe = &keyspace.stripes[change.location.stripe_index as usize];
             let document = (stripe.get_documents()).get_document(change.old_slot_index?)?;
@@ -229,7 +233,8 @@ impl UndoLog {
                     })
                     .collect();
                 if !node_ids.is_empty() {
-                    retention.newest_vector_bytes += node_ids.len() * table.vectors.get_vector_bytes();
+                    retention.newest_vector_bytes +=
+                        node_ids.len() * table.vectors.get_vector_bytes();
                     slots.push((table, node_ids));
                 }
             }
@@ -256,7 +261,11 @@ impl UndoLog {
 
     /// Appends the version after a run. `released_slots` includes the dead nodes that a graph has
     /// freed, through which a search still routes. `unlinked_ids` are the documents that the graphs lack.
-    pub(crate) fn finish_run(&mut self, released_slots: Vec<VectorReference>, unlinked_ids: Vec<DocumentId>) {
+    pub(crate) fn finish_run(
+        &mut self,
+        released_slots: Vec<VectorReference>,
+        unlinked_ids: Vec<DocumentId>,
+    ) {
         let mut next_version = Version::default();
         next_version.unlinked_ids = unlinked_ids;
         next_version.awaits_links = AtomicBool::new(true);

@@ -34,7 +34,8 @@ impl State {
         let prepares_slots = |change: &TableChange| {
             !change.cleared_slots.is_empty()
                 || (!change.inserts.is_empty()
-                    && (self.find_table(change.table_id)).is_some_and(|own| own.is_awaiting_codes()))
+                    && (self.find_table(change.table_id))
+                        .is_some_and(|own| own.is_awaiting_codes()))
         };
         record.catalog.is_some()
             || record.clears_keyspace
@@ -99,9 +100,12 @@ impl State {
             check_effects(record, catalog, tables, get_slot_count).map_err(malformed)?;
             for change in &record.table_changes {
                 let table = self.find_table(change.table_id);
-                let is_used = |slot: &NodeId| table.is_none_or(|own| own.get_label(*slot).is_some());
+                let is_used =
+                    |slot: &NodeId| table.is_none_or(|own| own.get_label(*slot).is_some());
                 if let Some(NodeId(slot)) = change.iterate_cleared_slots().find(is_used) {
-                    return Err(malformed(format!("it clears slot {slot}, to which a document refers")));
+                    return Err(malformed(format!(
+                        "it clears slot {slot}, to which a document refers"
+                    )));
                 }
                 slot_counts.insert(change.table_id, change.slot_count);
             }
@@ -111,7 +115,11 @@ impl State {
     }
 
     /// Checks the net `changes` of `run` against the digest and the nodes that its records name.
-    pub(super) fn check_changes(&self, run: &[Entry], changes: &NetChanges) -> Result<(), ApplyError> {
+    pub(super) fn check_changes(
+        &self,
+        run: &[Entry],
+        changes: &NetChanges,
+    ) -> Result<(), ApplyError> {
         let Entry { cursor, record } = &run[run.len() - 1];
         let log_index = cursor.log_index;
         let old_digest = match record.clears_keyspace {

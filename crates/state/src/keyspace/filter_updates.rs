@@ -25,7 +25,10 @@ pub(crate) struct RowChange {
 }
 
 /// Lists the nodes of the old and the new documents, in ascending order.
-pub(crate) fn list_node_rows(changes: &[NetChange], old_documents: &OldDocuments) -> Vec<RowChange> {
+pub(crate) fn list_node_rows(
+    changes: &[NetChange],
+    old_documents: &OldDocuments,
+) -> Vec<RowChange> {
     let mut rows = Vec::with_capacity(2 * changes.len());
     for (change_index, change) in changes.iter().enumerate() {
         let old_document = old_documents.get_document(change_index);
@@ -109,7 +112,11 @@ impl FilterUpdates<'_> {
         };
         let updates = Vec::from_iter(self.0.iter().map(list_updates));
         let filters = self.0.iter().map(|(filter, _)| &**filter);
-        update_filters(filters.zip(updates.iter().map(Vec::as_slice)), is_parallel, policy);
+        update_filters(
+            filters.zip(updates.iter().map(Vec::as_slice)),
+            is_parallel,
+            policy,
+        );
         let empty_filters = (self.0.iter()).filter(|(filter, _)| filter.get_document_count() == 0);
         empty_filters.map(|(_, rows)| rows[0].filter_id).collect()
     }

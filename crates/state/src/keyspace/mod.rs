@@ -12,10 +12,10 @@ mod node_filters;
 mod slot_filters;
 mod stripe;
 
-pub(crate) use filter_updates::{FilterId, RowChange, list_node_rows};
-pub(crate) use net_changes::{NetChange, NetChanges};
 pub use document_table::prefetch_lookups;
+pub(crate) use filter_updates::{FilterId, RowChange, list_node_rows};
 pub use layout::*;
+pub(crate) use net_changes::{NetChange, NetChanges};
 pub use node_filters::{NodeFilters, RowLists, SegmentId};
 pub use stripe::Stripe;
 pub(crate) use stripe::compute_reference_digest;
@@ -81,7 +81,11 @@ impl Keyspace {
     }
 
     /// Replaces `old_catalog`, and returns the filter indexes of the indexes that were dropped.
-    pub fn set_catalog(&mut self, old_catalog: &Catalog, catalog: &Catalog) -> Vec<Arc<FilterIndex>> {
+    pub fn set_catalog(
+        &mut self,
+        old_catalog: &Catalog,
+        catalog: &Catalog,
+    ) -> Vec<Arc<FilterIndex>> {
         let mut dropped_filters = self.node_filters.set_catalog(catalog);
         let dropped_ids = (old_catalog.indexes.iter().map(|index| index.id))
             .filter(|id| (catalog.indexes.binary_search_by_key(id, |index| index.id)).is_err());
@@ -128,7 +132,10 @@ impl Keyspace {
             let mut rows = Vec::new();
             let ids = Vec::from_iter(change_indexes.map(|change_index| {
                 let change = &changes[change_index];
-                let KeyLocation { stripe_index, stripe_hash } = change.location;
+                let KeyLocation {
+                    stripe_index,
+                    stripe_hash,
+                } = change.location;
                 let slot_index = stripes[stripe_index as usize - first_index].write_document(
                     catalog,
                     (stripe_hash, change.old_slot_index),
@@ -142,7 +149,10 @@ impl Keyspace {
                         })
                     },
                 );
-                let document_id = layout.get_document_id(SlotAddress { stripe_index, slot_index });
+                let document_id = layout.get_document_id(SlotAddress {
+                    stripe_index,
+                    slot_index,
+                });
                 if let Some(document) = change.get_document() {
                     set_labels(tables, document, document_id);
                 }
@@ -160,7 +170,8 @@ impl Keyspace {
         &mut self,
         get_label: impl Fn(VectorReference) -> Option<DocumentId> + Sync,
     ) {
-        self.node_filters.repair_contested_rows(|reference| self.get_document(get_label(reference)?));
+        self.node_filters
+            .repair_contested_rows(|reference| self.get_document(get_label(reference)?));
     }
 
     /// Returns the stored document, which [`Catalog::is_deleted`] may hide from clients.

@@ -73,7 +73,11 @@ fn list_effects<'a>(layout: ShardLayout, Entry { record, .. }: &'a Entry) -> Vec
 
 impl Keyspace {
     /// Only the first record of `run` may clear the keyspace.
-    pub(crate) fn find_net_changes<'a>(&self, run: &'a [Entry], is_parallel: bool) -> NetChanges<'a> {
+    pub(crate) fn find_net_changes<'a>(
+        &self,
+        run: &'a [Entry],
+        is_parallel: bool,
+    ) -> NetChanges<'a> {
         let effects = map_tasks(run, is_parallel, |entry| list_effects(self.layout, entry));
         let effect_count: usize = effects.iter().map(Vec::len).sum();
         let task_count = (effect_count / TASK_EFFECT_COUNT).clamp(1, self.stripes.len());
@@ -85,7 +89,9 @@ impl Keyspace {
         let is_cleared = run[0].record.clears_keyspace;
         let mut total = NetChanges::default();
         total.changes.reserve_exact(effect_count);
-        for part in map_tasks(tasks, is_parallel, |task| self.fold_effects(task, is_cleared)) {
+        for part in map_tasks(tasks, is_parallel, |task| {
+            self.fold_effects(task, is_cleared)
+        }) {
             total.changes.extend(part.changes);
             total.digest_change += part.digest_change;
             total.reference_change += part.reference_change;
@@ -96,7 +102,11 @@ impl Keyspace {
     }
 
     /// The lookups also load what the writes will touch into the CPU cache.
-    fn fold_effects<'a>(&self, mut effects: Vec<KeyEffect<'a>>, is_cleared: bool) -> NetChanges<'a> {
+    fn fold_effects<'a>(
+        &self,
+        mut effects: Vec<KeyEffect<'a>>,
+        is_cleared: bool,
+    ) -> NetChanges<'a> {
         effects.sort_by_key(|own| (own.location.stripe_index, own.location.stripe_hash, own.key));
         let histories = Vec::from_iter(effects.chunk_by(KeyEffect::has_same_key));
         let mut changes = NetChanges::default();
@@ -134,12 +144,14 @@ impl<'a> NetChanges<'a> {
                 }
                 Effect::Patch(patch) => patch,
             };
-            let current = (written.as_ref())
-                .map_or(old_document, |bytes| bytes.as_deref().map(Document::from_valid_bytes));
+            let current = (written.as_ref()).map_or(old_document, |bytes| {
+                bytes.as_deref().map(Document::from_valid_bytes)
+            });
             let mut bytes = Vec::with_capacity(patch.new_byte_count);
             match current.map(|current| (current, current.compute_digest())) {
                 Some((current, digest))
-                    if digest == patch.old_digest && patch.apply_to(current, &mut bytes).is_some() =>
+                    if digest == patch.old_digest
+                        && patch.apply_to(current, &mut bytes).is_some() =>
                 {
                     written = Some(Some(bytes.into()));
                     continue;

@@ -8,7 +8,9 @@ use crate::catalog::Catalog;
 use crate::document::{Document, VectorReference};
 use hashbrown::HashMap;
 use std::sync::Arc;
-use vecgraft_filter::{DefaultHoldPolicy, FilterIndex, RowUpdate, get_segment_index, update_filters};
+use vecgraft_filter::{
+    DefaultHoldPolicy, FilterIndex, RowUpdate, get_segment_index, update_filters,
+};
 use vecgraft_model::{NodeId, TableId};
 
 /// One segment of the filter index of one table.
@@ -85,8 +87,12 @@ impl NodeFilters {
 
     /// Returns the nodes of a table whose documents have expired under `catalog`.
     pub(crate) fn count_expired_nodes(&self, table_id: TableId, catalog: &Catalog) -> u64 {
-        (self.find_filter(table_id).filter(|_| catalog.has_expired_documents()))
-            .map_or(0, |filter| filter.count_expired_rows(catalog.expired_times.list_ranges()))
+        (self
+            .find_filter(table_id)
+            .filter(|_| catalog.has_expired_documents()))
+        .map_or(0, |filter| {
+            filter.count_expired_rows(catalog.expired_times.list_ranges())
+        })
     }
 
     /// Call it when each node has at most one document, which `find_document` returns.
@@ -104,7 +110,8 @@ impl NodeFilters {
                     new_document,
                 })
             };
-            let updates = Vec::from_iter(filter.take_contested_rows().iter().flat_map(list_updates));
+            let updates =
+                Vec::from_iter(filter.take_contested_rows().iter().flat_map(list_updates));
             update_filters([(&**filter, &updates[..])], true, &DefaultHoldPolicy);
         }
     }

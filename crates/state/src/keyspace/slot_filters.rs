@@ -83,6 +83,9 @@ impl SlotFilters {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.0.values().map(|filter| filter.get_memory_bytes()).sum()
+        self.0
+            .values()
+            .map(|filter| filter.get_memory_bytes())
+            .sum()
     }
 }

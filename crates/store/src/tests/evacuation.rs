@@ -5,8 +5,8 @@ use crate::*;
 use bytes::Bytes;
 use rand::prelude::*;
 use std::collections::BTreeMap;
-use vecgraft_model::*;
 use vecgraft_filter::HoldPolicy;
+use vecgraft_model::*;
 use vecgraft_vectors::StorageConfig;
 
 const DIMENSION: usize = 1024;

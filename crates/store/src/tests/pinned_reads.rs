@@ -199,8 +199,8 @@ fn lose_the_pin_when_the_undo_log_reaches_its_limit() {
     let mut replace_megabytes = |megabyte_count: u8| {
         for round in 0..megabyte_count {
             primary.write_one(set_field("k", "f", vec![round; 1 << 20]));
+            primary.feed_follower(&store);
         }
-        primary.feed_follower(&store);
     };
     for (megabyte_count, expected) in [(10, false), (10, false), (20, true), (10, false)] {
         let source = PinnedSource::pin_position(&store, &commands).unwrap();

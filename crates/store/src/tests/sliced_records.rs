@@ -4,10 +4,10 @@ use super::fixture::*;
 use super::pinned_reads::sort_keys;
 use crate::*;
 use rand::prelude::*;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use vecgraft_filter::HoldPolicy;
 use vecgraft_model::*;
 use vecgraft_search::PinnedSource;
-use vecgraft_filter::HoldPolicy;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const KEY_COUNT: usize = 40;
 const WORD_COUNT: usize = 6;
@@ -25,9 +25,10 @@ impl<Check: Fn() + Sync> HoldPolicy for CheckedHolds<'_, Check> {
     }
 
     fn finish_hold(&self) {
-if !self.store.state.is_locked_exclusive() {
-        self.pause_count.fetch_add(1, Relaxed);
-        (self.check_reads)();}
+        if !self.store.state.is_locked_exclusive() {
+            self.pause_count.fetch_add(1, Relaxed);
+            (self.check_reads)();
+        }
     }
 }
 
@@ -273,7 +274,11 @@ fn estimate_the_matches_of_the_earlier_position_while_a_text_is_indexed() {
     };
     let expected = estimate_matches();
     primary.write_all(writes);
-    primary.write_all([set_text(0, "b b"), set_text(1, "c"), set_vector(POINT_COUNT, 5)]);
+    primary.write_all([
+        set_text(0, "b b"),
+        set_text(1, "c"),
+        set_vector(POINT_COUNT, 5),
+    ]);
     let check_estimate = || assert_eq!(estimate_matches(), expected);
     assert!(apply_with_pauses(&primary, &follower, check_estimate) >= 10);
 }
