@@ -104,7 +104,9 @@ impl Node {
         context.consensus.get_or_init(|| consensus);
 
         let applier_context = context.clone();
-        roles::APPLIER.spawn(move || run_applier(applier_context, initial_bounds, snapshots))?;
+        // A pool lasts until its jobs have ended.
+        (roles::APPLIER.create_pool()?)
+            .spawn(move || run_applier(applier_context, initial_bounds, snapshots));
         spawn_threads(&context, roles::PIPELINE, write::run_pipeline)?;
         spawn_threads(&context, roles::LOOKAHEAD, write::run_lookahead)?;
         spawn_threads(

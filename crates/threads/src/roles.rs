@@ -10,15 +10,16 @@ pub const CONSENSUS: Role = Role("consensus", Commit, Fixed(2));
 pub const PIPELINE: Role = Role("pipeline", Commit, Fixed(1));
 /// Writes and fsyncs the log.
 pub const LOG_WRITER: Role = Role("log-writer", Commit, Fixed(1));
-/// Applies committed records.
-pub const APPLIER: Role = Role("applier", Commit, Fixed(1));
+/// One applies committed records, and the others help with a large run. In `WORKER`, its jobs would
+/// wait behind those of a plan while it holds the publish lock.
+pub const APPLIER: Role = Role("applier", Commit, PerWorkers(1));
 /// Exchanges exact distances and vectors with other nodes, on half of the cores and at most 8. A
 /// request costs a fraction of a search and lets another node finish one, so it preempts searches.
 pub const HOLDER: Role = Role("holder", Commit, PerCore(|n| n.div_ceil(2).min(8)));
 
 /// The stream and the topology. Two threads, so that one can block in the log.
 pub const REPLICATION: Role = Role("replication", Normal, Fixed(2));
-/// The global rayon pool, for the parallel steps of a plan, an apply and a rebuild.
+/// The global rayon pool, for the parallel steps of a plan.
 pub const WORKER: Role = Role("worker", Normal, PerWorkers(1));
 /// Neighbor searches for the next batch.
 pub const LOOKAHEAD: Role = Role("lookahead", Normal, PerWorkers(1));
