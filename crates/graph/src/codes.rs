@@ -95,7 +95,6 @@ impl CodeTable {
 
     /// Replaces `estimates` with those of the current codes of `nodes`, which are below the capacity.
     #[inline(always)]
-    #[allow(dead_code)]
     pub fn estimate_distances(&self, query: &CodeQuery, nodes: &[u32], estimates: &mut Vec<f32>) {
         match query.get_line_count() {
             _ if nodes.is_empty() => estimates.clear(),

@@ -104,11 +104,7 @@ impl Graph {
         }
         // A read can suspend a search, so it must not happen within `get_or_init`.
         let norms = read_norms(self.config.format, &view.entry_points, vectors);
-        let bands = Arc::new(NormBands::new(
-            &view.entry_points,
-            view.get_sampled_points().len(),
-            norms,
-        ));
+        let bands = Arc::new(NormBands::new(view.get_sampled_points().len(), norms));
         if !vectors.has_failed() {
             cache.get_or_init(|| bands.clone());
         }

@@ -31,19 +31,13 @@ pub struct NormBand {
     pub max_norm: f32,
     /// The gaps between this band and the longest one.
     pub gap_count: usize,
-    /// In the order of their sample ranks.
-    pub entry_points: Vec<u32>,
-    /// How many of them belong to the uniform sample of all nodes.
+    /// How many of its entry points belong to the uniform sample of all nodes.
     sampled_count: usize,
 }
 
 impl NormBand {
     pub fn is_large(&self) -> bool {
         self.sampled_count >= MIN_LARGE_SAMPLED_COUNT
-    }
-
-    pub fn get_sample(&self) -> &[u32] {
-        &self.entry_points[..self.entry_points.len().min(BAND_SAMPLE_COUNT)]
     }
 }
 
@@ -61,8 +55,8 @@ pub struct NormBands {
 }
 
 impl NormBands {
-    /// The first `sampled_count` of `entry_points` are the uniform sample of all nodes.
-    pub fn new(entry_points: &[u32], sampled_count: usize, norms: Vec<f32>) -> Self {
+    /// Takes the `norms` of the entry points, whose first `sampled_count` are the uniform sample of all nodes.
+    pub fn new(sampled_count: usize, norms: Vec<f32>) -> Self {
         let mut indexes = Vec::from_iter(0..norms.len());
         indexes.sort_by(|&left, &right| norms[right].total_cmp(&norms[left]));
         let (mut bands, mut indexes, mut gap_count) = (Vec::new(), &indexes[..], 0);
@@ -73,13 +67,10 @@ impl NormBands {
             (members, indexes) = indexes.split_at(indexes.partition_point(is_member).max(1));
             let last_norm = norms[members[members.len() - 1]];
             let next_norm = indexes.first().map_or(0.0, |&index| norms[index]);
-            let mut nodes = Vec::from_iter(members.iter().map(|&index| entry_points[index]));
-            nodes.sort_by_key(|&node| compute_sample_rank(node));
             bands.push(NormBand {
                 min_norm: (last_norm.sqrt() * next_norm.sqrt()).max(0.0),
                 gap_count,
                 max_norm,
-                entry_points: nodes,
                 sampled_count: members
                     .iter()
                     .filter(|&&index| index < sampled_count)

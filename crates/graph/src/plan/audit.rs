@@ -70,11 +70,6 @@ impl<Inner: Probe> Probe for TargetProbe<'_, Inner> {
     }
 
     #[inline(always)]
-    fn is_cheap(&self) -> bool {
-        self.inner.is_cheap()
-    }
-
-    #[inline(always)]
     fn prefetch_node(&self, node: u32) {
         self.prefetch_nodes(&[node]);
     }

@@ -6,14 +6,13 @@
 //! does not depend on the sizes of the groups.
 //!
 //! Invariant: it only adds nodes to an ordinary traversal, and one run expands at most
-//! `MAX_SLACK_WIDENING` times the beam width. `journal/coarse-traversal.md` has the measurements
+//! the budget of the first stage. `journal/coarse-traversal.md` has the measurements
 //! behind the constants.
 
-use super::MAX_SLACK_WIDENING;
 use super::beam::Candidate;
 use super::link_probe::{LinkLists, LinkProbe};
 use super::task::{MergeBuffers, Results, SearchTask};
-use super::{Neighbor, NodeFilter, REQUIRED_SLACK_FRACTION};
+use super::{Neighbor, REQUIRED_SLACK_FRACTION};
 use crate::config::MAX_ROW_WIDTH;
 use crate::norm_bands::find_band_index;
 use hashbrown::HashSet;
@@ -136,7 +135,6 @@ impl CoarseSearch {
         &mut self,
         probe: &mut impl LinkProbe,
         task: &SearchTask<'_>,
-        filter: &mut dyn NodeFilter,
         candidates: &[Candidate],
         least_distance: f32,
         is_paused: bool,
@@ -174,7 +172,6 @@ impl CoarseSearch {
             task,
             results: Results {
                 task,
-                filter,
                 buffers: &mut buffers.merge,
                 neighbors: &mut buffers.neighbors,
             },
@@ -367,10 +364,7 @@ impl CoarseTraversal<'_> {
     /// Fills the lists with the rows of the next step. Returns whether there are any.
     fn list_next_rows(&mut self, node_limit: u32) -> bool {
         let (task, CoarseSearch { lists, nodes, .. }) = (self.task, &mut *self.search);
-        let max_count = task
-            .query
-            .get_beam_width()
-            .saturating_mul(MAX_SLACK_WIDENING);
+        let max_count = task.query.get_budget();
         lists.clear_lists();
         for frontier in self.frontiers.iter_mut() {
             let bound = frontier.compute_bound(task, self.results.get_bound());

@@ -100,6 +100,9 @@ pub trait LinkProbe: Probe {
     /// Fills the distances, lengths and norms of `lists`.
     fn measure_links(&mut self, lists: &mut LinkLists);
 
+    /// Returns the origin of the slack of a traversal whose nearest seed is `seed`.
+    fn find_least_distance(&mut self, seed: u32, sample: &[u32]) -> f32;
+
     /// Returns whether the source at `index` of the measured `lists` is known to be central.
     fn is_source_central(&self, _lists: &LinkLists, _index: usize) -> bool {
         false
@@ -117,6 +120,10 @@ pub trait LinkProbe: Probe {
 }
 
 impl LinkProbe for CodeProbe<'_> {
+    fn find_least_distance(&mut self, seed: u32, sample: &[u32]) -> f32 {
+        CodeProbe::find_least_distance(self, seed, sample)
+    }
+
     fn measure_links(&mut self, lists: &mut LinkLists) {
         let (rows, codes, measure) = (self.rows, self.codes, self.query.get_measure());
         self.prefetch_nodes(&lists.nodes);
@@ -169,6 +176,10 @@ impl LinkProbe for CodeProbe<'_> {
 }
 
 impl LinkProbe for ExactProbe<'_> {
+    fn find_least_distance(&mut self, seed: u32, sample: &[u32]) -> f32 {
+        ExactProbe::find_least_distance(self, seed, sample)
+    }
+
     fn measure_links(&mut self, lists: &mut LinkLists) {
         (self.scratch).list_used_nodes(self.rows, &lists.nodes, &mut lists.distances);
         self.scratch.read_count += self.scratch.nodes.len();

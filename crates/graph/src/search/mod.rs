@@ -1,28 +1,24 @@
 //! Lock-free searches.
 //!
-//! A search collects candidates by code, selects those whose error bounds reach the results, and
-//! measures them exactly in one round. Only if the bounds leave too many, or the exact distances
-//! refute them, does it collect candidates again by exact distance. If the sampled entry points show
-//! that neither codes nor links fit the query, it scans. So both cost time and not recall.
-//!
-//! `coarse` keeps groups and norm bands from hiding each other, and `unresolved_bands` adds the long
-//! vectors that no code can rank for the query.
+//! `stages` runs a search: one `traversal` on codes within a `budget`, one round of exact distances
+//! (`ranking`), and at most one escalation. `coarse` supplies the seeds that groups and norm bands would
+//! hide from the traversal.
 
 pub(crate) mod beam;
+mod budget;
 mod coarse;
-mod control;
-mod dead_frontier;
 pub(crate) mod filtered;
+mod frontier;
 mod link_probe;
 pub(crate) mod probe;
 mod range;
 mod ranking;
+mod refining_probe;
 mod row_reader;
 mod scan;
+mod stages;
 mod task;
 pub(crate) mod traversal;
-mod unfiltered;
-mod unresolved_bands;
 mod work;
 
 pub use ranking::Ranking;
@@ -35,12 +31,12 @@ use crate::{Graph, PinnedGraph, VectorSource};
 use coarse::CoarseSearch;
 use filtered::FilteredTraversal;
 use probe::{CodeScratch, ExactProbe, ExactScratch};
+use refining_probe::RefiningBuffers;
 use scan::Scan;
 use std::mem::take;
 use std::sync::Arc;
-use task::{MergeBuffers, Results, SearchTask};
-use traversal::Traversal;
-use unresolved_bands::UnresolvedBands;
+use task::{MergeBuffers, SearchTask};
+use traversal::{Routing, Traversal};
 use vecgraft_distance::{EncodeScratch, Measure};
 use vecgraft_model::NodeId;
 
@@ -61,9 +57,7 @@ const MAX_MARGIN: f32 = 4.0;
 /// The candidates that the first pass of a scan keeps.
 const SCAN_WIDTH_PER_RESULT: usize = 4;
 const MIN_SCAN_WIDTH: usize = 256;
-/// The most candidates that `scan_all_nodes` measures exactly among equal or nearly equal vectors.
-const MAX_MEASURED_COUNT: usize = 1 << 16;
-/// Slots that it scans between two calls of `pause`: about 0.3 ms.
+/// Slots that `scan_all_nodes` scans between two calls of `pause`: about 0.3 ms.
 const SLOTS_PER_PAUSE: u32 = 1 << 16;
 
 #[derive(Clone, Copy, Default)]
@@ -76,6 +70,10 @@ pub struct SearchQuery<'a> {
     /// Widens the beam to all nodes within this fraction beyond the last result's distance, which
     /// gives hard queries more effort. 0 keeps the width fixed.
     pub slack: f32,
+    /// The most expansions of the first stage. 0 selects a multiple of `effort`.
+    pub budget: u32,
+    /// The most expansions of the escalation. 0 selects a multiple of the first budget.
+    pub escalation_budget: u32,
     /// A node that `search` treats as absent, to measure recall with a stored vector as the query.
     pub excluded: Option<NodeId>,
     /// The version of the graph to search. Without one, the search may see later deltas in part.
@@ -83,11 +81,6 @@ pub struct SearchQuery<'a> {
 }
 
 impl SearchQuery<'_> {
-    /// Leaves room for the candidates that re-ranking needs.
-    fn get_beam_width(&self) -> usize {
-        (self.effort as usize).max(self.result_count.saturating_mul(2).saturating_add(12))
-    }
-
     /// The margin grows with the effort, so that effort alone can raise recall to any target.
     fn get_ranking_margin(&self) -> f32 {
         let relative_width = self.get_beam_width() as f32 / self.result_count.max(10) as f32;
@@ -105,6 +98,9 @@ pub struct Neighbor {
 
 /// Decides which live nodes can be results.
 pub trait NodeFilter {
+    /// Announces that `retain_nodes` will get `node`.
+    fn prefetch_node(&self, _node: NodeId) {}
+
     /// Removes the rejected nodes and keeps the order of the others.
     fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>);
 }
@@ -136,11 +132,10 @@ pub struct SearchScratch {
     pub(crate) traversal: Traversal,
     pub(crate) filtered: FilteredTraversal,
     coarse: CoarseSearch,
-    unresolved_bands: UnresolvedBands,
+    refining_buffers: RefiningBuffers,
     merge_buffers: MergeBuffers,
     scan: Scan,
     ranking: Ranking,
-    sample_distances: Vec<f32>,
     is_exact: bool,
     /// The part of the next `take_work` that the other fields do not count. A caller adds its own.
     pub work: SearchWork,
@@ -151,46 +146,11 @@ impl SearchScratch {
     pub fn take_work(&mut self) -> SearchWork {
         let mut work = take(&mut self.work);
         work.expansion_count += take(&mut self.traversal.expansion_count)
-            + take(&mut self.unresolved_bands.expansion_count)
             + take(&mut self.coarse.expansion_count)
             + take(&mut self.filtered.expansion_count);
         work.code_count += self.code.read_count.take();
         work.vector_count += take(&mut self.exact.listed_count);
         work
-    }
-
-    /// Completes the results of a traversal, which are in the ranking. Returns `false` if that needs
-    /// a further traversal although `is_short`.
-    fn search_unresolved_bands(
-        &mut self,
-        task: &SearchTask<'_>,
-        filter: &mut dyn NodeFilter,
-        vectors: &dyn VectorSource,
-        is_short: bool,
-    ) -> bool {
-        let rows = task.rows;
-        let code_probe =
-            (task.view.codes.as_ref()).map(|codes| self.code.create_probe(rows, codes));
-        let exact_probe = &mut ExactProbe {
-            rows,
-            vectors,
-            scratch: &mut self.exact,
-        };
-        let results = &mut Results {
-            task,
-            filter,
-            buffers: &mut self.merge_buffers,
-            neighbors: &mut self.ranking.neighbors,
-        };
-        let bands = &mut self.unresolved_bands;
-        if bands.measure_entry_points((code_probe, exact_probe), task, results) {
-            if is_short {
-                return false;
-            }
-            self.work.record_method(SearchMethod::VectorTraversal);
-            bands.traverse_bands(exact_probe, task, results, &mut self.coarse.lists);
-        }
-        true
     }
 
     pub fn get_costs(&self) -> SearchCosts {
@@ -218,8 +178,8 @@ impl Graph {
         &scratch.ranking.neighbors
     }
 
-    /// Like `scan` for all nodes but `query.excluded`, without reading a link. Unless codes are absent
-    /// or blind to the query, it reads a bounded number of vectors. It calls `pause` at short intervals.
+    /// Like `scan` for all nodes but `query.excluded`, without reading a link. It calls
+    /// `pause` at short intervals.
     pub fn scan_all_nodes<'s>(
         &self,
         query: SearchQuery<'_>,
@@ -236,25 +196,6 @@ impl Graph {
         });
         if self.try_short_scan(query, &view, nodes.clone(), vectors, scratch) {
             return &scratch.ranking.neighbors;
-        }
-        if let Some(codes) = &view.codes {
-            let (sample, control) = (view.get_sampled_points(), &mut scratch.ranking.control);
-            let probe = &mut scratch.code.create_probe(rows, codes);
-            let exact_probe = &mut ExactProbe {
-                rows,
-                vectors,
-                scratch: &mut scratch.exact,
-            };
-            control.predict_distances(probe, sample);
-            if !control.detect_blindness(exact_probe, sample) {
-                scratch.code.visit_lowered_probe(rows, codes, |probe| {
-                    (scratch.scan).scan_nodes(probe, rows, nodes, MAX_MEASURED_COUNT);
-                });
-                let nodes =
-                    Vec::from_iter(scratch.scan.candidates.iter().map(|node| node.get_node()));
-                self.complete_scan(query, &view, nodes.into_iter(), vectors, scratch);
-                return &scratch.ranking.neighbors;
-            }
         }
         self.complete_scan(query, &view, nodes, vectors, scratch);
         &scratch.ranking.neighbors
@@ -387,6 +328,9 @@ impl Graph {
             view,
             bands: bands.map_or(&[], |bands| &bands.bands[..]),
             query,
+            seeds: &[],
+            filter: None,
+            routing: Routing::AllNodes,
             query_norm: bands.map_or(0.0, |_| compute_norm(self.config.format, query.vector)),
         }
     }

@@ -16,17 +16,10 @@ const OUTLIER_POINT_COUNT: usize = 3;
 const OUTER_RANK_DIVISOR: usize = 5;
 /// The sampled points whose full vectors are read for their norms.
 const NORM_POINT_COUNT: usize = 16;
-/// Six standard deviations of a cosine that is estimated from the shortest code.
-const MIN_RESOLVED_COSINE: f32 = 0.06;
 
 pub trait Probe {
     /// Returns the bound below which nodes can be measured. A torn row can hold any value.
     fn get_node_limit(&self) -> u32;
-
-    /// Returns whether measuring a cached node costs less than looking it up in a visited set.
-    fn is_cheap(&self) -> bool {
-        false
-    }
 
     fn prefetch_node(&self, node: u32);
 
@@ -59,7 +52,6 @@ impl CodeScratch {
             rows,
             codes,
             query: &self.query,
-            max_norm: None,
             read_count: &self.read_count,
         }
     }
@@ -77,7 +69,6 @@ impl CodeScratch {
                 rows,
                 codes,
                 query,
-                max_norm: None,
                 read_count,
             })
         });
@@ -89,9 +80,6 @@ pub struct CodeProbe<'a> {
     pub rows: RowReader<'a>,
     pub codes: &'a CodeTable,
     pub query: &'a CodeQuery,
-    /// A longer vector is measured as infinitely far unless its cosine is `MIN_RESOLVED_COSINE`. Its
-    /// estimate would be noise, and could displace the results.
-    pub max_norm: Option<f32>,
     read_count: &'a Cell<usize>,
 }
 
@@ -102,18 +90,6 @@ impl CodeProbe<'_> {
         norms
             .iter_mut()
             .for_each(|norm| *norm = norm.max(0.0).sqrt());
-    }
-
-    #[inline(never)]
-    fn omit_long_nodes(&self, nodes: &[u32], max_norm: f32, distances: &mut [f32]) {
-        let max_unit_distance = -MIN_RESOLVED_COSINE * self.query.compute_norm();
-        let mut norms = Vec::new();
-        self.estimate_norms(nodes, &mut norms);
-        for (distance, norm) in distances.iter_mut().zip(norms) {
-            if norm > max_norm && *distance > max_unit_distance * norm {
-                *distance = f32::INFINITY;
-            }
-        }
     }
 
     /// Returns the least distance that the norm of `node` allows.
@@ -178,17 +154,9 @@ impl Probe for CodeProbe<'_> {
     }
 
     #[inline(always)]
-    fn is_cheap(&self) -> bool {
-        self.codes.quantizer.get_line_count() == 1
-    }
-
-    #[inline(always)]
     fn measure_nodes(&mut self, nodes: &[u32], distances: &mut Vec<f32>) {
         self.read_count.update(|count| count + nodes.len());
         (self.rows).estimate_distances(self.codes, self.query, nodes, distances);
-        if let Some(max_norm) = self.max_norm {
-            self.omit_long_nodes(nodes, max_norm, distances);
-        }
     }
 }
 

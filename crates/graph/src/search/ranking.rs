@@ -5,10 +5,9 @@
 //! them. Margins are in standard deviations of a candidate's predicted distance;
 //! `journal/code-error-bounds.md` has the measurements behind them.
 
-use super::Neighbor;
 use super::beam::Candidate;
-use super::control::ControlSample;
 use super::probe::{CodeProbe, ExactProbe, Probe};
+use super::{Neighbor, SearchQuery};
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use vecgraft_distance::DistancePredictions;
@@ -21,13 +20,6 @@ const RESULT_MARGIN: f32 = 0.5;
 /// of them are within `TAIL_MARGIN` of the last result.
 const TAIL_LENGTH: usize = 8;
 const TAIL_MARGIN: f32 = 1.0;
-/// A list with this many candidates beyond the results is also too short if the bounds exclude fewer
-/// than one in `SPARE_CANDIDATES_PER_EXCLUSION`. The codes are then blind to the query, and so many
-/// nodes lie just outside the list that some of them are results. A longer list holds them.
-const BLIND_SPARE_COUNTS: std::ops::Range<usize> = 256..4096;
-const SPARE_CANDIDATES_PER_EXCLUSION: usize = 3;
-/// The estimates order the candidates if at least this many are excluded for each selected one.
-const EXCLUSIONS_PER_SELECTION: usize = 3;
 /// Usually this many candidates for each result, or this many in all, are within `DENSITY_MARGIN` of
 /// the last result.
 const USUAL_COUNT_PER_RESULT: f32 = 2.5;
@@ -35,36 +27,31 @@ const MIN_USUAL_COUNT: f32 = 25.0;
 const DENSITY_MARGIN: f32 = 2.0;
 /// The fewest exact distances against which the predictions are checked.
 const MIN_SELECTED_COUNT: usize = 8;
-/// An excluded candidate is doubtful if, by the observed errors, less than this fraction of the
-/// margins separates it from the last result.
-const MIN_CONFIRMED_MARGIN_FRACTION: f32 = 0.25;
-/// One doubtful candidate for this many results is chance. More refute the predictions.
-const RESULTS_PER_DOUBTFUL_CANDIDATE: usize = 5;
+/// The predictions are refuted if, by their observed errors, the unmeasured nodes are expected to hold
+/// more than this fraction of the results.
+const MAX_MISSED_FRACTION: f32 = 0.04;
 
 /// A search between its traversal and its exact distances. It is reusable without allocation.
 #[derive(Default)]
 pub struct Ranking {
     /// Live nodes, nearest first.
     pub(crate) neighbors: Vec<Neighbor>,
-    /// Whether the last candidates of the latest selection are beyond its results.
-    pub(crate) is_tail_excluded: bool,
+    /// Whether there are further nodes, which the last candidates stand for.
+    has_unlisted_nodes: bool,
+    /// Whether a budget has left nodes unselected that the margin would have selected.
+    is_truncated: bool,
     result_count: usize,
-    margin: f32,
     /// One for each candidate.
     predictions: DistancePredictions,
     /// The lowest upper bounds of live candidates, in the order of their distances.
     upper_bounds: BinaryHeap<Candidate>,
     /// The selected nodes, with their indexes among the candidates and their exact distances.
-    nodes: Vec<u32>,
+    pub(super) nodes: Vec<u32>,
     selected_indexes: Vec<usize>,
-    distances: Vec<f32>,
+    pub(super) distances: Vec<f32>,
     excluded_indexes: Vec<usize>,
-    /// An upper bound for the distance of the last result, by the codes.
-    result_bound: f32,
     /// The results hold only if they are nearer than this bound of the nodes that are no candidates.
     pub(super) unlisted_bound: Option<f32>,
-    /// Its nodes follow the selected candidates in `nodes`.
-    pub(super) control: ControlSample,
 }
 
 impl Ranking {
@@ -105,7 +92,7 @@ impl Ranking {
         margin: f32,
         probe: &CodeProbe<'_>,
     ) -> bool {
-        (self.result_count, self.margin) = (result_count, margin);
+        self.result_count = result_count;
         // About this many states are read below.
         for candidate in candidates.iter().take(result_count.saturating_mul(3)) {
             probe.rows.prefetch_state(candidate.get_node());
@@ -115,7 +102,11 @@ impl Ranking {
         let estimates = candidates.iter().map(|candidate| candidate.get_distance());
         probe.predict_distances(&self.nodes, estimates, &mut self.predictions);
         let result_bound = self.compute_result_bound(candidates, probe);
-        (self.result_bound, self.unlisted_bound) = (result_bound, None);
+        (
+            self.has_unlisted_nodes,
+            self.is_truncated,
+            self.unlisted_bound,
+        ) = (false, false, None);
         let noise_margin = self.compute_noise_margin(result_bound);
         let predictions = &self.predictions;
         // A bound that is NaN excludes nothing.
@@ -127,7 +118,6 @@ impl Ranking {
         self.nodes.clear();
         self.selected_indexes.clear();
         self.excluded_indexes.clear();
-        self.control.nodes.clear();
         // The residuals of a group with a mean of its own are parallel, as the estimates assume. So
         // a candidate must be beyond the last result by its estimate too.
         let mut estimate_bound = f32::INFINITY;
@@ -152,35 +142,34 @@ impl Ranking {
         let tail = candidates.len().saturating_sub(TAIL_LENGTH)..candidates.len();
         let tail_length = tail.len();
         let beyond_count = (tail.filter(|&index| is_beyond_result(index, TAIL_MARGIN))).count();
-        self.is_tail_excluded = 2 * beyond_count > tail_length;
-        let spare_count = candidates.len().saturating_sub(result_count);
-        let is_blind = BLIND_SPARE_COUNTS.contains(&spare_count)
-            && self.excluded_indexes.len() < spare_count / SPARE_CANDIDATES_PER_EXCLUSION;
-        self.is_tail_excluded && !is_blind
+        2 * beyond_count > tail_length
     }
 
-    /// Takes the `candidates` of the last selection as those of a traversal, and adds the uniform
-    /// `sample` to the selected nodes if it has control nodes.
-    pub(crate) fn prepare_checks(
+    /// Like `select_candidates` for the candidates of a traversal, within the vector budget of `query`.
+    /// `is_complete` states that no other node can be a result. Returns `false` if a longer list would help.
+    pub(crate) fn select_traversed(
         &mut self,
         candidates: &[Candidate],
-        sample: &[u32],
-        probe: &mut CodeProbe<'_>,
-    ) {
-        let max_estimate = candidates
-            .last()
-            .map_or(f32::INFINITY, |last| last.get_distance());
-        (self.control).select_nodes(probe, sample, max_estimate, self.result_bound);
-        self.nodes.extend(&self.control.nodes);
-        // Candidates with large errors can have made `result_bound` far too low.
-        let tail_means = self.predictions.means.iter().rev().take(TAIL_LENGTH);
-        self.unlisted_bound =
-            (tail_means.copied().reduce(f32::max)).filter(|_| self.is_tail_excluded);
-    }
-
-    /// Returns whether the selected candidates are a small part of the list.
-    pub(crate) fn are_estimates_selective(&self) -> bool {
-        self.excluded_indexes.len() >= EXCLUSIONS_PER_SELECTION * self.nodes.len()
+        is_complete: bool,
+        query: SearchQuery<'_>,
+        probe: &CodeProbe<'_>,
+    ) -> bool {
+        let (margin, max_count) = (query.get_ranking_margin(), query.get_vector_budget());
+        let is_tail_excluded =
+            self.select_candidates(candidates, query.result_count, margin, probe);
+        self.has_unlisted_nodes = !is_complete;
+        let is_over_budget = self.nodes.len() > max_count;
+        if is_over_budget {
+            let (indexes, predictions) = (&mut self.selected_indexes, &self.predictions);
+            indexes.sort_unstable_by_key(|&index| {
+                Candidate::new(index as u32, predictions.compute_bound(index, -TAIL_MARGIN))
+            });
+            self.excluded_indexes.extend(indexes.drain(max_count..));
+            self.nodes.clear();
+            (self.nodes).extend(indexes.iter().map(|&index| candidates[index].get_node()));
+        }
+        self.is_truncated = is_over_budget || !(is_tail_excluded || is_complete);
+        is_tail_excluded || is_complete || is_over_budget
     }
 
     /// Returns an upper bound for the distance of the last result.
@@ -218,34 +207,64 @@ impl Ranking {
     /// Fills `neighbors`. Returns whether the errors of the predictions leave the excluded candidates
     /// and the other nodes beyond the last result.
     fn rank_measured(&mut self) -> bool {
-        let selected_count = self.selected_indexes.len();
-        let is_control_passed = (self.control).check_distances(&self.distances[selected_count..]);
-        self.collect_neighbors(selected_count, self.result_count);
+        self.collect_neighbors(self.result_count);
         let Some(last) = self.neighbors.get(self.result_count - 1) else {
-            return true;
+            return !self.has_unlisted_nodes;
         };
-        if !is_control_passed || !(self.unlisted_bound).is_none_or(|bound| last.distance < bound) {
-            return false;
-        }
+        // If the estimates are noise, the results are spread evenly, also over the nodes after the cut.
+        let later_distances = self.distances[self.distances.len() / 2..].iter();
+        let later_count = later_distances
+            .filter(|&&distance| self.is_truncated && distance < last.distance)
+            .count();
+        let max_missed_count =
+            MAX_MISSED_FRACTION * self.result_count.max(MIN_SELECTED_COUNT) as f32;
+        (self.unlisted_bound).is_none_or(|bound| last.distance < bound)
+            && self
+                .estimate_missed_count(last.distance)
+                .max(later_count as f32)
+                <= max_missed_count
+    }
+
+    /// Returns the expected number of unmeasured nodes that are nearer than `bound`, if their errors are
+    /// distributed like the observed ones.
+    fn estimate_missed_count(&self, bound: f32) -> f32 {
         let DistancePredictions {
             means, deviations, ..
         } = &self.predictions;
-        let (mut error_sum, mut error_square_sum) = (0.0, 0.0);
-        for (&index, distance) in self.selected_indexes.iter().zip(&self.distances) {
-            let error = (distance - means[index]) / deviations[index].max(f32::MIN_POSITIVE);
-            error_sum += error;
-            error_square_sum += error * error;
-        }
-        let error_count = selected_count as f32;
-        let mean = error_sum / error_count;
-        let deviation = (error_square_sum / error_count - mean * mean).abs().sqrt();
-        let least_margin = MIN_CONFIRMED_MARGIN_FRACTION * (self.margin + RESULT_MARGIN);
-        let least_error = mean - least_margin * deviation;
-        let confirmed_count = (self.excluded_indexes.iter())
-            .filter(|&&index| self.predictions.compute_bound(index, least_error) >= last.distance)
-            .count();
-        self.excluded_indexes.len() - confirmed_count
-            <= self.result_count / RESULTS_PER_DOUBTFUL_CANDIDATE
+        let standardize_error = |index: usize, distance: f32| {
+            (distance - means[index]) / deviations[index].max(f32::MIN_POSITIVE)
+        };
+        let errors = (self.selected_indexes.iter().zip(&self.distances))
+            .map(|(&index, &distance)| standardize_error(index, distance));
+        let error_count = self.distances.len() as f32;
+        let mean = errors.clone().sum::<f32>() / error_count;
+        let square_sum: f32 = errors.map(|error| (error - mean) * (error - mean)).sum();
+        let inverse_deviation = (error_count / square_sum).sqrt();
+        // Equal codes do not prove equal vectors, but many equal distances for one code suggest them.
+        let last_pairs = (self.selected_indexes.iter().zip(&self.distances).rev())
+            .map(|(&index, &distance)| (means[index], distance));
+        let tied_mean = (last_pairs.clone().next())
+            .filter(|&last| last_pairs.take(TAIL_LENGTH).all(|pair| pair == last))
+            .map(|(mean, _)| mean);
+        let compute_probability = |index: usize| match Some(means[index]) == tied_mean {
+            true => 0.0,
+            false => approximate_normal_tail(
+                (mean - standardize_error(index, bound)) * inverse_deviation,
+            ),
+        };
+        let tail = means.len().saturating_sub(TAIL_LENGTH)..means.len();
+        // The last candidates stand for as many unlisted nodes as there are candidates.
+        let unlisted_count = match self.has_unlisted_nodes {
+            true => tail.map(compute_probability).sum::<f32>() * (means.len() / TAIL_LENGTH) as f32,
+            false => 0.0,
+        };
+        unlisted_count
+            + self
+                .excluded_indexes
+                .iter()
+                .copied()
+                .map(compute_probability)
+                .sum::<f32>()
     }
 
     /// Keeps the nearest `result_count` live nodes among `candidates`, which are sorted by exact
@@ -261,18 +280,18 @@ impl Ranking {
         let live_nodes = nodes.filter(|&node| probe.rows.is_live(node));
         self.nodes.extend(live_nodes.take(result_count));
         probe.measure_nodes(&self.nodes, &mut self.distances);
-        self.collect_neighbors(self.nodes.len(), result_count);
+        self.collect_neighbors(result_count);
     }
 
-    /// Makes `neighbors` of the nearest `result_count` of the first `node_count` of `nodes`.
-    fn collect_neighbors(&mut self, node_count: usize, result_count: usize) {
+    /// Makes `neighbors` of the nearest `result_count` of `nodes`.
+    fn collect_neighbors(&mut self, result_count: usize) {
         let create_neighbor = |(&node, &distance)| Neighbor {
             node: NodeId(node),
             distance,
         };
         let neighbors = &mut self.neighbors;
         neighbors.clear();
-        let nodes = self.nodes[..node_count].iter();
+        let nodes = self.nodes.iter();
         neighbors.extend(nodes.zip(&self.distances).map(create_neighbor));
         neighbors.sort_unstable_by(compare_neighbors);
         neighbors.truncate(result_count);
@@ -285,6 +304,13 @@ impl Ranking {
 
 pub(super) fn compare_neighbors(left: &Neighbor, right: &Neighbor) -> Ordering {
     (left.distance.total_cmp(&right.distance)).then(left.node.cmp(&right.node))
+}
+
+/// Returns the probability that a standard normal variable exceeds `value`, within 0.02 if `value` is
+/// positive, and 1 for NaN.
+fn approximate_normal_tail(value: f32) -> f32 {
+    let base = (1.0 - value / 4.0).clamp(0.0, 2.0);
+    (0.5 * (base * base) * (base * base)).min(1.0)
 }
 
 /// Returns the natural logarithm of `value` within 0.06, or 0 if `value` is below 1. Unlike `ln`, it

@@ -1,14 +1,14 @@
 //! How a search reads states, links and codes: at a pinned version, or as they are now.
 
 use crate::codes::CodeTable;
-use crate::config::MAX_ROW_WIDTH;
+use crate::config::{LINE_WORD_COUNT, MAX_ROW_WIDTH};
 use crate::graph::View;
 use crate::rows::{LIVE, Rows};
 use crate::{Graph, PinnedGraph};
 use arc_swap::Guard;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use vecgraft_distance::{CodeLine, CodeQuery};
+use vecgraft_distance::{CodeLine, CodeQuery, load_link_line};
 
 #[derive(Clone, Copy)]
 pub struct RowReader<'a> {
@@ -78,6 +78,18 @@ impl RowReader<'_> {
         words
     }
 
+    /// Appends the link words of `node` to `lines`.
+    #[inline(always)]
+    pub fn append_lines(self, node: u32, lines: &mut Vec<[u32; LINE_WORD_COUNT]>) {
+        let start = lines.len();
+        for line in self.rows.get_words(node).as_chunks().0 {
+            lines.push(load_link_line(line));
+        }
+        if let Some(pinned) = self.pinned {
+            pinned.restore_words(node, lines[start..].as_flattened_mut());
+        }
+    }
+
     /// Call it after reading the current codes of `nodes`. If it returns their concatenated codes,
     /// those replace what was read.
     #[inline(always)]
@@ -106,7 +118,7 @@ impl RowReader<'_> {
         nodes: &[u32],
         distances: &mut Vec<f32>,
     ) {
-        query.estimate_distances(nodes, codes.create_code_getter(), distances);
+        codes.estimate_distances(query, nodes, distances);
         if let Some(lines) = self.restore_codes(codes, nodes) {
             estimate_from_lines(query, &lines, nodes.len(), distances);
         }

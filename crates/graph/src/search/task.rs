@@ -1,6 +1,7 @@
 //! The inputs of one search, and the list of its results so far.
 
 use super::ranking::compare_neighbors;
+use super::traversal::Routing;
 use super::{Neighbor, NodeFilter, RowReader, SearchQuery};
 use crate::graph::View;
 use crate::norm_bands::NormBand;
@@ -15,6 +16,40 @@ pub(super) struct SearchTask<'a> {
     pub query: SearchQuery<'a>,
     /// Set only if there are `bands`.
     pub query_norm: f32,
+    /// If there are none, the search starts from the entry points.
+    pub seeds: &'a [u32],
+    pub filter: Option<SharedFilter<'a>>,
+    pub routing: Routing,
+}
+
+/// Like [`NodeFilter::retain_nodes`].
+type SharedFilter<'a> = &'a dyn Fn(&mut Vec<NodeId>);
+
+impl SearchTask<'_> {
+    /// Lists the live nodes that the query does not exclude.
+    pub fn list_live_nodes(&self) -> impl Iterator<Item = u32> + Clone {
+        let (rows, excluded) = (self.rows, self.query.excluded);
+        (0..self.view.header.counts.slot_count)
+            .filter(move |&node| rows.is_live(node) && Some(NodeId(node)) != excluded)
+    }
+}
+
+/// Accepts the live nodes that the filter accepts. Links lead to no free slot.
+impl NodeFilter for SearchTask<'_> {
+    #[inline(always)]
+    fn prefetch_node(&self, node: NodeId) {
+        self.rows.prefetch_state(node.0);
+    }
+
+    #[inline(always)]
+    fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
+        if let Some(retain_matches) = self.filter {
+            retain_matches(nodes);
+        }
+        if self.view.header.counts.dead_count > 0 {
+            nodes.retain(|node| self.rows.is_live(node.0));
+        }
+    }
 }
 
 /// The scratch memory of `Results::add_nodes`.
@@ -26,7 +61,6 @@ pub(super) struct MergeBuffers {
 
 pub(super) struct Results<'a> {
     pub task: &'a SearchTask<'a>,
-    pub filter: &'a mut dyn NodeFilter,
     pub buffers: &'a mut MergeBuffers,
     /// Distinct, nearest first, and at most `query.result_count`.
     pub neighbors: &'a mut Vec<Neighbor>,
@@ -64,7 +98,9 @@ impl Results<'_> {
         neighbors.dedup_by_key(|neighbor| neighbor.node);
         nodes.clear();
         nodes.extend(neighbors.iter().map(|neighbor| neighbor.node));
-        self.filter.retain_nodes(nodes);
+        if let Some(retain_matches) = self.task.filter {
+            retain_matches(nodes);
+        }
         let is_accepted = |neighbor: &Neighbor| nodes.binary_search(&neighbor.node).is_ok();
         // A node has two distances if its slot is reused during a search.
         self.neighbors.retain(|neighbor| !is_accepted(neighbor));

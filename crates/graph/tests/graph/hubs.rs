@@ -262,8 +262,6 @@ fn keep_the_recall_of_inner_products_when_most_entry_points_are_placeholders() {
 }
 
 #[test]
-#[should_panic = "vector_count is"]
-// Expected to fail: equal codes do not prove equal vectors, so no tied candidate is excluded.
 fn read_few_vectors_when_the_results_are_among_thousands_of_equal_ones() {
     let mut catalog = Catalog::new(128, 0.0);
     let table = catalog.create_table(Metric::L2, 0.0, |index| index % 3 == 0);

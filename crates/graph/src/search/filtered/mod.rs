@@ -11,18 +11,17 @@ mod traversal;
 pub use traversal::FilteredTraversal;
 
 use super::coarse::CoarseSearch;
-use super::control::check_coverage;
 use super::link_probe::LinkProbe;
 use super::probe::{ExactProbe, Probe};
 use super::task::SearchTask;
+use super::traversal::Ending;
 use super::{Neighbor, NodeFilter, SearchMethod, SearchQuery, SearchScratch};
 use crate::config::MAX_ROW_WIDTH;
 use crate::{Graph, VectorSource};
+use std::cell::RefCell;
 use traversal::{Budget, Task};
 use vecgraft_model::NodeId;
 
-/// While the codes cannot tell the accepted nodes apart, their number is doubled up to this often.
-const MAX_DOUBLING_COUNT: usize = 4;
 /// Cohesion is the fraction of the links of accepted nodes that lead to accepted nodes. It is
 /// measured on this many of the nearest.
 const COHESION_NODE_COUNT: usize = 12;
@@ -114,13 +113,17 @@ fn collect_from_seeds(
     search_task: &SearchTask<'_>,
     max_distance_count: usize,
 ) -> bool {
+    let entry_points = &search_task.view.entry_points;
+    traversal.start_from(probe, entry_points);
+    traversal.least_distance = (traversal.frontier.find_nearest()).map_or(0.0, |seed| {
+        probe.find_least_distance(seed.get_node(), entry_points)
+    });
     traversal.expand_nodes(probe, task, Budget::Total(PAUSE_DISTANCE_COUNT));
     [true, false].into_iter().all(|is_paused| {
         let routed = &traversal.list_routed_candidates();
         if let Some(least_distance) = coarse.find_nodes(
             probe,
             search_task,
-            task.filter,
             routed,
             traversal.least_distance,
             is_paused,
@@ -153,129 +156,88 @@ impl Graph {
             return Some(self.scan(query, &nodes, vectors, scratch));
         }
         self.prepare_query(&view, query.vector, self.config.metric, scratch);
-        let SearchScratch {
-            code,
-            exact,
-            filtered,
-            coarse,
-            is_exact,
-            ranking,
-            sample_distances,
-            traversal,
-            work,
-            unresolved_bands,
-            ..
-        } = scratch;
-        let bands = self.load_search_bands(&view, query, vectors);
-        let search_task = &self.create_task(&view, bands.as_deref(), query);
-        let mut exact_probe = ExactProbe {
-            rows,
-            vectors,
-            scratch: exact,
+        let (bands, filter) = (
+            self.load_search_bands(&view, query, vectors),
+            RefCell::new(filter),
+        );
+        let search_task = &SearchTask {
+            filter: Some(&|nodes| filter.borrow_mut().retain_nodes(nodes)),
+            ..self.create_task(&view, bands.as_deref(), query)
         };
-        let (result_count, margin) = (query.result_count, query.get_ranking_margin());
-        let accepted_width = result_count.saturating_add(result_count / 2 + 8);
-        let mut task = Task {
+        let result_count = query.result_count;
+        let task = &mut Task {
             rows,
             query,
-            filter,
-            accepted_width,
+            filter: &mut { *search_task },
+            accepted_width: result_count.saturating_add(result_count / 2 + 8),
             expands_rejected_nodes: true,
             distance_count: 0,
         };
-        filtered.least_distance = 0.0;
-        let mut search_nodes = || {
-            if let Some(codes) = &view.codes {
-                work.record_method(SearchMethod::CodeTraversal);
-                let mut probe = code.create_probe(rows, codes);
-                probe.max_norm = unresolved_bands.select_bands(&mut probe, search_task);
-                filtered.start_from(&mut probe, &view.entry_points);
-                if let Some(seed) = filtered.frontier.find_nearest() {
-                    filtered.least_distance =
-                        probe.find_least_distance(seed.get_node(), &view.entry_points);
-                }
-                if !collect_from_seeds(
-                    filtered,
-                    coarse,
-                    &mut probe,
-                    &mut task,
-                    search_task,
-                    max_distance_count,
-                ) {
-                    return false;
-                }
-                let budget = Budget::Remaining(max_distance_count);
-                let mut is_selected = false;
-                for _ in 0..=MAX_DOUBLING_COUNT {
-                    if !filtered.expand_nodes(&mut probe, &mut task, budget) {
-                        return false;
-                    }
-                    is_selected = ranking.select_candidates(
-                        &filtered.candidates,
-                        result_count,
-                        margin,
-                        &probe,
-                    ) || filtered.frontier.is_empty();
-                    if is_selected {
-                        break;
-                    }
-                    task.accepted_width = task.accepted_width.saturating_mul(2);
-                }
-                let routed = &filtered.list_routed_candidates();
-                ranking.prepare_checks(routed, view.get_sampled_points(), &mut probe);
-                let is_scan_cheaper =
-                    task.distance_count > max_distance_count && ranking.control.nodes.is_empty();
-                let coverage = (&routed[..], is_scan_cheaper);
-                if is_selected
-                    && !check_coverage(&mut probe, coverage, query, &view, sample_distances)
-                {
-                    return false;
-                }
-                if is_selected && ranking.measure_selected(&mut exact_probe) {
-                    return true;
-                }
-                if ranking
-                    .control
-                    .detect_blindness(&mut exact_probe, view.get_sampled_points())
-                {
-                    return false;
-                }
-            }
-            *is_exact = true;
-            work.record_method(SearchMethod::VectorTraversal);
-            (task.accepted_width, task.expands_rejected_nodes) = (accepted_width, true);
-            filtered.start_from(&mut exact_probe, &view.entry_points);
-            if let (None, Some(seed)) = (&view.codes, filtered.frontier.find_nearest()) {
-                unresolved_bands.select_bands(&mut exact_probe, search_task);
-                filtered.least_distance =
-                    exact_probe.find_least_distance(seed.get_node(), &view.entry_points);
-            }
-            let probe = &mut exact_probe;
-            let is_finished = match view.codes {
-                Some(_) => {
-                    filtered.add_seeds(probe, ranking.get_selected_nodes().map(|node| node.0));
-                    collect_candidates(filtered, probe, &mut task, max_distance_count)
-                }
-                None => collect_from_seeds(
-                    filtered,
-                    coarse,
-                    probe,
-                    &mut task,
-                    search_task,
-                    max_distance_count,
-                ),
+        let is_finished = scratch.collect_matches(task, search_task, max_distance_count, vectors);
+        scratch.traversal.distance_count = task.distance_count;
+        scratch.traversal.beam.limits.least_distance = scratch.filtered.least_distance;
+        scratch.traversal.last_result_expansion = 0;
+        let is_ranked = is_finished
+            && (view.codes.is_none()
+                || scratch.rank_selected(search_task, vectors)
+                || scratch.run_escalation(search_task, Ending::Converged, vectors)
+                    == Ending::Converged);
+        is_ranked.then_some(&scratch.ranking.neighbors)
+    }
+}
+
+impl SearchScratch {
+    /// Selects the candidates of the ranking, or without codes the results. Returns `false` if that is
+    /// likely to need more than `max_distance_count` further distances.
+    fn collect_matches(
+        &mut self,
+        task: &mut Task<impl NodeFilter>,
+        search_task: &SearchTask<'_>,
+        max_distance_count: usize,
+        vectors: &dyn VectorSource,
+    ) -> bool {
+        let (filtered, coarse, query) = (&mut self.filtered, &mut self.coarse, task.query);
+        let Some(codes) = &search_task.view.codes else {
+            self.is_exact = true;
+            self.work.record_method(SearchMethod::VectorTraversal);
+            let probe = &mut ExactProbe {
+                rows: task.rows,
+                vectors,
+                scratch: &mut self.exact,
             };
-            ranking.take_candidates(&filtered.candidates, result_count, &mut exact_probe);
-            let routed = &filtered.list_routed_candidates();
-            let coverage = (&routed[..], task.distance_count > max_distance_count);
-            is_finished
-                && check_coverage(&mut exact_probe, coverage, query, &view, sample_distances)
+            let is_finished = collect_from_seeds(
+                filtered,
+                coarse,
+                probe,
+                task,
+                search_task,
+                max_distance_count,
+            );
+            (self.ranking).take_candidates(&filtered.candidates, query.result_count, probe);
+            return is_finished;
         };
-        let is_finished = search_nodes();
-        traversal.distance_count = task.distance_count;
-        is_finished.then(|| {
-            scratch.search_unresolved_bands(search_task, task.filter, vectors, false);
-            &scratch.ranking.neighbors[..]
-        })
+        self.work.record_method(SearchMethod::CodeTraversal);
+        let probe = &mut self.code.create_probe(task.rows, codes);
+        let mut is_finished = collect_from_seeds(
+            filtered,
+            coarse,
+            probe,
+            task,
+            search_task,
+            max_distance_count,
+        );
+        while is_finished
+            && !(self.ranking).select_traversed(
+                &filtered.candidates,
+                filtered.frontier.is_empty(),
+                query,
+                probe,
+            )
+            && task.accepted_width < query.get_budget()
+        {
+            task.accepted_width *= 2;
+            is_finished = filtered.expand_nodes(probe, task, Budget::Remaining(max_distance_count));
+        }
+        is_finished
     }
 }

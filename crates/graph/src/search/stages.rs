@@ -1,0 +1,432 @@
+//! The two stages of a search that follows links.
+//!
+//! The first traverses the graph on codes within `SearchQuery::budget`, and re-ranks in one round of
+//! exact distances. If it ends far from convergence, or if those distances show that the codes cannot
+//! rank the nodes, the *escalation* repeats it within `SearchQuery::escalation_budget`, with a
+//! [`RefiningProbe`]. A scan replaces a traversal only if it costs less than that budget.
+//!
+//! Invariant: `select_by_codes` reads no full vector, and all that it decides depends on links, states
+//! and codes alone. So a node that gets the exact distances from elsewhere gives the same answer.
+
+use super::beam::BeamLimits;
+use super::coarse::CoarseSearch;
+use super::link_probe::LinkProbe;
+use super::probe::{ExactProbe, Probe};
+use super::range::list_range_candidates;
+use super::refining_probe::RefiningProbe;
+use super::task::{Results, SearchTask};
+use super::traversal::{Ending, Routing, Traversal};
+use super::{
+    CONVERGENCE_FACTOR, Neighbor, NodeFilter, Ranking, SearchMethod, SearchQuery, SearchScratch,
+};
+use crate::norm_bands::BAND_SAMPLE_COUNT;
+use crate::{Graph, VectorSource};
+use std::cell::RefCell;
+use vecgraft_distance::run_vectorized;
+
+/// A traversal that has used up its first budget is near convergence if it has covered this fraction
+/// of the slack. An escalation continues within it.
+const MIN_COVERED_SLACK_FRACTION: f32 = 0.5;
+/// The beam of an escalation is wider by this factor, because links can fit its query as badly as codes.
+const ESCALATION_WIDTH_FACTOR: usize = 4;
+/// Nodes of a scan whose full vectors are read in one round.
+const SCAN_STEP_NODE_COUNT: usize = 2048;
+
+/// Where a search starts, and which nodes it accepts.
+pub(crate) struct Scope<'a> {
+    /// If there are none, it starts from the entry points.
+    pub seeds: &'a [u32],
+    pub filter: &'a mut dyn NodeFilter,
+    pub routing: Routing,
+}
+
+impl Graph {
+    /// Returns up to `result_count` distinct live nodes, nearest first, already re-ranked with exact
+    /// distances. It returns fewer only if fewer are live, or if a concurrent `apply` interferes.
+    pub fn search<'s>(
+        &self,
+        query: SearchQuery<'_>,
+        vectors: &dyn VectorSource,
+        scratch: &'s mut SearchScratch,
+    ) -> &'s [Neighbor] {
+        self.search_all_nodes(query, vectors, scratch, true);
+        &scratch.ranking.neighbors
+    }
+
+    /// Returns the result of `search`, or `None` if that needs the escalation or a scan.
+    pub fn try_short_search<'s>(
+        &self,
+        query: SearchQuery<'_>,
+        vectors: &dyn VectorSource,
+        scratch: &'s mut SearchScratch,
+    ) -> Option<&'s [Neighbor]> {
+        (self.search_all_nodes(query, vectors, scratch, false))
+            .then_some(&scratch.ranking.neighbors)
+    }
+
+    /// Does the part of `search` that needs no full vector. The result lists the nodes whose exact
+    /// distances complete it. Returns `None` if one round of exact distances may not be enough.
+    pub fn select_candidates<'s>(
+        &self,
+        query: SearchQuery<'_>,
+        scratch: &'s mut SearchScratch,
+    ) -> Option<&'s mut Ranking> {
+        let view = self.read_view(query.pinned);
+        if !view.get_norm_points().is_empty() || query.result_count == 0 {
+            return None;
+        }
+        self.prepare_query(&view, query.vector, self.config.metric, scratch);
+        let ending = scratch.select_by_codes(&self.create_task(&view, None, query))?;
+        (ending == Ending::Converged).then_some(&mut scratch.ranking)
+    }
+
+    /// Like `search` within `scope`, but it never scans. It leaves the results in the ranking. The graph
+    /// must have links, and `result_count` must be positive.
+    #[expect(dead_code)]
+    pub(crate) fn search_from(
+        &self,
+        query: SearchQuery<'_>,
+        scope: Scope<'_>,
+        vectors: &dyn VectorSource,
+        scratch: &mut SearchScratch,
+    ) -> Ending {
+        let (view, filter) = (self.read_view(query.pinned), RefCell::new(scope.filter));
+        let bands = self.load_search_bands(&view, query, vectors);
+        let task = &SearchTask {
+            seeds: scope.seeds,
+            filter: Some(&|nodes| filter.borrow_mut().retain_nodes(nodes)),
+            routing: scope.routing,
+            ..self.create_task(&view, bands.as_deref(), query)
+        };
+        self.prepare_query(&view, query.vector, self.config.metric, scratch);
+        match scratch.run_first_stage(task, vectors) {
+            Ok(()) => Ending::Converged,
+            Err(ending) => scratch.run_escalation(task, ending, vectors),
+        }
+    }
+
+    /// Returns whether the ranking has the results.
+    fn search_all_nodes(
+        &self,
+        query: SearchQuery<'_>,
+        vectors: &dyn VectorSource,
+        scratch: &mut SearchScratch,
+        may_escalate: bool,
+    ) -> bool {
+        let view = self.read_view(query.pinned);
+        let bands = self.load_search_bands(&view, query, vectors);
+        let task = &self.create_task(&view, bands.as_deref(), query);
+        if !self.config.is_flat() && query.result_count > 0 {
+            self.prepare_query(&view, query.vector, self.config.metric, scratch);
+            if let Err(ending) = scratch.run_first_stage(task, vectors) {
+                if !may_escalate {
+                    return false;
+                }
+                scratch.run_escalation(task, ending, vectors);
+            }
+            let live_count = view.header.counts.live_count as usize;
+            if scratch.ranking.neighbors.len() >= query.result_count.min(live_count)
+                || vectors.has_failed()
+            {
+                return true;
+            }
+        }
+        if may_escalate {
+            self.scan_nodes(query, task.list_live_nodes(), vectors, scratch);
+        }
+        may_escalate
+    }
+}
+
+impl SearchScratch {
+    /// Leaves the results in the ranking. If they need the escalation, it returns how the traversal ended.
+    fn run_first_stage(
+        &mut self,
+        task: &SearchTask<'_>,
+        vectors: &dyn VectorSource,
+    ) -> Result<(), Ending> {
+        let (ending, is_confirmed) = match self.select_by_codes(task) {
+            Some(ending) => (ending, self.rank_selected(task, vectors)),
+            None => {
+                self.is_exact = true;
+                self.work.record_method(SearchMethod::VectorTraversal);
+                let probe = &mut ExactProbe {
+                    rows: task.rows,
+                    vectors,
+                    scratch: &mut self.exact,
+                };
+                task.traverse_from_seeds(&mut self.traversal, &mut self.coarse, probe);
+                let candidates = self.traversal.beam.get_candidates();
+                (self.ranking).take_candidates(candidates, task.query.result_count, probe);
+                (task.judge_convergence(&self.traversal), true)
+            }
+        };
+        match ending == Ending::Converged && is_confirmed || vectors.has_failed() {
+            true => Ok(()),
+            false => Err(ending),
+        }
+    }
+
+    /// Traverses on codes, and doubles the beam until its last nodes are beyond the results by more than
+    /// their errors. Returns `None` if the field has no codes.
+    fn select_by_codes(&mut self, task: &SearchTask<'_>) -> Option<Ending> {
+        let probe = &mut self.code.create_probe(task.rows, task.view.codes.as_ref()?);
+        let (traversal, ranking) = (&mut self.traversal, &mut self.ranking);
+        self.work.record_method(SearchMethod::CodeTraversal);
+        let mut ending = task.traverse_from_seeds(traversal, &mut self.coarse, probe);
+        loop {
+            let beam = &mut traversal.beam;
+            let candidates = beam.get_candidates();
+            let width = (2 * candidates.len()).min(beam.limits.max_width);
+            if ranking.select_traversed(candidates, beam.is_complete(), task.query, probe)
+                || ending == Ending::Exhausted
+                || width <= beam.limits.width
+            {
+                return Some(task.judge_convergence(traversal));
+            }
+            beam.limits.width = width;
+            ending = task.expand_nodes(traversal, probe);
+        }
+    }
+
+    /// Measures the selected candidates. Returns whether the codes have ranked the nodes well enough.
+    pub(super) fn rank_selected(
+        &mut self,
+        task: &SearchTask<'_>,
+        vectors: &dyn VectorSource,
+    ) -> bool {
+        let probe = &mut ExactProbe {
+            rows: task.rows,
+            vectors,
+            scratch: &mut self.exact,
+        };
+        let is_confirmed = self.ranking.measure_selected(probe);
+        let Some(codes) =
+            (task.view.codes.as_ref()).filter(|_| is_confirmed && !task.bands.is_empty())
+        else {
+            return is_confirmed;
+        };
+        // The error of a code grows with the norm, so the estimates can hide long vectors.
+        let (points, ranking) = (
+            task.view.get_norm_points().iter().copied(),
+            &mut self.ranking,
+        );
+        let mut results = Results {
+            task,
+            buffers: &mut self.merge_buffers,
+            neighbors: &mut ranking.neighbors,
+        };
+        let code_probe = self.code.create_probe(task.rows, codes);
+        let points = list_range_candidates(code_probe, points, results.get_bound());
+        let points = Vec::from_iter(points.filter(|point| !ranking.nodes.contains(point)));
+        let has_hidden_band = points.len() >= BAND_SAMPLE_COUNT / 2;
+        if !has_hidden_band && !points.is_empty() {
+            let mut distances = Vec::new();
+            probe.measure_nodes(&points, &mut distances);
+            results.add_nodes(points.into_iter().zip(distances));
+        }
+        !has_hidden_band
+    }
+
+    /// Improves the results in the ranking, whose traversal has had `first_ending`.
+    pub(super) fn run_escalation(
+        &mut self,
+        task: &SearchTask<'_>,
+        first_ending: Ending,
+        vectors: &dyn VectorSource,
+    ) -> Ending {
+        self.is_exact = true;
+        self.work.record_method(SearchMethod::VectorTraversal);
+        let (rows, ranking) = (task.rows, &mut self.ranking);
+        let mut seeds = ranking.nodes.clone();
+        seeds.extend(
+            [task.seeds, &task.view.entry_points, &self.coarse.nodes]
+                .into_iter()
+                .flatten(),
+        );
+        let probe = &mut RefiningProbe::new(
+            (task.view.codes.as_ref()).map(|codes| self.code.create_probe(rows, codes)),
+            ExactProbe {
+                rows,
+                vectors,
+                scratch: &mut self.exact,
+            },
+            Results {
+                task,
+                buffers: &mut self.merge_buffers,
+                neighbors: &mut ranking.neighbors,
+            },
+            &mut self.refining_buffers,
+        );
+        probe.observe_distances(&ranking.nodes, &ranking.distances);
+        let budget = task.query.get_escalation_budget();
+        if first_ending == Ending::Converged || !task.is_scan_within(budget) {
+            let traversal = &mut self.traversal;
+            let mut limits = BeamLimits {
+                width: (task.query.get_beam_width()).saturating_mul(ESCALATION_WIDTH_FACTOR),
+                least_distance: traversal.beam.limits.least_distance,
+                ..task.create_limits()
+            };
+            let mut ending = task.traverse_until_stable(traversal, probe, limits, &seeds);
+            if let Some(band) = task.bands.first().filter(|_| ending == Ending::Converged) {
+                // Where the codes cannot rank long vectors, neither can the links among those.
+                (limits.least_distance, limits.max_distance) =
+                    (-task.query_norm * band.max_norm, f32::MAX);
+                probe.omits_unread_nodes = true;
+                ending = task.traverse_until_stable(
+                    traversal,
+                    probe,
+                    limits,
+                    task.view.get_norm_points(),
+                );
+            }
+            if ending == Ending::Converged && !probe.is_exhausted() {
+                return ending;
+            }
+            if !task.is_scan_within(budget.max(self.traversal.expanded_nodes.len())) {
+                return Ending::Exhausted;
+            }
+            probe.renew_budget();
+        }
+        self.work.record_method(match task.view.codes {
+            Some(_) => SearchMethod::CodeScan,
+            None => SearchMethod::VectorScan,
+        });
+        scan_nodes(probe, task.list_live_nodes())
+    }
+}
+
+fn scan_nodes(probe: &mut RefiningProbe<'_>, mut all_nodes: impl Iterator<Item = u32>) -> Ending {
+    let (mut nodes, mut distances) = (Vec::new(), Vec::new());
+    while !probe.is_exhausted() {
+        nodes.clear();
+        nodes.extend(all_nodes.by_ref().take(SCAN_STEP_NODE_COUNT));
+        if nodes.is_empty() {
+            return Ending::Converged;
+        }
+        run_vectorized(
+            #[inline(always)]
+            || probe.measure_nodes(&nodes, &mut distances),
+        );
+    }
+    Ending::Exhausted
+}
+
+impl SearchTask<'_> {
+    /// Returns `Converged` also if `traversal` is near convergence, or if its results have long been
+    /// stable. In a small index a hard query exhausts the budget once a scan is competitive.
+    fn judge_convergence(&self, traversal: &Traversal) -> Ending {
+        let beam = &traversal.beam;
+        let (distance, slack) = (
+            beam.get_result_distance(),
+            MIN_COVERED_SLACK_FRACTION * self.query.slack,
+        );
+        let is_covered = beam.radius.next_up()
+            >= distance + slack * (distance - beam.limits.least_distance).max(0.0);
+        let is_stable =
+            traversal.expanded_nodes.len() >= CONVERGENCE_FACTOR * traversal.last_result_expansion;
+        let prefers_scan = self.is_scan_competitive(traversal.distance_count)
+            && beam.get_candidates().len() / ESCALATION_WIDTH_FACTOR >= self.query.get_beam_width();
+        match (is_covered || is_stable) && !prefers_scan {
+            true => Ending::Converged,
+            false => Ending::Exhausted,
+        }
+    }
+
+    fn expand_nodes(&self, traversal: &mut Traversal, probe: &mut impl Probe) -> Ending {
+        traversal.expand_nodes(probe, self.rows, &mut { *self }, self.routing)
+    }
+
+    fn create_limits(&self) -> BeamLimits {
+        BeamLimits {
+            max_width: self.query.get_budget(),
+            result_count: self.query.result_count,
+            slack: self.query.slack,
+            max_expansion_count: self.query.get_budget(),
+            ..BeamLimits::from_width(self.query.get_beam_width())
+        }
+    }
+
+    fn start_run(&self, traversal: &mut Traversal, limits: BeamLimits) {
+        traversal.start_run(limits);
+        if let Some(node) = self.query.excluded {
+            traversal.exclude_node(node.0);
+        }
+    }
+
+    /// Runs the traversal of the first stage, with the nodes of a coarse traversal as further seeds.
+    fn traverse_from_seeds(
+        &self,
+        traversal: &mut Traversal,
+        coarse: &mut CoarseSearch,
+        probe: &mut impl LinkProbe,
+    ) -> Ending {
+        let width = self.query.get_beam_width();
+        self.start_run(traversal, self.create_limits());
+        traversal.add_seeds(
+            probe,
+            match self.seeds {
+                [] => self.view.get_sampled_points(),
+                seeds => seeds,
+            },
+        );
+        if let Some(seed) = traversal.frontier.find_nearest(f32::INFINITY) {
+            traversal.beam.limits.least_distance =
+                probe.find_least_distance(seed.get_node(), &self.view.entry_points);
+        }
+        // Without this pause the slack would first widen the beam over a whole group.
+        let budget = std::mem::replace(&mut traversal.beam.limits.max_expansion_count, width);
+        let mut ending = self.expand_nodes(traversal, probe);
+        for is_paused in [true, false] {
+            let beam = &mut traversal.beam;
+            let (candidates, least_distance) = (beam.get_candidates(), beam.limits.least_distance);
+            if let Some(least_distance) =
+                coarse.find_nodes(probe, self, candidates, least_distance, is_paused)
+            {
+                beam.limits.least_distance = least_distance;
+                traversal.add_seeds(probe, &coarse.nodes);
+            } else if !is_paused {
+                break;
+            }
+            let expanded_count = traversal.expanded_nodes.len();
+            traversal.beam.limits.max_expansion_count =
+                budget.max(expanded_count.saturating_add(width));
+            ending = self.expand_nodes(traversal, probe);
+        }
+        ending
+    }
+
+    /// Runs the traversal of the escalation. Rejected nodes do not count for its budget, up to the cost
+    /// of a scan: results that lie behind them would all be wrong.
+    fn traverse_until_stable(
+        &self,
+        traversal: &mut Traversal,
+        probe: &mut RefiningProbe<'_>,
+        limits: BeamLimits,
+        seeds: &[u32],
+    ) -> Ending {
+        let first_result_expansion = traversal.last_result_expansion;
+        self.start_run(traversal, limits);
+        traversal.add_seeds(probe, seeds);
+        while self.expand_nodes(traversal, probe) == Ending::Exhausted {
+            let expanded_count = traversal.expanded_nodes.len();
+            let stable_count =
+                CONVERGENCE_FACTOR * traversal.last_result_expansion.max(first_result_expansion);
+            let free_count = traversal.rejected_count.min(self.estimate_scan_cost());
+            let budget = self
+                .query
+                .get_escalation_budget()
+                .saturating_add(free_count);
+            if expanded_count >= stable_count {
+                break;
+            }
+            if expanded_count >= budget || probe.is_exhausted() {
+                return Ending::Exhausted;
+            }
+            let limits = &mut traversal.beam.limits;
+            limits.slack = MIN_COVERED_SLACK_FRACTION * self.query.slack;
+            limits.max_expansion_count = stable_count.min(budget);
+        }
+        Ending::Converged
+    }
+}
