@@ -37,8 +37,8 @@ pub use plan::{
 };
 pub use rows::SlotState;
 pub use search::{
-    Neighbor, NodeFilter, Ranking, SearchCosts, SearchMethod, SearchQuery, SearchScratch,
-    SearchWork,
+    ESCALATION_FACTOR, EXPANSION_BYTE_COUNT, Neighbor, NodeFilter, Ranking, SearchCosts,
+    SearchMethod, SearchQuery, SearchScratch, SearchWork,
 };
 pub use snapshot::{CapturedHeader, CodeSection};
 pub use source::VectorSource;

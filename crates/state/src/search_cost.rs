@@ -9,7 +9,7 @@ use crate::effort::{SearchKind, plan_traversal};
 use crate::store::State;
 use crate::table::Table;
 use vecgraft_filter::{FilterIndex, find_field_index};
-use vecgraft_graph::SearchQuery;
+use vecgraft_graph::{EXPANSION_BYTE_COUNT, SearchQuery};
 use vecgraft_model::{Filter, KnnClause, SearchRequest, VectorAlgorithm};
 
 /// A scan of at most this many nodes skips the codes: re-ranking would read a tenth of the vectors.
@@ -34,7 +34,7 @@ const EXACT_BYTE_COUNT: f64 = 512.0 * 1024.0;
 const MIN_VECTOR_COST: usize = 128;
 /// The cost of a traversal per unit of beam width: a fixed part for its cache misses, and a part per
 /// dimension for the query's rotation and the re-ranking.
-const BEAM_ENTRY_COST: f64 = 4800.0;
+const BEAM_ENTRY_COST: f64 = EXPANSION_BYTE_COUNT as f64;
 const BEAM_ENTRY_COST_PER_DIMENSION: f64 = 37.5;
 
 /// A search that reads more than about this many bytes should not run on an event loop.

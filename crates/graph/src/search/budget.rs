@@ -16,11 +16,29 @@ const SLOT_BYTE_COUNT: usize = 4;
 const BUDGET_PER_EFFORT: usize = 16;
 const MIN_BUDGET_PER_WIDTH: usize = 8;
 /// The default budget of an escalation, as a multiple of the first one.
-const ESCALATION_FACTOR: usize = 8;
+pub const ESCALATION_FACTOR: u32 = 8;
 /// The round of exact distances reads at most one vector for this many expansions of the budget.
 const EXPANSIONS_PER_RANKED_VECTOR: usize = 4;
 
 impl SearchQuery<'_> {
+    /// Returns the query that has about the same recall for a larger `result_count`. The exponents
+    /// are fitted to measurements: see `journal/calibration.md`.
+    pub fn scale_to_count(self, result_count: usize) -> Self {
+        let ratio = (result_count as f32 / self.result_count as f32).max(1.0);
+        // Unlike `powf`, square roots give the same bits on every platform.
+        let compute_root = |depth| (0..depth).fold(ratio, |root: f32, _| root.sqrt());
+        let scale_count = |count: u32| (count as f32 * ratio.sqrt()) as u32;
+        Self {
+            result_count,
+            effort: scale_count(self.effort),
+            budget: scale_count(self.budget),
+            escalation_budget: scale_count(self.escalation_budget),
+            // The exponent is -19/64, or about -0.3.
+            slack: self.slack / (compute_root(2) * compute_root(5) * compute_root(6)),
+            ..self
+        }
+    }
+
     /// Leaves room for the candidates that re-ranking needs.
     pub(super) fn get_beam_width(&self) -> usize {
         (self.effort as usize).max(self.result_count.saturating_mul(2).saturating_add(12))
@@ -43,7 +61,7 @@ impl SearchQuery<'_> {
     /// Returns the most expansions of the escalation.
     pub fn get_escalation_budget(&self) -> usize {
         match self.escalation_budget {
-            0 => self.get_budget().saturating_mul(ESCALATION_FACTOR),
+            0 => self.get_budget().saturating_mul(ESCALATION_FACTOR as usize),
             budget => self.get_budget().max(budget as usize),
         }
     }
@@ -62,6 +80,23 @@ impl SearchTask<'_> {
         let node_bytes = node_bytes.min(EXPANSION_BYTE_COUNT / NODES_PER_EXPANSION);
         (counts.live_count as usize * node_bytes + counts.slot_count as usize * SLOT_BYTE_COUNT)
             / EXPANSION_BYTE_COUNT
+    }
+
+    /// Returns the most expansions of one traversal: the budget, unless a scan would cost less than what
+    /// exceeds the default.
+    pub fn get_expansion_limit(&self) -> usize {
+        let default_budget = SearchQuery {
+            budget: 0,
+            ..self.query
+        }
+        .get_budget();
+        match self.is_scan_within(self.query.get_budget()) {
+            true => self
+                .estimate_scan_cost()
+                .max(default_budget)
+                .min(self.query.get_budget()),
+            false => self.query.get_budget(),
+        }
     }
 
     /// Returns whether a scan can replace a traversal at the cost of at most `expansion_count`.

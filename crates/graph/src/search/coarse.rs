@@ -364,7 +364,7 @@ impl CoarseTraversal<'_> {
     /// Fills the lists with the rows of the next step. Returns whether there are any.
     fn list_next_rows(&mut self, node_limit: u32) -> bool {
         let (task, CoarseSearch { lists, nodes, .. }) = (self.task, &mut *self.search);
-        let max_count = task.query.get_budget();
+        let max_count = task.get_expansion_limit();
         lists.clear_lists();
         for frontier in self.frontiers.iter_mut() {
             let bound = frontier.compute_bound(task, self.results.get_bound());

@@ -21,6 +21,7 @@ mod task;
 pub(crate) mod traversal;
 mod work;
 
+pub use budget::{ESCALATION_FACTOR, EXPANSION_BYTE_COUNT};
 pub use ranking::Ranking;
 pub(crate) use row_reader::RowReader;
 pub use work::{SearchMethod, SearchWork};

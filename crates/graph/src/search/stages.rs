@@ -342,7 +342,7 @@ impl SearchTask<'_> {
             max_width: self.query.get_budget(),
             result_count: self.query.result_count,
             slack: self.query.slack,
-            max_expansion_count: self.query.get_budget(),
+            max_expansion_count: self.get_expansion_limit(),
             ..BeamLimits::from_width(self.query.get_beam_width())
         }
     }

@@ -2,30 +2,32 @@
 
 use crate::table::Table;
 use serde::{Deserialize, Serialize};
-use vecgraft_graph::SearchQuery;
+use vecgraft_graph::{ESCALATION_FACTOR, SearchQuery};
 
 /// The K to which the values of `EFFORT_LEVELS` apply.
 const BASE_NEIGHBOR_COUNT: usize = 10;
 
-/// For each effort level: the highest `TARGET_RECALL` that may use it, the beam width and the slack.
+/// For each effort level: the highest `TARGET_RECALL` that may use it, the beam width, the slack, and
+/// the budget in expansions. That of an escalation is `ESCALATION_FACTOR` times as large.
+///
 /// At that recall the slack is the least with which the hardest measured groups of queries reach
 /// their target: see `journal/calibration.md`. A level costs about a third more than the one before
 /// it. Calibrations store indexes into this table.
-const EFFORT_LEVELS: [(f32, u32, f32); 14] = [
-    (0.8, 32, 0.12),
-    (0.85, 32, 0.15),
-    (0.9, 32, 0.18),
-    (0.93, 40, 0.2),
-    (0.95, 48, 0.22),
-    (0.96, 56, 0.24),
-    (0.97, 64, 0.26),
-    (0.977, 80, 0.28),
-    (0.983, 100, 0.3),
-    (0.99, 144, 0.33),
-    (0.994, 208, 0.36),
-    (0.997, 320, 0.4),
-    (0.999, 512, 0.45),
-    (0.9999, 1024, 0.5),
+const EFFORT_LEVELS: [(f32, u32, f32, u32); 14] = [
+    (0.8, 32, 0.12, 512),
+    (0.85, 32, 0.15, 512),
+    (0.9, 32, 0.18, 512),
+    (0.93, 40, 0.2, 640),
+    (0.95, 48, 0.22, 768),
+    (0.96, 56, 0.24, 896),
+    (0.97, 64, 0.26, 1024),
+    (0.977, 80, 0.28, 1400),
+    (0.983, 100, 0.3, 2000),
+    (0.99, 144, 0.33, 3200),
+    (0.994, 208, 0.36, 6000),
+    (0.997, 320, 0.4, 12_000),
+    (0.999, 512, 0.45, 32_000),
+    (0.9999, 1024, 0.5, 100_000),
 ];
 /// As a beam level, an exact search. As the level of a budget, no limit.
 pub const EXACT_LEVEL: u8 = EFFORT_LEVELS.len() as u8;
@@ -86,12 +88,16 @@ pub fn create_level_query<'a>(
     vector: &'a [u8],
     result_count: usize,
 ) -> Option<SearchQuery<'a>> {
-    let &(_, beam_width, slack) = EFFORT_LEVELS.get(usize::from(levels.beam))?;
+    let &(_, beam_width, slack, _) = EFFORT_LEVELS.get(usize::from(levels.beam))?;
+    let get_budget =
+        |level: u8| (EFFORT_LEVELS.get(usize::from(level))).map_or(u32::MAX, |level| level.3);
     let query = SearchQuery {
         vector,
         result_count: BASE_NEIGHBOR_COUNT,
         effort: beam_width.max(table.options.ef_runtime.unwrap_or(0)),
         slack,
+        budget: get_budget(levels.budget),
+        escalation_budget: get_budget(levels.escalation).saturating_mul(ESCALATION_FACTOR),
         ..SearchQuery::default()
     };
     // Fewer results get the measured search too: the slack would give them less effort.

@@ -36,23 +36,6 @@ const CLUSTER_RANK_FACTOR: usize = 12;
 /// A traversal pauses for a coarse one after this many distances, which is about 40 expansions.
 const PAUSE_DISTANCE_COUNT: usize = 1024;
 
-impl SearchQuery<'_> {
-    /// Returns the query that has about the same recall for a larger `result_count`. The exponents
-    /// are fitted to measurements: see `journal/calibration.md`.
-    pub fn scale_to_count(self, result_count: usize) -> Self {
-        let ratio = (result_count as f32 / self.result_count as f32).max(1.0);
-        // Unlike `powf`, square roots give the same bits on every platform.
-        let compute_root = |depth| (0..depth).fold(ratio, |root: f32, _| root.sqrt());
-        Self {
-            result_count,
-            effort: (self.effort as f32 * ratio.sqrt()) as u32,
-            // The exponent is -19/64, or about -0.3.
-            slack: self.slack / (compute_root(2) * compute_root(5) * compute_root(6)),
-            ..self
-        }
-    }
-}
-
 fn measure_cohesion(traversal: &FilteredTraversal, task: &mut Task<impl NodeFilter>) -> f32 {
     let (mut targets, row) = (Vec::new(), &mut [0; MAX_ROW_WIDTH]);
     // A torn row can hold any value.
