@@ -206,7 +206,7 @@ impl Node {
     /// Reads keep working until the process exits.
     pub async fn shutdown(&self) {
         let context = &self.context;
-        let batch_guard = context.writes.batch_lock.lock().await;
+        let batch_guard = context.writes.batch_lock.write().await;
         context.get_consensus().shutdown().await;
         crate::checkpointer::finish_first_checkpoint(context).await;
         context.shutdown.cancel();

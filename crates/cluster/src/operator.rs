@@ -46,7 +46,7 @@ impl Node {
         target: Option<NodeAddress>,
     ) -> Result<NodeAddress, CommandError> {
         // No write is in flight meanwhile, so each is either acknowledged or refused.
-        let _batch_guard = self.context.writes.batch_lock.lock().await;
+        let _batch_guard = self.context.writes.batch_lock.write().await;
         let result = self
             .context
             .get_consensus()

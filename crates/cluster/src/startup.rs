@@ -107,7 +107,10 @@ impl Node {
         // A pool lasts until its jobs have ended.
         (roles::APPLIER.create_pool()?)
             .spawn(move || run_applier(applier_context, initial_bounds, snapshots));
-        spawn_threads(&context, roles::PIPELINE, write::run_pipeline)?;
+        let (proposal_sender, proposals) = tokio::sync::mpsc::unbounded_channel();
+        let (pipeline_context, replier_context) = (context.clone(), context.clone());
+        roles::REPLIER.spawn(move || write::run_replier(&replier_context, proposals))?;
+        roles::PIPELINE.spawn(move || write::run_pipeline(&pipeline_context, &proposal_sender))?;
         spawn_threads(&context, roles::LOOKAHEAD, write::run_lookahead)?;
         spawn_threads(
             &context,

@@ -3,7 +3,7 @@
 //! A few are deleted there. If they are more, the catalog's `expired_times` hides them, and later
 //! batches delete them in small steps.
 
-use crate::BatchPlan;
+use crate::{BatchPlan, PlanError};
 use std::ops::RangeInclusive;
 use vecgraft_model::*;
 use vecgraft_state::document::Document;
@@ -46,12 +46,21 @@ fn list_due_ranges(
             .filter_map(|stripe| stripe.get_expiries().list_entries(times.clone()).next());
         Some(decode_expiry(first_entries.min()?.0).0)
     };
-    std::iter::successors(Some(0), find_next_generation).map(
-        move |generation| match KEY_GENERATIONS.contains(&generation) {
-            true => expired_times.get_due_range(generation, now_unix_ms),
-            false => expired_times.get_due_range(generation, cluster_unix_ms),
-        },
-    )
+    std::iter::successors(Some(0), find_next_generation)
+        .map(move |generation| get_due_range(state, generation, now_unix_ms, cluster_unix_ms))
+}
+
+fn get_due_range(
+    state: &State,
+    generation: usize,
+    now_unix_ms: u64,
+    cluster_unix_ms: u64,
+) -> RangeInclusive<u64> {
+    let unix_ms = match KEY_GENERATIONS.contains(&generation) {
+        true => now_unix_ms,
+        false => cluster_unix_ms,
+    };
+    (state.catalog.expired_times).get_due_range(generation, unix_ms)
 }
 
 /// Lists the stored documents that expire within `times`.
@@ -87,10 +96,30 @@ impl StepBudget {
 
 impl<'a> BatchPlan<'a> {
     /// Makes all keys that are due absent. Returns the budget for [`Self::delete_expired_keys`].
-    pub(crate) fn expire_keys(&mut self, transactions: &[Transaction]) -> StepBudget {
-        let state = self.overlay.state;
+    pub(crate) fn expire_keys(
+        &mut self,
+        transactions: &[Transaction],
+    ) -> Result<StepBudget, PlanError> {
+        let (state, pending) = (self.overlay.state, self.overlay.pending);
+        let is_due = |time| {
+            get_due_range(
+                state,
+                decode_expiry(time).0,
+                self.now_unix_ms,
+                self.cluster_unix_ms,
+            )
+            .contains(&time)
+        };
+        // The expiry queues do not list the documents of pending records.
+        if pending.list_first_expiries().any(is_due) {
+            return Err(PlanError::PendingRecords);
+        }
         let due_ranges = list_due_ranges(state, self.now_unix_ms, self.cluster_unix_ms);
-        let list_due = || (due_ranges.clone()).flat_map(|times| list_documents(state, times));
+        let list_due = || {
+            (due_ranges.clone())
+                .flat_map(|times| list_documents(state, times))
+                .filter(|due| !pending.changes_key(due.get_key()))
+        };
         let step_cost = match self.limits.expired_key_count {
             cost if self.memory.is_exhausted() => cost * URGENT_STEP_FACTOR,
             cost if transactions.is_empty() => cost,
@@ -140,14 +169,18 @@ impl<'a> BatchPlan<'a> {
             }
         }
         self.take_position();
-        budget
+        Ok(budget)
     }
 
     /// Deletes keys that an earlier record has hidden, bounded in number and in bytes.
     pub(crate) fn delete_expired_keys(&mut self, mut budget: StepBudget, has_clients: bool) {
         let (state, step) = (self.overlay.state, self.begin_step(has_clients));
         let hidden_ranges = state.catalog.expired_times.list_ranges();
-        for expired in hidden_ranges.flat_map(|times| list_documents(state, times)) {
+        let (pending, hidden_documents) = (
+            self.overlay.pending,
+            hidden_ranges.flat_map(|times| list_documents(state, times)),
+        );
+        for expired in hidden_documents.filter(|expired| !pending.changes_key(expired.get_key())) {
             if self.overlay.is_flushed
                 || !self.has_step_bytes(&step)
                 || !budget.charge_document(expired)

@@ -1,128 +1,156 @@
-//! Derives a record from the final overlay of a batch: assigns slots to new vectors, encodes the
-//! documents, plans the graphs, and computes the digests that the record will produce.
+//! Derives a record from the final overlay of a batch. The first step, which needs the publish lock,
+//! encodes the documents and assigns slots to new vectors. The second plans the graphs.
 //!
 //! Only the last version of each key is recorded, so rewriting a hot key costs one graph insert.
 
 use crate::clearing::SlotClearer;
 use crate::dropped_tables::MovedVectors;
-use crate::lookahead::RecentNodes;
-use crate::record_size::MAX_BATCH_BYTES;
-use crate::repairs::TableStep;
-use crate::training::Trainer;
-use crate::{BatchPlan, NeighborHints, RepairSteps, TableRepairs};
+use crate::table_plan::{GraphInputs, TablePlan, plan_graphs};
+use crate::{BatchPlan, PlanError, RepairSteps};
+use hashbrown::{HashMap, HashSet};
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use vecgraft_graph::{Deadline, Graph, GraphError, PlanRequest, Training};
-use vecgraft_model::{Digests, KeyVersion, NodeId, TableId};
-use vecgraft_state::catalog::{Catalog, TableEntry};
+use vecgraft_model::{KeyVersion, NodeId, Position, TableId, Transaction, WriteCommand};
+use vecgraft_state::catalog::Catalog;
 use vecgraft_state::decoded_document::DecodedDocument;
 use vecgraft_state::document::{Document, DocumentBuilder, ReferenceList, VectorReference};
 use vecgraft_state::overlay::Overlay;
-use vecgraft_state::record::{DocumentChange, DocumentPatch, Record, TableChange};
-use vecgraft_state::table::Table;
-use vecgraft_vectors::StorageConfig;
+use vecgraft_state::pending::PendingRecords;
+use vecgraft_state::record::{DocumentChange, DocumentPatch, Record};
 
-/// The results of the work that runs beside the plans.
-pub(crate) struct GraphInputs<'a> {
-    pub hints: &'a NeighborHints,
-    pub repairs: &'a TableRepairs,
-    pub trainer: &'a Trainer,
-    pub clearer: &'a mut SlotClearer,
-    pub recent_nodes: &'a mut RecentNodes,
-    /// The table whose graph's background work comes first.
-    pub next_table_index: &'a mut usize,
+/// A record without its graph deltas. It borrows nothing from the store.
+pub(crate) struct RecordDraft<'t> {
+    /// It has no changes yet, and the vector and link digests of the preceding record.
+    header: Record<'static>,
+    parent_position: Position,
+    document_bytes: Vec<u8>,
+    /// Ranges of `document_bytes`.
+    changes: Vec<(ChangeKind, Range<usize>)>,
+    plans: Vec<TablePlan<'t>>,
+    may_change_graphs: bool,
+    graph_timeout: Option<Duration>,
 }
 
-/// The changes of one table.
-struct TablePlan<'a> {
-    table: &'a Arc<Table>,
-    /// `None` if the table has no graph after this record.
-    graph: Option<&'a Arc<Graph>>,
+enum ChangeKind {
+    Store,
+    Patch,
+    Delete,
+}
+
+/// The slots that the documents of a batch take and release in one table.
+struct SlotWrites<'a> {
+    plan: &'a TablePlan<'a>,
     /// Created on first use.
     free_slots: Option<Box<dyn Iterator<Item = NodeId> + 'a>>,
     inserts: Vec<(NodeId, &'a [u8])>,
     releases: Vec<NodeId>,
-    cleared_slots: Vec<Range<u32>>,
-    graph_delta: Vec<u8>,
-    next_repair_step: Option<TableStep>,
 }
 
 impl BatchPlan<'_> {
-    /// The record is `None` if the batch changes nothing. Adds its inserts to `inputs.recent_nodes`.
-    pub(crate) fn build_record(
+    /// `transactions` and `pending` are those of the overlay. Without `clearer`, no slot is cleared.
+    pub(crate) fn draft_record<'t>(
         self,
-        storage: &StorageConfig,
+        transactions: &'t [Transaction],
+        pending: &'t PendingRecords,
         sweep_percent: u8,
-        inputs: &mut GraphInputs<'_>,
-    ) -> Result<(Option<Vec<u8>>, RepairSteps), GraphError> {
+        clearer: Option<&mut SlotClearer>,
+    ) -> RecordDraft<'t> {
         let (state, catalog) = (self.overlay.state, &*self.overlay.catalog);
-        let tables = state.list_tables(catalog, storage);
-        let load_graph = |(table, entry): (&Arc<Table>, &TableEntry)| {
-            table.graph.load_full().filter(|_| entry.is_indexed)
-        };
-        let graphs: Vec<_> = tables.iter().zip(&catalog.tables).map(load_graph).collect();
-        let mut plans: Vec<_> = (tables.iter().zip(&graphs))
-            .map(|(table, graph)| TablePlan::new(table, graph.as_ref()))
-            .collect();
-
-        let mut digests = Digests {
-            documents: if self.overlay.is_flushed {
-                0
-            } else {
-                state.cursor.digests.documents
-            },
-            vectors: 0,
-            links: if self.may_change_graphs() {
-                0
-            } else {
-                state.cursor.digests.links
-            },
-        };
+        let parent = pending.get_last_cursor().unwrap_or(state.cursor);
+        let mut plans: Vec<_> = (state
+            .list_tables(catalog, self.storage)
+            .into_iter()
+            .zip(&catalog.tables))
+        .map(|(table, entry)| TablePlan::new(table, entry.is_indexed, pending))
+        .collect();
+        let mut writes = Vec::from_iter(plans.iter().map(|plan| SlotWrites {
+            plan,
+            free_slots: None,
+            inserts: Vec::new(),
+            releases: Vec::new(),
+        }));
+        let mut digests = parent.digests;
+        if self.overlay.is_flushed {
+            digests.documents = 0;
+        }
         // Growing by doubling would hold two copies.
         let mut document_bytes = Vec::with_capacity(self.charge.record_bytes);
-        let (changes, patches) = encode_entries(
+        let changes = encode_entries(
             &self.overlay,
             &self.moved_vectors,
             self.get_tombstone_expiry(),
-            &mut plans,
+            &mut writes,
             &mut document_bytes,
             &mut digests.documents,
         );
-        for plan in &mut plans {
-            if self.may_change_graphs() {
-                plan.cleared_slots = inputs.clearer.plan_step(state, plan.table, &plan.inserts);
-            }
-            digests.vectors = digests.vectors.wrapping_add(plan.compute_vector_digest());
-        }
-        let mut repair_steps = RepairSteps::default();
-        if self.may_change_graphs() {
-            let timeout = self.limits.graph_timeout;
-            (digests.links, repair_steps) = plan_graphs(&mut plans, inputs, timeout)?;
-        }
-        let mut record = Record {
-            parent_hash: state.cursor.record_hash,
-            position: self.position,
-            digests,
-            sweep_percent,
-            has_client_write: self.has_client_write,
-            clears_keyspace: self.overlay.is_flushed,
-            epoch_links_digest: self.begins_graph_epoch.then(|| state.sum_link_digests()),
-            catalog: matches!(self.overlay.catalog, Cow::Owned(_))
-                .then(|| Arc::new(catalog.clone())),
-            changes,
-            patches,
-            table_changes: plans
-                .iter_mut()
-                .filter_map(TablePlan::take_change)
-                .collect(),
+        let written_values = map_written_values(transactions, &writes);
+        let detach_insert = |(node_id, vector): (NodeId, &[u8])| {
+            let value = written_values.get(&std::ptr::from_ref(vector));
+            (
+                node_id,
+                value.map_or_else(|| vector.to_vec().into(), |&value| Cow::Borrowed(value)),
+            )
         };
+        let writes = Vec::from_iter((writes.into_iter()).map(|own| {
+            (
+                own.inserts.into_iter().map(detach_insert).collect(),
+                own.releases,
+            )
+        }));
+        let mut clearer = clearer.filter(|_| self.may_change_graphs());
+        for (plan, slots) in plans.iter_mut().zip(writes) {
+            (plan.inserts, plan.releases) = slots;
+            if let Some(clearer) = &mut clearer {
+                plan.cleared_slots = clearer.plan_step(state, &plan.table, &plan.list_inserts());
+            }
+        }
+        RecordDraft {
+            header: Record {
+                parent_hash: parent.record_hash,
+                position: self.position,
+                digests,
+                sweep_percent,
+                has_client_write: self.has_client_write,
+                clears_keyspace: self.overlay.is_flushed,
+                epoch_links_digest: self.begins_graph_epoch.then(|| state.sum_link_digests()),
+                catalog: matches!(self.overlay.catalog, Cow::Owned(_))
+                    .then(|| Arc::new(catalog.clone())),
+                ..Record::default()
+            },
+            parent_position: parent.position,
+            document_bytes,
+            changes,
+            plans,
+            may_change_graphs: self.may_change_graphs(),
+            graph_timeout: self.limits.graph_timeout,
+        }
+    }
+}
+
+impl RecordDraft<'_> {
+    /// The record is `None` if the batch changes nothing. Adds its inserts to `inputs.recent_nodes`.
+    pub fn build_record(
+        mut self,
+        inputs: &mut GraphInputs<'_>,
+    ) -> Result<(Option<Vec<u8>>, RepairSteps), PlanError> {
+        let (mut record, mut repair_steps) = (self.header, RepairSteps::default());
+        if self.may_change_graphs {
+            (record.digests.links, repair_steps) =
+                plan_graphs(&mut self.plans, inputs, self.graph_timeout)?;
+        }
+        let vector_digests = self.plans.iter().map(TablePlan::compute_vector_digest);
+        record.digests.vectors = vector_digests.fold(0, u64::wrapping_add);
+        record.table_changes = self
+            .plans
+            .iter()
+            .filter_map(TablePlan::get_change)
+            .collect();
         inputs.recent_nodes.push_batch(&record.table_changes);
-        if record.position == state.cursor.position {
+        if record.position == self.parent_position {
             if record.catalog.is_none()
-                && record.changes.is_empty()
-                && record.patches.is_empty()
+                && self.changes.is_empty()
                 && record.table_changes.is_empty()
             {
                 return Ok((None, repair_steps));
@@ -130,55 +158,31 @@ impl BatchPlan<'_> {
             // Background work alone takes a position, so that equal positions have equal digests.
             record.position.0 += 1;
         }
+        for (kind, range) in self.changes {
+            let bytes = &self.document_bytes[range];
+            match kind {
+                ChangeKind::Store => {
+                    (record.changes).push(DocumentChange::Store(Document::from_valid_bytes(bytes)))
+                }
+                ChangeKind::Delete => record.changes.push(DocumentChange::Delete { key: bytes }),
+                ChangeKind::Patch => (record.patches)
+                    .push(DocumentPatch::parse(bytes).expect("the patch was just encoded")),
+            }
+        }
         Ok((Some(record.encode_record()), repair_steps))
     }
 }
 
-/// Returns the link digest after the planned deltas, and the repairs that follow them.
-///
-/// The background work of all graphs shares `timeout` and the space of one record, and the graphs
-/// without writes take turns at it. So thousands of graphs neither delay nor overfill a record.
-fn plan_graphs(
-    plans: &mut [TablePlan],
-    inputs: &mut GraphInputs<'_>,
-    timeout: Option<Duration>,
-) -> Result<(u64, RepairSteps), GraphError> {
-    let mut table_indexes = Vec::from_iter(0..plans.len());
-    table_indexes.rotate_left((*inputs.next_table_index).min(plans.len()));
-    // Inserts come last, where their time does not count against other graphs.
-    table_indexes.sort_by_key(|&index| plans[index].has_writes());
-    let (deadline, mut steps) = (Deadline::from_timeout(timeout), Vec::new());
-    let (mut digest, mut delta_bytes, mut first_skipped_index) = (0u64, 0, None);
-    for (turn, table_index) in table_indexes.into_iter().enumerate() {
-        let plan = &mut plans[table_index];
-        let has_space = delta_bytes < MAX_BATCH_BYTES;
-        let has_time =
-            turn == 0 || inputs.repairs.0.contains_key(&plan.table.id) || !deadline.is_expired();
-        let link_digest = if plan.has_writes() || has_space && has_time {
-            plan.plan_graph(inputs, has_space, deadline)?
-        } else {
-            first_skipped_index.get_or_insert(table_index);
-            plan.graph.map_or(0, |graph| graph.get_digest())
-        };
-        digest = digest.wrapping_add(link_digest);
-        delta_bytes += plan.graph_delta.len();
-        steps.extend(plan.next_repair_step.take());
-    }
-    *inputs.next_table_index = first_skipped_index.unwrap_or(*inputs.next_table_index);
-    Ok((digest, RepairSteps { steps, timeout }))
-}
-
-/// Encodes the written documents, or their patches, into `output`, and adds their vector changes to `plans`.
-fn encode_entries<'a: 'o, 'o>(
+/// Encodes the written documents, or their patches, into `output`, and adds their vector changes to `writes`.
+fn encode_entries<'a>(
     overlay: &'a Overlay,
     moved_vectors: &MovedVectors,
     tombstone_expiry: u64,
-    plans: &mut [TablePlan<'a>],
-    output: &'o mut Vec<u8>,
+    writes: &mut [SlotWrites<'a>],
+    output: &mut Vec<u8>,
     digest: &mut u64,
-) -> (Vec<DocumentChange<'o>>, Vec<DocumentPatch<'o>>) {
-    let (mut patch_ranges, mut patch_bytes) = (Vec::new(), Vec::new());
-    let mut changes: Vec<(&[u8], Range<usize>)> = Vec::with_capacity(overlay.entries.len());
+) -> Vec<(ChangeKind, Range<usize>)> {
+    let (mut changes, mut patch_bytes) = (Vec::with_capacity(overlay.entries.len()), Vec::new());
     let entries = overlay.entries.iter().enumerate();
     for (entry_index, entry) in entries.filter(|(_, entry)| entry.is_written) {
         let find_target = |field_index| moved_vectors.get(&(entry_index, field_index)).copied();
@@ -201,7 +205,7 @@ fn encode_entries<'a: 'o, 'o>(
                     version,
                     &overlay.catalog,
                     find_target,
-                    plans,
+                    writes,
                     output,
                 );
             }
@@ -219,7 +223,7 @@ fn encode_entries<'a: 'o, 'o>(
             .flat_map(Document::get_vector_references)
         {
             if document.and_then(|document| document.find_node_id(table_id)) != Some(node_id) {
-                find_plan(plans, table_id).releases.push(node_id);
+                find_writes(writes, table_id).releases.push(node_id);
             }
         }
         if let (Some(old), Some(new)) = (entry.stored, document)
@@ -227,21 +231,15 @@ fn encode_entries<'a: 'o, 'o>(
         {
             output.truncate(start);
             output.append(&mut patch_bytes);
-            patch_ranges.push(start..output.len());
+            changes.push((ChangeKind::Patch, start..output.len()));
+        } else if output.len() > start {
+            changes.push((ChangeKind::Store, start..output.len()));
         } else {
-            changes.push((entry.key, start..output.len()));
+            output.extend_from_slice(entry.key);
+            changes.push((ChangeKind::Delete, start..output.len()));
         }
     }
-    let to_change = |(key, range): (_, Range<usize>)| match range.is_empty() {
-        true => DocumentChange::Delete { key },
-        false => DocumentChange::Store(Document::from_valid_bytes(&output[range])),
-    };
-    let to_patch =
-        |range| DocumentPatch::parse(&output[range]).expect("the patch was just encoded");
-    (
-        changes.into_iter().map(to_change).collect(),
-        patch_ranges.into_iter().map(to_patch).collect(),
-    )
+    changes
 }
 
 /// A field refers to the table of every index that contains the document and has it as a vector.
@@ -252,7 +250,7 @@ fn encode_document<'a>(
     key_version: KeyVersion,
     catalog: &Catalog,
     find_target: impl Fn(usize) -> Option<TableId>,
-    plans: &mut [TablePlan<'a>],
+    writes: &mut [SlotWrites<'a>],
     output: &mut Vec<u8>,
 ) {
     let list_indexed_fields = || {
@@ -287,7 +285,7 @@ fn encode_document<'a>(
             references.push(
                 stored
                     .copied()
-                    .unwrap_or_else(|| find_plan(plans, table_id).insert_vector(get_value())),
+                    .unwrap_or_else(|| find_writes(writes, table_id).insert_vector(get_value())),
             );
         }
         if references.is_empty() {
@@ -297,7 +295,7 @@ fn encode_document<'a>(
         if let Some(table_id) = find_target(field_index)
             && list_indexed_fields().all(|(definition, _)| definition.identifier != field.name)
         {
-            references.push(find_plan(plans, table_id).insert_vector(get_value()));
+            references.push(find_writes(writes, table_id).insert_vector(get_value()));
         }
         match references.is_empty() {
             true => builder.push_inline_field(field.name, get_value()),
@@ -306,104 +304,46 @@ fn encode_document<'a>(
     }
 }
 
-fn find_plan<'p, 'a>(plans: &'p mut [TablePlan<'a>], table_id: TableId) -> &'p mut TablePlan<'a> {
-    let index = plans.binary_search_by_key(&table_id, |plan| plan.table.id);
-    &mut plans[index.expect("a table must exist while a document or an index refers to it")]
+fn find_writes<'w, 'a>(
+    writes: &'w mut [SlotWrites<'a>],
+    table_id: TableId,
+) -> &'w mut SlotWrites<'a> {
+    let index = writes.binary_search_by_key(&table_id, |own| own.plan.table.id);
+    &mut writes[index.expect("a table must exist while a document or an index refers to it")]
 }
 
-impl<'a> TablePlan<'a> {
-    fn new(table: &'a Arc<Table>, graph: Option<&'a Arc<Graph>>) -> Self {
-        Self {
-            table,
-            graph,
-            free_slots: None,
-            inserts: Vec::new(),
-            releases: Vec::new(),
-            cleared_slots: Vec::new(),
-            graph_delta: Vec::new(),
-            next_repair_step: None,
-        }
-    }
-
+impl<'a> SlotWrites<'a> {
     fn insert_vector(&mut self, vector: &'a [u8]) -> VectorReference {
-        let free_slots = self.free_slots.get_or_insert_with(|| match self.graph {
-            Some(graph) => Box::new(graph.list_free_slots()),
-            None => Box::new((self.table.get_slot_count()..u32::MAX).map(NodeId)),
-        });
-        let node_id = free_slots
-            .next()
-            .expect("a table must have fewer than 2^32 slots");
+        let free_slots = (self.free_slots).get_or_insert_with(|| self.plan.list_free_slots());
+        let node_id = (free_slots.next()).expect("a table must have fewer than 2^32 slots");
         self.inserts.push((node_id, vector));
         VectorReference {
-            table_id: self.table.id,
+            table_id: self.plan.table.id,
             node_id,
         }
     }
+}
 
-    fn compute_vector_digest(&self) -> u64 {
-        let vectors = &self.table.vectors;
-        let cleared_digest = (self.cleared_slots.iter().cloned().flatten())
-            .map(|slot| vectors.compute_clearing_delta(NodeId(slot)))
-            .fold(vectors.get_digest(), u64::wrapping_add);
-        (self.inserts.iter()).fold(cleared_digest, |digest, &(node_id, vector)| {
-            digest.wrapping_add(vectors.compute_digest_delta(node_id, vector))
-        })
+/// Returns the values that `transactions` write and that can be one of the vectors in `writes`, by
+/// their address.
+fn map_written_values<'t>(
+    transactions: &'t [Transaction],
+    writes: &[SlotWrites],
+) -> HashMap<*const [u8], &'t [u8]> {
+    let vector_lengths: HashSet<_> = (writes.iter())
+        .filter_map(|own| Some(own.inserts.first()?.1.len()))
+        .collect();
+    let mut values = HashMap::with_capacity(writes.iter().map(|own| own.inserts.len()).sum());
+    for command in transactions
+        .iter()
+        .flatten()
+        .take_while(|_| !vector_lengths.is_empty())
+    {
+        if let Some(WriteCommand::HashSet { fields, .. }) = command.get_unversioned_write() {
+            let vectors = (fields.iter().map(|(_, value)| &value[..]))
+                .filter(|value| vector_lengths.contains(&value.len()));
+            values.extend(vectors.map(|vector| (std::ptr::from_ref(vector), vector)));
+        }
     }
-
-    fn has_writes(&self) -> bool {
-        !self.inserts.is_empty() || !self.releases.is_empty()
-    }
-
-    /// Returns the link digest after the planned delta. Without `has_space`, a new quantizer waits
-    /// for a later record.
-    fn plan_graph(
-        &mut self,
-        inputs: &GraphInputs<'_>,
-        has_space: bool,
-        deadline: Deadline,
-    ) -> Result<u64, GraphError> {
-        self.free_slots = None;
-        let Some(graph) = self.graph else {
-            return Ok(0);
-        };
-        let hints = inputs.hints.find_hints(self.table.id, &self.inserts);
-        let request = PlanRequest {
-            inserts: &self.inserts,
-            hints: &hints,
-            training: match has_space {
-                true => inputs.trainer.get_training(self.table.id),
-                false => Training::Deferred,
-            },
-            recent_nodes: &inputs.recent_nodes.list_nodes(self.table.id),
-            repairs: inputs.repairs.0.get(&self.table.id),
-            deletes: &self.releases,
-            deadline,
-        };
-        let Some(delta) = graph.plan(request, &**self.table)? else {
-            return Ok(graph.get_digest());
-        };
-        self.next_repair_step = delta.next_repair_step.map(|step| TableStep {
-            table: self.table.clone(),
-            graph: graph.clone(),
-            step,
-            insert_duration: delta.insert_duration,
-        });
-        self.graph_delta = delta.bytes;
-        Ok(delta.digest)
-    }
-
-    fn take_change(&mut self) -> Option<TableChange<'_>> {
-        let slot_ends = self.inserts.iter().map(|(node_id, _)| node_id.0 + 1);
-        let change = TableChange {
-            table_id: self.table.id,
-            slot_count: slot_ends.fold(self.table.get_slot_count(), u32::max),
-            inserts: std::mem::take(&mut self.inserts),
-            releases: std::mem::take(&mut self.releases),
-            graph_delta: &self.graph_delta,
-            cleared_slots: std::mem::take(&mut self.cleared_slots),
-        };
-        (change.inserts.len() + change.releases.len() + change.graph_delta.len() > 0
-            || !change.cleared_slots.is_empty())
-        .then_some(change)
-    }
+    values
 }

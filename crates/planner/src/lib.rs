@@ -19,7 +19,9 @@ mod lookahead;
 mod memory;
 mod record_size;
 mod repairs;
+mod speculation;
 mod sweep;
+mod table_plan;
 mod training;
 mod transaction;
 mod versions;
@@ -36,19 +38,19 @@ pub use versions::VersionRetention;
 use backfill_pace::BackfillPace;
 use bytes::Bytes;
 use charge::Charge;
-use finalize::GraphInputs;
 use memory::{MemoryEstimator, MemoryUse};
 use record_size::{MAX_RECORD_BYTES, check_record_bytes};
 use std::mem::take;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use sweep::Sweep;
+use table_plan::GraphInputs;
 use vecgraft_model::*;
 use vecgraft_state::Store;
 use vecgraft_state::effort::Calibration;
 use vecgraft_state::overlay::Overlay;
-use vecgraft_state::record::compute_record_hash;
-use vecgraft_state::record_check::check_proposal;
+use vecgraft_state::pending::PendingRecords;
+use vecgraft_state::proposal::check_proposal;
 use vecgraft_state::reply_budget::ReplyCharge;
 use vecgraft_state::store::State;
 use vecgraft_vectors::StorageConfig;
@@ -92,9 +94,10 @@ pub struct PlannedBatch {
     pub reply_charge: Option<ReplyCharge>,
 }
 
-/// One per leadership. Plan the next batch only after the last one was applied or abandoned.
+/// One per leadership.
 #[derive(Default)]
 pub struct Planner {
+    pending: PendingRecords,
     /// The sweep before and after the last batch, each with the record hash at which it is valid.
     sweeps: [(u64, Sweep); 2],
     recent_nodes: lookahead::RecentNodes,
@@ -149,6 +152,8 @@ enum PlanError {
         fitting_count: usize,
         error: CommandError,
     },
+    /// The batch can be planned only after a pending record is applied.
+    PendingRecords,
     /// The store is damaged or the planner is wrong.
     Internal(String),
 }
@@ -158,6 +163,8 @@ struct BatchPlan<'a> {
     store: &'a Store,
     storage: &'a StorageConfig,
     overlay: Overlay<'a>,
+    /// Whether `apply` may be changing the tables.
+    is_ahead: bool,
     now_unix_ms: u64,
     cluster_unix_ms: u64,
     /// Last position taken so far.
@@ -197,7 +204,8 @@ impl Planner {
         planner
     }
 
-    /// Plans `maintenance`, a prefix of `transactions` and a bounded step of background work.
+    /// Plans `maintenance`, a prefix of `transactions` and a bounded step of background work. Each
+    /// earlier record must be applied or abandoned; otherwise call [`Self::plan_ahead`].
     pub fn plan(
         &mut self,
         store: &Store,
@@ -206,13 +214,12 @@ impl Planner {
         now_unix_ms: u64,
     ) -> PlannedBatch {
         let _gate = store.apply_gate.read();
-        let state = store.state.read();
-        (self.trainer).update_jobs(&state.tables, || self.memory.measure_store(store, &state));
-        let position = state.cursor.position;
+        self.pop_records(self.pending.count_records());
+        let position = store.get_cursor().position;
         let (mut results, mut end) = (Vec::new(), transactions.len());
         let mut planned = loop {
             let candidates = &transactions[results.len()..end];
-            let reason = match self.try_plan(store, &state, candidates, maintenance, now_unix_ms) {
+            let reason = match self.try_plan(store, candidates, Some(maintenance), now_unix_ms) {
                 Ok(planned) => break planned,
                 Err(PlanError::Limit { error, .. }) if candidates.is_empty() => error.to_string(),
                 Err(PlanError::Limit {
@@ -228,11 +235,16 @@ impl Planner {
                     continue;
                 }
                 Err(PlanError::Internal(reason)) => reason,
+                Err(PlanError::PendingRecords) => unreachable!("no record is pending"),
             };
             self.last_failure_time = Some(Instant::now());
-            break refuse_batch(&state, candidates, reason);
+            break refuse_batch(position, candidates, reason);
         };
         planned.results.splice(..0, results);
+        self.finish_plan(planned, transactions)
+    }
+
+    fn finish_plan(&mut self, planned: PlannedBatch, transactions: &[Transaction]) -> PlannedBatch {
         self.repairs = TableRepairs::default();
         if planned.results.len() == transactions.len() {
             self.hints = NeighborHints::default();
@@ -241,28 +253,37 @@ impl Planner {
         planned
     }
 
+    /// Without `maintenance`, the batch is planned ahead. Otherwise the caller holds the apply gate.
     fn try_plan(
         &mut self,
         store: &Store,
-        state: &State,
         transactions: &[Transaction],
-        maintenance: &[Maintenance],
+        maintenance: Option<&[Maintenance]>,
         now_unix_ms: u64,
     ) -> Result<PlannedBatch, PlanError> {
-        let (parent_hash, start_time) = (state.cursor.record_hash, Instant::now());
+        let (guard, is_ahead) = (store.lock_for_planning(), maintenance.is_none());
+        let (state, start_time) = (&*guard, Instant::now());
+        if is_ahead {
+            self.check_pending_records(store, state)?;
+        }
+        (self.trainer).update_jobs(&state.tables, || self.memory.measure_store(store, state));
+        let parent = self.get_planned_cursor(state);
         let (max_count, thread_count) =
             (self.limits.inserts_per_thread, rayon::current_num_threads());
         let inserts_per_thread = (self.backfill_pace.as_ref())
             .map_or(max_count, |pace| pace.get_inserts_per_thread(max_count));
         let old_sweep = self.find_sweep(state).cloned().unwrap_or_default();
         let mut sweep = old_sweep.clone();
+        let mut overlay = Overlay::new(state, transactions.len());
+        overlay.pending = &self.pending;
         let mut batch = BatchPlan {
             store,
             storage: &store.options.vector_storage,
-            overlay: Overlay::new(state, transactions.len()),
+            overlay,
+            is_ahead,
             now_unix_ms,
             cluster_unix_ms: self.cluster_unix_ms.unwrap_or(now_unix_ms),
-            position: state.cursor.position,
+            position: parent.position,
             has_change: false,
             has_client_write: false,
             begins_graph_epoch: false,
@@ -277,15 +298,13 @@ impl Planner {
             version_retention: self.version_retention,
             pending_versions: Vec::new(),
         };
-        maintenance
-            .iter()
-            .for_each(|request| batch.execute_maintenance(request));
+        (maintenance.into_iter().flatten()).for_each(|request| batch.execute_maintenance(request));
         if !state.holds_shared_graph() && !transactions.is_empty() {
             batch.begin_graph_epoch();
         }
         let mut results = Vec::new();
         if batch.may_change_graphs() {
-            let expiry_budget = batch.expire_keys(transactions);
+            let expiry_budget = batch.expire_keys(transactions)?;
             results = batch.execute_transactions(transactions)?;
             conform::conform_entries(&mut batch.overlay);
             if batch.overlay.catalog.version > state.catalog.version {
@@ -310,32 +329,42 @@ impl Planner {
         }
         let (sweep_percent, charge) = (sweep.get_percent(state), batch.charge);
         let reply_charge = batch.reply_charge.take();
+        let clearer = (!is_ahead).then_some(&mut self.clearer);
+        let draft = batch.draft_record(transactions, &self.pending, sweep_percent, clearer);
+        let old_tables = state.tables.clone();
+        drop(guard);
         let mut inputs = GraphInputs {
             hints: &self.hints,
             repairs: &self.repairs,
             trainer: &self.trainer,
-            clearer: &mut self.clearer,
             recent_nodes: &mut self.recent_nodes,
             next_table_index: &mut self.next_table_index,
         };
-        let record = batch.build_record(&store.options.vector_storage, sweep_percent, &mut inputs);
+        let record = draft.build_record(&mut inputs);
         // A failed disk read yields zeros, which must reach neither a record nor a reply.
-        if let Some(damage) = state.get_damage() {
+        if let Some(damage) = old_tables
+            .iter()
+            .find_map(|table| table.vectors.get_damage())
+        {
             return Err(PlanError::Internal(damage.to_string()));
         }
-        let (record, repair_steps) =
-            record.map_err(|error| PlanError::Internal(error.to_string()))?;
+        let (record, repair_steps) = record?;
+        let record = record.map(Bytes::from);
         let record_bytes = record.as_deref().unwrap_or_default();
         if record_bytes.len() > MAX_RECORD_BYTES && !take(&mut self.repairs).0.is_empty() {
             // The length of the prepared repairs follows from the preceding batch, not from this one.
-            return self.try_plan(store, state, transactions, maintenance, now_unix_ms);
+            return self.try_plan(store, transactions, maintenance, now_unix_ms);
         }
         check_batch_bytes(record_bytes.len(), results.len())?;
+        let mut record_hash = parent.record_hash;
         if let Some(record) = &record {
-            check_proposal(record, state, &store.options.vector_storage)
+            let pending_record = check_proposal(record, store, &self.pending)
                 .map_err(|error| PlanError::Internal(error.to_string()))?;
+            record_hash = pending_record.cursor.record_hash;
+            self.memory
+                .push_record(pending_record.cursor.position, record.len(), charge);
+            self.pending.push_record(pending_record);
         }
-        self.memory.add_record(record_bytes, charge);
         if let Some(pace) = &mut self.backfill_pace {
             if !sweep.has_backfills() {
                 *pace = BackfillPace::default();
@@ -344,10 +373,9 @@ impl Planner {
                 pace.record_step(inserts_per_thread, start_time.elapsed(), max_count);
             }
         }
-        let record_hash = record.as_deref().map_or(parent_hash, compute_record_hash);
-        self.sweeps = [(parent_hash, old_sweep), (record_hash, sweep)];
+        self.sweeps = [(parent.record_hash, old_sweep), (record_hash, sweep)];
         Ok(PlannedBatch {
-            record: record.map(Bytes::from),
+            record,
             results,
             repair_steps,
             reply_charge,
@@ -363,18 +391,23 @@ impl Planner {
         ))
     }
 
+    fn get_planned_cursor(&self, state: &State) -> Cursor {
+        self.pending.get_last_cursor().unwrap_or(state.cursor)
+    }
+
     fn find_sweep(&self, state: &State) -> Option<&Sweep> {
-        let mut sweeps = self.sweeps.iter().rev();
+        let record_hash = self.get_planned_cursor(state).record_hash;
         Some(
-            &sweeps
-                .find(|(hash, _)| *hash == state.cursor.record_hash)?
+            &(self.sweeps.iter())
+                .rfind(|(hash, _)| *hash == record_hash)?
                 .1,
         )
     }
 
     /// Like [`Self::has_pending_work`], for a loop. It can be late for work that a limit has paused.
     pub fn poll_pending_work(&mut self, store: &Store, now_unix_ms: u64) -> bool {
-        let record_hash = store.get_cursor().record_hash;
+        let cursor @ Cursor { record_hash, .. } = store.get_cursor();
+        self.pop_applied_records(&cursor);
         let is_recent = |(hash, time): (u64, Instant)| {
             hash == record_hash && time.elapsed() < IDLE_SCAN_INTERVAL
         };
@@ -428,10 +461,10 @@ fn check_batch_bytes(record_bytes: usize, transaction_count: usize) -> Result<()
     })
 }
 
-fn refuse_batch(state: &State, transactions: &[Transaction], reason: String) -> PlannedBatch {
+fn refuse_batch(position: Position, transactions: &[Transaction], reason: String) -> PlannedBatch {
     tracing::error!(reason, "a batch cannot be planned");
     let error = CommandError::Loading(format!("the write was not applied: {reason}"));
-    let refuse = |transaction| refuse_transaction(state.cursor.position, transaction, &error);
+    let refuse = |transaction| refuse_transaction(position, transaction, &error);
     PlannedBatch {
         record: None,
         results: transactions.iter().map(refuse).collect(),

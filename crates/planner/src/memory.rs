@@ -7,14 +7,16 @@
 //!
 //! Measuring the keyspace takes time in proportion to its size, so far from the limit a batch uses a
 //! high estimate that follows from the last measurement. A write is refused only on a measurement.
+//! The records that are not applied yet count against all three budgets with their charges.
 
 use crate::charge::Charge;
 use crate::record_size::MAX_BATCH_BYTES;
 use crate::training::get_training_bytes;
 use crate::{BatchPlan, Planner};
+use std::collections::VecDeque;
 use std::ops::Range;
 use vecgraft_memory::{get_process_memory_limit, measure_free_memory};
-use vecgraft_model::CommandError;
+use vecgraft_model::{CommandError, Position};
 use vecgraft_state::Store;
 use vecgraft_state::store::State;
 use vecgraft_state::usage::{MAX_OVERSHOOT_BYTES, count_table_bytes};
@@ -65,6 +67,8 @@ impl Default for NodeLimits {
 pub(crate) struct MemoryUse {
     /// Exact if it is at the limit, and otherwise an estimate.
     pub used_bytes: u64,
+    /// The part of `used_bytes` that pending records may add.
+    pending_bytes: u64,
     pub limit_bytes: u64,
     /// What the process may still take.
     pub free_bytes: u64,
@@ -79,6 +83,7 @@ impl Planner {
 
     /// Gives the sizes if the store is at its memory limit.
     pub fn describe_exhaustion(&mut self, store: &Store) -> Option<String> {
+        self.pop_applied_records(&store.get_cursor());
         let memory = MemoryUse {
             limit_bytes: store.options.memory_limit_bytes,
             ..self.memory.estimate_memory(store, &store.state.read())
@@ -97,6 +102,13 @@ impl Planner {
 impl MemoryUse {
     pub fn is_exhausted(self) -> bool {
         self.used_bytes >= self.limit_bytes
+    }
+
+    /// Returns whether a limit is so close that a batch relies on the allowances beyond it.
+    pub fn is_at_any_limit(self) -> bool {
+        self.is_exhausted()
+            || self.free_bytes < MIN_PEAK_BYTES
+            || self.disk_bytes <= DISK_ALLOWANCE_BYTES
     }
 
     pub fn describe_use(self) -> String {
@@ -151,8 +163,9 @@ impl BatchPlan<'_> {
     /// Replaces the estimate of the used bytes.
     pub(crate) fn measure_used_bytes(&mut self) {
         let state = self.overlay.state;
-        self.memory.used_bytes =
-            state.keyspace.get_memory_bytes() as u64 + count_table_bytes(self.store, state);
+        self.memory.used_bytes = state.keyspace.get_memory_bytes() as u64
+            + count_table_bytes(self.store, state)
+            + self.memory.pending_bytes;
     }
 
     /// Returns whether the peak exceeds `percent` of its limit.
@@ -255,6 +268,8 @@ pub(crate) struct MemoryEstimator {
     is_growth_paused: bool,
     node_limits: NodeLimits,
     used_allowance_bytes: u64,
+    /// The position, the size and the charge of each pending record.
+    pending_charges: VecDeque<(Position, usize, Charge)>,
 }
 
 impl MemoryEstimator {
@@ -263,19 +278,23 @@ impl MemoryEstimator {
     }
 
     fn add_tables(&self, store: &Store, state: &State, keyspace_bytes: u64) -> MemoryUse {
-        let limits = self.node_limits;
+        let (limits, pending) = (self.node_limits, self.sum_pending_charges(state));
+        let pending_bytes = pending.growth_bytes as u64;
         let reserve_bytes = (get_process_memory_limit() / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
         MemoryUse {
-            used_bytes: keyspace_bytes + count_table_bytes(store, state),
+            used_bytes: keyspace_bytes + count_table_bytes(store, state) + pending_bytes,
+            pending_bytes,
             limit_bytes: match self.is_growth_paused {
                 true => 0,
                 false => store.options.memory_limit_bytes,
             },
             free_bytes: (measure_free_memory().saturating_sub(get_training_bytes()))
                 .min(limits.free_memory_bytes)
-                .saturating_sub(reserve_bytes),
-            disk_bytes: (DISK_ALLOWANCE_BYTES.saturating_sub(self.used_allowance_bytes))
-                .max(limits.spare_disk_bytes),
+                .saturating_sub(reserve_bytes + compute_peak_bytes(pending)),
+            disk_bytes: (DISK_ALLOWANCE_BYTES.saturating_sub(self.used_allowance_bytes)).max(
+                (limits.spare_disk_bytes)
+                    .saturating_sub(DISK_COPY_COUNT * pending.stored_bytes as u64),
+            ),
         }
     }
 
@@ -291,9 +310,22 @@ impl MemoryEstimator {
             })
     }
 
-    pub fn add_record(&mut self, record: &[u8], charge: Charge) {
-        self.unmeasured_bytes += MAX_GROWTH_FACTOR * record.len() as u64;
+    pub fn sum_pending_charges(&self, state: &State) -> Charge {
+        (self.pending_charges.iter())
+            .filter(|(position, ..)| *position > state.cursor.position)
+            .fold(Charge::default(), |sum, &(.., charge)| sum + charge)
+    }
+
+    /// Call it when the oldest pending record is applied or abandoned.
+    pub fn pop_record(&mut self) {
+        let (_, record_bytes, charge) = self.pending_charges.pop_front().unwrap_or_default();
+        self.unmeasured_bytes += MAX_GROWTH_FACTOR * record_bytes as u64;
         self.unmeasured_bytes += charge.growth_bytes as u64;
+    }
+
+    pub fn push_record(&mut self, position: Position, record_bytes: usize, charge: Charge) {
+        self.pending_charges
+            .push_back((position, record_bytes, charge));
         if self.node_limits.spare_disk_bytes < DISK_ALLOWANCE_BYTES {
             self.used_allowance_bytes += DISK_COPY_COUNT * charge.stored_bytes as u64;
         }

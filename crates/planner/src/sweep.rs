@@ -114,6 +114,15 @@ impl Sweep {
                 })
     }
 
+    /// Returns whether its next step needs the exact reference counts of a dropped table.
+    pub(crate) fn needs_applied_state(
+        &self,
+        state: &State,
+        measure_memory: impl Fn() -> MemoryUse,
+    ) -> bool {
+        self.tables.has_pending_work(state, measure_memory)
+    }
+
     pub(crate) fn has_backfills(&self) -> bool {
         !self.backfills.is_empty()
     }
@@ -230,7 +239,9 @@ impl<'a> BatchPlan<'a> {
             self.backfill_indexes(sweep, step);
         }
         self.delete_dropped_documents(&mut sweep.deletion, step);
-        self.empty_dropped_tables(&mut sweep.tables, step);
+        if !self.is_ahead {
+            self.empty_dropped_tables(&mut sweep.tables, step);
+        }
         if !is_backfill_first {
             self.backfill_indexes(sweep, step);
         }

@@ -1,4 +1,4 @@
-//! The changes of a batch that is being planned, on top of the applied state.
+//! The changes of a batch that is being planned, on top of the applied state and the pending records.
 //!
 //! Commands see the earlier writes of their batch through it. With no changes it is a plain view of
 //! the state, so reads have one implementation.
@@ -7,6 +7,7 @@ use crate::catalog::{Catalog, IndexSet};
 use crate::decoded_document::{DECODED_FIELD_BYTES, DecodedDocument, estimate_decoded_bytes};
 use crate::document::Document;
 use crate::keyspace::{KeyHash, Stripe};
+use crate::pending::{NO_PENDING_RECORDS, PendingRecords, spread_hash};
 use crate::store::State;
 use hashbrown::HashTable;
 use std::borrow::Cow;
@@ -15,6 +16,8 @@ use vecgraft_model::KeyVersion;
 
 pub struct Overlay<'a> {
     pub state: &'a State,
+    /// Only lookups by key see them, so counts and scans require that there are none.
+    pub pending: &'a PendingRecords,
     pub catalog: Cow<'a, Catalog>,
     /// True after `FLUSHALL`: no stored document exists any more.
     pub is_flushed: bool,
@@ -30,6 +33,7 @@ pub struct Overlay<'a> {
 pub struct Entry<'a> {
     pub key: &'a [u8],
     hash: KeyHash,
+    /// The document before this batch.
     pub stored: Option<Document<'a>>,
     /// The vector references of `stored`.
     pub stored_node_count: usize,
@@ -45,6 +49,7 @@ impl<'a> Overlay<'a> {
     pub fn new(state: &'a State, entry_capacity: usize) -> Self {
         Self {
             state,
+            pending: &NO_PENDING_RECORDS,
             catalog: Cow::Borrowed(&state.catalog),
             is_flushed: false,
             entries: Vec::with_capacity(entry_capacity),
@@ -63,8 +68,24 @@ impl<'a> Overlay<'a> {
                 .map(Cow::Borrowed),
             None => (self.find_stored_document(hash, key))
                 .filter(|document| !self.catalog.is_deleted(*document))
-                .map(|document| Cow::Owned(DecodedDocument::decode_document(document))),
+                .map(|document| Cow::Owned(self.decode_document(document))),
         }
+    }
+
+    /// Its fields get the values that their tables may not have yet.
+    fn decode_document(&self, stored: Document<'a>) -> DecodedDocument<'a> {
+        let mut document = DecodedDocument::decode_document(stored);
+        for field in document
+            .fields
+            .iter_mut()
+            .filter(|field| field.value.is_none())
+        {
+            let reference = field.references[0];
+            field.value = (self.state.find_table(reference.table_id))
+                .and_then(|table| self.pending.find_vector(table, reference.node_id))
+                .map(Cow::Borrowed);
+        }
+        document
     }
 
     /// Returns the memory that reading or loading `key` would take for its list of fields.
@@ -110,14 +131,14 @@ impl<'a> Overlay<'a> {
     /// Returns the index of the entry for `key`, whose `current` is what a client sees.
     pub fn load_entry(&mut self, key: &'a [u8]) -> usize {
         let (index, is_new) = self.open_entry(key);
-        let entry = &mut self.entries[index];
         if is_new {
-            entry.current = (entry.stored)
+            let current: Option<Box<DecodedDocument>> = (self.entries[index].stored)
                 .filter(|stored| !self.catalog.is_deleted(*stored))
-                .map(|stored| DecodedDocument::decode_document(stored).into());
-            self.decoded_bytes += (entry.current.as_ref()).map_or(0, |document| {
+                .map(|stored| self.decode_document(stored).into());
+            self.decoded_bytes += current.as_ref().map_or(0, |document| {
                 size_of::<DecodedDocument>() + DECODED_FIELD_BYTES * document.fields.len()
             });
+            self.entries[index].current = current;
         }
         if self.get_visible_document(&self.entries[index]).is_none() {
             self.entries[index].current = None;
@@ -313,14 +334,8 @@ impl<'a> Overlay<'a> {
     }
 
     fn find_stored_document(&self, hash: KeyHash, key: &[u8]) -> Option<Document<'a>> {
-        self.state
-            .keyspace
-            .find_document(hash, key)
+        (self.pending)
+            .find_document(&self.state.keyspace, hash, key)
             .filter(|_| !self.is_flushed)
     }
-}
-
-/// Fills the high bits, which `HashTable` uses as a tag.
-fn spread_hash(hash: KeyHash) -> u64 {
-    hash.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }

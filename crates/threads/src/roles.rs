@@ -8,6 +8,8 @@ use crate::ThreadRole as Role;
 pub const CONSENSUS: Role = Role("consensus", Commit, Fixed(2));
 /// Plans and proposes batches of writes.
 pub const PIPELINE: Role = Role("pipeline", Commit, Fixed(1));
+/// Waits for each batch to be committed and applied, and answers its writes.
+pub const REPLIER: Role = Role("replier", Commit, Fixed(1));
 /// Writes and fsyncs the log.
 pub const LOG_WRITER: Role = Role("log-writer", Commit, Fixed(1));
 /// One applies committed records, and the others help with a large run. In `WORKER`, its jobs would

@@ -127,10 +127,14 @@ impl Checksums {
     }
 
     pub fn compute_digest_delta(&self, slot: NodeId, checksum: u32) -> u64 {
+        self.compute_replacement_delta(slot, self.get_checksum(slot), checksum)
+    }
+
+    pub fn compute_replacement_delta(&self, slot: NodeId, old_checksum: u32, checksum: u32) -> u64 {
         compute_slot_digest(self.table_id, slot, checksum).wrapping_sub(compute_slot_digest(
             self.table_id,
             slot,
-            self.get_checksum(slot),
+            old_checksum,
         ))
     }
 

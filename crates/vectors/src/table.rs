@@ -138,6 +138,13 @@ impl VectorTable {
             .compute_digest_delta(slot, self.checksums.compute_checksum(vector))
     }
 
+    /// Like [`Self::compute_digest_delta`] for a slot that will hold `old_vector`.
+    pub fn compute_replacement_delta(&self, slot: NodeId, old_vector: &[u8], vector: &[u8]) -> u64 {
+        let [old_checksum, checksum] =
+            [old_vector, vector].map(|own| self.checksums.compute_checksum(own));
+        (self.checksums).compute_replacement_delta(slot, old_checksum, checksum)
+    }
+
     /// Like [`Self::compute_digest_delta`] for a vector of zeros.
     pub fn compute_clearing_delta(&self, slot: NodeId) -> u64 {
         self.checksums.compute_digest_delta(slot, 0)

@@ -1,21 +1,24 @@
 //! The thread that turns queued writes into committed records while this node leads.
 //!
-//! Invariants (P1): a batch is planned only on a state that holds every committed record. A write is
-//! acknowledged only after its record is committed and has taken effect here. An error other than
-//! `TIMEOUT` is sent only for a write that can never take effect.
+//! Invariants (P1): a batch is planned only on a state that holds every committed record, followed
+//! by this leadership's records in flight. After one of those fails, all are resolved before the next
+//! plan. An error other than `TIMEOUT` is sent only for a write that can never take effect.
 
 use super::admission::{Admission, REFUSAL_SUFFIX, Resources};
 use super::backlog::Batch;
-use super::queue::BatchCharge;
+use super::replier::{Commit, ProposedBatch};
+use super::window::Window;
 use crate::context::Context;
 use crate::local_state::{Event, Lifecycle};
 use crate::status::describe_missing_quorum;
 use bytes::Bytes;
+use futures_util::FutureExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::sync::mpsc::UnboundedSender;
 use vecgraft_consensus::{Origin, ProposeError, Role};
-use vecgraft_model::{CommandError, TransactionResult};
-use vecgraft_store::{Maintenance, PlannedBatch, Planner, Store, TableRepairs, get_unix_ms};
+use vecgraft_model::{CommandError, LogIndex};
+use vecgraft_store::{Maintenance, Planner, Store, get_unix_ms};
 
 /// How often an idle pipeline looks for a role change or background work such as expiry.
 const IDLE_INTERVAL: Duration = Duration::from_millis(10);
@@ -24,21 +27,24 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(10);
 const BACKGROUND_DELAY: Duration = Duration::from_millis(2);
 /// How often an idle pipeline updates the limit that the node's status names.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
-/// A batch that takes longer is logged, with the time of each stage.
-const SLOW_BATCH_THRESHOLD: Duration = Duration::from_millis(250);
 
-pub(crate) fn run_pipeline(context: Arc<Context>) {
+type ProposalSender = UnboundedSender<(Commit, ProposedBatch)>;
+
+pub(crate) fn run_pipeline(context: &Arc<Context>, proposals: &ProposalSender) {
     while !context.shutdown.is_cancelled() {
         let was_leader = context.is_leader();
-        if let Some(mut pipeline) = Pipeline::begin(&context) {
+        if let Some(mut pipeline) = Pipeline::begin(context, proposals) {
             tracing::info!(position = %pipeline.store.get_cursor().position, "accepting writes");
             context.writes.set_accepting(true);
             context.handle_event(Event::Tick);
-            while pipeline.is_current() && pipeline.process_batch() {}
+            while pipeline.is_current() && !pipeline.window.has_failed {
+                pipeline.process_batch();
+            }
             context.writes.set_accepting(false);
+            pipeline.window.collect_batches(Duration::MAX);
             tracing::info!("no longer accepting writes");
             if !pipeline.is_leading() {
-                refuse_queued_writes(&context);
+                refuse_queued_writes(context);
             }
         } else {
             let batch = context.writes.take_batch(IDLE_INTERVAL);
@@ -65,19 +71,22 @@ fn refuse_queued_writes(context: &Context) {
 
 /// The state of one leadership of this node.
 struct Pipeline<'a> {
-    context: &'a Context,
+    context: &'a Arc<Context>,
+    proposals: &'a ProposalSender,
     leadership_id: u64,
     store: Arc<Store>,
     /// The generation of `store` in the node's lifecycle.
     generation: u64,
     planner: Planner,
-    last_reply_time: Instant,
+    window: Window,
+    /// `None` while the window may hold the writes of clients.
+    last_reply_time: Option<Instant>,
     report_time: Instant,
 }
 
 impl<'a> Pipeline<'a> {
     /// Waits until every committed record is applied, then records the leadership in the lineage.
-    fn begin(context: &'a Context) -> Option<Self> {
+    fn begin(context: &'a Arc<Context>, proposals: &'a ProposalSender) -> Option<Self> {
         let role = context.get_role();
         let Role::Leader {
             leadership_id,
@@ -112,15 +121,16 @@ impl<'a> Pipeline<'a> {
         })?;
         let mut pipeline = Self {
             context,
+            proposals,
             leadership_id,
             store: lifecycle.store?,
             generation: lifecycle.generation,
             planner: Planner::with_background_training(),
-            last_reply_time: Instant::now(),
+            window: Window::new(),
+            last_reply_time: None,
             report_time: Instant::now(),
         };
         pipeline.planner.version_retention = pipeline.context.config.version_retention;
-        pipeline.update_cluster_time();
         let nonce = rand::random();
         let new_cluster = new_cluster_id.map(|cluster_id| Maintenance::BeginCluster { cluster_id });
         let leadership = Maintenance::BeginLeadership { nonce, is_forced };
@@ -134,7 +144,9 @@ impl<'a> Pipeline<'a> {
                 .collect(),
             ..Batch::default()
         };
-        pipeline.commit_batch(batch).then_some(pipeline)
+        pipeline.propose_batch(batch);
+        pipeline.window.collect_batches(Duration::MAX);
+        (!pipeline.window.has_failed).then_some(pipeline)
     }
 
     fn update_cluster_time(&mut self) {
@@ -150,21 +162,32 @@ impl<'a> Pipeline<'a> {
         self.is_leading() && lifecycle.is_complete() && lifecycle.generation == self.generation
     }
 
-    /// Returns false if the pipeline must begin again before it plans.
-    fn process_batch(&mut self) -> bool {
+    fn process_batch(&mut self) {
         let context = self.context;
+        self.window.wait_for_capacity();
         self.update_cluster_time();
-        let has_pending_work = !matches!(self.decide_admission(), Admission::Nothing(_))
-            && self.planner.poll_pending_work(&self.store, get_unix_ms());
-        let timeout = match has_pending_work {
-            true => BACKGROUND_DELAY.saturating_sub(self.last_reply_time.elapsed()),
-            false => IDLE_INTERVAL,
-        };
+        let (mut has_pending_work, mut timeout) = (false, BACKGROUND_DELAY);
+        if self.window.is_empty() {
+            let idle_duration = self
+                .last_reply_time
+                .get_or_insert_with(Instant::now)
+                .elapsed();
+            has_pending_work = !matches!(self.decide_admission(), Admission::Nothing(_))
+                && self.planner.poll_pending_work(&self.store, get_unix_ms());
+            timeout = match has_pending_work {
+                true => BACKGROUND_DELAY.saturating_sub(idle_duration),
+                false => IDLE_INTERVAL,
+            };
+        }
         let mut batch = context.writes.take_batch(timeout);
+        self.window.collect_batches(Duration::ZERO);
+        if self.window.has_failed {
+            return context.writes.defer_batch(batch);
+        }
         if let Some(time) = context.get_consensus().get_quorum_contact_time() {
             (context.topology).note_own_commit(time, context.local.get_cursor().log_index);
         }
-        let begins_graph_epoch = !self.store.holds_shared_graph();
+        let begins_graph_epoch = self.window.is_empty() && !self.store.holds_shared_graph();
         if begins_graph_epoch {
             batch.maintenance.insert(0, Maintenance::BeginGraphEpoch);
         }
@@ -183,7 +206,9 @@ impl<'a> Pipeline<'a> {
         if !matches!(admission, Admission::Nothing(_))
             && let Err(error) = context.get_consensus().check_write_quorum()
         {
-            batch.split_off(0).fail_writes(self.describe_error(error));
+            batch
+                .split_off(0)
+                .fail_writes(describe_error(context, error));
         }
         match admission {
             Admission::Everything => {}
@@ -192,17 +217,18 @@ impl<'a> Pipeline<'a> {
                 let lacks_quorum = matches!(error, CommandError::NoReplicas(_));
                 batch.fail_writes(error);
                 // Only a shared graph is donated, and the missing voter may be waiting for it.
-                return !(begins_graph_epoch && lacks_quorum)
-                    || self.commit_batch(Batch {
+                if begins_graph_epoch && lacks_quorum {
+                    self.propose_batch(Batch {
                         maintenance: vec![Maintenance::BeginGraphEpoch],
                         ..Batch::default()
                     });
+                }
+                return;
             }
         }
-        if batch.transactions.is_empty() && batch.maintenance.is_empty() && !has_pending_work {
-            return true;
+        if !batch.transactions.is_empty() || !batch.maintenance.is_empty() || has_pending_work {
+            self.propose_batch(batch);
         }
-        self.commit_batch(batch)
     }
 
     /// Publishes why data cannot be added, for the node's status.
@@ -235,7 +261,7 @@ impl<'a> Pipeline<'a> {
             is_disk_full: context.log.is_space_exhausted()
                 || failure.as_ref().is_some_and(|f| f.is_buffer_full),
             is_disk_low: !context.log.has_space(),
-            quorum_error: quorum_error.map(|error| self.describe_error(error)),
+            quorum_error: quorum_error.map(|error| describe_error(context, error)),
             shortage: (failure.map(|failure| failure.error.to_string()))
                 .or_else(|| context.local.memory_shortage.lock().clone())
                 .or_else(|| context.local.follower_memory_excess.lock().clone())
@@ -244,115 +270,112 @@ impl<'a> Pipeline<'a> {
         resources.decide_admission(&context.directory)
     }
 
-    /// Plans, commits and answers a prefix of `batch`, and defers the rest. Returns false if the
-    /// commit failed.
-    fn commit_batch(&mut self, mut batch: Batch) -> bool {
-        let _batch_guard = self.context.writes.batch_lock.blocking_lock();
+    /// Plans and proposes a prefix of `batch`, and defers the rest.
+    fn propose_batch(&mut self, mut batch: Batch) {
+        let (context, is_planned_ahead) = (self.context, !self.window.is_empty());
+        let batch_guard =
+            (context.runtime).block_on(context.writes.batch_lock.clone().read_owned());
         let start_time = Instant::now();
-        self.planner.hints = std::mem::take(&mut batch.hints);
-        let PlannedBatch {
-            record,
-            results,
-            repair_steps,
-            reply_charge,
-        } = self.planner.plan(
-            &self.store,
-            &batch.transactions,
-            &batch.maintenance,
-            get_unix_ms(),
-        );
-        let (plan_duration, write_count) = (start_time.elapsed(), results.len());
+        self.update_cluster_time();
+        let (planner, store, transactions) = (&mut self.planner, &self.store, &batch.transactions);
+        planner.hints = std::mem::take(&mut batch.hints);
+        let planned = match is_planned_ahead {
+            false => Some(planner.plan(store, transactions, &batch.maintenance, get_unix_ms())),
+            true if batch.maintenance.is_empty() => {
+                planner.plan_ahead(store, transactions, get_unix_ms())
+            }
+            true => None,
+        };
+        let hints = std::mem::take(&mut planner.hints);
         if batch.is_full {
-            self.context.writes.resume_lookahead();
+            context.writes.resume_lookahead();
         }
-        if results.len() < batch.transactions.len() {
-            let mut deferred_batch = batch.split_off(results.len());
-            deferred_batch.hints = std::mem::take(&mut self.planner.hints);
-            self.context.writes.defer_batch(deferred_batch);
+        let Some(planned) = planned else {
+            context.writes.defer_batch(Batch { hints, ..batch });
+            self.window.wait_for_batch(Duration::MAX);
+            return;
+        };
+        if planned.results.len() < batch.transactions.len() {
+            context.writes.defer_batch(Batch {
+                hints,
+                ..batch.split_off(planned.results.len())
+            });
         }
-        let mut repairs = TableRepairs::default();
-        let is_committed = rayon::in_place_scope(|scope| {
-            if !repair_steps.is_empty() {
-                scope.spawn(|_| repairs = repair_steps.prepare_repairs());
-            }
-            self.commit_and_reply(batch, record, results, reply_charge.map(Arc::new))
-        });
-        self.planner.repairs = repairs;
-        if start_time.elapsed() > SLOW_BATCH_THRESHOLD {
-            tracing::warn!(
-                write_count,
-                plan_ms = plan_duration.as_millis(),
-                commit_and_apply_ms = (start_time.elapsed() - plan_duration).as_millis(),
-                "a batch was slow"
-            );
-        }
-        is_committed
-    }
-
-    fn commit_and_reply(
-        &mut self,
-        batch: Batch,
-        record: Option<Bytes>,
-        results: Vec<TransactionResult>,
-        charge: BatchCharge,
-    ) -> bool {
-        let outcome = self.context.runtime.block_on(async {
-            match record {
-                Some(record) => self.commit_record(record, &batch).await,
-                None if batch.transactions.is_empty() => Ok(()),
-                // On a deposed primary, "nothing to change" could be stale.
-                None => {
-                    let confirmation = self
-                        .context
-                        .get_consensus()
-                        .confirm_unchanged(self.leadership_id);
-                    confirmation
-                        .await
-                        .map_err(|error| self.describe_error(error))
-                }
-            }
-        });
-        if let Err(error) = outcome {
-            batch.fail_writes(error);
-            return false;
-        }
-        if !batch.transactions.is_empty() {
-            self.last_reply_time = Instant::now();
-        }
-        for (sender, result) in batch.reply_senders.into_iter().zip(results) {
-            // The client may have disconnected.
-            let _ = sender.send((Ok(result), charge.clone()));
-        }
-        true
-    }
-
-    async fn commit_record(&self, record: Bytes, batch: &Batch) -> Result<(), CommandError> {
-        let context = self.context;
         let origin = match batch.transactions.is_empty() {
             true => Origin::Maintenance,
             false => Origin::Client,
         };
-        let proposal = (context.get_consensus()).propose(self.leadership_id, record, origin);
-        let log_index = proposal.await.map_err(|error| self.describe_error(error))?;
-        let local = &context.local;
-        let is_applied = tokio::select! {
-            biased;
-            _ = local.wait_for_lifecycle(|l| l.generation != self.generation) => false,
-            _ = local.wait_for_cursor(|cursor| cursor.log_index >= log_index) => true,
+        self.last_reply_time.take_if(|_| origin == Origin::Client);
+        let proposed = ProposedBatch {
+            batch,
+            results: planned.results,
+            reply_charge: planned.reply_charge.map(Arc::new),
+            is_planned_ahead,
+            plan_duration: start_time.elapsed(),
+            proposal_time: Instant::now(),
+            completions: self.window.add_batch(start_time),
+            _batch_guard: batch_guard,
         };
-        if is_applied && context.writes.get_last_skipped_index() < log_index {
-            return Ok(());
-        }
-        Err(self.describe_error(ProposeError::Unknown))
+        let result = self
+            .proposals
+            .send((self.start_commit(planned.record, origin), proposed));
+        assert!(result.is_ok(), "the replier must outlive the pipeline");
+        self.planner.repairs = planned.repair_steps.prepare_repairs();
     }
 
-    fn describe_error(&self, error: ProposeError) -> CommandError {
-        match error {
-            ProposeError::NotLeader => self.context.describe_write_refusal(),
-            ProposeError::NoQuorum => describe_missing_quorum(),
-            ProposeError::Unknown => {
-                CommandError::Timeout(format!("{error}; it may or may not take effect"))
-            }
+    fn start_commit(&self, record: Option<Bytes>, origin: Origin) -> Commit {
+        let (context, leadership_id, generation) =
+            (self.context.clone(), self.leadership_id, self.generation);
+        let mut commit = async move {
+            let consensus = context.get_consensus();
+            let result = match record {
+                Some(record) => match consensus.propose(leadership_id, record, origin).await {
+                    Ok(log_index) => wait_for_apply(&context, generation, log_index).await,
+                    Err(error) => Err(error),
+                },
+                None if origin == Origin::Maintenance => Ok(()),
+                // On a deposed primary, "nothing to change" could be stale.
+                None => consensus.confirm_unchanged(leadership_id).await,
+            };
+            result.map_err(|error| describe_error(&context, error))
+        }
+        .boxed();
+        // The first poll fixes the record's order in the log.
+        match self
+            .context
+            .runtime
+            .block_on(async { (&mut commit).now_or_never() })
+        {
+            Some(result) => std::future::ready(result).boxed(),
+            None => commit,
+        }
+    }
+}
+
+/// Fails unless the record at `log_index` takes effect in the store of `generation`.
+async fn wait_for_apply(
+    context: &Context,
+    generation: u64,
+    log_index: LogIndex,
+) -> Result<(), ProposeError> {
+    let local = &context.local;
+    let is_applied = tokio::select! {
+        biased;
+        _ = local.wait_for_lifecycle(|lifecycle| lifecycle.generation != generation) => false,
+        _ = local.wait_for_cursor(|cursor| cursor.log_index >= log_index) => true,
+    };
+    match is_applied && context.writes.get_last_skipped_index() < log_index {
+        true => Ok(()),
+        false => Err(ProposeError::Unknown),
+    }
+}
+
+fn describe_error(context: &Context, error: ProposeError) -> CommandError {
+    match error {
+        ProposeError::NotLeader => context.describe_write_refusal(),
+        ProposeError::NoQuorum => describe_missing_quorum(),
+        ProposeError::Unknown => {
+            CommandError::Timeout(format!("{error}; it may or may not take effect"))
         }
     }
 }

@@ -98,8 +98,8 @@ pub(crate) struct WriteQueue {
     is_full: AtomicBool,
     is_accepting: AtomicBool,
     last_skipped_index: AtomicU64,
-    /// Held by the pipeline from planning a batch until replying. Holding it pauses all writes.
-    pub batch_lock: tokio::sync::Mutex<()>,
+    /// Each batch shares it from its plan until its replies. Holding it exclusively pauses all writes.
+    pub batch_lock: Arc<tokio::sync::RwLock<()>>,
 }
 
 impl WriteQueue {

@@ -2,6 +2,7 @@
 
 use crate::*;
 use bytes::Bytes;
+use std::collections::VecDeque;
 use vecgraft_graph::SlotState;
 use vecgraft_model::*;
 use vecgraft_planner::StepLimits;
@@ -22,6 +23,8 @@ pub struct Primary {
     pub store: Store,
     pub planner: Planner,
     pub log: Vec<(LogIndex, Bytes)>,
+    /// Planned by `submit_batch`, and not applied yet.
+    pub pending_records: VecDeque<Bytes>,
     pub now_unix_ms: u64,
 }
 
@@ -43,6 +46,7 @@ impl Primary {
             store: create_store(shard_count),
             planner: Planner::new(),
             log: Vec::new(),
+            pending_records: VecDeque::new(),
             now_unix_ms: 1_000_000,
         }
     }
@@ -84,6 +88,34 @@ impl Primary {
                 .extend(self.run_batch(deferred_transactions, &[]));
         }
         batch.results
+    }
+
+    /// Like `run_batch`, but applies an earlier record only when the planner needs that, and not its own.
+    pub fn submit_batch(&mut self, transactions: &[Transaction]) -> Vec<TransactionResult> {
+        let mut results = Vec::new();
+        loop {
+            let remainder = &transactions[results.len()..];
+            let batch = match self.pending_records.is_empty() {
+                true => Some(self.plan_batch(remainder, &[])),
+                false => (self.planner).plan_ahead(&self.store, remainder, self.now_unix_ms),
+            };
+            let Some(batch) = batch else {
+                self.apply_pending_records(1);
+                continue;
+            };
+            self.pending_records.extend(batch.record);
+            results.extend(batch.results);
+            if results.len() == transactions.len() {
+                return results;
+            }
+        }
+    }
+
+    pub fn apply_pending_records(&mut self, max_count: usize) {
+        for _ in 0..max_count.min(self.pending_records.len()) {
+            let record = self.pending_records.pop_front().unwrap();
+            assert_eq!(self.commit_entry(record), ApplyOutcome::Applied);
+        }
     }
 
     /// Runs each command as its own transaction, all in one batch.

@@ -10,6 +10,7 @@ mod limits;
 mod lookahead;
 mod memory_limits;
 mod pinned_reads;
+mod planning_ahead;
 mod random_history;
 mod rebuild;
 mod records;

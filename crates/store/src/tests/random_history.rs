@@ -73,6 +73,7 @@ fn run_history(seed: u64) {
             5..=6 | 15..=17 => history.advance_clock(),
             7..=8 => history.abandon_batch(),
             9..=14 => history.feed_follower(),
+            18..=25 => history.run_batches(6),
             _ => history.run_batch(),
         }
         history.check_store(&history.primary.store);
@@ -106,6 +107,26 @@ impl History {
     }
 
     fn run_batch(&mut self) {
+        self.run_batches(1);
+    }
+
+    /// Each batch is planned before some of the earlier ones are applied, at times on a later clock.
+    fn run_batches(&mut self, batch_count: usize) {
+        let mut position = self.submit_batch(self.primary.store.get_cursor().position);
+        for _ in 1..batch_count {
+            match self.random.random_range(0..8) {
+                0 => self.move_clock(),
+                1..=2 => self.primary.apply_pending_records(1),
+                _ => {}
+            }
+            position = self.submit_batch(position);
+        }
+        self.primary.apply_pending_records(usize::MAX);
+        assert!(self.primary.store.get_cursor().position >= position);
+    }
+
+    /// Returns the position of its last transaction. That of the preceding one is `position`.
+    fn submit_batch(&mut self, mut position: Position) -> Position {
         let mut expected_results = Vec::new();
         let transactions: Vec<Transaction> = (0..self.random.random_range(0..12))
             .map(|_| {
@@ -120,8 +141,7 @@ impl History {
                 transaction
             })
             .collect();
-        let mut position = self.primary.store.get_cursor().position;
-        let results = self.primary.run_batch(&transactions, &[]);
+        let results = self.primary.submit_batch(&transactions);
         assert_eq!(results.len(), transactions.len());
         for ((result, (expected_replies, changes_data)), transaction) in
             results.into_iter().zip(expected_results).zip(&transactions)
@@ -131,7 +151,7 @@ impl History {
             assert!(result.position.0 >= position.0 + u64::from(changes_data));
             position = result.position;
         }
-        assert!(self.primary.store.get_cursor().position >= position);
+        position
     }
 
     /// Returns a command and the model's reply to it.
@@ -276,15 +296,19 @@ impl History {
         }
     }
 
-    /// All expired keys must be absent after one batch, although it deletes only a few. At times the
-    /// clock steps back.
+    /// All expired keys must be absent after one batch, although it deletes only a few.
     fn advance_clock(&mut self) {
+        self.move_clock();
+        self.run_batch();
+    }
+
+    /// At times the clock steps back.
+    fn move_clock(&mut self) {
         match self.random.random_bool(0.2) {
             true => self.primary.now_unix_ms -= 25,
             false => self.primary.now_unix_ms += 10,
         }
         self.model.expire_keys(self.primary.now_unix_ms as i64);
-        self.run_batch();
     }
 
     /// Plans a batch that is not committed, or is committed only after another one.

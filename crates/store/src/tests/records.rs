@@ -4,8 +4,8 @@ use super::fixture::*;
 use crate::*;
 use rand::prelude::*;
 use vecgraft_model::*;
+use vecgraft_state::proposal::check_proposal;
 use vecgraft_state::record::Record;
-use vecgraft_state::record_check::check_proposal;
 
 /// Its last record has a catalog, stored, patched and deleted keys, and inserted and released nodes.
 fn create_primary_with_history() -> Primary {
@@ -108,8 +108,8 @@ fn accept_as_a_proposal_exactly_the_records_that_apply() {
         let mut damaged = record.to_vec();
         damaged[offset] ^= 1 << random.random_range(0..8);
         let follower = create_follower_before_last_record(&primary);
-        let storage = &follower.options.vector_storage;
-        let verdict = check_proposal(&damaged, &follower.state.read(), storage);
+        let verdict =
+            check_proposal(&damaged.clone().into(), &follower, &Default::default()).map(drop);
         let outcome = follower.apply(*log_index, &damaged);
         if !matches!(outcome, Ok(ApplyOutcome::Skipped)) {
             assert_eq!(verdict.is_ok(), outcome.is_ok(), "{verdict:?} {outcome:?}");

@@ -1,0 +1,181 @@
+//! Plans the graph of each vector table for the slots that a batch takes and releases. It needs no lock.
+
+use crate::lookahead::RecentNodes;
+use crate::record_size::MAX_BATCH_BYTES;
+use crate::repairs::TableStep;
+use crate::training::Trainer;
+use crate::{NeighborHints, PlanError, RepairSteps, TableRepairs};
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+use vecgraft_graph::{Deadline, Graph, GraphError, PlanRequest, Training};
+use vecgraft_model::NodeId;
+use vecgraft_state::pending::{PendingRecords, PendingVectors};
+use vecgraft_state::record::TableChange;
+use vecgraft_state::table::Table;
+
+/// The results of the work that runs beside the plans.
+pub(crate) struct GraphInputs<'a> {
+    pub hints: &'a NeighborHints,
+    pub repairs: &'a TableRepairs,
+    pub trainer: &'a Trainer,
+    pub recent_nodes: &'a mut RecentNodes,
+    /// The table whose graph's background work comes first.
+    pub next_table_index: &'a mut usize,
+}
+
+/// The changes of one table.
+pub(crate) struct TablePlan<'t> {
+    pub table: Arc<Table>,
+    /// `None` if the table has no graph after this record.
+    graph: Option<Arc<Graph>>,
+    pending: &'t PendingRecords,
+    pub inserts: Vec<(NodeId, Cow<'t, [u8]>)>,
+    pub releases: Vec<NodeId>,
+    pub cleared_slots: Vec<Range<u32>>,
+    graph_delta: Vec<u8>,
+    next_repair_step: Option<TableStep>,
+}
+
+/// Returns the link digest after the planned deltas, and the repairs that follow them.
+///
+/// The background work of all graphs shares `timeout` and the space of one record, and the graphs
+/// without writes take turns at it. So thousands of graphs neither delay nor overfill a record.
+pub(crate) fn plan_graphs(
+    plans: &mut [TablePlan],
+    inputs: &mut GraphInputs<'_>,
+    timeout: Option<Duration>,
+) -> Result<(u64, RepairSteps), PlanError> {
+    if (plans.iter()).any(|plan| plan.has_writes() && plan.has_pending_delta()) {
+        return Err(PlanError::PendingRecords);
+    }
+    let mut table_indexes = Vec::from_iter(0..plans.len());
+    table_indexes.rotate_left((*inputs.next_table_index).min(plans.len()));
+    // Inserts come last, where their time does not count against other graphs.
+    table_indexes.sort_by_key(|&index| plans[index].has_writes());
+    let (deadline, mut steps) = (Deadline::from_timeout(timeout), Vec::new());
+    let (mut digest, mut delta_bytes, mut first_skipped_index) = (0u64, 0, None);
+    for (turn, table_index) in table_indexes.into_iter().enumerate() {
+        let plan = &mut plans[table_index];
+        let has_space = delta_bytes < MAX_BATCH_BYTES;
+        let has_time =
+            turn == 0 || inputs.repairs.0.contains_key(&plan.table.id) || !deadline.is_expired();
+        let link_digest = if plan.has_writes() || has_space && has_time && !plan.has_pending_delta()
+        {
+            plan.plan_graph(inputs, has_space, deadline)
+                .map_err(|error| PlanError::Internal(error.to_string()))?
+        } else {
+            first_skipped_index.get_or_insert(table_index);
+            plan.get_link_digest()
+        };
+        digest = digest.wrapping_add(link_digest);
+        delta_bytes += plan.graph_delta.len();
+        steps.extend(plan.next_repair_step.take());
+    }
+    *inputs.next_table_index = first_skipped_index.unwrap_or(*inputs.next_table_index);
+    Ok((digest, RepairSteps { steps, timeout }))
+}
+
+impl<'t> TablePlan<'t> {
+    pub fn new(table: Arc<Table>, is_indexed: bool, pending: &'t PendingRecords) -> Self {
+        Self {
+            graph: table.graph.load_full().filter(|_| is_indexed),
+            table,
+            pending,
+            inserts: Vec::new(),
+            releases: Vec::new(),
+            cleared_slots: Vec::new(),
+            graph_delta: Vec::new(),
+            next_repair_step: None,
+        }
+    }
+
+    pub fn list_free_slots(&self) -> Box<dyn Iterator<Item = NodeId> + '_> {
+        match &self.graph {
+            Some(graph) => Box::new(graph.list_free_slots()),
+            None => Box::new((self.pending.get_slot_count(&self.table)..u32::MAX).map(NodeId)),
+        }
+    }
+
+    pub fn list_inserts(&self) -> Vec<(NodeId, &[u8])> {
+        (self
+            .inserts
+            .iter()
+            .map(|(node_id, vector)| (*node_id, &vector[..])))
+        .collect()
+    }
+
+    pub fn compute_vector_digest(&self) -> u64 {
+        (self.pending).compute_vector_digest(&self.table, &self.list_inserts(), &self.cleared_slots)
+    }
+
+    fn has_writes(&self) -> bool {
+        !self.inserts.is_empty() || !self.releases.is_empty()
+    }
+
+    fn has_pending_delta(&self) -> bool {
+        self.graph.is_some() && self.pending.changes_table(self.table.id)
+    }
+
+    /// Returns the digest before this record.
+    fn get_link_digest(&self) -> u64 {
+        (self.graph.as_ref()).map_or(0, |_| self.pending.get_link_digest(&self.table))
+    }
+
+    /// Returns the link digest after the planned delta. Without `has_space`, a new quantizer waits
+    /// for a later record.
+    fn plan_graph(
+        &mut self,
+        inputs: &GraphInputs<'_>,
+        has_space: bool,
+        deadline: Deadline,
+    ) -> Result<u64, GraphError> {
+        let Some(graph) = &self.graph else {
+            return Ok(0);
+        };
+        let inserts = self.list_inserts();
+        let hints = inputs.hints.find_hints(self.table.id, &inserts);
+        let request = PlanRequest {
+            inserts: &inserts,
+            hints: &hints,
+            training: match has_space {
+                true => inputs.trainer.get_training(self.table.id),
+                false => Training::Deferred,
+            },
+            recent_nodes: &inputs.recent_nodes.list_nodes(self.table.id),
+            repairs: inputs.repairs.0.get(&self.table.id),
+            deletes: &self.releases,
+            deadline,
+        };
+        let vectors = PendingVectors {
+            table: &self.table,
+            records: self.pending,
+        };
+        let Some(delta) = graph.plan(request, &vectors)? else {
+            return Ok(self.get_link_digest());
+        };
+        self.next_repair_step = delta.next_repair_step.map(|step| TableStep {
+            table: self.table.clone(),
+            graph: graph.clone(),
+            step,
+            insert_duration: delta.insert_duration,
+        });
+        self.graph_delta = delta.bytes;
+        Ok(delta.digest)
+    }
+
+    pub fn get_change(&self) -> Option<TableChange<'_>> {
+        let slot_ends = self.inserts.iter().map(|(node_id, _)| node_id.0 + 1);
+        (self.has_writes() || !self.graph_delta.is_empty() || !self.cleared_slots.is_empty()).then(
+            || TableChange {
+                table_id: self.table.id,
+                slot_count: slot_ends.fold(self.pending.get_slot_count(&self.table), u32::max),
+                inserts: self.list_inserts(),
+                releases: self.releases.clone(),
+                graph_delta: &self.graph_delta,
+                cleared_slots: self.cleared_slots.clone(),
+            },
+        )
+    }
+}

@@ -1,0 +1,288 @@
+//! The effects of the records that the primary has planned, and that its store may not have yet.
+//!
+//! Invariant: a record stays here until the cursor has passed it. Whatever `apply` may be writing is
+//! therefore found here first, and whatever is not found here is constant in the store.
+
+use crate::document::Document;
+use crate::expired_times::decode_expiry;
+use crate::keyspace::{KeyHash, Keyspace};
+use crate::table::Table;
+use bytes::Bytes;
+use hashbrown::{HashMap, HashTable};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use vecgraft_distance::ExactQuery;
+use vecgraft_graph::VectorSource;
+use vecgraft_model::{Cursor, NodeId, TableId};
+
+/// Oldest first.
+#[derive(Default)]
+pub struct PendingRecords(VecDeque<PendingRecord>);
+
+pub(crate) static NO_PENDING_RECORDS: PendingRecords = PendingRecords(VecDeque::new());
+
+/// The result of [`check_proposal`](crate::proposal::check_proposal).
+pub struct PendingRecord {
+    pub(crate) bytes: Bytes,
+    pub(crate) parent_hash: u64,
+    /// The cursor after the record, without its `log_index`.
+    pub cursor: Cursor,
+    /// Whether it has an effect that lookups here do not show, such as a new catalog.
+    pub(crate) is_barrier: bool,
+    pub(crate) documents: PendingDocuments,
+    /// Sorted by table id.
+    pub(crate) tables: Vec<PendingTable>,
+}
+
+#[derive(Default)]
+pub(crate) struct PendingDocuments {
+    locations: HashTable<(KeyHash, DocumentLocation)>,
+    /// The results of the record's patches.
+    pub patched_bytes: Vec<u8>,
+    /// The least stored expiry time of each generation.
+    first_expiries: BTreeMap<usize, u64>,
+}
+
+pub(crate) enum DocumentLocation {
+    /// The document, in the record.
+    Stored(Range<usize>),
+    /// The document, in `patched_bytes`.
+    Patched(Range<usize>),
+    /// The key, in the record.
+    Deleted(Range<usize>),
+}
+
+/// A table after a record that changes it.
+pub(crate) struct PendingTable {
+    pub id: TableId,
+    pub slot_count: u32,
+    pub vector_digest: u64,
+    pub link_digest: u64,
+    /// The offset of each inserted vector in the record.
+    pub vector_offsets: HashMap<NodeId, usize>,
+}
+
+impl PendingDocuments {
+    pub fn new(key_count: usize, patched_byte_count: usize) -> Self {
+        Self {
+            locations: HashTable::with_capacity(key_count),
+            patched_bytes: Vec::with_capacity(patched_byte_count),
+            first_expiries: BTreeMap::new(),
+        }
+    }
+
+    pub fn insert_key(&mut self, hash: KeyHash, location: DocumentLocation, expiry: Option<u64>) {
+        (self.locations).insert_unique(spread_hash(hash), (hash, location), |entry| {
+            spread_hash(entry.0)
+        });
+        if let Some(time) = expiry {
+            let first_time = self
+                .first_expiries
+                .entry(decode_expiry(time).0)
+                .or_insert(time);
+            *first_time = time.min(*first_time);
+        }
+    }
+}
+
+impl PendingRecord {
+    /// Returns `None` if the record does not change `key`, and `Some(None)` if it deletes it.
+    fn find_change(&self, hash: KeyHash, key: &[u8]) -> Option<Option<Document<'_>>> {
+        let candidates = self.documents.locations.iter_hash(spread_hash(hash));
+        (candidates.filter(|entry| entry.0 == hash)).find_map(|(_, location)| {
+            let document = Document::from_valid_bytes(match location {
+                DocumentLocation::Stored(range) => &self.bytes[range.clone()],
+                DocumentLocation::Patched(range) => &self.documents.patched_bytes[range.clone()],
+                DocumentLocation::Deleted(range) => {
+                    return (self.bytes[range.clone()] == *key).then_some(None);
+                }
+            });
+            (document.get_key() == key).then_some(Some(document))
+        })
+    }
+
+    fn find_table(&self, id: TableId) -> Option<&PendingTable> {
+        Some(
+            &self.tables[self
+                .tables
+                .binary_search_by_key(&id, |table| table.id)
+                .ok()?],
+        )
+    }
+}
+
+impl PendingRecords {
+    pub fn count_records(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn push_record(&mut self, record: PendingRecord) {
+        self.0.push_back(record);
+    }
+
+    pub fn pop_record(&mut self) {
+        self.0.pop_front();
+    }
+
+    /// Returns the number of records that a store at `cursor` has applied, or `None` if the others
+    /// do not continue its history.
+    pub fn count_applied_records(&self, cursor: &Cursor) -> Option<usize> {
+        let applied_count =
+            (self.0).partition_point(|record| record.cursor.position <= cursor.position);
+        (self
+            .0
+            .get(applied_count)
+            .is_none_or(|next| next.parent_hash == cursor.record_hash))
+        .then_some(applied_count)
+    }
+
+    /// Returns whether a record must be applied before the next one is planned.
+    pub fn has_barrier(&self) -> bool {
+        self.0.iter().any(|record| record.is_barrier)
+    }
+
+    pub fn get_last_cursor(&self) -> Option<Cursor> {
+        Some(self.0.back()?.cursor)
+    }
+
+    fn find_change(&self, hash: KeyHash, key: &[u8]) -> Option<Option<Document<'_>>> {
+        (self.0.iter().rev()).find_map(|record| record.find_change(hash, key))
+    }
+
+    pub fn changes_key(&self, key: &[u8]) -> bool {
+        !self.0.is_empty() && self.find_change(KeyHash::compute_hash(key), key).is_some()
+    }
+
+    /// Like [`Keyspace::find_document`], after these records.
+    #[inline]
+    pub fn find_document<'a>(
+        &'a self,
+        keyspace: &'a Keyspace,
+        hash: KeyHash,
+        key: &[u8],
+    ) -> Option<Document<'a>> {
+        (self.find_change(hash, key)).unwrap_or_else(|| keyspace.find_document(hash, key))
+    }
+
+    /// Lists the least stored expiry time of each record and generation.
+    pub fn list_first_expiries(&self) -> impl Iterator<Item = u64> {
+        (self.0.iter()).flat_map(|record| record.documents.first_expiries.values().copied())
+    }
+
+    fn find_table(&self, id: TableId) -> Option<&PendingTable> {
+        self.0.iter().rev().find_map(|record| record.find_table(id))
+    }
+
+    pub fn changes_table(&self, id: TableId) -> bool {
+        self.find_table(id).is_some()
+    }
+
+    pub fn get_slot_count(&self, table: &Table) -> u32 {
+        (self.find_table(table.id))
+            .map_or_else(|| table.get_slot_count(), |pending| pending.slot_count)
+    }
+
+    pub fn get_link_digest(&self, table: &Table) -> u64 {
+        (self.find_table(table.id))
+            .map_or_else(|| table.get_link_digest(), |pending| pending.link_digest)
+    }
+
+    /// Returns the vector digest of `table` after a further record with these effects.
+    pub fn compute_vector_digest(
+        &self,
+        table: &Table,
+        inserts: &[(NodeId, &[u8])],
+        cleared_slots: &[Range<u32>],
+    ) -> u64 {
+        let vectors = &table.vectors;
+        let digest = (self.find_table(table.id))
+            .map_or_else(|| vectors.get_digest(), |pending| pending.vector_digest);
+        let clearing_deltas = (cleared_slots.iter().cloned().flatten())
+            .map(|slot| vectors.compute_clearing_delta(NodeId(slot)));
+        let insert_deltas =
+            inserts
+                .iter()
+                .map(|&(slot, vector)| match self.find_vector(table, slot) {
+                    Some(old_vector) => vectors.compute_replacement_delta(slot, old_vector, vector),
+                    None => vectors.compute_digest_delta(slot, vector),
+                });
+        clearing_deltas
+            .chain(insert_deltas)
+            .fold(digest, u64::wrapping_add)
+    }
+
+    /// Returns the last vector that these records write to `slot`.
+    #[inline]
+    pub fn find_vector(&self, table: &Table, slot: NodeId) -> Option<&[u8]> {
+        self.0.iter().rev().find_map(|record| {
+            let offset = *record.find_table(table.id)?.vector_offsets.get(&slot)?;
+            Some(&record.bytes[offset..][..table.vectors.get_vector_bytes()])
+        })
+    }
+}
+
+/// The vectors of `table` after `records`.
+pub struct PendingVectors<'a> {
+    pub table: &'a Table,
+    pub records: &'a PendingRecords,
+}
+
+impl PendingVectors<'_> {
+    /// Splits `nodes` into runs that the table has, each with the pending vector that follows it.
+    fn split_nodes(&self, nodes: &[NodeId]) -> impl Iterator<Item = (Range<usize>, Option<&[u8]>)> {
+        let pending_vectors = (nodes.iter().enumerate()).filter_map(|(index, &node)| {
+            Some((index, Some(self.records.find_vector(self.table, node)?)))
+        });
+        let mut start = 0;
+        (pending_vectors.chain([(nodes.len(), None)]))
+            .map(move |(end, vector)| (std::mem::replace(&mut start, end + 1)..end, vector))
+    }
+}
+
+impl VectorSource for PendingVectors<'_> {
+    fn read_vector<'a>(&'a self, node: NodeId, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        (self.records.find_vector(self.table, node))
+            .unwrap_or_else(|| self.table.read_vector(node, buffer))
+    }
+
+    fn prefetch_vector(&self, node: NodeId) {
+        self.table.prefetch_vector(node);
+    }
+
+    fn visit_vectors(
+        &self,
+        nodes: &[NodeId],
+        buffer: &mut Vec<u8>,
+        visit: &mut dyn FnMut(usize, &[u8]),
+    ) {
+        for (run, pending_vector) in self.split_nodes(nodes) {
+            (self.table).visit_vectors(&nodes[run.clone()], buffer, &mut |index, vector| {
+                visit(run.start + index, vector)
+            });
+            pending_vector.inspect(|vector| visit(run.end, vector));
+        }
+    }
+
+    fn measure_vectors(
+        &self,
+        query: &ExactQuery,
+        nodes: &[NodeId],
+        buffer: &mut Vec<u8>,
+        visit: &mut dyn FnMut(usize, f32),
+    ) {
+        for (run, pending_vector) in self.split_nodes(nodes) {
+            (self.table).measure_vectors(
+                query,
+                &nodes[run.clone()],
+                buffer,
+                &mut |index, distance| visit(run.start + index, distance),
+            );
+            pending_vector.inspect(|vector| visit(run.end, query.compute_distance(vector)));
+        }
+    }
+}
+
+/// Fills the high bits, which `HashTable` uses as a tag.
+pub(crate) fn spread_hash(hash: KeyHash) -> u64 {
+    hash.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}

@@ -1,0 +1,268 @@
+//! Runs the checks of `apply` on a record before the primary proposes it, because a committed record
+//! that fails one would stop every node at every replay.
+//!
+//! The record follows the pending ones. Later plans see its effects as they are decoded here.
+
+use crate::apply::ApplyError;
+use crate::catalog::Catalog;
+use crate::document::Document;
+use crate::keyspace::{KeyHash, Keyspace};
+use crate::local_graph::GraphMode;
+use crate::pending::{
+    DocumentLocation, PendingDocuments, PendingRecord, PendingRecords, PendingTable,
+};
+use crate::record::{DocumentChange, Record, compute_record_hash};
+use crate::record_check::{
+    check_effects, check_header, check_slot_counts, compare_digest, hash_node_changes,
+    hash_references,
+};
+use crate::store::{State, Store};
+use crate::table::Table;
+use bytes::Bytes;
+use std::num::Wrapping;
+use std::ops::Range;
+use std::sync::Arc;
+use vecgraft_graph::GraphError;
+use vecgraft_model::LogIndex;
+
+/// A smaller record is checked on one thread, where that costs less than a handoff.
+const PARALLEL_MIN_RECORD_BYTES: usize = 256 << 10;
+/// A proposal has no log index yet.
+const LOG_INDEX: LogIndex = 0;
+
+/// Fails if applying `bytes` to `store` after `pending` would, except for I/O errors. Changes nothing.
+pub fn check_proposal(
+    bytes: &Bytes,
+    store: &Store,
+    pending: &PendingRecords,
+) -> Result<PendingRecord, ApplyError> {
+    let record = Record::decode_record(bytes).map_err(report_malformed)?;
+    let state = store.lock_for_planning();
+    let catalog = record.catalog.as_ref().unwrap_or(&state.catalog).clone();
+    let tables = state.list_tables(&catalog, &store.options.vector_storage);
+    check_structure(&record, &state, &tables, pending).map_err(report_malformed)?;
+    let has_shared_graph = state.get_graph_mode_for(&record) == GraphMode::Shared;
+
+    let (mut table_result, mut graph_result, mut record_hash) = (None, None, 0);
+    let mut check_data = || {
+        table_result = Some(check_vectors(&record, bytes, &tables, pending));
+        record_hash = compute_record_hash(bytes);
+    };
+    let mut check_graphs = || {
+        graph_result =
+            has_shared_graph.then(|| check_graph_deltas(&record, &catalog, &tables, pending));
+    };
+    let documents = rayon::in_place_scope(|scope| {
+        let mut checks: Vec<&mut (dyn FnMut() + Send)> = vec![&mut check_graphs, &mut check_data];
+        if bytes.len() >= PARALLEL_MIN_RECORD_BYTES {
+            checks.drain(..).for_each(|check| scope.spawn(|_| check()));
+        }
+        let documents = check_documents(&record, bytes, &state.keyspace, pending);
+        drop(state);
+        checks.into_iter().for_each(|check| check());
+        documents
+    })?;
+    let mut pending_tables = table_result.expect("the scope runs every check")?;
+    let link_digests = (graph_result.transpose()).map_err(|source| ApplyError::GraphDiverged {
+        log_index: LOG_INDEX,
+        source,
+    })?;
+    for (table, link_digest) in pending_tables
+        .iter_mut()
+        .zip(link_digests.unwrap_or_default())
+    {
+        table.link_digest = link_digest;
+    }
+    Ok(PendingRecord {
+        bytes: bytes.clone(),
+        parent_hash: record.parent_hash,
+        cursor: record.get_cursor(LOG_INDEX, record_hash),
+        is_barrier: record.catalog.is_some()
+            || record.clears_keyspace
+            || !has_shared_graph
+            || (record.table_changes.iter()).any(|change| !change.cleared_slots.is_empty()),
+        documents,
+        tables: pending_tables,
+    })
+}
+
+fn report_malformed(reason: String) -> ApplyError {
+    ApplyError::Malformed {
+        log_index: LOG_INDEX,
+        reason,
+    }
+}
+
+fn check_structure(
+    record: &Record,
+    state: &State,
+    tables: &[Arc<Table>],
+    pending: &PendingRecords,
+) -> Result<(), String> {
+    check_header(
+        record,
+        &pending.get_last_cursor().unwrap_or(state.cursor),
+        &state.catalog,
+    )?;
+    let get_slot_count = |table: &Table| pending.get_slot_count(table);
+    check_slot_counts(record, tables, get_slot_count)?;
+    check_effects(
+        record,
+        record.catalog.as_ref().unwrap_or(&state.catalog),
+        tables,
+        get_slot_count,
+    )?;
+    for change in &record.table_changes {
+        // The labels of a table are exact only once its pending records are applied.
+        let table =
+            (state.find_table(change.table_id)).filter(|table| !pending.changes_table(table.id));
+        let may_be_used = |slot| table.is_none_or(|table| table.get_label(slot).is_some());
+        if change.iterate_cleared_slots().any(may_be_used) {
+            return Err(format!(
+                "it clears a slot of table {} that may be used",
+                change.table_id.0
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the range of `part` in `bytes`.
+fn locate_part(bytes: &[u8], part: &[u8]) -> Range<usize> {
+    let offset = part.as_ptr().addr() - bytes.as_ptr().addr();
+    offset..offset + part.len()
+}
+
+fn check_documents(
+    record: &Record,
+    bytes: &[u8],
+    keyspace: &Keyspace,
+    pending: &PendingRecords,
+) -> Result<PendingDocuments, ApplyError> {
+    let key_count = record.changes.len() + record.patches.len();
+    let mut documents = PendingDocuments::new(key_count, record.count_patched_bytes());
+    let mut digest = Wrapping(match pending.get_last_cursor() {
+        _ if record.clears_keyspace => 0,
+        Some(cursor) => cursor.digests.documents,
+        None => keyspace.sum_digests(),
+    });
+    let mut node_balance = Wrapping(0);
+    let find_old_document = |key| {
+        let hash = KeyHash::compute_hash(key);
+        (
+            hash,
+            pending
+                .find_document(keyspace, hash, key)
+                .filter(|_| !record.clears_keyspace),
+        )
+    };
+    for &change in &record.changes {
+        let (hash, old_document) = find_old_document(change.get_key());
+        if let Some(old) = old_document {
+            digest -= old.compute_digest();
+            node_balance -= hash_references(old);
+        }
+        match change {
+            DocumentChange::Delete { key } => {
+                documents.insert_key(
+                    hash,
+                    DocumentLocation::Deleted(locate_part(bytes, key)),
+                    None,
+                );
+            }
+            DocumentChange::Store(new) => {
+                digest += new.compute_digest();
+                node_balance += hash_references(new);
+                let location = DocumentLocation::Stored(locate_part(bytes, new.get_bytes()));
+                documents.insert_key(hash, location, new.get_expiry_unix_ms());
+            }
+        }
+    }
+    for patch in &record.patches {
+        let (hash, old_document) = find_old_document(patch.get_key());
+        let actual = old_document.map_or(0, Document::compute_digest);
+        compare_digest(LOG_INDEX, "document", patch.old_digest, actual)?;
+        let start = documents.patched_bytes.len();
+        let (old, new) = old_document
+            .and_then(|old| Some((old, patch.apply_to(old, &mut documents.patched_bytes)?)))
+            .ok_or_else(|| report_malformed("a patch does not fit its document".to_owned()))?;
+        digest += patch.new_digest.wrapping_sub(patch.old_digest);
+        node_balance += hash_references(new) - hash_references(old);
+        let expiry = new.get_expiry_unix_ms();
+        documents.insert_key(
+            hash,
+            DocumentLocation::Patched(start..start + patch.new_byte_count),
+            expiry,
+        );
+    }
+    compare_digest(LOG_INDEX, "document", record.digests.documents, digest.0)?;
+    match node_balance == hash_node_changes(record) {
+        true => Ok(documents),
+        false => Err(report_malformed(
+            "its inserted and released nodes do not match its documents".to_owned(),
+        )),
+    }
+}
+
+/// Returns one table for each of `record.table_changes`, without its `link_digest`.
+fn check_vectors(
+    record: &Record,
+    bytes: &[u8],
+    tables: &[Arc<Table>],
+    pending: &PendingRecords,
+) -> Result<Vec<PendingTable>, ApplyError> {
+    let (mut pending_tables, mut digest) = (Vec::new(), Wrapping(0));
+    for table in tables {
+        let Some(change) = record.find_table_change(table.id) else {
+            digest += pending.compute_vector_digest(table, &[], &[]);
+            continue;
+        };
+        let vector_digest =
+            pending.compute_vector_digest(table, &change.inserts, &change.cleared_slots);
+        digest += vector_digest;
+        pending_tables.push(PendingTable {
+            id: table.id,
+            slot_count: change.slot_count,
+            vector_digest,
+            link_digest: 0,
+            vector_offsets: (change.inserts.iter())
+                .map(|&(node_id, vector)| (node_id, locate_part(bytes, vector).start))
+                .collect(),
+        });
+    }
+    compare_digest(LOG_INDEX, "vector", record.digests.vectors, digest.0)?;
+    Ok(pending_tables)
+}
+
+/// Returns the link digest after each of `record.table_changes`.
+fn check_graph_deltas(
+    record: &Record,
+    catalog: &Catalog,
+    tables: &[Arc<Table>],
+    pending: &PendingRecords,
+) -> Result<Vec<u64>, GraphError> {
+    let (expected, mut actual, mut digests) = (record.digests.links, 0_u64, Vec::new());
+    for (table, entry) in tables.iter().zip(&catalog.tables) {
+        let change = record.find_table_change(table.id);
+        let digest = match (table.graph.load_full().filter(|_| entry.is_indexed), change) {
+            (None, _) => 0,
+            (Some(graph), Some(change)) if !change.graph_delta.is_empty() => {
+                graph.check_delta(change.graph_delta, &change.inserts)?
+            }
+            _ => pending.get_link_digest(table),
+        };
+        actual = actual.wrapping_add(digest);
+        digests.extend(change.map(|_| digest));
+    }
+    match actual == expected {
+        true => Ok(digests),
+        false => Err(GraphError::Diverged { expected, actual }),
+    }
+}
+
+impl Store {
+    /// Takes the publish lock for reading. An `apply` that waits for this guard blocks no search.
+    pub fn lock_for_planning(&self) -> parking_lot::RwLockUpgradableReadGuard<'_, State> {
+        self.state.upgradable_read()
+    }
+}
