@@ -150,7 +150,10 @@ def test_serve_no_empty_data_on_a_named_lone_primary(cluster: Cluster) -> None:
     replace_disk(primary, None)
 
     primary.start().wait_for_detail("INIT")
+    state_path = primary.data_directory / "consensus.state"
+    wait_until(lambda: replica.address.encode() in state_path.read_bytes(), "a poll of the replica")
 
+    assert f"{replica.address} {REFUSAL}" in try_init(primary)
     with pytest.raises(redis.BusyLoadingError):
         primary.execute("EXISTS", "acknowledged")
     force_failover(replica)

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 import redis
-from failover_load import replace_disk, try_write, wait_for_voters
+from failover_load import force_failover, replace_disk, try_write, wait_for_voters
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
 
@@ -50,6 +50,46 @@ def test_refuse_to_restore_a_backup_under_its_own_name(cluster: Cluster) -> None
             receiver.execute(*command.split())
 
     voters = [voter.restart(cluster_name="restored") for voter in (empty, node)]
+    assert cluster.initialize_voters(voters)[0].execute("EXISTS", "key") == 1
+
+
+def test_refuse_to_restore_abandoned_data_under_its_own_name(cluster: Cluster) -> None:
+    former = cluster.start_primary(cluster_name="original")
+    forced = cluster.start_replica(former).wait_for_all_vectors()
+    assert forced.terminate() == 0
+    former.execute("HSET", "abandoned", "field", 1)
+    assert former.terminate() == 0
+    force_failover(forced.start().wait_until_loaded())
+    former.start().wait_until_serving(forced.get_position())
+    [abandoned_directory] = former.data_directory.glob("abandoned/*")
+    restored = cluster.create_node(cluster_name="original")
+    shutil.copytree(abandoned_directory, restored.data_directory)
+
+    with pytest.raises(redis.ResponseError, match="another --cluster-name"):
+        restored.start().execute("INIT")
+
+    cluster.initialize_voters([restored.restart(cluster_name="restored")])
+    assert restored.execute("EXISTS", "abandoned") == 1
+
+
+@pytest.mark.parametrize("voter_count", [1, 2])
+def test_refuse_a_backup_without_its_checkpoint(cluster: Cluster, voter_count: int) -> None:
+    node = cluster.start_primary(cluster_name="original")
+    node.execute("HSET", "key", "field", 1)
+    node.execute("BACKUP", "nightly")
+    replace_disk_with_backup(node)
+    shutil.rmtree(node.data_directory / "checkpoint")
+    voters = [node, *(cluster.create_node() for _ in range(voter_count - 1))]
+    for voter in voters:
+        voter.start(cluster_name="restored", voters=",".join(voter.address for voter in voters))
+    node.wait_for_detail("checkpoint")
+
+    for voter in voters:
+        with pytest.raises(redis.ResponseError, match=f"backup on {node.address} is incomplete"):
+            voter.execute("INIT")
+
+    replace_disk(node, node.data_directory.with_name("image"))
+    node.start()
     assert cluster.initialize_voters(voters)[0].execute("EXISTS", "key") == 1
 
 

@@ -101,11 +101,12 @@ class Cluster:
 
 
 def try_init(voter: Node) -> bool:
-    """Returns False if another voter has not answered, as on an overloaded machine."""
+    """Returns False if a voter has not answered or is loading, as on an overloaded machine."""
     try:
         return bool(voter.execute("INIT") == b"OK")
     except redis.ResponseError as error:
-        if "are unreachable" in str(error) or "did not take part" in str(error):
+        reasons = ("are unreachable", "did not take part", "is still loading")
+        if any(reason in str(error) for reason in reasons):
             return False
         raise
 

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
+use vecgraft_consensus::mark_backup;
 use vecgraft_disk::get_free_bytes;
 use vecgraft_lifecycle::{FollowerAction, PrimaryView, State};
 use vecgraft_model::LogIndex;
@@ -52,7 +53,11 @@ pub(crate) async fn discard_local_data(
     block_in_place(|| {
         if let Some(checkpoints) = &*context.checkpoints.lock() {
             if let Some(name) = abandoned_name {
-                let directory = checkpoints.keep_abandoned_history(&context.log, &name)?;
+                let cluster_name = context.config.transport.get_cluster_name().map(Into::into);
+                let directory =
+                    checkpoints.keep_abandoned_history(&context.log, &name, |path| {
+                        mark_backup(path, None, cluster_name)
+                    })?;
                 tracing::warn!(
                     ?directory,
                     "kept the data that the primary's history may lack"

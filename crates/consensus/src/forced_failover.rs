@@ -20,7 +20,9 @@ use crate::peer_state::PeerState;
 use crate::runtime::generate_id;
 use crate::status::{ForceMode, ForcedHistory};
 use crate::supervisor::Supervisor;
-use crate::survey::{has_complete_copy, inspect_node, list_nodes_with_other_writes, survey_nodes};
+use crate::survey::{
+    DISCOVERY_TIME, has_complete_copy, inspect_node, list_nodes_with_other_writes, survey_nodes,
+};
 use std::io;
 use std::time::Duration;
 use tokio::sync::oneshot;
@@ -30,8 +32,6 @@ use tokio::time::{sleep, sleep_until, timeout};
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(60);
 const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const READ_BYTES: usize = 4 << 20;
-/// A node without a primary polls each of its seeds and voters twice in this time, which makes it known.
-const DISCOVERY_TIME: Duration = Duration::from_millis(250);
 
 /// Waits for the host outside the supervisor, which stays free to take part in a formation. The
 /// second attempt probes the other nodes again.

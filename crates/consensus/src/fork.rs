@@ -33,7 +33,8 @@ pub fn describe_fork(siblings: &Siblings) -> Option<String> {
     (!siblings.is_empty()).then(|| {
         format!(
             "this history and that of {} were forced independently; send FAILOVER FORCE DISCARD to \
-             the primary whose data must survive, and the other nodes keep theirs in abandoned/",
+             the node with the greatest log_rank in the history that must survive, and the nodes of \
+             the other keep their data in abandoned/",
             addresses.join(", ")
         )
     })

@@ -208,7 +208,7 @@ fn check_witnesses(own: &PeerState, peers: &[PeerState], cluster_id: u64) -> Res
 /// Says why no new cluster can include `node`, for which `PeerState::knows_cluster` holds.
 pub fn describe_member(node: &PeerState) -> String {
     format!(
-        "{} already belongs to a cluster; if that has no primary, start the voters that have its log, or restore a backup into empty directories",
+        "{} already belongs to a cluster; if that has no primary, start the voters that have its log, send FAILOVER FORCE to a node that has its data, or restore a backup into empty directories",
         node.address
     )
 }

@@ -1,7 +1,8 @@
 //! `INIT`: the first formation of a cluster, on empty directories or on backups.
 //!
-//! Invariant: every voter has answered, and none knows of a cluster. Whichever voters receive the
-//! command choose the same coordinator, whose supervisor executes concurrent commands in turn.
+//! Invariant: every voter has answered, and neither they nor another reachable node with their cluster
+//! name knows of a cluster. Whichever voters receive the command choose the same coordinator, whose
+//! supervisor executes concurrent commands in turn.
 
 use crate::context::{Command, Context, PROBE_TIMEOUT};
 use crate::error::OperatorError;
@@ -12,11 +13,12 @@ use crate::peer_state::PeerState;
 use crate::raft_clock::scale_call_timeout;
 use crate::session::TICK_INTERVAL;
 use crate::supervisor::Supervisor;
+use crate::survey::{DISCOVERY_TIME, has_complete_copy};
 use futures_util::future::join_all;
 use std::cmp::Reverse;
 use std::time::Duration;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// For voters that are still starting. It is below the 5 s after which redis-py resends a command.
 const VOTER_TIMEOUT: Duration = Duration::from_secs(4);
@@ -48,10 +50,35 @@ pub async fn initialize_cluster(context: &Context) -> Result<(), OperatorError> 
 
 /// Makes this node the coordinator.
 pub async fn request_creation(context: &Context) -> Result<(), OperatorError> {
+    wait_for_backup(context).await?;
     let (reply, receiver) = oneshot::channel();
     drop(context.commands.send(Command::CreateCluster(reply)).await);
     let reason = "the voter is shutting down";
     (receiver.await).unwrap_or_else(|_| Err(OperatorError::Refused(reason.to_owned())))
+}
+
+/// Fails if this node holds a backup that it has not loaded. A cluster on it might never serve.
+async fn wait_for_backup(context: &Context) -> Result<(), OperatorError> {
+    let (started_at, address) = (Instant::now(), &context.config.address);
+    while context.read_peer_state().await?.is_backup {
+        // In this order, a load that ends between the two reads is not taken for a failed one.
+        let is_loading = context.host.get_state().is_loading;
+        if has_complete_copy(context) {
+            break;
+        }
+        if !is_loading {
+            return Err(OperatorError::Refused(format!(
+                "the backup on {address} is incomplete or damaged, as its detail in INFO replication says; copy it again into an empty directory"
+            )));
+        }
+        if started_at.elapsed() >= VOTER_TIMEOUT {
+            return Err(OperatorError::Refused(format!(
+                "{address} is still loading its backup; send INIT again"
+            )));
+        }
+        sleep(TICK_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Returns the states of this node and of the other voters, if they may form a new cluster.
@@ -64,15 +91,19 @@ async fn wait_for_voters(context: &Context) -> Result<(PeerState, Vec<PeerState>
         }
         // A node that has probed this one as a voter of its cluster need not be in the flags.
         let mut addresses = &own.voters | &context.volatile.lock().discovered_voters;
+        // A read replica that polls this node may hold the only copy of the data.
+        addresses.extend(context.volatile.lock().known_nodes.iter().cloned());
         addresses.remove(&own.address);
         let probes = (addresses.iter())
             .map(|address| context.fetch_peer_state(address, Request::Probe(None), PROBE_TIMEOUT));
         let (mut peers, mut failures) = (Vec::new(), Vec::new());
         for (address, result) in addresses.iter().zip(join_all(probes).await) {
             let is_required = own.voters.contains(address);
+            // The handshake has compared the names.
+            let is_related = is_required || context.config.cluster_name.is_some();
             match result {
                 Ok(peer)
-                    if peer.knows_voter(&own.address) || (is_required && peer.knows_cluster()) =>
+                    if peer.knows_voter(&own.address) || (is_related && peer.knows_cluster()) =>
                 {
                     return Err(OperatorError::Refused(describe_member(&peer)));
                 }
@@ -97,6 +128,7 @@ async fn wait_for_voters(context: &Context) -> Result<(PeerState, Vec<PeerState>
 
 impl Supervisor {
     pub async fn create_cluster(&mut self) -> Result<(), OperatorError> {
+        sleep_until(self.started_at + DISCOVERY_TIME).await;
         let (own, peers) = wait_for_voters(&self.context).await?;
         check_logs(&own, &peers).map_err(OperatorError::Refused)?;
         self.context.log.load_headers().await?;

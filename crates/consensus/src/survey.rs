@@ -18,6 +18,8 @@ use vecgraft_model::NodeAddress;
 
 /// The other node may have to read its whole log, or to finish loading a checkpoint.
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node without a primary polls each of its seeds and voters twice in this time, which makes it known.
+pub const DISCOVERY_TIME: Duration = Duration::from_millis(250);
 
 pub fn has_complete_copy(context: &Context) -> bool {
     let host = context.host.get_state();

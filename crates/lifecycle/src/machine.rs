@@ -58,7 +58,7 @@ pub struct Lifecycle<Store> {
     pub(crate) accepted_nonce: Option<u64>,
     pub(crate) has_caught_up_by_stream: bool,
     own_confirmed_index: Option<LogIndex>,
-    may_replay_log: bool,
+    pub(crate) may_replay_log: bool,
     /// The store that is being dropped is loaded again from the data directory.
     pub needs_reload: bool,
     /// The checkpoint is kept until a store that does not depend on it has been verified.

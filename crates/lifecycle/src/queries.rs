@@ -66,7 +66,10 @@ impl<Store> Lifecycle<Store> {
         HostState {
             applied_index: self.progress.cursor.log_index,
             has_store: self.store.is_some() && self.progress.has_all_vectors(),
-            is_loading: matches!(self.state, State::Restoring | State::ReplayingLog),
+            is_loading: match self.state {
+                State::Dropping { .. } => self.needs_reload || self.may_replay_log,
+                state => matches!(state, State::Restoring | State::ReplayingLog),
+            },
             max_position: (self.get_local_history())
                 .map_or(self.served_position, |(_, position)| {
                     position.max(self.served_position)

@@ -169,10 +169,12 @@ impl Checkpoints {
 
     /// Keeps the checkpoint and `log` as the data directory `abandoned/NAME`, unless that exists,
     /// and returns its path. The files are shared, so both must be discarded afterwards.
+    /// `add_files` completes the directory before it gets its name.
     pub fn keep_abandoned_history(
         &self,
         log: &Log,
         name: &str,
+        add_files: impl FnOnce(&Path) -> io::Result<()>,
     ) -> Result<PathBuf, PersistenceError> {
         let needed_names = self.needed_names.lock();
         let parent = self.directory.with_file_name(ABANDONED_DIRECTORY);
@@ -197,6 +199,7 @@ impl Checkpoints {
             }
             let first_index = self.get_latest().map_or(0, |info| info.cursor.log_index);
             log.link_entries(first_index, &staging_directory.join(LOG_DIRECTORY))?;
+            add_files(&staging_directory)?;
             sync_directory(&checkpoint_directory)?;
             sync_directory(&staging_directory)?;
             fs_err::rename(&staging_directory, &directory)?;
