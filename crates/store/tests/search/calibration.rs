@@ -147,19 +147,19 @@ fn report_the_recall_of_filtered_traffic() {
     assert_eq!(fixture.get_vector_info().measured_recall, Some(1.0));
 
     // Unfiltered searches are measured and reported although they are 2% of the traffic.
-    let (queries, mut recall_sum) = (generate_queries(6000), 0.0);
+    let queries = generate_queries(6000);
     for vectors in queries.chunks(50) {
-        recall_sum += measure_recall(&fixture, &vectors[0]);
+        measure_recall(&fixture, &vectors[0]);
         for vector in &vectors[1..] {
             let request = create_knn_request(filter.clone(), vector, 10, None);
             fixture.search(&request).unwrap();
         }
     }
     fixture.commit_calibration();
-    let (actual, expected) = (
-        fixture.get_vector_info().measured_recall.unwrap(),
-        recall_sum / 120.0,
-    );
+    // The calibration can have lowered the effort, and reports the recall of the new one.
+    let actual = fixture.get_vector_info().measured_recall.unwrap();
+    let recalls = (queries.iter().step_by(50)).map(|vector| measure_recall(&fixture, vector));
+    let expected = recalls.sum::<f32>() / 120.0;
     assert!(
         expected < 0.98 && (actual - expected).abs() < 0.005,
         "measured_recall is {actual}: expected {expected}"
