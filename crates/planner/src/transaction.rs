@@ -5,10 +5,14 @@
 use crate::record_size::{MAX_BATCH_BYTES, check_record_bytes};
 use crate::{BatchPlan, PlanError, refuse_transaction};
 use bytes::Bytes;
+use vecgraft_memory::prefetch_bytes;
 use vecgraft_model::*;
-use vecgraft_state::keyspace::PREFETCH_GROUP_SIZE;
+use vecgraft_state::keyspace::{KeyHash, PREFETCH_GROUP_SIZE};
 use vecgraft_state::read::Reader;
 use vecgraft_state::slices::is_large_record;
+
+/// At each end of a document.
+const PREFETCHED_BYTES: usize = 256;
 
 impl<'a> BatchPlan<'a> {
     /// Executes a prefix of `transactions`, which ends once the batch is full or the replies reach
@@ -70,9 +74,21 @@ impl<'a> BatchPlan<'a> {
 
     pub(crate) fn prefetch_keys<'k>(&self, keys: impl Iterator<Item = &'k Bytes>) {
         let keyspace = &self.overlay.state.keyspace;
-        let locations: smallvec::SmallVec<[_; PREFETCH_GROUP_SIZE]> =
-            keys.map(|key| keyspace.layout.locate_key(key)).collect();
-        keyspace.prefetch_lookups(locations.iter().copied());
+        let lookups: smallvec::SmallVec<[_; PREFETCH_GROUP_SIZE]> =
+            keys.map(|key| (KeyHash::compute_hash(key), key)).collect();
+        keyspace.prefetch_lookups(
+            lookups
+                .iter()
+                .map(|(hash, _)| keyspace.layout.locate_hash(*hash)),
+        );
+        for document in
+            (lookups.iter()).filter_map(|(hash, key)| keyspace.find_document(*hash, key))
+        {
+            // Decoding reads the names of the fields, which lie before and after a long value.
+            let chunks = document.get_bytes().chunks(PREFETCHED_BYTES).take(1);
+            (chunks.chain(document.get_bytes().rchunks(PREFETCHED_BYTES).take(1)))
+                .for_each(|chunk| prefetch_bytes(chunk.as_ptr(), chunk.len()));
+        }
     }
 
     /// Fails with the first resource limit that a command reaches.

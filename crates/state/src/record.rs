@@ -16,6 +16,7 @@
 //! document also overwrites the labels of all its nodes; a released node's label is cleared.
 //! The hash of a record covers `parent_hash`, so it identifies the whole history.
 
+mod output;
 mod patch;
 
 pub use patch::{DocumentPatch, MAX_PATCHED_DOCUMENT_BYTES};
@@ -23,6 +24,7 @@ pub use patch::{DocumentPatch, MAX_PATCHED_DOCUMENT_BYTES};
 use crate::catalog::Catalog;
 use crate::document::Document;
 use crate::varint::*;
+use output::RecordOutput;
 use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_model::{Cursor, Digests, LogIndex, NodeId, Position, TableId};
@@ -109,13 +111,15 @@ pub fn compute_record_hash(bytes: &[u8]) -> u64 {
 
 impl<'a> Record<'a> {
     pub fn encode_record(&self) -> Vec<u8> {
-        let mut output = Vec::with_capacity(self.estimate_byte_count());
+        let mut output = RecordOutput::new(self.estimate_byte_count());
         let flags = (u8::from(self.clears_keyspace) * CLEARS_KEYSPACE)
             | (u8::from(self.epoch_links_digest.is_some()) * BEGINS_GRAPH_EPOCH)
             | (u8::from(self.catalog.is_some()) * HAS_CATALOG)
             | (u8::from(!self.has_client_write) * LACKS_CLIENT_WRITE)
             | (u8::from(!self.patches.is_empty()) * HAS_PATCHES);
-        output.extend([FORMAT_VERSION, flags, self.sweep_percent]);
+        output
+            .bytes
+            .extend([FORMAT_VERSION, flags, self.sweep_percent]);
         let Digests {
             documents,
             vectors,
@@ -123,45 +127,48 @@ impl<'a> Record<'a> {
         } = self.digests;
         let words = [self.parent_hash, self.position.0, documents, vectors, links];
         for word in words.into_iter().chain(self.epoch_links_digest) {
-            output.extend(word.to_le_bytes());
+            output.bytes.extend(word.to_le_bytes());
         }
         if let Some(catalog) = &self.catalog {
-            push_string(&mut output, &catalog.encode_catalog());
+            push_string(&mut output.bytes, &catalog.encode_catalog());
         }
-        push_varint(&mut output, self.changes.len() as u64);
+        push_varint(&mut output.bytes, self.changes.len() as u64);
         for change in &self.changes {
             let is_delete = u64::from(change.get_document().is_none());
             push_varint(
-                &mut output,
+                &mut output.bytes,
                 (change.get_bytes().len() as u64) << 1 | is_delete,
             );
-            output.extend_from_slice(change.get_bytes());
+            output.push_part(change.get_bytes());
         }
         if !self.patches.is_empty() {
-            push_varint(&mut output, self.patches.len() as u64);
-            (self.patches.iter()).for_each(|patch| push_string(&mut output, patch.get_bytes()));
+            push_varint(&mut output.bytes, self.patches.len() as u64);
+            (self.patches.iter()).for_each(|patch| output.push_string(patch.get_bytes()));
         }
-        push_varint(&mut output, self.table_changes.len() as u64);
+        push_varint(&mut output.bytes, self.table_changes.len() as u64);
         for change in &self.table_changes {
-            push_varint(&mut output, change.table_id.0.into());
-            push_varint(&mut output, change.slot_count.into());
+            push_varint(&mut output.bytes, change.table_id.0.into());
+            push_varint(&mut output.bytes, change.slot_count.into());
             push_node_ids(
-                &mut output,
+                &mut output.bytes,
                 change.inserts.iter().map(|(node_id, _)| *node_id),
             );
-            push_varint(&mut output, change.count_vector_bytes() as u64);
+            push_varint(&mut output.bytes, change.count_vector_bytes() as u64);
             for (_, vector) in &change.inserts {
-                output.extend_from_slice(vector);
+                output.push_part(vector);
             }
-            push_node_ids(&mut output, change.releases.iter().copied());
-            push_string(&mut output, change.graph_delta);
+            push_node_ids(&mut output.bytes, change.releases.iter().copied());
+            output.push_string(change.graph_delta);
             let bounds = change
                 .cleared_slots
                 .iter()
                 .flat_map(|slots| [slots.start, slots.end]);
-            push_node_ids(&mut output, Vec::from_iter(bounds.map(NodeId)).into_iter());
+            push_node_ids(
+                &mut output.bytes,
+                Vec::from_iter(bounds.map(NodeId)).into_iter(),
+            );
         }
-        output
+        output.join_parts()
     }
 
     /// Fails if a later release has written the encoded record, which is then intact.

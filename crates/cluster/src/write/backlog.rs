@@ -1,8 +1,7 @@
 //! The queued writes, how far their neighbor search has come, and which of them form the next batch.
 //!
-//! Invariant: a write whose search has started is in the next batch or in the one after it, so its
-//! hints miss the inserts of at most two batches. A batch becomes several records if the planner
-//! defers a part of it.
+//! Invariant: writes leave in the order of their submission. Only those of the next full batch are
+//! searched, because a plan must compare each hint with all inserts since its search.
 
 use super::queue::ReplySender;
 use std::collections::VecDeque;
@@ -10,10 +9,10 @@ use std::mem::take;
 use vecgraft_model::{CommandError, DataCommand, Transaction};
 use vecgraft_store::{Maintenance, NeighborHints};
 
-pub(super) const MAX_BATCH_TRANSACTION_COUNT: usize = 4096;
-const MAX_BATCH_BYTES: usize = 8 << 20;
+pub(super) const MAX_BATCH_TRANSACTION_COUNT: usize = 1024;
+const MAX_BATCH_BYTES: usize = 4 << 20;
 /// The backlog holds this many full batches, so the planner never waits for clients.
-pub(super) const QUEUED_BATCH_COUNT: usize = 2;
+pub(super) const QUEUED_BATCH_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Batch {
@@ -22,7 +21,6 @@ pub(super) struct Batch {
     pub reply_senders: Vec<ReplySender>,
     pub maintenance: Vec<Maintenance>,
     pub hints: NeighborHints,
-    pub is_full: bool,
 }
 
 impl Batch {
@@ -38,7 +36,6 @@ impl Batch {
         Self {
             transactions: self.transactions.split_off(index),
             reply_senders: self.reply_senders.split_off(index),
-            is_full: self.is_full,
             ..Self::default()
         }
     }
@@ -60,11 +57,12 @@ impl Batch {
 }
 
 struct QueuedWrite {
+    /// Empty while it is being searched.
     transaction: Transaction,
     reply_sender: ReplySender,
     /// Approximate.
     byte_count: usize,
-    /// Set when its search has finished.
+    /// `None` while it needs a search.
     hints: Option<NeighborHints>,
 }
 
@@ -94,11 +92,11 @@ pub(super) struct Backlog {
     byte_count: usize,
     /// The number of writes that have left, which is the sequence number of the oldest.
     first_sequence: u64,
-    /// The oldest writes whose search has started, and the number of oldest whose search has finished.
-    started_size: Size,
-    searched_count: usize,
-    /// The number of oldest writes whose search had started when the last batch was taken.
-    overdue_count: usize,
+    /// The sequence numbers of the writes whose search has not started.
+    unstarted_sequences: VecDeque<u64>,
+    running_search_count: usize,
+    /// The number of oldest writes that need no search.
+    ready_count: usize,
 }
 
 impl Backlog {
@@ -123,61 +121,75 @@ impl Backlog {
         transaction: Transaction,
         byte_count: usize,
         reply_sender: ReplySender,
+        needs_search: bool,
     ) {
+        let sequence = self.first_sequence + self.writes.len() as u64;
+        self.unstarted_sequences
+            .extend(needs_search.then_some(sequence));
         self.byte_count += byte_count;
         self.writes.push_back(QueuedWrite {
             transaction,
             reply_sender,
             byte_count,
-            hints: None,
+            hints: (!needs_search).then(NeighborHints::default),
         });
+        self.count_ready_writes();
     }
 
-    /// Returns an upper bound of the number of writes whose search may start now.
-    pub fn count_searchable_writes(&self) -> usize {
-        match self.started_size.fills_batches(1) {
-            true => 0,
-            false => self.writes.len() - self.started_size.write_count,
+    fn count_ready_writes(&mut self) {
+        while (self.writes.get(self.ready_count)).is_some_and(|write| write.hints.is_some()) {
+            self.ready_count += 1;
         }
     }
 
-    pub fn has_started_search(&self) -> bool {
-        self.started_size.write_count > 0
+    pub fn count_unfinished_searches(&self) -> usize {
+        self.unstarted_sequences.len() + self.running_search_count
     }
 
-    /// Returns the sequence number and the transaction of the next write to search.
+    /// Returns the number of writes whose search may start now.
+    pub fn count_searchable_writes(&self) -> usize {
+        let end_sequence = self.first_sequence + MAX_BATCH_TRANSACTION_COUNT as u64;
+        (self.unstarted_sequences).partition_point(|&sequence| sequence < end_sequence)
+    }
+
+    /// Returns the sequence number and the transaction of the next write to search. Pass both to
+    /// `finish_search`.
     pub fn start_search(&mut self) -> Option<(u64, Transaction)> {
-        let index = self.started_size.write_count;
-        let write = (self.writes.get(index)).filter(|_| self.count_searchable_writes() > 0)?;
-        self.started_size.add_write(write);
-        Some((
-            self.first_sequence + index as u64,
-            write.transaction.clone(),
-        ))
+        let sequence = self.unstarted_sequences.pop_front()?;
+        self.running_search_count += 1;
+        let write = &mut self.writes[(sequence - self.first_sequence) as usize];
+        Some((sequence, take(&mut write.transaction)))
     }
 
-    pub fn finish_search(&mut self, sequence: u64, hints: NeighborHints) {
-        self.writes[(sequence - self.first_sequence) as usize].hints = Some(hints);
-        while (self.writes.get(self.searched_count)).is_some_and(|write| write.hints.is_some()) {
-            self.searched_count += 1;
+    pub fn finish_search(&mut self, sequence: u64, transaction: Transaction, hints: NeighborHints) {
+        let write = &mut self.writes[(sequence - self.first_sequence) as usize];
+        (write.transaction, write.hints) = (transaction, Some(hints));
+        self.running_search_count -= 1;
+        self.count_ready_writes();
+    }
+
+    /// Returns the number of oldest writes that may leave, if the plan may search `max_search_count`
+    /// of them itself.
+    fn count_available_writes(&self, max_search_count: usize) -> usize {
+        match self.running_search_count == 0 && self.unstarted_sequences.len() <= max_search_count {
+            true => self.writes.len(),
+            false => self.ready_count,
         }
     }
 
     /// Returns false while the next batch must wait for a search.
-    pub fn is_batch_ready(&self) -> bool {
-        !self.has_started_search() || self.searched_count >= self.overdue_count.max(1)
+    pub fn is_batch_ready(&self, max_search_count: usize) -> bool {
+        self.writes.is_empty() || self.count_available_writes(max_search_count) > 0
     }
 
-    /// Returns the writes whose search has finished, or the oldest ones if no search has started.
-    /// Requires `is_batch_ready`.
-    pub fn take_batch(&mut self) -> Batch {
+    pub fn take_batch(&mut self, max_search_count: usize) -> Batch {
+        let max_count =
+            (self.count_available_writes(max_search_count)).min(MAX_BATCH_TRANSACTION_COUNT);
         let mut batch = Batch {
+            transactions: Vec::with_capacity(max_count),
+            reply_senders: Vec::with_capacity(max_count),
             maintenance: take(&mut self.maintenance),
-            ..Batch::default()
-        };
-        let max_count = match self.has_started_search() {
-            true => take(&mut self.searched_count),
-            false => usize::MAX,
+            hints: NeighborHints::default(),
         };
         let mut size = Size::default();
         while !size.fills_batches(1)
@@ -187,16 +199,15 @@ impl Backlog {
             size.add_write(&write);
             batch.transactions.push(write.transaction);
             batch.reply_senders.push(write.reply_sender);
-            batch.hints.append_hints(write.hints.unwrap_or_default());
+            match write.hints {
+                Some(hints) => batch.hints.append_hints(hints),
+                None => _ = self.unstarted_sequences.pop_front(),
+            }
         }
-        batch.is_full = size.fills_batches(1);
         self.byte_count -= size.byte_count;
         self.first_sequence += size.write_count as u64;
-        if self.has_started_search() {
-            self.started_size.write_count -= size.write_count;
-            self.started_size.byte_count -= size.byte_count;
-        }
-        self.overdue_count = self.started_size.write_count;
+        self.ready_count = self.ready_count.saturating_sub(size.write_count);
+        self.count_ready_writes();
         batch
     }
 }
@@ -217,40 +228,50 @@ pub(super) mod tests {
         for index in 0..2 * QUEUED_BATCH_COUNT {
             assert!(!backlog.is_full());
             let reply_sender = tokio::sync::oneshot::channel().0;
-            backlog.push_write(create_delete(index), MAX_BATCH_BYTES / 2, reply_sender);
+            backlog.push_write(
+                create_delete(index),
+                MAX_BATCH_BYTES / 2,
+                reply_sender,
+                false,
+            );
         }
         assert!(backlog.is_full());
-        assert_eq!(backlog.take_batch().transactions.len(), 2);
+        assert_eq!(backlog.take_batch(0).transactions.len(), 2);
     }
 
     #[test]
-    fn take_writes_in_order_and_at_most_two_batches_after_their_search_started() {
+    fn take_writes_in_order_once_their_searches_have_finished() {
         let mut backlog = Backlog::default();
-        let writes: Vec<_> = (0..MAX_BATCH_TRANSACTION_COUNT + 40)
-            .map(create_delete)
-            .collect();
-        for transaction in &writes {
-            backlog.push_write(transaction.clone(), 1, tokio::sync::oneshot::channel().0);
+        let writes = Vec::from_iter((0..MAX_BATCH_TRANSACTION_COUNT + 40).map(create_delete));
+        for (index, transaction) in writes.iter().enumerate() {
+            backlog.push_write(
+                transaction.clone(),
+                1,
+                tokio::sync::oneshot::channel().0,
+                index % 2 == 0,
+            );
         }
-        for sequence in 0..5 {
+        assert_eq!(
+            backlog.count_searchable_writes(),
+            MAX_BATCH_TRANSACTION_COUNT / 2
+        );
+        for sequence in [0, 2, 4] {
             let expected = (sequence, writes[sequence as usize].clone());
             assert_eq!(backlog.start_search(), Some(expected));
         }
-        for (sequence, is_ready) in [(1, false), (3, false), (0, true)] {
-            backlog.finish_search(sequence, NeighborHints::default());
-            assert_eq!(backlog.is_batch_ready(), is_ready);
+        for (sequence, expected_indexes) in [(2, 0..0), (0, 0..4), (4, 4..6)] {
+            assert!(!backlog.is_batch_ready(usize::MAX));
+            backlog.finish_search(
+                sequence,
+                writes[sequence as usize].clone(),
+                NeighborHints::default(),
+            );
+            assert_eq!(backlog.take_batch(1).transactions, writes[expected_indexes]);
         }
-        assert_eq!(backlog.take_batch().transactions, writes[..2]);
-        for (sequence, is_ready) in [(2, false), (4, true)] {
-            backlog.finish_search(sequence, NeighborHints::default());
-            assert_eq!(backlog.is_batch_ready(), is_ready);
+        assert!(!backlog.is_batch_ready(1));
+        for expected in writes[6..].chunks(MAX_BATCH_TRANSACTION_COUNT) {
+            assert_eq!(backlog.take_batch(usize::MAX).transactions, expected);
         }
-        while let Some((sequence, _)) = backlog.start_search() {
-            backlog.finish_search(sequence, NeighborHints::default());
-        }
-        let end = 2 + MAX_BATCH_TRANSACTION_COUNT;
-        assert_eq!(backlog.take_batch().transactions, writes[2..end]);
-        assert!(backlog.is_batch_ready());
-        assert_eq!(backlog.take_batch().transactions, writes[end..]);
+        assert_eq!(backlog.count_unfinished_searches(), 0);
     }
 }

@@ -18,7 +18,7 @@ pub(crate) fn run_lookahead(context: Arc<Context>) {
         (context.writes).search_ahead(IDLE_INTERVAL, |transaction, queued_write_count| {
             let store = context.local.get_serving_store();
             store.map_or_else(Default::default, |store| {
-                finder.find_hints(&store, &transaction, queued_write_count)
+                finder.find_hints(&store, transaction, queued_write_count)
             })
         });
     }

@@ -14,6 +14,7 @@ use crate::status::describe_missing_quorum;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc::UnboundedSender;
 use vecgraft_consensus::{Origin, ProposeError, Role};
@@ -47,7 +48,7 @@ pub(crate) fn run_pipeline(context: &Arc<Context>, proposals: &ProposalSender) {
                 refuse_queued_writes(context);
             }
         } else {
-            let batch = context.writes.take_batch(IDLE_INTERVAL);
+            let batch = context.writes.take_batch(IDLE_INTERVAL, usize::MAX);
             match !was_leader && context.is_leader() && !batch.transactions.is_empty() {
                 // These writes were queued for the new leadership, like those behind them.
                 true => context.writes.defer_batch(batch),
@@ -61,7 +62,7 @@ pub(crate) fn run_pipeline(context: &Arc<Context>, proposals: &ProposalSender) {
 /// This node may lead again already, and these writes must not follow another primary's.
 fn refuse_queued_writes(context: &Context) {
     loop {
-        let batch = context.writes.take_batch(Duration::ZERO);
+        let batch = context.writes.take_batch(Duration::ZERO, usize::MAX);
         if batch.transactions.is_empty() {
             return;
         }
@@ -179,7 +180,9 @@ impl<'a> Pipeline<'a> {
                 false => IDLE_INTERVAL,
             };
         }
-        let mut batch = context.writes.take_batch(timeout);
+        let mut batch = context
+            .writes
+            .take_batch(timeout, self.window.is_empty().into());
         self.window.collect_batches(Duration::ZERO);
         if self.window.has_failed {
             return context.writes.defer_batch(batch);
@@ -202,6 +205,7 @@ impl<'a> Pipeline<'a> {
             || self.report_time.elapsed() > REPORT_INTERVAL
         {
             self.report_limit(&admission);
+            self.publish_min_vector_bytes();
         }
         if !matches!(admission, Admission::Nothing(_))
             && let Err(error) = context.get_consensus().check_write_quorum()
@@ -229,6 +233,14 @@ impl<'a> Pipeline<'a> {
         if !batch.transactions.is_empty() || !batch.maintenance.is_empty() || has_pending_work {
             self.propose_batch(batch);
         }
+    }
+
+    fn publish_min_vector_bytes(&self) {
+        let catalog = self.store.state.read().catalog.clone();
+        let byte_counts =
+            (catalog.tables.iter()).map(|table| table.options.format.get_byte_count());
+        (self.context.writes.min_vector_bytes)
+            .store(byte_counts.fold(usize::MAX, usize::min), Relaxed);
     }
 
     /// Publishes why data cannot be added, for the node's status.
@@ -287,9 +299,6 @@ impl<'a> Pipeline<'a> {
             true => None,
         };
         let hints = std::mem::take(&mut planner.hints);
-        if batch.is_full {
-            context.writes.resume_lookahead();
-        }
         let Some(planned) = planned else {
             context.writes.defer_batch(Batch { hints, ..batch });
             self.window.wait_for_batch(Duration::MAX);

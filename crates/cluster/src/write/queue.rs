@@ -7,11 +7,11 @@ use super::backlog::{Backlog, Batch};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::sync::{Notify, oneshot};
-use vecgraft_model::{CommandError, LogIndex, Transaction, TransactionResult};
+use vecgraft_model::{CommandError, LogIndex, Transaction, TransactionResult, WriteCommand};
 use vecgraft_store::{Maintenance, NeighborHints, ReplyCharge};
 
 /// Another lookahead thread is woken when each awake one has more writes than this waiting.
@@ -64,11 +64,8 @@ struct Pending {
     backlog: Backlog,
     /// The rest of the last batch. It precedes the backlog.
     deferred_batch: Option<Batch>,
-    /// Whether the pipeline is in `take_batch`.
-    is_taking_batch: bool,
-    /// Set while a full batch is planned. The pipeline is then the slower stage, and its parallel
-    /// steps get all cores; the searches fill its commit and apply.
-    is_lookahead_paused: bool,
+    /// The argument of the running `take_batch`, or 0.
+    max_search_count: usize,
     /// The lookahead threads that are searching or have been notified.
     awake_thread_count: usize,
 }
@@ -76,12 +73,14 @@ struct Pending {
 impl Pending {
     /// A write that the pipeline is about to take is not searched ahead, which saves two handoffs.
     fn count_searchable_writes(&self) -> usize {
-        match self.is_lookahead_paused
-            || (self.is_taking_batch && !self.backlog.has_started_search())
-        {
+        match self.backlog.count_unfinished_searches() <= self.max_search_count {
             true => 0,
             false => self.backlog.count_searchable_writes(),
         }
+    }
+
+    fn is_batch_ready(&self) -> bool {
+        self.backlog.is_batch_ready(self.max_search_count)
     }
 
     fn lacks_lookahead_thread(&self) -> bool {
@@ -97,6 +96,8 @@ pub(crate) struct WriteQueue {
     capacity_freed: Notify,
     is_full: AtomicBool,
     is_accepting: AtomicBool,
+    /// A write without a value of this size needs no search.
+    pub(super) min_vector_bytes: AtomicUsize,
     last_skipped_index: AtomicU64,
     /// Each batch shares it from its plan until its replies. Holding it exclusively pauses all writes.
     pub batch_lock: Arc<tokio::sync::RwLock<()>>,
@@ -132,10 +133,17 @@ impl WriteQueue {
 
     pub fn push_transaction(&self, transaction: Transaction, byte_count: usize) -> PendingWrite {
         let (sender, receiver) = oneshot::channel();
+        let min_bytes = self.min_vector_bytes.load(Ordering::Relaxed);
+        let needs_search = transaction.iter().any(|command| {
+            matches!(command.get_unversioned_write(), Some(WriteCommand::HashSet { fields, .. })
+                if fields.iter().any(|(_, value)| value.len() >= min_bytes))
+        });
         let mut pending = self.pending.lock();
-        pending.backlog.push_write(transaction, byte_count, sender);
+        pending
+            .backlog
+            .push_write(transaction, byte_count, sender, needs_search);
         self.publish_backlog(&mut pending);
-        if pending.backlog.is_batch_ready() {
+        if pending.is_batch_ready() {
             self.work_added.notify_one();
         }
         PendingWrite(receiver, None, None)
@@ -146,19 +154,20 @@ impl WriteQueue {
         self.work_added.notify_one();
     }
 
-    /// Returns the oldest writes, or an empty batch if none arrives within `timeout`.
-    pub(super) fn take_batch(&self, timeout: Duration) -> Batch {
+    /// Returns the oldest writes, or an empty batch if none arrives within `timeout`. Up to
+    /// `max_search_count` of them may lack their hints.
+    pub(super) fn take_batch(&self, timeout: Duration, max_search_count: usize) -> Batch {
         let mut pending = self.pending.lock();
         if let Some(batch) = pending.deferred_batch.take() {
             return batch;
         }
-        pending.is_taking_batch = true;
+        pending.max_search_count = max_search_count;
         if pending.backlog.is_empty() && !timeout.is_zero() {
             self.work_added.wait_for(&mut pending, timeout);
         }
-        (self.work_added).wait_while(&mut pending, |pending| !pending.backlog.is_batch_ready());
-        let batch = pending.backlog.take_batch();
-        (pending.is_taking_batch, pending.is_lookahead_paused) = (false, batch.is_full);
+        (self.work_added).wait_while(&mut pending, |pending| !pending.is_batch_ready());
+        let batch = pending.backlog.take_batch(max_search_count);
+        pending.max_search_count = 0;
         self.publish_backlog(&mut pending);
         batch
     }
@@ -168,19 +177,12 @@ impl WriteQueue {
         self.pending.lock().deferred_batch = Some(batch);
     }
 
-    /// Call it when a full batch has been planned.
-    pub(super) fn resume_lookahead(&self) {
-        let mut pending = self.pending.lock();
-        pending.is_lookahead_paused = false;
-        self.publish_backlog(&mut pending);
-    }
-
     /// Waits up to `timeout` for a write that needs a search, then calls `search` for one write after
     /// another, with the number of queued writes, until none is left. Several threads may call it.
     pub(super) fn search_ahead(
         &self,
         timeout: Duration,
-        mut search: impl FnMut(Transaction, usize) -> NeighborHints,
+        mut search: impl FnMut(&Transaction, usize) -> NeighborHints,
     ) {
         let mut pending = self.pending.lock();
         let is_notified = !pending.lacks_lookahead_thread()
@@ -190,9 +192,9 @@ impl WriteQueue {
             && let Some((sequence, transaction)) = pending.backlog.start_search()
         {
             let write_count = pending.backlog.count_writes();
-            let hints = MutexGuard::unlocked(&mut pending, || search(transaction, write_count));
-            pending.backlog.finish_search(sequence, hints);
-            if pending.backlog.is_batch_ready() {
+            let hints = MutexGuard::unlocked(&mut pending, || search(&transaction, write_count));
+            pending.backlog.finish_search(sequence, transaction, hints);
+            if pending.is_batch_ready() {
                 self.work_added.notify_one();
             }
         }
@@ -230,7 +232,7 @@ mod tests {
         let expected: Vec<_> = (0..MAX_BATCH_TRANSACTION_COUNT)
             .map(create_delete)
             .collect();
-        assert_eq!(queue.take_batch(Duration::ZERO).transactions, expected);
+        assert_eq!(queue.take_batch(Duration::ZERO, 0).transactions, expected);
         assert!(waiter.now_or_never().is_some());
     }
 }
