@@ -2,7 +2,7 @@
 //!
 //! Invariant: a delta is decoded and checked in full before anything is written.
 
-use crate::code_digests::{CodeDigests, hash_code, hash_new_code};
+use crate::code_digests::{CodeDigests, hash_code};
 use crate::codes::CodeTable;
 use crate::delta::{CodeChange, Delta, MIN_PARALLEL_EDIT_COUNT, Preamble};
 use crate::graph::View;
@@ -12,7 +12,6 @@ use crate::{Graph, GraphError, HistoryBytes, VectorSource};
 use rayon::prelude::*;
 use std::ops::Range;
 use std::sync::Arc;
-use vecgraft_model::NodeId;
 
 /// The narrower a partition's range of slots, the more of its edits share a TLB entry.
 const MAX_PARTITION_COUNT: usize = 512;
@@ -92,7 +91,7 @@ impl Graph {
     ) -> Result<(), GraphError> {
         let delta = Delta::merge_deltas(self.decode_deltas(deltas)?)?;
         let (expected, old_view) = (delta.digest, self.view.load_full());
-        self.discard_outdated_audits(expected);
+        self.discard_outdated_jobs(expected);
         let code_digests = (delta.get_code_digests())
             .map(|expected| (expected, self.count_state_edits(&delta, &old_view)));
         self.apply_decoded(std::slice::from_ref(&delta), vectors, history_bytes)?;
@@ -127,73 +126,6 @@ impl Graph {
             }
         }
         digests
-    }
-
-    /// Fails if [`Self::apply`] would after `set_code` for each of `inserts`, and otherwise returns
-    /// the digest after `delta`.
-    pub fn check_delta(
-        &self,
-        delta: &[u8],
-        inserts: &[(NodeId, &[u8])],
-    ) -> Result<u64, GraphError> {
-        let delta = Delta::decode_bytes(delta, self.config.row_width)?;
-        let mut view = View::clone(&self.view.load());
-        self.check_code_change(&delta, &view, inserts)?;
-        delta.preamble.update_view(&mut view, &self.config)?;
-        let is_same_row = |left: &Edit, right: &Edit| left.node == right.node;
-        let compute_change = |edits| self.compute_row_digest_change(edits);
-        let digest_change = if delta.edits.len() < MIN_PARALLEL_EDIT_COUNT {
-            let changes = delta.edits.chunk_by(is_same_row).map(compute_change);
-            changes.fold(0, u64::wrapping_add)
-        } else {
-            let changes = delta.edits.par_chunk_by(is_same_row).map(compute_change);
-            changes.reduce(|| 0, u64::wrapping_add)
-        };
-        let actual = (self.rows.get_digest())
-            .wrapping_add(digest_change)
-            .wrapping_add(view.compute_digest());
-        match delta.digest {
-            expected if expected == actual => Ok(actual),
-            expected => Err(GraphError::Diverged { expected, actual }),
-        }
-    }
-
-    fn check_code_change(
-        &self,
-        delta: &Delta,
-        view: &View,
-        inserts: &[(NodeId, &[u8])],
-    ) -> Result<(), GraphError> {
-        let recoded_bytes = RecodeStep::find(delta, view)?.and_then(|step| step.bytes);
-        let Some(expected) = delta.get_code_digests() else {
-            return Ok(());
-        };
-        let released_nodes: Vec<u32> = (delta.edits.iter())
-            .filter(|edit| edit.column == STATE_COLUMN && edit.value == u32::from(FREE))
-            .map(|edit| edit.node)
-            .collect();
-        let actual = self.preview_code_digests(
-            view,
-            &delta.preamble,
-            recoded_bytes.unwrap_or_default(),
-            &released_nodes,
-            inserts,
-            |codes, index| hash_new_code(codes, inserts[index].0, inserts[index].1),
-        );
-        actual.compare_digests(expected)
-    }
-
-    fn compute_row_digest_change(&self, edits: &[Edit]) -> u64 {
-        let effective_edits = match edits {
-            // Freeing a slot clears its row, whatever the earlier edits wrote.
-            [.., last] if last.column == STATE_COLUMN && last.value == u32::from(FREE) => {
-                std::slice::from_ref(last)
-            }
-            _ => edits,
-        };
-        (effective_edits.iter())
-            .map(|&edit| self.rows.compute_digest_change(edit))
-            .fold(0, u64::wrapping_add)
     }
 
     /// Applies consecutive deltas in parallel to a copy that may be torn, without comparing digests.

@@ -10,7 +10,7 @@ use crate::codes::CodeTable;
 use crate::delta::{Preamble, QuantizerChange};
 use crate::graph::View;
 use crate::rows::FREE;
-use crate::{Graph, GraphError};
+use crate::{Graph, GraphError, PlannedGraph};
 use hashbrown::HashMap;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,10 @@ pub(crate) struct CodeDigests {
 #[inline]
 pub(crate) fn hash_code(node: u32, code: &[CodeLine]) -> u64 {
     hash_lines(node, code.iter().map(CodeLine::load_bytes))
+}
+
+pub(crate) fn hash_code_bytes(node: u32, code: &[u8]) -> u64 {
+    hash_lines(node, code.as_chunks().0.iter().copied())
 }
 
 #[inline]
@@ -116,59 +120,6 @@ impl Graph {
         digests
     }
 
-    /// Returns the digests after a delta that follows `view`, without applying it.
-    /// `hash_insert(codes, index)` returns the result of [`hash_new_code`] for `inserts[index]`.
-    pub(crate) fn preview_code_digests(
-        &self,
-        view: &View,
-        preamble: &Preamble,
-        recoded_bytes: &[u8],
-        released_nodes: &[u32],
-        inserts: &[(NodeId, &[u8])],
-        hash_insert: impl Fn(&CodeTable, usize) -> u64 + Sync,
-    ) -> CodeDigests {
-        let is_used = |node| self.rows.get_state(node) != FREE;
-        let inserted_nodes = inserts.iter().map(|(node, _)| node.0);
-        let mut digests = self.get_code_digests();
-        for node in (released_nodes.iter().copied().chain(inserted_nodes.clone()))
-            .filter(|&node| is_used(node))
-        {
-            digests.count_slot(view, node, false, |codes| {
-                hash_code(node, codes.get_code(node))
-            });
-        }
-        let count_insert = |mut digests: CodeDigests, (index, (node, _)): (usize, &(NodeId, _))| {
-            digests.count_slot(view, node.0, true, |codes| hash_insert(codes, index));
-            digests
-        };
-        let insert_digests = (inserts
-            .par_iter()
-            .enumerate()
-            .with_min_len(TASK_INSERT_COUNT))
-        .fold(CodeDigests::default, count_insert)
-        .reduce(CodeDigests::default, CodeDigests::add_digests);
-        let recoded_digest =
-            view.find_recoded_slots(&preamble.header)
-                .map_or(0, |(codes, slots)| {
-                    let new_uses: HashMap<u32, bool> =
-                        (released_nodes.iter().map(|&node| (node, false)))
-                            .chain(inserted_nodes.map(|node| (node, true)))
-                            .filter(|(node, _)| slots.contains(node))
-                            .collect();
-                    (slots.zip(recoded_bytes.chunks(codes.get_code_bytes())))
-                        .filter(|(node, _)| {
-                            new_uses
-                                .get(node)
-                                .copied()
-                                .unwrap_or_else(|| is_used(*node))
-                        })
-                        .map(|(node, code)| hash_lines(node, code.as_chunks().0.iter().copied()))
-                        .fold(0, u64::wrapping_add)
-                });
-        (digests.add_digests(insert_digests))
-            .finish_delta(recoded_digest, preamble.quantizer_change.as_ref())
-    }
-
     /// Reads every code, in parallel.
     pub(crate) fn compute_code_digests(&self) -> CodeDigests {
         let view = self.view.load_full();
@@ -203,5 +154,59 @@ impl Graph {
             Some(expected) => self.compute_code_digests().compare_digests(expected),
             None => Ok(()),
         }
+    }
+}
+
+impl PlannedGraph<'_> {
+    /// Returns the digests after a delta that follows, without applying it.
+    /// `hash_insert(codes, index)` returns the result of [`hash_new_code`] for `inserts[index]`.
+    pub(crate) fn preview_code_digests(
+        &self,
+        preamble: &Preamble,
+        recoded_bytes: &[u8],
+        released_nodes: &[u32],
+        inserts: &[(NodeId, &[u8])],
+        hash_insert: impl Fn(&CodeTable, usize) -> u64 + Sync,
+    ) -> CodeDigests {
+        let (view, is_used) = (&*self.view, |node| self.get_state_byte(node) != FREE);
+        let inserted_nodes = inserts.iter().map(|(node, _)| node.0);
+        let mut digests = self.get_code_digests();
+        for node in (released_nodes.iter().copied().chain(inserted_nodes.clone()))
+            .filter(|&node| is_used(node))
+        {
+            digests.count_slot(view, node, false, |codes| {
+                self.hash_stored_code(codes, node)
+            });
+        }
+        let count_insert = |mut digests: CodeDigests, (index, (node, _)): (usize, &(NodeId, _))| {
+            digests.count_slot(view, node.0, true, |codes| hash_insert(codes, index));
+            digests
+        };
+        let insert_digests = (inserts
+            .par_iter()
+            .enumerate()
+            .with_min_len(TASK_INSERT_COUNT))
+        .fold(CodeDigests::default, count_insert)
+        .reduce(CodeDigests::default, CodeDigests::add_digests);
+        let recoded_digest =
+            view.find_recoded_slots(&preamble.header)
+                .map_or(0, |(codes, slots)| {
+                    let new_uses: HashMap<u32, bool> =
+                        (released_nodes.iter().map(|&node| (node, false)))
+                            .chain(inserted_nodes.map(|node| (node, true)))
+                            .filter(|(node, _)| slots.contains(node))
+                            .collect();
+                    (slots.zip(recoded_bytes.chunks(codes.get_code_bytes())))
+                        .filter(|(node, _)| {
+                            new_uses
+                                .get(node)
+                                .copied()
+                                .unwrap_or_else(|| is_used(*node))
+                        })
+                        .map(|(node, code)| hash_code_bytes(node, code))
+                        .fold(0, u64::wrapping_add)
+                });
+        (digests.add_digests(insert_digests))
+            .finish_delta(recoded_digest, preamble.quantizer_change.as_ref())
     }
 }

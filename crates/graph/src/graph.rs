@@ -5,22 +5,20 @@ use crate::codes::CodeTable;
 use crate::config::Config;
 use crate::header::{Header, hash_value};
 use crate::norm_bands::{NormBands, read_norms};
-use crate::plan::AuditQueue;
-use crate::rows::{FREE, LIVE, Rows};
+use crate::plan::BackgroundWork;
+use crate::rows::{FREE, Rows};
 use crate::{GraphVersion, SlotCounts, SlotState, VectorSource};
 use arc_swap::ArcSwap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock};
 use vecgraft_model::{NodeId, VectorOptions};
 
-/// One slot in this many may stay free, which bounds the mean scan for a free slot.
-const MAX_MEAN_FREE_GAP: u32 = 256;
 /// The entry points that are a uniform sample.
 pub(crate) const SAMPLED_POINT_COUNT: usize = 256;
 
-/// All methods take `&self`. Searches, hints, `prepare_repairs` and `export_rows` may run at any
+/// All methods take `&self`. Searches, hints, background jobs and `export_rows` may run at any
 /// time; the caller serializes `plan`, `apply`, `redo`, `verify` and `export_header` with each other
-/// and with vector writes.
+/// and with vector writes. Only the `apply` of a pending delta may overlap a `plan`.
 pub struct Graph {
     pub(crate) config: Config,
     pub(crate) rows: Rows,
@@ -29,7 +27,7 @@ pub struct Graph {
     /// Those of the last delta or header.
     pub(crate) code_digests: Mutex<Option<CodeDigests>>,
     /// Used only on a node that plans.
-    pub(crate) audit_queue: Mutex<AuditQueue>,
+    pub(crate) background_work: BackgroundWork,
 }
 
 /// Everything but the rows. Each delta publishes a new view, after its row edits.
@@ -86,7 +84,7 @@ impl Graph {
             view: ArcSwap::default(),
             version: ArcSwap::default(),
             code_digests: Mutex::default(),
-            audit_queue: Mutex::default(),
+            background_work: BackgroundWork::default(),
         }
     }
 
@@ -133,11 +131,7 @@ impl Graph {
     /// Returns `Free` for a slot that is out of range.
     #[inline]
     pub fn get_state(&self, node: NodeId) -> SlotState {
-        match self.rows.get_state(node.0) {
-            FREE => SlotState::Free,
-            LIVE => SlotState::Live,
-            _ => SlotState::Dead,
-        }
+        SlotState::from_byte(self.rows.get_state(node.0))
     }
 
     /// Returns the digest of links, states and header.
@@ -170,21 +164,7 @@ impl Graph {
 
     /// Lists the slots to use for inserts: free ones, then new ones. Changes nothing.
     pub fn list_free_slots(&self) -> impl Iterator<Item = NodeId> + '_ {
-        let Header {
-            counts,
-            allocation_cursor,
-            ..
-        } = self.view.load().header;
-        (allocation_cursor..counts.slot_count)
-            .chain(0..allocation_cursor)
-            .filter(|&node| self.rows.get_state(node) == FREE)
-            .take(
-                counts
-                    .get_free_count()
-                    .saturating_sub(counts.slot_count / MAX_MEAN_FREE_GAP) as usize,
-            )
-            .chain(counts.slot_count..u32::MAX - 1)
-            .map(NodeId)
+        self.read_applied().list_free_slots()
     }
 
     /// Computes the code of a slot. Call it with every write to the vector table, before the

@@ -32,8 +32,8 @@ pub use graph::Graph;
 pub use header::SlotCounts;
 pub use history::{GraphVersion, HistoryBytes, PinnedGraph};
 pub use plan::{
-    BUILD_BATCH_SIZE, Deadline, NeighborHint, PlanRequest, PlannedDelta, PreparedRepairs,
-    RepairStep, Training,
+    BUILD_BATCH_SIZE, BackgroundJob, Deadline, DeltaEffects, NeighborHint, PendingDeltas,
+    PlanRequest, PlannedDelta, PlannedGraph, Training,
 };
 pub use rows::SlotState;
 pub use search::{

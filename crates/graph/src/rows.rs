@@ -30,6 +30,17 @@ pub enum SlotState {
     Dead,
 }
 
+impl SlotState {
+    #[inline(always)]
+    pub(crate) fn from_byte(state: u8) -> Self {
+        match state {
+            FREE => Self::Free,
+            LIVE => Self::Live,
+            _ => Self::Dead,
+        }
+    }
+}
+
 /// Overwrites one link word or state. Setting the state to [`FREE`] also empties the row.
 #[derive(Clone, Copy)]
 pub struct Edit {
@@ -39,6 +50,11 @@ pub struct Edit {
 }
 
 impl Edit {
+    #[inline(always)]
+    pub fn frees_slot(self) -> bool {
+        self.column == STATE_COLUMN && self.value == u32::from(FREE)
+    }
+
     pub fn new_state(node: u32, state: u8) -> Self {
         Self {
             node,

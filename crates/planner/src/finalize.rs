@@ -6,7 +6,7 @@
 use crate::clearing::SlotClearer;
 use crate::dropped_tables::MovedVectors;
 use crate::table_plan::{GraphInputs, TablePlan, plan_graphs};
-use crate::{BatchPlan, PlanError, RepairSteps};
+use crate::{BatchPlan, PlanError};
 use hashbrown::{HashMap, HashSet};
 use std::borrow::Cow;
 use std::ops::Range;
@@ -130,15 +130,14 @@ impl BatchPlan<'_> {
 }
 
 impl RecordDraft<'_> {
-    /// The record is `None` if the batch changes nothing. Adds its inserts to `inputs.recent_nodes`.
+    /// The record is `None` if the batch changes nothing. Fills `inputs.effects`.
     pub fn build_record(
         mut self,
         inputs: &mut GraphInputs<'_>,
-    ) -> Result<(Option<Vec<u8>>, RepairSteps), PlanError> {
-        let (mut record, mut repair_steps) = (self.header, RepairSteps::default());
+    ) -> Result<Option<Vec<u8>>, PlanError> {
+        let mut record = self.header;
         if self.may_change_graphs {
-            (record.digests.links, repair_steps) =
-                plan_graphs(&mut self.plans, inputs, self.graph_timeout)?;
+            record.digests.links = plan_graphs(&mut self.plans, inputs, self.graph_timeout)?;
         }
         let vector_digests = self.plans.iter().map(TablePlan::compute_vector_digest);
         record.digests.vectors = vector_digests.fold(0, u64::wrapping_add);
@@ -147,13 +146,12 @@ impl RecordDraft<'_> {
             .iter()
             .filter_map(TablePlan::get_change)
             .collect();
-        inputs.recent_nodes.push_batch(&record.table_changes);
         if record.position == self.parent_position {
             if record.catalog.is_none()
                 && self.changes.is_empty()
                 && record.table_changes.is_empty()
             {
-                return Ok((None, repair_steps));
+                return Ok(None);
             }
             // Background work alone takes a position, so that equal positions have equal digests.
             record.position.0 += 1;
@@ -169,7 +167,7 @@ impl RecordDraft<'_> {
                     .push(DocumentPatch::parse(bytes).expect("the patch was just encoded")),
             }
         }
-        Ok((Some(record.encode_record()), repair_steps))
+        Ok(Some(record.encode_record()))
     }
 }
 

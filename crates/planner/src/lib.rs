@@ -14,11 +14,11 @@ mod conform;
 mod dropped_tables;
 mod expiry;
 mod finalize;
+mod graph_jobs;
 mod key_commands;
 mod lookahead;
 mod memory;
 mod record_size;
-mod repairs;
 mod speculation;
 mod sweep;
 mod table_plan;
@@ -28,7 +28,6 @@ mod versions;
 
 pub use lookahead::{NeighborFinder, NeighborHints};
 pub use memory::NodeLimits;
-pub use repairs::{RepairSteps, TableRepairs};
 pub use vecgraft_memory::{
     get_spare_memory_bytes, get_tmpfs_bytes, measure_free_memory, set_huge_page_budget,
     set_process_memory_limit, set_tmpfs_bytes,
@@ -61,8 +60,8 @@ const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
 /// While nothing is applied, the tables are examined for work only this often.
 const IDLE_SCAN_INTERVAL: Duration = Duration::from_millis(250);
 
-/// A write waits for the graphs' background work twice: in a plan, and while repairs are prepared.
-const GRAPH_TIMEOUT: Duration = Duration::from_millis(500);
+/// Bounds the background jobs that a plan runs itself, because the next write waits for them.
+const GRAPH_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// A change that the node itself requests.
 #[derive(Clone, Debug, PartialEq)]
@@ -89,7 +88,6 @@ pub struct PlannedBatch {
     /// One for each transaction of a prefix, which is empty only if there is no transaction. They
     /// hold only if the record is applied, not skipped. The rest must start the next batch.
     pub results: Vec<TransactionResult>,
-    pub repair_steps: RepairSteps,
     /// Set if a transaction reads. Keep it until the replies are encoded.
     pub reply_charge: Option<ReplyCharge>,
 }
@@ -100,11 +98,10 @@ pub struct Planner {
     pending: PendingRecords,
     /// The sweep before and after the last batch, each with the record hash at which it is valid.
     sweeps: [(u64, Sweep); 2],
-    recent_nodes: lookahead::RecentNodes,
     /// Used by the next plan, which clears them unless it defers a transaction.
     pub hints: NeighborHints,
-    /// Used and cleared by the next plan.
-    pub repairs: TableRepairs,
+    /// Whether other threads run the graphs' background jobs while there are writes.
+    pub defers_graph_jobs: bool,
     next_table_index: usize,
     trainer: training::Trainer,
     clearer: clearing::SlotClearer,
@@ -198,7 +195,7 @@ impl Planner {
     /// it does not count as pending work. It also shortens the steps of a slow backfill or repair.
     pub fn with_background_training() -> Self {
         let mut planner = Self::new();
-        planner.trainer.is_enabled = true;
+        (planner.trainer.is_enabled, planner.defers_graph_jobs) = (true, true);
         planner.backfill_pace = Some(BackfillPace::default());
         planner.limits.graph_timeout = Some(GRAPH_TIMEOUT);
         planner
@@ -245,10 +242,8 @@ impl Planner {
     }
 
     fn finish_plan(&mut self, planned: PlannedBatch, transactions: &[Transaction]) -> PlannedBatch {
-        self.repairs = TableRepairs::default();
         if planned.results.len() == transactions.len() {
             self.hints = NeighborHints::default();
-            self.recent_nodes.finish_batch();
         }
         planned
     }
@@ -265,6 +260,8 @@ impl Planner {
         let (state, start_time) = (&*guard, Instant::now());
         if is_ahead {
             self.check_pending_records(store, state)?;
+        } else {
+            (self.pending).retain_tables(|id| state.find_table(id).is_some());
         }
         (self.trainer).update_jobs(&state.tables, || self.memory.measure_store(store, state));
         let parent = self.get_planned_cursor(state);
@@ -335,9 +332,11 @@ impl Planner {
         drop(guard);
         let mut inputs = GraphInputs {
             hints: &self.hints,
-            repairs: &self.repairs,
             trainer: &self.trainer,
-            recent_nodes: &mut self.recent_nodes,
+            job_pool: (self.defers_graph_jobs && !transactions.is_empty())
+                .then(graph_jobs::find_job_pool)
+                .flatten(),
+            effects: Vec::new(),
             next_table_index: &mut self.next_table_index,
         };
         let record = draft.build_record(&mut inputs);
@@ -348,13 +347,8 @@ impl Planner {
         {
             return Err(PlanError::Internal(damage.to_string()));
         }
-        let (record, repair_steps) = record?;
-        let record = record.map(Bytes::from);
+        let (record, effects) = (record?.map(Bytes::from), inputs.effects);
         let record_bytes = record.as_deref().unwrap_or_default();
-        if record_bytes.len() > MAX_RECORD_BYTES && !take(&mut self.repairs).0.is_empty() {
-            // The length of the prepared repairs follows from the preceding batch, not from this one.
-            return self.try_plan(store, transactions, maintenance, now_unix_ms);
-        }
         check_batch_bytes(record_bytes.len(), results.len())?;
         let mut record_hash = parent.record_hash;
         if let Some(record) = &record {
@@ -363,7 +357,7 @@ impl Planner {
             record_hash = pending_record.cursor.record_hash;
             self.memory
                 .push_record(pending_record.cursor.position, record.len(), charge);
-            self.pending.push_record(pending_record);
+            self.pending.push_record(pending_record, effects);
         }
         if let Some(pace) = &mut self.backfill_pace {
             if !sweep.has_backfills() {
@@ -377,7 +371,6 @@ impl Planner {
         Ok(PlannedBatch {
             record,
             results,
-            repair_steps,
             reply_charge,
         })
     }
@@ -434,7 +427,9 @@ impl Planner {
         let needs_repair = || {
             (state.tables.iter()).any(|table| {
                 table.graph.load().as_ref().is_some_and(|graph| {
-                    graph.has_pending_work_with(self.trainer.get_training(table.id))
+                    graph
+                        .read_applied()
+                        .has_pending_work(self.trainer.get_training(table.id))
                 })
             })
         };
@@ -468,7 +463,6 @@ fn refuse_batch(position: Position, transactions: &[Transaction], reason: String
     PlannedBatch {
         record: None,
         results: transactions.iter().map(refuse).collect(),
-        repair_steps: RepairSteps::default(),
         reply_charge: None,
     }
 }

@@ -1,16 +1,16 @@
 //! Plans the graph of each vector table for the slots that a batch takes and releases. It needs no lock.
 
-use crate::lookahead::RecentNodes;
+use crate::graph_jobs::spawn_jobs;
 use crate::record_size::MAX_BATCH_BYTES;
-use crate::repairs::TableStep;
 use crate::training::Trainer;
-use crate::{NeighborHints, PlanError, RepairSteps, TableRepairs};
+use crate::{NeighborHints, PlanError};
+use rayon::ThreadPool;
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use vecgraft_graph::{Deadline, Graph, GraphError, PlanRequest, Training};
-use vecgraft_model::NodeId;
+use vecgraft_graph::{Deadline, DeltaEffects, Graph, GraphError, PlanRequest, Training};
+use vecgraft_model::{NodeId, TableId};
 use vecgraft_state::pending::{PendingRecords, PendingVectors};
 use vecgraft_state::record::TableChange;
 use vecgraft_state::table::Table;
@@ -18,9 +18,11 @@ use vecgraft_state::table::Table;
 /// The results of the work that runs beside the plans.
 pub(crate) struct GraphInputs<'a> {
     pub hints: &'a NeighborHints,
-    pub repairs: &'a TableRepairs,
     pub trainer: &'a Trainer,
-    pub recent_nodes: &'a mut RecentNodes,
+    /// Runs the background jobs. Without it, each plan runs its own.
+    pub job_pool: Option<&'a ThreadPool>,
+    /// Receives those of the planned deltas.
+    pub effects: Vec<(TableId, DeltaEffects)>,
     /// The table whose graph's background work comes first.
     pub next_table_index: &'a mut usize,
 }
@@ -35,10 +37,9 @@ pub(crate) struct TablePlan<'t> {
     pub releases: Vec<NodeId>,
     pub cleared_slots: Vec<Range<u32>>,
     graph_delta: Vec<u8>,
-    next_repair_step: Option<TableStep>,
 }
 
-/// Returns the link digest after the planned deltas, and the repairs that follow them.
+/// Returns the link digest after the planned deltas.
 ///
 /// The background work of all graphs shares `timeout` and the space of one record, and the graphs
 /// without writes take turns at it. So thousands of graphs neither delay nor overfill a record.
@@ -46,23 +47,18 @@ pub(crate) fn plan_graphs(
     plans: &mut [TablePlan],
     inputs: &mut GraphInputs<'_>,
     timeout: Option<Duration>,
-) -> Result<(u64, RepairSteps), PlanError> {
-    if (plans.iter()).any(|plan| plan.has_writes() && plan.has_pending_delta()) {
-        return Err(PlanError::PendingRecords);
-    }
+) -> Result<u64, PlanError> {
     let mut table_indexes = Vec::from_iter(0..plans.len());
     table_indexes.rotate_left((*inputs.next_table_index).min(plans.len()));
     // Inserts come last, where their time does not count against other graphs.
     table_indexes.sort_by_key(|&index| plans[index].has_writes());
-    let (deadline, mut steps) = (Deadline::from_timeout(timeout), Vec::new());
+    let deadline = Deadline::from_timeout(timeout);
     let (mut digest, mut delta_bytes, mut first_skipped_index) = (0u64, 0, None);
     for (turn, table_index) in table_indexes.into_iter().enumerate() {
         let plan = &mut plans[table_index];
         let has_space = delta_bytes < MAX_BATCH_BYTES;
-        let has_time =
-            turn == 0 || inputs.repairs.0.contains_key(&plan.table.id) || !deadline.is_expired();
-        let link_digest = if plan.has_writes() || has_space && has_time && !plan.has_pending_delta()
-        {
+        let has_time = turn == 0 || !deadline.is_expired();
+        let link_digest = if plan.has_writes() || has_space && has_time {
             plan.plan_graph(inputs, has_space, deadline)
                 .map_err(|error| PlanError::Internal(error.to_string()))?
         } else {
@@ -71,10 +67,9 @@ pub(crate) fn plan_graphs(
         };
         digest = digest.wrapping_add(link_digest);
         delta_bytes += plan.graph_delta.len();
-        steps.extend(plan.next_repair_step.take());
     }
     *inputs.next_table_index = first_skipped_index.unwrap_or(*inputs.next_table_index);
-    Ok((digest, RepairSteps { steps, timeout }))
+    Ok(digest)
 }
 
 impl<'t> TablePlan<'t> {
@@ -87,13 +82,16 @@ impl<'t> TablePlan<'t> {
             releases: Vec::new(),
             cleared_slots: Vec::new(),
             graph_delta: Vec::new(),
-            next_repair_step: None,
         }
     }
 
     pub fn list_free_slots(&self) -> Box<dyn Iterator<Item = NodeId> + '_> {
         match &self.graph {
-            Some(graph) => Box::new(graph.list_free_slots()),
+            Some(graph) => Box::new(
+                graph
+                    .after(self.pending.get_graph_deltas(self.table.id))
+                    .list_free_slots(),
+            ),
             None => Box::new((self.pending.get_slot_count(&self.table)..u32::MAX).map(NodeId)),
         }
     }
@@ -114,20 +112,17 @@ impl<'t> TablePlan<'t> {
         !self.inserts.is_empty() || !self.releases.is_empty()
     }
 
-    fn has_pending_delta(&self) -> bool {
-        self.graph.is_some() && self.pending.changes_table(self.table.id)
-    }
-
     /// Returns the digest before this record.
     fn get_link_digest(&self) -> u64 {
-        (self.graph.as_ref()).map_or(0, |_| self.pending.get_link_digest(&self.table))
+        let deltas = self.pending.get_graph_deltas(self.table.id);
+        (self.graph.as_ref()).map_or(0, |graph| graph.after(deltas).get_digest())
     }
 
     /// Returns the link digest after the planned delta. Without `has_space`, a new quantizer waits
     /// for a later record.
     fn plan_graph(
         &mut self,
-        inputs: &GraphInputs<'_>,
+        inputs: &mut GraphInputs<'_>,
         has_space: bool,
         deadline: Deadline,
     ) -> Result<u64, GraphError> {
@@ -143,8 +138,8 @@ impl<'t> TablePlan<'t> {
                 true => inputs.trainer.get_training(self.table.id),
                 false => Training::Deferred,
             },
-            recent_nodes: &inputs.recent_nodes.list_nodes(self.table.id),
-            repairs: inputs.repairs.0.get(&self.table.id),
+            pending: Some(self.pending.get_graph_deltas(self.table.id)),
+            defers_jobs: inputs.job_pool.is_some(),
             deletes: &self.releases,
             deadline,
         };
@@ -152,15 +147,14 @@ impl<'t> TablePlan<'t> {
             table: &self.table,
             records: self.pending,
         };
-        let Some(delta) = graph.plan(request, &vectors)? else {
+        let delta = graph.plan(request, &vectors)?;
+        if let Some(pool) = inputs.job_pool {
+            spawn_jobs(pool, &self.table, graph);
+        }
+        let Some(delta) = delta else {
             return Ok(self.get_link_digest());
         };
-        self.next_repair_step = delta.next_repair_step.map(|step| TableStep {
-            table: self.table.clone(),
-            graph: graph.clone(),
-            step,
-            insert_duration: delta.insert_duration,
-        });
+        inputs.effects.push((self.table.id, delta.effects));
         self.graph_delta = delta.bytes;
         Ok(delta.digest)
     }

@@ -12,14 +12,20 @@ use hashbrown::{HashMap, HashTable};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use vecgraft_distance::ExactQuery;
-use vecgraft_graph::VectorSource;
+use vecgraft_graph::{DeltaEffects, PendingDeltas, VectorSource};
 use vecgraft_model::{Cursor, NodeId, TableId};
 
-/// Oldest first.
 #[derive(Default)]
-pub struct PendingRecords(VecDeque<PendingRecord>);
+pub struct PendingRecords {
+    /// Oldest first.
+    records: VecDeque<PendingRecord>,
+    graph_deltas: BTreeMap<TableId, PendingDeltas>,
+}
 
-pub(crate) static NO_PENDING_RECORDS: PendingRecords = PendingRecords(VecDeque::new());
+pub(crate) static NO_PENDING_RECORDS: PendingRecords = PendingRecords {
+    records: VecDeque::new(),
+    graph_deltas: BTreeMap::new(),
+};
 
 /// The result of [`check_proposal`](crate::proposal::check_proposal).
 pub struct PendingRecord {
@@ -57,7 +63,7 @@ pub(crate) struct PendingTable {
     pub id: TableId,
     pub slot_count: u32,
     pub vector_digest: u64,
-    pub link_digest: u64,
+    pub has_graph_delta: bool,
     /// The offset of each inserted vector in the record.
     pub vector_offsets: HashMap<NodeId, usize>,
 }
@@ -113,24 +119,46 @@ impl PendingRecord {
 
 impl PendingRecords {
     pub fn count_records(&self) -> usize {
-        self.0.len()
+        self.records.len()
     }
 
-    pub fn push_record(&mut self, record: PendingRecord) {
-        self.0.push_back(record);
+    /// `effects` are those of the record's graph deltas.
+    pub fn push_record(
+        &mut self,
+        mut record: PendingRecord,
+        effects: Vec<(TableId, DeltaEffects)>,
+    ) {
+        for (table_id, effects) in effects {
+            let deltas = self.graph_deltas.entry(table_id).or_default();
+            deltas.push_delta(effects);
+            record.is_barrier |= !deltas.allows_planning();
+        }
+        self.records.push_back(record);
     }
 
     pub fn pop_record(&mut self) {
-        self.0.pop_front();
+        let tables = self
+            .records
+            .pop_front()
+            .into_iter()
+            .flat_map(|record| record.tables);
+        for table in tables.filter(|table| table.has_graph_delta) {
+            (self.graph_deltas.entry(table.id)).and_modify(PendingDeltas::pop_applied);
+        }
+    }
+
+    /// Forgets the recent inserts of the other tables. No record may be pending.
+    pub fn retain_tables(&mut self, is_retained: impl Fn(TableId) -> bool) {
+        self.graph_deltas.retain(|&id, _| is_retained(id));
     }
 
     /// Returns the number of records that a store at `cursor` has applied, or `None` if the others
     /// do not continue its history.
     pub fn count_applied_records(&self, cursor: &Cursor) -> Option<usize> {
         let applied_count =
-            (self.0).partition_point(|record| record.cursor.position <= cursor.position);
+            (self.records).partition_point(|record| record.cursor.position <= cursor.position);
         (self
-            .0
+            .records
             .get(applied_count)
             .is_none_or(|next| next.parent_hash == cursor.record_hash))
         .then_some(applied_count)
@@ -138,19 +166,19 @@ impl PendingRecords {
 
     /// Returns whether a record must be applied before the next one is planned.
     pub fn has_barrier(&self) -> bool {
-        self.0.iter().any(|record| record.is_barrier)
+        self.records.iter().any(|record| record.is_barrier)
     }
 
     pub fn get_last_cursor(&self) -> Option<Cursor> {
-        Some(self.0.back()?.cursor)
+        Some(self.records.back()?.cursor)
     }
 
     fn find_change(&self, hash: KeyHash, key: &[u8]) -> Option<Option<Document<'_>>> {
-        (self.0.iter().rev()).find_map(|record| record.find_change(hash, key))
+        (self.records.iter().rev()).find_map(|record| record.find_change(hash, key))
     }
 
     pub fn changes_key(&self, key: &[u8]) -> bool {
-        !self.0.is_empty() && self.find_change(KeyHash::compute_hash(key), key).is_some()
+        !self.records.is_empty() && self.find_change(KeyHash::compute_hash(key), key).is_some()
     }
 
     /// Like [`Keyspace::find_document`], after these records.
@@ -166,11 +194,14 @@ impl PendingRecords {
 
     /// Lists the least stored expiry time of each record and generation.
     pub fn list_first_expiries(&self) -> impl Iterator<Item = u64> {
-        (self.0.iter()).flat_map(|record| record.documents.first_expiries.values().copied())
+        (self.records.iter()).flat_map(|record| record.documents.first_expiries.values().copied())
     }
 
     fn find_table(&self, id: TableId) -> Option<&PendingTable> {
-        self.0.iter().rev().find_map(|record| record.find_table(id))
+        self.records
+            .iter()
+            .rev()
+            .find_map(|record| record.find_table(id))
     }
 
     pub fn changes_table(&self, id: TableId) -> bool {
@@ -182,9 +213,8 @@ impl PendingRecords {
             .map_or_else(|| table.get_slot_count(), |pending| pending.slot_count)
     }
 
-    pub fn get_link_digest(&self, table: &Table) -> u64 {
-        (self.find_table(table.id))
-            .map_or_else(|| table.get_link_digest(), |pending| pending.link_digest)
+    pub fn get_graph_deltas(&self, id: TableId) -> &PendingDeltas {
+        (self.graph_deltas.get(&id)).unwrap_or(PendingDeltas::get_empty())
     }
 
     /// Returns the vector digest of `table` after a further record with these effects.
@@ -214,7 +244,7 @@ impl PendingRecords {
     /// Returns the last vector that these records write to `slot`.
     #[inline]
     pub fn find_vector(&self, table: &Table, slot: NodeId) -> Option<&[u8]> {
-        self.0.iter().rev().find_map(|record| {
+        self.records.iter().rev().find_map(|record| {
             let offset = *record.find_table(table.id)?.vector_offsets.get(&slot)?;
             Some(&record.bytes[offset..][..table.vectors.get_vector_bytes()])
         })

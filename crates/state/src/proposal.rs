@@ -62,17 +62,11 @@ pub fn check_proposal(
         checks.into_iter().for_each(|check| check());
         documents
     })?;
-    let mut pending_tables = table_result.expect("the scope runs every check")?;
-    let link_digests = (graph_result.transpose()).map_err(|source| ApplyError::GraphDiverged {
+    let pending_tables = table_result.expect("the scope runs every check")?;
+    (graph_result.transpose()).map_err(|source| ApplyError::GraphDiverged {
         log_index: LOG_INDEX,
         source,
     })?;
-    for (table, link_digest) in pending_tables
-        .iter_mut()
-        .zip(link_digests.unwrap_or_default())
-    {
-        table.link_digest = link_digest;
-    }
     Ok(PendingRecord {
         bytes: bytes.clone(),
         parent_hash: record.parent_hash,
@@ -204,7 +198,7 @@ fn check_documents(
     }
 }
 
-/// Returns one table for each of `record.table_changes`, without its `link_digest`.
+/// Returns one table for each of `record.table_changes`.
 fn check_vectors(
     record: &Record,
     bytes: &[u8],
@@ -224,7 +218,7 @@ fn check_vectors(
             id: table.id,
             slot_count: change.slot_count,
             vector_digest,
-            link_digest: 0,
+            has_graph_delta: !change.graph_delta.is_empty(),
             vector_offsets: (change.inserts.iter())
                 .map(|&(node_id, vector)| (node_id, locate_part(bytes, vector).start))
                 .collect(),
@@ -234,28 +228,27 @@ fn check_vectors(
     Ok(pending_tables)
 }
 
-/// Returns the link digest after each of `record.table_changes`.
 fn check_graph_deltas(
     record: &Record,
     catalog: &Catalog,
     tables: &[Arc<Table>],
     pending: &PendingRecords,
-) -> Result<Vec<u64>, GraphError> {
-    let (expected, mut actual, mut digests) = (record.digests.links, 0_u64, Vec::new());
+) -> Result<(), GraphError> {
+    let (expected, mut actual) = (record.digests.links, 0_u64);
     for (table, entry) in tables.iter().zip(&catalog.tables) {
-        let change = record.find_table_change(table.id);
-        let digest = match (table.graph.load_full().filter(|_| entry.is_indexed), change) {
-            (None, _) => 0,
-            (Some(graph), Some(change)) if !change.graph_delta.is_empty() => {
+        let Some(graph) = table.graph.load_full().filter(|_| entry.is_indexed) else {
+            continue;
+        };
+        let graph = graph.after(pending.get_graph_deltas(table.id));
+        actual = actual.wrapping_add(match record.find_table_change(table.id) {
+            Some(change) if !change.graph_delta.is_empty() => {
                 graph.check_delta(change.graph_delta, &change.inserts)?
             }
-            _ => pending.get_link_digest(table),
-        };
-        actual = actual.wrapping_add(digest);
-        digests.extend(change.map(|_| digest));
+            _ => graph.get_digest(),
+        });
     }
     match actual == expected {
-        true => Ok(digests),
+        true => Ok(()),
         false => Err(GraphError::Diverged { expected, actual }),
     }
 }

@@ -25,6 +25,8 @@ pub const REPLICATION: Role = Role("replication", Normal, Fixed(2));
 pub const WORKER: Role = Role("worker", Normal, PerWorkers(1));
 /// Neighbor searches for the next batch.
 pub const LOOKAHEAD: Role = Role("lookahead", Normal, PerWorkers(1));
+/// Delete repair, audits and replacement codes. No plan waits for them unless they fall far behind.
+pub const GRAPH_JOB: Role = Role("graph-job", Normal, PerWorkers(1));
 /// Client connections and their searches, `--threads` of them.
 pub const CLIENT: Role = Role("client", Normal, Dynamic);
 /// Reads that are slow, or wait for the disk or a holder.

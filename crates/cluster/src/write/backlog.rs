@@ -104,10 +104,6 @@ impl Backlog {
         self.writes.is_empty() && self.maintenance.is_empty()
     }
 
-    pub fn count_writes(&self) -> usize {
-        self.writes.len()
-    }
-
     pub fn is_full(&self) -> bool {
         let size = Size {
             write_count: self.writes.len(),

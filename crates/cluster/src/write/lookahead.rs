@@ -15,10 +15,10 @@ pub(crate) fn run_lookahead(context: Arc<Context>) {
     while !context.shutdown.is_cancelled() {
         // A finder keeps tables alive, so an idle thread holds none.
         let mut finder = NeighborFinder::default();
-        (context.writes).search_ahead(IDLE_INTERVAL, |transaction, queued_write_count| {
+        (context.writes).search_ahead(IDLE_INTERVAL, |transaction| {
             let store = context.local.get_serving_store();
             store.map_or_else(Default::default, |store| {
-                finder.find_hints(&store, transaction, queued_write_count)
+                finder.find_hints(&store, transaction)
             })
         });
     }

@@ -329,7 +329,6 @@ impl<'a> Pipeline<'a> {
             .proposals
             .send((self.start_commit(planned.record, origin), proposed));
         assert!(result.is_ok(), "the replier must outlive the pipeline");
-        self.planner.repairs = planned.repair_steps.prepare_repairs();
     }
 
     fn start_commit(&self, record: Option<Bytes>, origin: Origin) -> Commit {

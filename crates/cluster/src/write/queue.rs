@@ -178,11 +178,11 @@ impl WriteQueue {
     }
 
     /// Waits up to `timeout` for a write that needs a search, then calls `search` for one write after
-    /// another, with the number of queued writes, until none is left. Several threads may call it.
+    /// another, until none is left. Several threads may call it.
     pub(super) fn search_ahead(
         &self,
         timeout: Duration,
-        mut search: impl FnMut(&Transaction, usize) -> NeighborHints,
+        mut search: impl FnMut(&Transaction) -> NeighborHints,
     ) {
         let mut pending = self.pending.lock();
         let is_notified = !pending.lacks_lookahead_thread()
@@ -191,8 +191,7 @@ impl WriteQueue {
         while pending.count_searchable_writes() > 0
             && let Some((sequence, transaction)) = pending.backlog.start_search()
         {
-            let write_count = pending.backlog.count_writes();
-            let hints = MutexGuard::unlocked(&mut pending, || search(&transaction, write_count));
+            let hints = MutexGuard::unlocked(&mut pending, || search(&transaction));
             pending.backlog.finish_search(sequence, transaction, hints);
             if pending.is_batch_ready() {
                 self.work_added.notify_one();

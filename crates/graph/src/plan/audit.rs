@@ -22,7 +22,6 @@ use crate::search::traversal::Traversal;
 use crate::source::collect_vectors;
 use crate::{Graph, SearchScratch, VectorSource};
 use hashbrown::HashSet;
-use rayon::prelude::*;
 use vecgraft_model::NodeId;
 
 /// A quarter of the narrowest beam of a search, so that similar queries find the node too.
@@ -36,9 +35,8 @@ const ATTEMPTS: [(usize, bool); 3] = [
     (NARROW_BEAM_WIDTH, true),
     (WIDE_BEAM_WIDTH, true),
 ];
-/// Nodes whose vectors one task reads together.
-const TASK_NODE_COUNT: usize = 8;
 
+#[derive(Clone)]
 pub enum Finding {
     /// A search for `target` expanded `sources`, nearest first, and none of them links to it.
     MissingLink { target: u32, sources: Vec<u32> },
@@ -94,14 +92,14 @@ impl<Inner: Probe> Probe for TargetProbe<'_, Inner> {
 }
 
 impl Graph {
-    /// Searches for each of `nodes` on the current rayon pool. Like a search, it may run at any time.
+    /// Searches for each of `nodes`. Like a search, it may run at any time.
     pub(super) fn audit_nodes(&self, nodes: &[NodeId], vectors: &dyn VectorSource) -> Vec<Finding> {
         if nodes.is_empty() {
             return Vec::new();
         }
         let view = self.view.load_full();
         let norm_point_test = NormPointTest::new(self, &view, vectors);
-        let audit_task = |nodes: &[NodeId], workspace: &mut Workspace| {
+        let audit_task = |workspace: &mut Workspace| {
             let bytes = collect_vectors(vectors, nodes);
             let mut findings = Vec::new();
             for (node, vector) in (nodes.iter()).zip(bytes.chunks(bytes.len() / nodes.len())) {
@@ -132,13 +130,13 @@ impl Graph {
             }
             findings
         };
-        let central_nodes = list_central_nodes(&view, nodes);
-        (nodes.par_chunks(TASK_NODE_COUNT))
-            .flat_map_iter(|nodes| {
-                WORKSPACE.with_borrow_mut(|workspace| audit_task(nodes, workspace))
-            })
-            .chain(central_nodes.into_par_iter().map(Finding::CentralVector))
-            .collect()
+        let mut findings = WORKSPACE.with_borrow_mut(audit_task);
+        findings.extend(
+            list_central_nodes(&view, nodes)
+                .into_iter()
+                .map(Finding::CentralVector),
+        );
+        findings
     }
 
     /// Returns the nodes that a search for `vector` expands, or `None` if it finds `target`.
@@ -280,7 +278,7 @@ impl Graph {
 /// Chooses a source for each missing link of `findings`: the nearest whose pinned word is empty, or
 /// else any. The sources are distinct.
 pub fn choose_pinned_links(batch: &Batch<'_>, findings: &[Finding]) -> Vec<PinnedLink> {
-    let rows = &batch.graph.rows;
+    let base = batch.base;
     let mut used_sources = HashSet::new();
     let choose_link = |finding: &Finding| {
         let &Finding::MissingLink {
@@ -297,9 +295,10 @@ pub fn choose_pinned_links(batch: &Batch<'_>, findings: &[Finding]) -> Vec<Pinne
         if sources.is_empty() || !batch.is_linkable(target) {
             return None;
         }
-        let random_index = mix_bits(rows.get_digest() ^ u64::from(target)) as usize % sources.len();
+        let random_index =
+            mix_bits(base.get_rows_digest() ^ u64::from(target)) as usize % sources.len();
         let source = (sources.iter().copied())
-            .find(|&source| rows.get_pinned_link(source).is_none())
+            .find(|&source| base.get_pinned_link(source).is_none())
             .unwrap_or(sources[random_index]);
         used_sources.insert(source);
         Some(PinnedLink { source, target })

@@ -1,19 +1,14 @@
 //! A validated request, with what all planning steps need to know about it.
-//!
-//! The *new points* of a batch are those that a traversal may have missed: the recent nodes of the
-//! request, followed by its inserts.
 
-use super::{NeighborHint, PlanRequest};
+use super::new_points::NewPoints;
+use super::{Deadline, NeighborHint, PlanRequest, PlannedGraph, READ_TASK_NODE_COUNT};
 use crate::codes::CodeTable;
 use crate::graph::View;
-use crate::rows::mix_bits;
-use crate::source::collect_vectors;
+use crate::rows::{DEAD_STATES, LIVE, mix_bits};
 use crate::{Graph, GraphError, SlotState, VectorSource};
 use hashbrown::HashSet;
 use rayon::prelude::*;
-use std::ops::Range;
-use std::sync::OnceLock;
-use vecgraft_distance::{CodeBlocks, CodeLine};
+use vecgraft_distance::CodeLine;
 use vecgraft_model::NodeId;
 
 /// A possible end of a link: a stored node, or one that the batch inserts.
@@ -35,6 +30,9 @@ impl Endpoint {
 
 pub struct Batch<'a> {
     pub graph: &'a Graph,
+    /// The graph before this batch. Only a traversal reads the rows of `graph` instead.
+    pub base: &'a PlannedGraph<'a>,
+    /// Of `base`.
     pub view: &'a View,
     pub vectors: &'a dyn VectorSource,
     /// In pseudo-random order. An insert considers only those before it, so the early ones get long
@@ -46,38 +44,33 @@ pub struct Batch<'a> {
     pub deleted_nodes: HashSet<u32>,
     /// Whether no stored node stays live. All used slots are then freed at once.
     pub is_reset: bool,
-    /// Those of the request that stay live.
-    recent_nodes: Vec<NodeId>,
-    /// The vectors of `recent_nodes`, concatenated. They are read on first use.
-    recent_vectors: OnceLock<Vec<u8>>,
-    /// The codes of the new points.
-    pub point_codes: CodeBlocks,
-    /// The codes of `inserts`, concatenated.
-    insert_codes: Vec<CodeLine>,
-    line_count: usize,
+    pub defers_jobs: bool,
+    pub deadline: Deadline,
+    /// In the order of `inserts`.
+    pub points: NewPoints,
 }
 
 impl<'a> Batch<'a> {
     pub fn new(
-        graph: &'a Graph,
-        view: &'a View,
+        base: &'a PlannedGraph<'a>,
         request: PlanRequest<'a>,
         vectors: &'a dyn VectorSource,
     ) -> Result<Self, GraphError> {
+        let (graph, view) = (base.graph, &*base.view);
         let report_slot = |node: NodeId, operation| GraphError::InvalidSlot {
             node: node.0,
-            state: graph.get_state(node),
+            state: base.get_state(node),
             operation,
         };
         let mut deleted_nodes = HashSet::with_capacity(request.deletes.len());
         for &node in request.deletes {
-            if graph.get_state(node) != SlotState::Live || !deleted_nodes.insert(node.0) {
+            if base.get_state(node) != SlotState::Live || !deleted_nodes.insert(node.0) {
                 return Err(report_slot(node, "delete"));
             }
         }
         let mut inserted_nodes = HashSet::with_capacity(request.inserts.len());
         for &(node, vector) in request.inserts {
-            if graph.get_state(node) == SlotState::Live
+            if base.get_state(node) == SlotState::Live
                 || node.0 >= u32::MAX - 1
                 || !inserted_nodes.insert(node.0)
             {
@@ -98,15 +91,9 @@ impl<'a> Batch<'a> {
         let (inserts, hints): (Vec<_>, Vec<_>) = (order.iter())
             .map(|&(_, index)| (request.inserts[index], get_hint(index)))
             .unzip();
-        let line_count = view
-            .codes
-            .as_ref()
-            .map_or(0, |codes| codes.quantizer.get_line_count());
-        let insert_codes: Vec<CodeLine> = (0..inserts.len() * line_count)
-            .map(|_| CodeLine::default())
-            .collect();
         let mut batch = Self {
             graph,
+            base,
             view,
             vectors,
             inserts,
@@ -114,36 +101,43 @@ impl<'a> Batch<'a> {
             inserted_nodes,
             is_reset: deleted_nodes.len() == view.header.counts.live_count as usize,
             deleted_nodes,
-            recent_nodes: Vec::new(),
-            recent_vectors: OnceLock::new(),
-            point_codes: CodeBlocks::default(),
-            insert_codes,
-            line_count,
+            defers_jobs: request.defers_jobs,
+            deadline: request.deadline,
+            points: NewPoints::default(),
         };
-        if batch.hints.iter().any(Option::is_some) {
-            let nodes = request.recent_nodes.iter().copied();
-            batch.recent_nodes = nodes.filter(|node| batch.is_linkable(node.0)).collect();
-        }
+        batch.points.nodes = batch.inserts.iter().map(|(node, _)| node.0).collect();
         if let Some(codes) = &view.codes {
             batch.load_point_codes(codes);
         }
         Ok(batch)
     }
 
-    /// Fills `insert_codes` and `point_codes`.
     fn load_point_codes(&mut self, codes: &CodeTable) {
-        (self.inserts.par_iter())
-            .zip(self.insert_codes.par_chunks(self.line_count))
-            .with_min_len(64)
-            .for_each(|((_, vector), code)| codes.encode_vector(vector, code));
-        let recent_codes = self.recent_nodes.iter().map(|node| codes.get_code(node.0));
-        let insert_codes = self.insert_codes.chunks(self.line_count);
-        (self.point_codes).load_codes(self.line_count, recent_codes.chain(insert_codes));
+        let (points, mut missing_indexes) = (&mut self.points, Vec::new());
+        points.line_count = codes.quantizer.get_line_count();
+        points.codes.reserve(self.inserts.len() * points.line_count);
+        for (index, hint) in self.hints.iter().enumerate() {
+            match hint.and_then(|hint| hint.find_code(codes)) {
+                Some(code) => points.codes.extend_from_slice(code),
+                None => missing_indexes.push(index),
+            }
+            (points.codes).resize_with((index + 1) * points.line_count, CodeLine::default);
+        }
+        (missing_indexes
+            .into_par_iter()
+            .with_min_len(READ_TASK_NODE_COUNT))
+        .for_each(|index| {
+            codes.encode_vector(self.inserts[index].1, points.get_code(index as u32))
+        });
     }
 
-    /// Returns whether the batch only does background work.
+    pub fn has_writes(&self) -> bool {
+        !self.inserts.is_empty() || !self.deleted_nodes.is_empty()
+    }
+
+    /// Returns whether no client waits for the batch, so that it takes a longer background step.
     pub fn is_idle(&self) -> bool {
-        self.inserts.is_empty() && self.deleted_nodes.is_empty()
+        !self.has_writes() && !self.defers_jobs
     }
 
     pub fn get_insert(&self, insert_index: u32) -> Endpoint {
@@ -153,73 +147,51 @@ impl<'a> Batch<'a> {
         }
     }
 
-    /// Returns the indexes of the new points that `node` may link to.
-    pub fn list_earlier_points(&self, node: Endpoint, includes_recent_nodes: bool) -> Range<u32> {
-        let recent_count = self.recent_nodes.len() as u32;
-        let start = if includes_recent_nodes {
-            0
-        } else {
-            recent_count
-        };
-        start..recent_count + node.insert_index.unwrap_or(0)
-    }
-
-    #[inline]
-    pub fn get_point(&self, point_index: u32) -> Endpoint {
-        match point_index.checked_sub(self.recent_nodes.len() as u32) {
-            Some(insert_index) => self.get_insert(insert_index),
-            None => Endpoint::from_stored(self.recent_nodes[point_index as usize].0),
+    pub fn read_vector<'s>(&'s self, endpoint: Endpoint, buffer: &'s mut Vec<u8>) -> &'s [u8] {
+        match endpoint.insert_index {
+            Some(index) => self.inserts[index as usize].1,
+            None => self.vectors.read_vector(NodeId(endpoint.node), buffer),
         }
-    }
-
-    #[inline]
-    pub fn get_point_vector(&self, point_index: u32) -> &[u8] {
-        if let Some(insert_index) = (point_index as usize).checked_sub(self.recent_nodes.len()) {
-            return self.inserts[insert_index].1;
-        }
-        let vectors =
-            (self.recent_vectors).get_or_init(|| collect_vectors(self.vectors, &self.recent_nodes));
-        let byte_count = self.graph.config.format.get_byte_count();
-        &vectors[point_index as usize * byte_count..][..byte_count]
     }
 
     #[inline(always)]
     pub fn get_code<'s>(&'s self, codes: &'s CodeTable, endpoint: Endpoint) -> &'s [CodeLine] {
         match endpoint.insert_index {
-            Some(index) => {
-                &self.insert_codes[index as usize * self.line_count..][..self.line_count]
-            }
-            None => codes.get_code(endpoint.node),
+            Some(index) => self.points.get_code(index),
+            None => self.base.get_code(codes, endpoint.node),
         }
     }
 
-    /// Returns whether `node`, which is not free, was live before this batch.
-    #[inline]
-    pub fn was_live(&self, node: u32) -> bool {
-        self.view.header.counts.dead_count == 0 || self.graph.rows.is_live(node)
+    /// Returns false for a slot that a concurrent delta adds, which the code table may lack.
+    #[inline(always)]
+    pub fn is_in_view(&self, node: u32) -> bool {
+        node < self.view.header.counts.slot_count
     }
 
-    /// Returns whether `node`, which is not free, is live both before and after this batch.
-    #[inline]
-    pub fn stays_live(&self, node: u32) -> bool {
+    /// Returns whether `node`, which may be any value, was live before this batch.
+    #[inline(always)]
+    pub fn was_live(&self, node: u32) -> bool {
+        let counts = self.view.header.counts;
+        self.is_in_view(node)
+            && (counts.live_count == counts.slot_count || self.base.get_state_byte(node) == LIVE)
+    }
+
+    #[inline(always)]
+    pub fn was_dead(&self, node: u32) -> bool {
+        self.view.header.counts.dead_count > 0
+            && DEAD_STATES.contains(&self.base.get_state_byte(node))
+    }
+
+    /// Returns whether `node`, which may be any value, is live both before and after this batch.
+    #[inline(always)]
+    pub fn is_linkable(&self, node: u32) -> bool {
         self.was_live(node) && !self.deleted_nodes.contains(&node)
     }
 
-    /// Like `stays_live`, for a node from a hint, which may be free by now.
-    #[inline]
-    pub fn is_linkable(&self, node: u32) -> bool {
-        self.graph.rows.is_live(node) && !self.deleted_nodes.contains(&node)
-    }
-
-    /// Returns false for a slot that a concurrent delta adds, which the code table may lack.
-    #[inline]
-    pub fn is_in_view(&self, endpoint: Endpoint) -> bool {
-        endpoint.insert_index.is_some() || endpoint.node < self.view.header.counts.slot_count
-    }
-
     /// Returns whether the current sweep frees `node`.
+    #[inline(always)]
     pub fn is_expiring(&self, node: u32) -> bool {
-        self.graph.rows.get_state(node) == self.view.header.get_expiring_state()
+        self.base.get_state_byte(node) == self.view.header.get_expiring_state()
             && !self.inserted_nodes.contains(&node)
     }
 }

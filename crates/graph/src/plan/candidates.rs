@@ -1,11 +1,11 @@
-//! Finds the nodes that a vector could link to: stored ones by traversal, and those that a traversal
-//! cannot reach yet by comparing with each.
+//! Finds the stored nodes that a vector could link to, by a traversal of the applied graph.
 
 use super::batch::{Batch, Endpoint};
 use super::hubs::{HubProbe, HubSearch};
-use super::new_points::NewPointScan;
+use super::new_points::{InsertMark, Signature, compute_signature};
 use super::ties::{SeparatingProbe, is_tie};
 use crate::SearchScratch;
+use crate::config::Config;
 use crate::search::RowReader;
 use crate::search::beam::BeamLimits;
 use crate::search::probe::ExactProbe;
@@ -14,6 +14,15 @@ use vecgraft_distance::CodeQuery;
 
 /// The distance computations allowed, per beam entry, for finding live nodes among dead ones.
 const LIVE_SEARCH_BUDGET: usize = 256;
+/// Codes are not used if one in this many of a beam's nodes is below their noise floor.
+const UNRESOLVED_DIVISOR: usize = 4;
+
+impl Config {
+    /// Returns whether codes can rank a beam that has `unresolved_count` nodes below `noise_floor`.
+    pub(super) fn are_codes_sufficient(&self, noise_floor: f32, unresolved_count: usize) -> bool {
+        noise_floor.is_finite() && unresolved_count < self.insert_beam_width / UNRESOLVED_DIVISOR
+    }
+}
 
 /// What a traversal has covered.
 #[derive(Clone, Copy, Default)]
@@ -22,8 +31,10 @@ pub struct SearchExtent {
     pub radius: f32,
     /// Whether it measured full-precision vectors.
     pub is_exact: bool,
-    /// If it measured codes: the nodes in the beam that are below their noise floor.
-    pub unresolved_count: usize,
+    pub signature: Signature,
+    /// Of the graph when it began.
+    pub mark: InsertMark,
+    pub live_count: u32,
     /// If it measured full-precision vectors: whether one equals the query.
     pub has_tie: bool,
 }
@@ -32,7 +43,6 @@ pub struct SearchExtent {
 pub struct CandidateFinder {
     pub search: SearchScratch,
     pub hub_search: HubSearch,
-    scan: NewPointScan,
     expanded_nodes: Vec<u32>,
 }
 
@@ -81,12 +91,10 @@ impl CandidateFinder {
         vector: &[u8],
         output: &mut Vec<Endpoint>,
     ) -> SearchExtent {
-        let Batch {
-            graph,
-            view,
-            vectors,
-            ..
-        } = *batch;
+        let Batch { graph, vectors, .. } = *batch;
+        // The entry points of `batch.view` may be pending inserts.
+        let applied_view = (!batch.base.pending.is_empty()).then(|| graph.view.load_full());
+        let view = applied_view.as_deref().unwrap_or(batch.view);
         let (rows, config) = (graph.read_rows(None), &graph.config);
         // A stored node has its links as further candidates.
         let limits = BeamLimits::from_width(match node.insert_index {
@@ -97,9 +105,6 @@ impl CandidateFinder {
             true => Default::default(),
             false => (view.get_sampled_points(), view.get_norm_points()),
         };
-        self.scan
-            .select_points(batch.list_earlier_points(node, false));
-
         graph.prepare_query(view, vector, config.link_measure, &mut self.search);
         let SearchScratch {
             code,
@@ -120,6 +125,8 @@ impl CandidateFinder {
         };
         let mut extent = SearchExtent {
             is_exact: true,
+            mark: InsertMark::from_header(&view.header),
+            live_count: view.header.counts.live_count,
             ..SearchExtent::default()
         };
         self.expanded_nodes.clear();
@@ -139,8 +146,8 @@ impl CandidateFinder {
                 CodeQuery::compute_noise_floor(batch.get_code(codes, node), config.link_measure);
             let stored_count = (traversal.beam.get_candidates())
                 .partition_point(|candidate| candidate.get_distance() <= noise_floor);
-            if (self.scan).estimate_distances(batch, &code.query, noise_floor, stored_count) {
-                (extent.is_exact, extent.unresolved_count) = (false, stored_count);
+            if config.are_codes_sufficient(noise_floor, stored_count) {
+                extent.is_exact = false;
             } else {
                 traversal.traverse_links(&mut exact_probe, rows, limits, None);
                 self.expanded_nodes.extend(&traversal.expanded_nodes);
@@ -158,8 +165,8 @@ impl CandidateFinder {
         if extent.is_exact {
             let nearest = traversal.beam.get_candidates().first();
             extent.has_tie = nearest.is_some_and(|nearest| is_tie(nearest.get_distance()));
-            (self.scan).compute_distances(batch, &exact_probe.inner.scratch.query, node);
         }
+        extent.signature = compute_signature(traversal.beam.get_candidates());
         extent.radius = match traversal.beam.get_candidates().last() {
             Some(last) if !traversal.beam.is_complete() => last.get_distance().max(lifted_radius),
             _ => f32::NAN,
@@ -169,7 +176,7 @@ impl CandidateFinder {
         let start = output.len();
         output.extend(
             (self.expanded_nodes.iter())
-                .filter(|&&node| batch.stays_live(node))
+                .filter(|&&node| batch.is_linkable(node))
                 .map(|&node| Endpoint::from_stored(node)),
         );
         if output.len() - start < config.row_width && !traversal.beam.is_complete() {
@@ -178,7 +185,7 @@ impl CandidateFinder {
                 rows,
                 entry_points,
                 config.row_width,
-                &mut |node| batch.stays_live(node),
+                &mut |node| batch.is_linkable(node),
                 LIVE_SEARCH_BUDGET * limits.width,
             );
             output.extend(
@@ -188,36 +195,6 @@ impl CandidateFinder {
                     .map(|candidate| Endpoint::from_stored(candidate.get_node())),
             );
         }
-        self.scan.append_near_points(batch, extent.radius, output);
         extent
-    }
-
-    /// Appends the candidates for the insert `node` that an earlier traversal of `extent` could not
-    /// reach. Returns `false` if the codes cannot separate them.
-    pub fn find_missed_candidates(
-        &mut self,
-        batch: &Batch<'_>,
-        node: Endpoint,
-        extent: SearchExtent,
-        output: &mut Vec<Endpoint>,
-    ) -> bool {
-        let (config, search) = (&batch.graph.config, &mut self.search);
-        self.scan
-            .select_points(batch.list_earlier_points(node, true));
-        if let Some(codes) = batch.view.codes.as_ref().filter(|_| !extent.is_exact) {
-            let (code, query) = (batch.get_code(codes, node), &mut search.code.query);
-            query.set_code(code, config.link_measure);
-            let noise_floor = CodeQuery::compute_noise_floor(code, config.link_measure);
-            if !(self.scan).estimate_distances(batch, query, noise_floor, extent.unresolved_count) {
-                return false;
-            }
-        } else {
-            let index = node.insert_index.expect("only an insert has a hint");
-            let (vector, query) = (batch.inserts[index as usize].1, &mut search.exact.query);
-            query.set_vector(config.link_measure, config.format, vector);
-            self.scan.compute_distances(batch, query, node);
-        }
-        self.scan.append_near_points(batch, extent.radius, output);
-        true
     }
 }

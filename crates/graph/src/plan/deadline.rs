@@ -22,8 +22,4 @@ impl Deadline {
     pub fn is_expired(self) -> bool {
         self.0.is_some_and(|time| Instant::now() >= time)
     }
-
-    pub(super) fn is_set(self) -> bool {
-        self.0.is_some()
-    }
 }

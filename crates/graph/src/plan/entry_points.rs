@@ -28,7 +28,7 @@ pub fn plan_entry_points(batch: &Batch<'_>, findings: &[Finding]) -> Option<Vec<
         points.extend(old_points.filter_map(|&node| find_replacement(batch, node)));
         refill_sample(batch, kept_count.min(SAMPLED_POINT_COUNT), &mut points);
     }
-    let salt = batch.graph.rows.get_digest();
+    let salt = batch.base.get_rows_digest();
     for (live_count, (node, _)) in (kept_count as u64 + 1..).zip(&batch.inserts) {
         if points.len() < SAMPLED_POINT_COUNT {
             points.push(node.0);
@@ -52,8 +52,8 @@ pub fn plan_entry_points(batch: &Batch<'_>, findings: &[Finding]) -> Option<Vec<
 /// Returns `node` if it stays live, or else the next such node on the ring. The walk ends without a
 /// result at another entry point, so all walks together pass each node at most once.
 fn find_replacement(batch: &Batch<'_>, mut node: u32) -> Option<u32> {
-    while !batch.stays_live(node) {
-        node = batch.graph.rows.get_ring_link(node)?;
+    while !batch.is_linkable(node) {
+        node = batch.base.get_ring_link(node)?;
         if batch.view.get_sampled_points().contains(&node) {
             return None;
         }
@@ -65,7 +65,7 @@ fn find_replacement(batch: &Batch<'_>, mut node: u32) -> Option<u32> {
 fn refill_sample(batch: &Batch<'_>, max_count: usize, points: &mut Vec<u32>) {
     let (slot_count, salt) = (
         batch.view.header.counts.slot_count,
-        batch.graph.rows.get_digest(),
+        batch.base.get_rows_digest(),
     );
     for attempt in 0..max_count.saturating_sub(points.len()) * ATTEMPTS_PER_MISSING_POINT {
         let node = (mix_bits(salt ^ attempt as u64) % u64::from(slot_count)) as u32;
@@ -124,7 +124,7 @@ fn choose_central_point(batch: &Batch<'_>, findings: &[Finding], points: &[u32])
     let neighbors = (old_points
         .clone()
         .filter(|node| batch.deleted_nodes.contains(node)))
-    .flat_map(|node| batch.graph.rows.list_neighbors(node));
+    .flat_map(|node| batch.base.list_neighbors(node));
     let found_nodes = findings.iter().filter_map(|finding| match *finding {
         Finding::CentralVector(node) => Some(node),
         _ => None,

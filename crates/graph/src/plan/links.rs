@@ -1,22 +1,26 @@
 //! Chooses the links of each insert.
 
+use super::NeighborHint;
 use super::batch::{Batch, Endpoint};
 use super::candidates::CandidateFinder;
+use super::new_points::NewPointScan;
 use super::prune::Pruner;
-use super::row_draft::ShrunkRow;
+use super::row_draft::{LinkSet, RowDraft};
 use crate::rows::mix_bits;
 use rayon::prelude::*;
+use std::borrow::Cow;
 use std::cell::RefCell;
 
-/// Inserts per task if some need a search, and if all have a hint.
-const SEARCH_TASK_INSERT_COUNT: usize = 2;
-const HINTED_TASK_INSERT_COUNT: usize = 48;
+/// Inserts per task if some need a pruning, and if all have a hint.
+const PRUNING_TASK_INSERT_COUNT: usize = 8;
+const HINTED_TASK_INSERT_COUNT: usize = 96;
 /// The neighbors whose links become candidates too, if the first candidates lie in few clusters.
 const FOLLOWED_NEIGHBOR_COUNT: usize = 4;
 
 #[derive(Default)]
 pub struct Workspace {
     pub finder: CandidateFinder,
+    pub scan: NewPointScan,
     pub pruner: Pruner,
     pub neighbors: Vec<Endpoint>,
     pub added_links: Vec<Endpoint>,
@@ -27,52 +31,88 @@ thread_local! {
     pub static WORKSPACE: RefCell<Workspace> = RefCell::default();
 }
 
-/// The links that a node chose for itself.
-#[derive(Clone)]
-pub struct LinkChoice {
-    pub node: Endpoint,
-    /// For an insert, the nearest comes first.
-    pub neighbors: Vec<Endpoint>,
-    /// The rows of some of `neighbors`, pruned ahead of the plan for the link back to `node`.
-    /// `None` if the plan must prune all that are full.
-    pub shrunk_rows: Option<Vec<ShrunkRow>>,
+/// A link that a node chose, and what the row of its target does with the link back.
+#[derive(Clone, Copy)]
+pub struct Link {
+    pub target: Endpoint,
+    /// The links that the row drops, if it was full and was pruned ahead of the plan.
+    pub dropped_links: LinkSet,
+    pub has_backlink: bool,
 }
 
-/// Returns the choice of each insert, in the batch's order.
-pub fn choose_insert_links(batch: &Batch<'_>) -> Vec<LinkChoice> {
-    let choose_links = |index: u32| {
-        WORKSPACE.with_borrow_mut(|workspace| {
-            let (node, vector) = (batch.get_insert(index), batch.inserts[index as usize].1);
-            let hint = batch.hints[index as usize];
-            if let Some(choice) = hint.and_then(|hint| workspace.complete_hint(batch, node, hint)) {
-                return choice;
-            }
-            workspace.neighbors.clear();
-            (workspace.finder).find_candidates(batch, node, vector, &mut workspace.neighbors);
-            workspace.create_choice(batch, node)
-        })
+impl Link {
+    pub fn from_target(target: Endpoint) -> Self {
+        Self {
+            target,
+            dropped_links: LinkSet::default(),
+            has_backlink: true,
+        }
+    }
+}
+
+/// The links that a node chose for itself.
+pub struct LinkChoice<'a> {
+    pub node: Endpoint,
+    /// For an insert, the nearest comes first.
+    pub links: Cow<'a, [Link]>,
+}
+
+/// Returns the index and a hint for each insert that has none.
+pub fn search_missing_hints(batch: &Batch<'_>) -> Vec<(usize, NeighborHint)> {
+    let indexes = (0..batch.inserts.len()).filter(|&index| batch.hints[index].is_none());
+    let search_hint = |index| {
+        let node = batch.get_insert(index as u32);
+        (
+            index,
+            WORKSPACE.with_borrow_mut(|workspace| workspace.search_candidates(batch, node)),
+        )
     };
-    let task_insert_count = match batch.hints.iter().all(Option::is_some) {
+    (Vec::from_iter(indexes)
+        .into_par_iter()
+        .with_max_len(2)
+        .map(search_hint))
+    .collect()
+}
+
+/// Returns the choice of each insert, in the batch's order. Each must have a hint.
+pub fn choose_insert_links<'a>(batch: &Batch<'a>, are_hints_pruned: bool) -> Vec<LinkChoice<'a>> {
+    let choose_links = |index: u32, workspace: &mut Workspace| {
+        let (node, hint) = (batch.get_insert(index), batch.hints[index as usize]);
+        if let Some(choice) = hint.and_then(|hint| workspace.complete_hint(batch, node, hint)) {
+            return choice;
+        }
+        let hint = workspace.search_candidates(batch, node);
+        let choice = workspace.complete_hint(batch, node, &hint);
+        let links = Cow::Owned(choice.map_or_else(Vec::new, |choice| choice.links.into_owned()));
+        LinkChoice { node, links }
+    };
+    let task_insert_count = match are_hints_pruned {
         true => HINTED_TASK_INSERT_COUNT,
-        false => SEARCH_TASK_INSERT_COUNT,
+        false => PRUNING_TASK_INSERT_COUNT,
     };
     (0..batch.inserts.len() as u32)
         .into_par_iter()
         .with_min_len(task_insert_count / 2)
         .with_max_len(task_insert_count)
-        .map(choose_links)
+        .map(|index| WORKSPACE.with_borrow_mut(|workspace| choose_links(index, workspace)))
         .collect()
 }
 
 impl Workspace {
-    /// Prunes the candidates in `neighbors` to the links of `node`.
-    pub fn create_choice(&mut self, batch: &Batch<'_>, node: Endpoint) -> LinkChoice {
-        self.prune_repeating_candidates(batch, node);
-        LinkChoice {
-            node,
-            neighbors: self.neighbors.clone(),
-            shrunk_rows: None,
+    /// Returns the links from `source` to `neighbors`. It prunes each full row of those as if it
+    /// were offered the link back alone.
+    pub fn prepare_links(&mut self, batch: &Batch<'_>, source: Endpoint) -> Vec<Link> {
+        let mut links = Vec::from_iter(self.neighbors.iter().copied().map(Link::from_target));
+        for link in &mut links {
+            let mut draft = RowDraft::load_row(batch, link.target, &mut self.added_links);
+            draft.add_link(source);
+            if draft.is_overfull() && draft.row.find_links(|node| !batch.is_in_view(node)) == 0 {
+                draft.shrink_row(batch, &mut self.pruner, &mut self.neighbors);
+                (link.dropped_links, link.has_backlink) =
+                    (draft.get_removed_links(), draft.has_added_link());
+            }
         }
+        links
     }
 
     /// Prunes `neighbors`, which may repeat and may include `node`.
@@ -98,7 +138,6 @@ impl Workspace {
     /// Appends the entry points, and the links of a few of `neighbors`. Those few are pseudorandom, so
     /// that the members of one group link to different groups.
     fn append_distant_candidates(&mut self, batch: &Batch<'_>) {
-        let rows = &batch.graph.rows;
         let nodes = self
             .neighbors
             .iter()
@@ -110,11 +149,11 @@ impl Workspace {
         });
         let sources = self.neighbors.iter().take(FOLLOWED_NEIGHBOR_COUNT);
         let targets = (sources.filter(|source| source.insert_index.is_none()))
-            .flat_map(|source| rows.list_neighbors(source.node));
+            .flat_map(|source| batch.base.list_neighbors(source.node));
         // A torn row can hold any value.
         let candidates: Vec<_> = (targets.chain(batch.view.get_sampled_points().iter().copied()))
             .map(Endpoint::from_stored)
-            .filter(|&target| batch.is_in_view(target) && batch.is_linkable(target.node))
+            .filter(|&target| batch.is_linkable(target.node))
             .collect();
         self.neighbors.extend(candidates);
     }

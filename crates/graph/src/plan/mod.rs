@@ -8,9 +8,12 @@ mod deadline;
 mod entry_points;
 mod hint;
 mod hubs;
+mod jobs;
 mod links;
 mod new_points;
 mod norm_points;
+mod pending;
+mod planned_graph;
 mod prune;
 mod ranked_points;
 mod recoding;
@@ -22,12 +25,15 @@ mod row_updates;
 mod sweep;
 mod ties;
 
-pub(crate) use audit_queue::AuditQueue;
 pub use deadline::Deadline;
 pub use hint::NeighborHint;
-pub use repair::{PreparedRepairs, RepairStep};
+pub use jobs::BackgroundJob;
+pub(crate) use jobs::BackgroundWork;
+pub use pending::{DeltaEffects, PendingDeltas};
+pub use planned_graph::PlannedGraph;
 pub use retraining::Training;
 
+use crate::code_digests::{hash_code, hash_new_code};
 use crate::delta::{CodeChange, Preamble, encode_delta};
 use crate::graph::View;
 use crate::header::{Header, Sweep};
@@ -36,17 +42,20 @@ use crate::source::collect_vectors;
 use crate::{Graph, GraphError, VectorSource};
 use audit_queue::AuditState;
 use batch::Batch;
+use new_points::InsertMark;
+use pending::EditIndex;
 use rayon::prelude::*;
 use row_updates::RowChanges;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use sweep::SweepStep;
 use vecgraft_model::{NodeId, VectorOptions};
 
 /// Enough inserts to keep all cores busy. Each is compared with the earlier ones of its batch.
 pub const BUILD_BATCH_SIZE: usize = 4096;
 /// Vectors that one task reads or encodes.
 const READ_TASK_NODE_COUNT: usize = 32;
-/// Waking the pool costs up to 400 µs, so less work than this stays on the calling thread.
-const MIN_CONCURRENT_SWEPT_SLOT_COUNT: usize = 256;
+/// Waking the pool costs up to 400 µs, as much as the prunings for this many inserts without a hint.
+const MAX_SERIAL_PRUNING_COUNT: usize = 6;
 
 #[derive(Clone, Copy, Default)]
 pub struct PlanRequest<'a> {
@@ -55,14 +64,15 @@ pub struct PlanRequest<'a> {
     pub inserts: &'a [(NodeId, &'a [u8])],
     /// Empty, or one for each insert.
     pub hints: &'a [Option<&'a NeighborHint>],
-    /// The nodes that were inserted after the search for any of `hints` began.
-    pub recent_nodes: &'a [NodeId],
     /// Distinct live slots.
     pub deletes: &'a [NodeId],
-    /// Used only if the delta that returned their step was the last one applied.
-    pub repairs: Option<&'a PreparedRepairs>,
+    /// The earlier deltas that may not be applied yet. They must allow planning, and the source must
+    /// hold their vectors.
+    pub pending: Option<&'a PendingDeltas>,
+    /// Whether the caller runs the jobs of `take_background_jobs`, so that the plan need not.
+    pub defers_jobs: bool,
     pub training: Training<'a>,
-    /// Shortens the repairs and audits that were not prepared.
+    /// Shortens the repairs and audits that the plan runs itself.
     pub deadline: Deadline,
 }
 
@@ -71,10 +81,15 @@ pub struct PlannedDelta {
     pub bytes: Vec<u8>,
     /// Value of `Graph::get_digest` after the delta.
     pub digest: u64,
-    /// Optional input of `Graph::prepare_repairs`.
-    pub next_repair_step: Option<RepairStep>,
-    /// The time that choosing the links of the inserts took. Zero without inserts.
-    pub insert_duration: Duration,
+    pub effects: DeltaEffects,
+}
+
+impl PlannedGraph<'_> {
+    /// Like [`Graph::has_pending_work`], for an empty request with `training`.
+    pub fn has_pending_work(&self, training: Training<'_>) -> bool {
+        self.graph.has_pending_delta(&self.view, training)
+            || self.graph.get_audit_state(&self.view.header) != AuditState::Finished
+    }
 }
 
 impl Graph {
@@ -120,14 +135,7 @@ impl Graph {
 
     /// Returns whether `plan` has work for an empty request. An audit may yield no delta.
     pub fn has_pending_work(&self) -> bool {
-        self.has_pending_work_with(Training::Inline)
-    }
-
-    /// Like `has_pending_work`, for an empty request with `training`.
-    pub fn has_pending_work_with(&self, training: Training<'_>) -> bool {
-        let view = self.view.load();
-        self.has_pending_delta(&view, training)
-            || self.get_audit_state(&view.header) != AuditState::Finished
+        self.read_applied().has_pending_work(Training::Inline)
     }
 
     /// Returns whether the graph may still change without a write. Only the node that plans knows
@@ -140,13 +148,16 @@ impl Graph {
     }
 
     fn has_pending_delta(&self, view: &View, training: Training<'_>) -> bool {
-        view.header.sweep != Sweep::Idle
-            || view.next_codes.is_some()
+        view.header.sweep != Sweep::Idle || self.has_training_step(view, training)
+    }
+
+    fn has_training_step(&self, view: &View, training: Training<'_>) -> bool {
+        view.next_codes.is_some()
             || (self.is_training_due() && !matches!(training, Training::Deferred))
     }
 
     /// Plans `request` and a bounded step of background work on the current rayon pool. Changes
-    /// nothing but the audit's queue. Returns `None` if the graph needs no change.
+    /// nothing but the queues of jobs. Returns `None` if the graph needs no change.
     pub fn plan(
         &self,
         request: PlanRequest<'_>,
@@ -161,60 +172,65 @@ impl Graph {
         vectors: &dyn VectorSource,
         has_code_digests: bool,
     ) -> Result<Option<PlannedDelta>, GraphError> {
-        let view = self.view.load_full();
-        let batch = Batch::new(self, &view, request, vectors)?;
-        let findings = self.collect_findings(&batch, request.deadline);
-        if batch.is_idle()
+        let base =
+            (request.pending).map_or_else(|| self.read_applied(), |pending| self.after(pending));
+        assert!(
+            base.pending.allows_planning(),
+            "request.pending must allow planning"
+        );
+        let (view, old_digest) = (&*base.view, base.get_digest());
+        let mut batch = Batch::new(&base, request, vectors)?;
+        let mut new_hints = Vec::new();
+        if !self.config.is_flat() {
+            new_hints = links::search_missing_hints(&batch);
+            (new_hints.iter()).for_each(|(index, hint)| batch.hints[*index] = Some(hint));
+            let hints = batch.hints.iter().flatten();
+            (batch.points).set_signatures(hints.map(|hint| hint.extent.signature));
+        }
+        let queues = &mut *self.background_work.begin_plan(old_digest);
+        let findings = queues.audits.collect_findings(&batch);
+        let step = match self.config.is_flat() {
+            true => SweepStep {
+                released_nodes: request.deletes.iter().map(|node| node.0).collect(),
+                ..SweepStep::default()
+            },
+            false => sweep::plan_sweep_step(&batch, queues),
+        };
+        if !batch.has_writes()
             && findings.is_empty()
-            && !self.has_pending_delta(&view, request.training)
+            && step.next_sweep == view.header.sweep
+            && !self.has_training_step(view, request.training)
         {
-            self.finish_audit_step();
+            queues.digests[1] = old_digest;
+            if queues.audits.is_finished() {
+                self.background_work.lock_status().audit_state = AuditState::Finished;
+            }
             return Ok(None);
         }
-        let mut header = view.header;
+        let (mut header, released_nodes) = (view.header, step.released_nodes);
+        header.sweep = step.next_sweep;
         let (mut changes, mut entry_points) = (RowChanges::default(), None);
-        let (mut next_swept_slots, mut insert_duration) = (None, Duration::ZERO);
-        let released_nodes = if self.config.is_flat() {
-            request.deletes.iter().map(|node| node.0).collect()
-        } else {
-            let repairs = (request.repairs)
-                .filter(|repairs| repairs.step.digest == self.get_digest() && !batch.is_reset)
-                .filter(|repairs| !repairs.step.slots.is_empty());
-            let is_repairing = matches!(view.header.sweep, Sweep::Repairing { .. });
-            let timed_repairs = (is_repairing && repairs.is_none() && request.deadline.is_set())
-                .then(|| repair::prepare_current_step(&batch, request.deadline));
-            let repairs = repairs.or(timed_repairs.as_ref());
-            let step =
-                sweep::plan_sweep_step(&batch, repairs.map(|repairs| repairs.step.slots.end));
-            let mut link_inserts = || {
-                let start_time = Instant::now();
-                let choices = links::choose_insert_links(&batch);
-                if !request.inserts.is_empty() {
-                    insert_duration = start_time.elapsed();
-                }
-                let edits = ring::plan_ring_edits(&batch, &choices, step.swept_slots.clone());
-                (choices, edits)
-            };
-            let repair_rows = || match repairs {
-                Some(repairs) => repair::complete_repairs(&batch, repairs),
-                None => repair::repair_rows(&batch, step.swept_slots.clone()),
-            };
-            let relinked_choices;
-            (
-                (changes.choices, changes.edits),
-                (changes.removals, relinked_choices),
-            ) = match repairs.is_some() || step.swept_slots.len() < MIN_CONCURRENT_SWEPT_SLOT_COUNT
-            {
-                true => (link_inserts(), repair_rows()),
-                false => rayon::join(link_inserts, repair_rows),
-            };
-            changes.choices.extend(relinked_choices);
+        let are_hints_pruned = new_hints.len() <= MAX_SERIAL_PRUNING_COUNT;
+        if !self.config.is_flat() {
+            changes.choices = links::choose_insert_links(&batch, are_hints_pruned);
+            let repairs = step.jobs.iter().map(|job| job.get_output());
+            let ring_nodes = Vec::from_iter(
+                repairs
+                    .clone()
+                    .flat_map(|repairs| &repairs.ring_nodes)
+                    .copied(),
+            );
+            changes.edits = ring::plan_ring_edits(&batch, &changes.choices, &ring_nodes);
+            repairs.for_each(|repairs| repairs.append_changes(&batch, &mut changes));
             changes.pinned_links = audit::choose_pinned_links(&batch, &findings);
             entry_points = entry_points::plan_entry_points(&batch, &findings);
-            (header.sweep, next_swept_slots) = (step.next_sweep, step.next_slots);
-            step.released_nodes
-        };
-        self.plan_state_edits(&batch, &released_nodes, &mut header, &mut changes.edits);
+        }
+        let states = plan_states(&batch, &released_nodes, &mut header);
+        (changes.edits).extend(
+            states
+                .iter()
+                .map(|&(node, state)| Edit::new_state(node, state)),
+        );
         if let Some((node, _)) = request
             .inserts
             .iter()
@@ -223,67 +239,106 @@ impl Graph {
             header.allocation_cursor = node.0 + 1;
         }
         sweep::begin_due_sweep(&batch, &findings, &mut header);
-        let quantizer_change =
-            retraining::plan_quantizer_change(&batch, request.training, &mut header);
+        let training_step = retraining::plan_training_step(
+            &batch,
+            request.training,
+            &released_nodes,
+            &mut queues.recoding,
+            &mut header,
+        );
+        let recoded_bytes = training_step.recoded_bytes;
         let preamble = Preamble {
             header,
             entry_points,
-            quantizer_change,
+            quantizer_change: training_step.quantizer_change,
         };
-        let mut next_view = View::clone(&view);
+        let mut next_view = view.clone();
         preamble.update_view(&mut next_view, &self.config)?;
-        let (rows, digest_change) = changes.encode_rows(&batch);
-        let digest = (self.rows.get_digest())
-            .wrapping_add(digest_change)
-            .wrapping_add(next_view.compute_digest());
-        if self.queue_audits(&batch, &released_nodes, digest) {
-            next_swept_slots.get_or_insert_default();
-        }
-        let recoded_bytes = recoding::recode_slots(&batch, &released_nodes, &preamble);
+        let parts = changes.encode_rows(&batch, are_hints_pruned);
+        let rows_digest = (parts.iter().map(|part| part.digest_change))
+            .fold(base.get_rows_digest(), u64::wrapping_add);
+        let digest = rows_digest.wrapping_add(next_view.compute_digest());
+        queues.audits.queue_audits(&batch, &released_nodes);
+        self.background_work.add_planned_digest(queues, digest);
+        let replacement_hashes = hash_replacement_codes(&batch);
+        let code_digests = has_code_digests.then(|| {
+            let hash_insert = |codes: &_, index: usize| match view.is_current_table(codes) {
+                true => hash_code(
+                    batch.points.nodes[index],
+                    batch.points.get_code(index as u32),
+                ),
+                false => replacement_hashes[index],
+            };
+            base.preview_code_digests(
+                &preamble,
+                &recoded_bytes,
+                &released_nodes,
+                &batch.inserts,
+                hash_insert,
+            )
+        });
         let code_change = CodeChange {
-            digests: has_code_digests.then(|| {
-                recoding::plan_code_digests(&batch, &released_nodes, &preamble, &recoded_bytes)
-            }),
+            digests: code_digests,
             recoded_bytes: &recoded_bytes,
         };
+        let (rows, edits): (Vec<_>, _) = parts
+            .into_iter()
+            .map(|part| (part.rows, part.edits))
+            .unzip();
+        let bytes = encode_delta(&preamble, &code_change, digest, &rows);
+        batch.points.mark = InsertMark::from_header(&header);
+        let effects = DeltaEffects {
+            view: Arc::new(next_view),
+            rows_digest,
+            code_digests,
+            edits: EditIndex::new(edits),
+            states,
+            points: Arc::new(batch.points),
+            replacement_hashes,
+            recoded_slots: view
+                .find_recoded_slots(&header)
+                .map_or(0..0, |(_, slots)| slots),
+            recoded_bytes,
+            begins_sweep: header.is_odd_sweep != view.header.is_odd_sweep,
+            is_barrier: training_step.has_outcome
+                || preamble.quantizer_change.is_some()
+                || batch.is_reset,
+        };
         Ok(Some(PlannedDelta {
-            bytes: encode_delta(&preamble, &code_change, digest, &rows),
+            bytes,
             digest,
-            next_repair_step: next_swept_slots.map(|slots| RepairStep { digest, slots }),
-            insert_duration,
+            effects,
         }))
     }
+}
 
-    /// Appends the state changes to `edits` and updates the counts in `header`.
-    fn plan_state_edits(
-        &self,
-        batch: &Batch<'_>,
-        released_nodes: &[u32],
-        header: &mut Header,
-        edits: &mut Vec<Edit>,
-    ) {
-        let dead_state = header.get_dead_state();
-        let keeps_deleted_nodes = !batch.is_reset && !self.config.is_flat();
-        let changes = (batch.inserted_nodes.iter().map(|&node| (node, LIVE)))
-            .chain(
-                batch
-                    .deleted_nodes
-                    .iter()
-                    .filter(|_| keeps_deleted_nodes)
-                    .map(|&node| (node, dead_state)),
-            )
-            .chain(released_nodes.iter().map(|&node| (node, FREE)));
-        let counts = &mut header.counts;
-        for (node, state) in changes {
-            for (state, change) in [(self.rows.get_state(node), -1), (state, 1)] {
-                match state {
-                    FREE => {}
-                    LIVE => counts.live_count = counts.live_count.wrapping_add_signed(change),
-                    _ => counts.dead_count = counts.dead_count.wrapping_add_signed(change),
-                }
-            }
-            counts.slot_count = counts.slot_count.max(node + 1);
-            edits.push(Edit::new_state(node, state));
-        }
+/// Returns the hash of each insert in the replacement table, if there is one.
+fn hash_replacement_codes(batch: &Batch<'_>) -> Vec<u64> {
+    let Some(codes) = &batch.view.next_codes else {
+        return Vec::new();
+    };
+    (batch.inserts.par_iter().with_min_len(READ_TASK_NODE_COUNT))
+        .map(|&(node, vector)| hash_new_code(codes, node, vector))
+        .collect()
+}
+
+/// Returns the nodes whose state changes with their new states, and updates the counts in `header`.
+fn plan_states(batch: &Batch<'_>, released_nodes: &[u32], header: &mut Header) -> Vec<(u32, u8)> {
+    let mut states = Vec::from_iter(batch.points.nodes.iter().map(|&node| (node, LIVE)));
+    if !batch.is_reset && !batch.graph.config.is_flat() {
+        states.extend((batch.deleted_nodes.iter()).map(|&node| (node, header.get_dead_state())));
     }
+    states.extend(released_nodes.iter().map(|&node| (node, FREE)));
+    let counts = &mut header.counts;
+    for &(node, state) in &states {
+        for (state, change) in [(batch.base.get_state_byte(node), -1), (state, 1)] {
+            match state {
+                FREE => {}
+                LIVE => counts.live_count = counts.live_count.wrapping_add_signed(change),
+                _ => counts.dead_count = counts.dead_count.wrapping_add_signed(change),
+            }
+        }
+        counts.slot_count = counts.slot_count.max(node + 1);
+    }
+    states
 }

@@ -101,7 +101,7 @@ pub fn choose_norm_points(
     }));
     // Links are chosen so that the neighbors of a vector have similar norms.
     for node in (view.get_norm_points().iter()).filter(|&node| batch.deleted_nodes.contains(node)) {
-        stored_nodes.extend(batch.graph.rows.list_neighbors(*node).chain([*node]));
+        stored_nodes.extend(batch.base.list_neighbors(*node).chain([*node]));
     }
     let mut candidates: Vec<(f32, u32)> = (batch.inserts.iter())
         .filter(|(node, vector)| test.is_candidate(node.0, vector))

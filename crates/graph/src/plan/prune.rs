@@ -51,6 +51,11 @@ impl Pruner {
         }
     }
 
+    /// Returns whether a candidate of the last pruning equals its node, so that slots decided it.
+    pub fn has_tie(&self) -> bool {
+        self.points.has_tie
+    }
+
     /// Like `prune_candidates`, for a row that received more links than it can hold.
     pub fn shrink_row(&mut self, batch: &Batch<'_>, node: Endpoint, links: &mut Vec<Endpoint>) {
         let max_count = batch.graph.config.get_max_degree() - SPARE_WORD_COUNT;

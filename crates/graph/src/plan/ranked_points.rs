@@ -1,5 +1,6 @@
 //! The candidates of one node, ranked by distance, each with its distance from the closest chosen
-//! neighbor of lower rank. It measures codes if they separate the candidates, and otherwise vectors.
+//! neighbor of lower rank. It measures codes, except among the candidates that they cannot separate
+//! from the node. Those rank first, and are measured by their vectors.
 
 use super::batch::{Batch, Endpoint};
 use super::ties::{is_tie, separate_tie};
@@ -8,8 +9,8 @@ use crate::search::beam::Candidate;
 use vecgraft_distance::{BLOCK_CODE_COUNT, CodeBlocks, CodeQuery, ExactQuery};
 use vecgraft_model::NodeId;
 
-/// Codes are used only if the candidate of this rank is above their noise floor.
-const RESOLVED_RANK: usize = 2;
+/// This many candidates may be below the noise floor of the codes without any vector being read.
+const MAX_UNRESOLVED_COUNT: usize = 2;
 /// A chosen neighbor's group is within this fraction of its distance from the node.
 const HUB_GROUP_FRACTION: f32 = 0.5;
 /// It is a hub if it occludes this many of the visible candidates outside its group, and this fraction.
@@ -28,13 +29,16 @@ pub struct RankedPoints {
     neighbor_distances: Vec<[f32; BLOCK_CODE_COUNT]>,
     /// By rank, from the last chosen neighbor. They are infinite up to its rank.
     later_distances: Vec<[f32; BLOCK_CODE_COUNT]>,
-    is_exact: bool,
+    /// The indexes of the candidates that are measured by their vectors, ascending.
+    exact_indexes: Vec<u32>,
+    /// Whether one of those equals the node.
+    pub has_tie: bool,
     /// The first this many candidates are below the noise floor of the codes that measure them.
     unresolved_count: usize,
     /// By rank.
     codes: CodeBlocks,
     code_query: CodeQuery,
-    /// By index, followed by the node's.
+    /// Those of `exact_indexes`, followed by the node's.
     vector_bytes: Vec<u8>,
     exact_query: ExactQuery,
     indexes: Vec<u32>,
@@ -45,17 +49,26 @@ pub struct RankedPoints {
 
 impl RankedPoints {
     pub fn rank_candidates(&mut self, batch: &Batch<'_>, node: Endpoint, candidates: &[Endpoint]) {
-        let codes = (batch.view.codes.as_ref())
-            .filter(|codes| self.estimate_distances(batch, codes, node, candidates));
-        self.is_exact = codes.is_none();
-        if self.is_exact {
-            self.unresolved_count = 0;
+        self.exact_indexes.clear();
+        (self.unresolved_count, self.has_tie) = (0, false);
+        match &batch.view.codes {
+            Some(codes) => self.estimate_distances(batch, codes, node, candidates),
+            None => {
+                self.distances.resize(candidates.len(), 0.0);
+                self.exact_indexes.extend(0..candidates.len() as u32);
+            }
+        }
+        if !self.exact_indexes.is_empty() {
             self.compute_distances(batch, node, candidates);
         }
         let measured = (0..).zip(&self.distances);
         self.order.clear();
         (self.order).extend(measured.map(|(index, &distance)| Candidate::new(index, distance)));
         self.order.sort_unstable();
+        if !self.exact_indexes.is_empty() {
+            (self.order)
+                .sort_by_key(|point| self.exact_indexes.binary_search(&point.get_node()).is_err());
+        }
         self.node_distances.clear();
         (self.node_distances).extend(self.order.iter().map(|point| point.get_distance()));
         self.load_codes(batch, candidates);
@@ -142,7 +155,7 @@ impl RankedPoints {
         max_occlusion_limit: f32,
     ) {
         let (config, index) = (&batch.graph.config, self.get_candidate_index(rank));
-        if let Some(codes) = batch.view.codes.as_ref().filter(|_| !self.is_exact) {
+        if let Some(codes) = self.find_codes(batch) {
             let (query, distances) = (&mut self.code_query, &mut self.later_distances[..]);
             query.set_code(
                 batch.get_code(codes, candidates[index]),
@@ -163,22 +176,38 @@ impl RankedPoints {
                     });
                 },
             );
-            return;
+        } else {
+            (self.later_distances).fill([f32::INFINITY; BLOCK_CODE_COUNT]);
         }
         let byte_count = config.format.get_byte_count();
-        let get_vector = |index: usize| &self.vector_bytes[index * byte_count..][..byte_count];
-        (self.exact_query).set_vector(config.link_measure, config.format, get_vector(index));
-        (self.later_distances).fill([f32::INFINITY; BLOCK_CODE_COUNT]);
+        let find_vector = |index: usize| {
+            let vector_index = self.exact_indexes.binary_search(&(index as u32)).ok()?;
+            Some(&self.vector_bytes[vector_index * byte_count..][..byte_count])
+        };
+        let Some(vector) = find_vector(index) else {
+            return;
+        };
+        (self.exact_query).set_vector(config.link_measure, config.format, vector);
         for later_rank in rank + 1..self.order.len() {
-            if self.is_visible(later_rank, max_occlusion_limit) {
-                let later_index = self.get_candidate_index(later_rank);
-                self.later_distances.as_flattened_mut()[later_rank] = separate_tie(
-                    self.exact_query.compute_distance(get_vector(later_index)),
-                    candidates[index].node,
-                    candidates[later_index].node,
-                );
+            let later_index = self.get_candidate_index(later_rank);
+            if let Some(vector) = find_vector(later_index) {
+                let (node, later_node) = (candidates[index].node, candidates[later_index].node);
+                self.later_distances.as_flattened_mut()[later_rank] = match self
+                    .is_visible(later_rank, max_occlusion_limit)
+                {
+                    true => {
+                        separate_tie(self.exact_query.compute_distance(vector), node, later_node)
+                    }
+                    false => f32::INFINITY,
+                };
             }
         }
+    }
+
+    /// Returns `None` if all candidates are measured by their vectors.
+    #[inline(always)]
+    fn find_codes<'a>(&self, batch: &Batch<'a>) -> Option<&'a CodeTable> {
+        (batch.view.codes.as_deref()).filter(|_| self.exact_indexes.len() < self.order.len())
     }
 
     /// Returns whether the candidate of `rank` would occlude most of the visible candidates outside
@@ -235,7 +264,7 @@ impl RankedPoints {
 
     /// Fills `codes` in the order of the ranks.
     fn load_codes(&mut self, batch: &Batch<'_>, candidates: &[Endpoint]) {
-        if let Some(codes) = batch.view.codes.as_ref().filter(|_| !self.is_exact) {
+        if let Some(codes) = self.find_codes(batch) {
             let endpoints = (self.order.iter()).map(|point| candidates[point.get_node() as usize]);
             self.codes.load_codes(
                 codes.quantizer.get_line_count(),
@@ -244,16 +273,16 @@ impl RankedPoints {
         }
     }
 
-    /// Fills `distances` from codes. Returns whether they separate the candidates.
+    /// Fills `distances` from codes, and `exact_indexes` with the candidates that they cannot separate.
     fn estimate_distances(
         &mut self,
         batch: &Batch<'_>,
         codes: &CodeTable,
         node: Endpoint,
         candidates: &[Endpoint],
-    ) -> bool {
+    ) {
         for endpoint in candidates.iter().chain([&node]) {
-            if endpoint.insert_index.is_none() {
+            if (endpoint.node as usize) < codes.get_capacity() {
                 codes.prefetch_code(endpoint.node);
             }
         }
@@ -268,20 +297,22 @@ impl RankedPoints {
             &mut self.distances,
         );
         let noise_floor = CodeQuery::compute_noise_floor(code, measure);
-        let resolved_distances =
-            (self.distances.iter()).filter(|&&distance| distance > noise_floor);
-        self.unresolved_count = candidates.len() - resolved_distances.count();
-        self.unresolved_count <= RESOLVED_RANK
+        let is_resolved = |index: u32| self.distances[index as usize] > noise_floor;
+        (self.exact_indexes).extend(self.indexes.iter().filter(|&&index| !is_resolved(index)));
+        if self.exact_indexes.len() <= MAX_UNRESOLVED_COUNT {
+            self.unresolved_count = self.exact_indexes.drain(..).len();
+        }
     }
 
-    /// Fills `vector_bytes`, and `distances` from them.
+    /// Fills `vector_bytes`, and replaces the `distances` of `exact_indexes`.
     fn compute_distances(&mut self, batch: &Batch<'_>, node: Endpoint, candidates: &[Endpoint]) {
         let config = &batch.graph.config;
         let byte_count = config.format.get_byte_count();
-        (self.vector_bytes).resize((candidates.len() + 1) * byte_count, 0);
+        (self.vector_bytes).resize((self.exact_indexes.len() + 1) * byte_count, 0);
         self.stored_nodes.clear();
         self.indexes.clear();
-        for (index, endpoint) in candidates.iter().chain([&node]).enumerate() {
+        let endpoints = (self.exact_indexes.iter()).map(|&index| candidates[index as usize]);
+        for (index, endpoint) in endpoints.chain([node]).enumerate() {
             if let Some(insert_index) = endpoint.insert_index {
                 self.vector_bytes[index * byte_count..][..byte_count]
                     .copy_from_slice(batch.inserts[insert_index as usize].1);
@@ -296,12 +327,15 @@ impl RankedPoints {
         };
         (batch.vectors).visit_vectors(&self.stored_nodes, &mut self.buffer, visit);
 
-        let (vectors, node_vector) = self.vector_bytes.split_at(candidates.len() * byte_count);
+        let (vectors, node_vector) = self
+            .vector_bytes
+            .split_at(self.exact_indexes.len() * byte_count);
         (self.exact_query).set_vector(config.link_measure, config.format, node_vector);
-        self.distances.clear();
-        for (vector, endpoint) in vectors.chunks(byte_count).zip(candidates) {
+        for (vector, &index) in vectors.chunks(byte_count).zip(&self.exact_indexes) {
             let distance = self.exact_query.compute_distance(vector);
-            (self.distances).push(separate_tie(distance, node.node, endpoint.node));
+            self.has_tie |= distance == 0.0;
+            self.distances[index as usize] =
+                separate_tie(distance, node.node, candidates[index as usize].node);
         }
     }
 }

@@ -1,84 +1,128 @@
-//! Plans what a delta says about codes: the replacement codes of the slots that the recode cursor
-//! passes, so that no other node reads their vectors, and the code digests afterwards.
+//! Plans the replacement codes of the slots that the recode cursor
+//! passes, so that no other node reads their vectors.
+//!
+//! Invariant: a job's code is used only for a slot whose vector was applied before the job was issued.
 
-use super::READ_TASK_NODE_COUNT;
-use super::batch::Batch;
-use crate::code_digests::{CodeDigests, hash_code, hash_new_code};
+use super::batch::{Batch, Endpoint};
+use super::jobs::{JobQueue, Pace, Task};
 use crate::codes::CodeTable;
-use crate::delta::Preamble;
 use crate::rows::FREE;
-use hashbrown::{HashMap, HashSet};
 use rayon::prelude::*;
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use vecgraft_model::NodeId;
 
-/// Encodes the slots between the recode cursors before and after the batch. A slot that is free
-/// afterwards gets zeros.
-pub fn recode_slots(batch: &Batch<'_>, released_nodes: &[u32], preamble: &Preamble) -> Vec<u8> {
-    let Some((codes, slots)) = batch.view.find_recoded_slots(&preamble.header) else {
-        return Vec::new();
-    };
-    let released_nodes: HashSet<u32> = (released_nodes.iter().copied())
-        .filter(|node| slots.contains(node))
-        .collect();
-    let inserts: HashMap<u32, &[u8]> = (batch.inserts.iter())
-        .map(|&(node, vector)| (node.0, vector))
-        .collect();
-    let code_bytes = codes.get_code_bytes();
-    let encode_task = |slots: Range<u32>, output: &mut [u8]| {
-        let code = codes.create_code_buffer();
-        let mut encode_vector = |node: u32, vector: &[u8]| {
-            codes.encode_vector(vector, &code);
-            let offset = (node - slots.start) as usize * code_bytes;
-            for (bytes, line) in output[offset..].as_chunks_mut().0.iter_mut().zip(&code) {
-                *bytes = line.load_bytes();
-            }
-        };
-        let mut stored_nodes = Vec::new();
-        for node in slots.clone() {
-            if let Some(vector) = inserts.get(&node) {
-                encode_vector(node, vector);
-            } else if batch.graph.rows.get_state(node) != FREE && !released_nodes.contains(&node) {
-                stored_nodes.push(NodeId(node));
-            }
-        }
-        (batch.vectors).visit_vectors(&stored_nodes, &mut Vec::new(), &mut |index, vector| {
-            encode_vector(stored_nodes[index].0, vector)
-        });
-    };
-    let mut bytes = vec![0; slots.len() * code_bytes];
-    (bytes.par_chunks_mut(READ_TASK_NODE_COUNT * code_bytes))
-        .zip(slots.into_par_iter().step_by(READ_TASK_NODE_COUNT))
-        .for_each(|(output, start)| {
-            encode_task(start..start + (output.len() / code_bytes) as u32, output)
-        });
-    bytes
+const JOB_SLOT_COUNT: usize = 64;
+/// Slots encoded per batch that has clients, and per idle batch. The delta carries their codes, of up
+/// to 384 bytes each.
+const BUSY_SLOT_COUNT: usize = 64;
+const IDLE_SLOT_COUNT: usize = 1024;
+/// Slots encoded in addition per insert.
+const SLOTS_PER_INSERT: usize = 16;
+/// Bounds the codes in one delta to 12 MiB: eight slots for each insert of the largest usual batch.
+const MAX_SLOT_COUNT: usize = 8 * super::BUILD_BATCH_SIZE;
+
+pub struct RecodeTask {
+    codes: Arc<CodeTable>,
+    slots: Range<u32>,
 }
 
-/// Returns the code digests after the batch.
-pub fn plan_code_digests(
-    batch: &Batch<'_>,
-    released_nodes: &[u32],
-    preamble: &Preamble,
-    recoded_bytes: &[u8],
-) -> CodeDigests {
-    let (view, inserts) = (batch.view, &batch.inserts);
-    let hash_insert = |codes: &CodeTable, index: usize| {
-        let (node, vector) = inserts[index];
-        match (view.codes.as_deref()).is_some_and(|current| std::ptr::eq(current, codes)) {
-            true => hash_code(
-                node.0,
-                batch.get_code(codes, batch.get_insert(index as u32)),
-            ),
-            false => hash_new_code(codes, node, vector),
+impl Task for RecodeTask {
+    /// The codes of the slots, with zeros for a free one.
+    type Output = Vec<u8>;
+
+    fn run_task(&self, batch: &Batch<'_>) -> Vec<u8> {
+        let used_nodes =
+            (self.slots.clone()).filter(|&node| batch.base.get_state_byte(node) != FREE);
+        let (nodes, code_bytes) = (
+            Vec::from_iter(used_nodes.map(NodeId)),
+            self.codes.get_code_bytes(),
+        );
+        let mut bytes = vec![0; self.slots.len() * code_bytes];
+        (batch.vectors).visit_vectors(&nodes, &mut Vec::new(), &mut |index, vector| {
+            let offset = (nodes[index].0 - self.slots.start) as usize * code_bytes;
+            write_code(&self.codes, vector, &mut bytes[offset..]);
+        });
+        bytes
+    }
+}
+
+/// Writes the code of `vector` to the start of `output`.
+fn write_code(codes: &CodeTable, vector: &[u8], output: &mut [u8]) {
+    let code = codes.create_code_buffer();
+    codes.encode_vector(vector, &code);
+    for (bytes, line) in output.as_chunks_mut().0.iter_mut().zip(&code) {
+        *bytes = line.load_bytes();
+    }
+}
+
+#[derive(Default)]
+pub struct Recoding {
+    pub jobs: JobQueue<RecodeTask>,
+    /// The slots of `jobs` whose latest vector they may not see, with their index in the current batch.
+    rewritten_slots: BTreeMap<u32, Option<u32>>,
+}
+
+impl Recoding {
+    /// Returns the codes of a prefix of `slots`, which are all that remain. A slot that is free after
+    /// the batch gets zeros.
+    pub fn recode_slots(
+        &mut self,
+        batch: &Batch<'_>,
+        codes: &Arc<CodeTable>,
+        slots: Range<u32>,
+        released_nodes: &[u32],
+    ) -> Vec<u8> {
+        let slot_count = match batch.is_idle() {
+            true => IDLE_SLOT_COUNT,
+            false => MAX_SLOT_COUNT.min(SLOTS_PER_INSERT * batch.inserts.len() + BUSY_SLOT_COUNT),
+        };
+        // Deferred jobs alone would never reach the end of a growing table.
+        let runs_jobs = !batch.defers_jobs || slots.len() <= slot_count;
+        let pace = Pace {
+            job_count: slot_count.div_ceil(JOB_SLOT_COUNT) as f32,
+            max_taken_count: MAX_SLOT_COUNT.min(2 * slot_count + IDLE_SLOT_COUNT) / JOB_SLOT_COUNT,
+            deadline: runs_jobs.then(Default::default),
+        };
+        let old_end = (self.jobs.get_last_task()).map_or(slots.start, |task| task.slots.end);
+        let mut end = old_end;
+        let jobs = self.jobs.advance_jobs(batch, pace, || {
+            let slots = end..slots.end.min(end.saturating_add(JOB_SLOT_COUNT as u32));
+            end = slots.end;
+            (!slots.is_empty()).then(|| RecodeTask {
+                codes: codes.clone(),
+                slots,
+            })
+        });
+        let pending_nodes =
+            (batch.base.pending.list_inserted_nodes()).filter(|node| (old_end..end).contains(node));
+        let inserts = (batch.points.nodes.iter().copied().zip((0..).map(Some)))
+            .filter(|(node, _)| (slots.start..end).contains(node));
+        (self.rewritten_slots).extend(pending_nodes.map(|node| (node, None)).chain(inserts));
+
+        let mut bytes = Vec::from_iter(jobs.iter().map(|job| &job.get_output()[..])).concat();
+        let cursor = jobs.last().map_or(slots.start, |job| job.task.slots.end);
+        let later_slots = self.rewritten_slots.split_off(&cursor);
+        let rewritten_slots = std::mem::replace(&mut self.rewritten_slots, later_slots);
+        self.rewritten_slots
+            .values_mut()
+            .for_each(|index| *index = None);
+        let mut outdated_codes = Vec::new();
+        for (node, code) in slots.zip(bytes.chunks_mut(codes.get_code_bytes())) {
+            let is_used = batch.inserted_nodes.contains(&node)
+                || batch.base.get_state_byte(node) != FREE
+                    && released_nodes.binary_search(&node).is_err();
+            match rewritten_slots.get(&node) {
+                _ if !is_used => code.fill(0),
+                Some(&insert_index) => outdated_codes.push((Endpoint { node, insert_index }, code)),
+                None => {}
+            }
         }
-    };
-    (batch.graph).preview_code_digests(
-        view,
-        preamble,
-        recoded_bytes,
-        released_nodes,
-        inserts,
-        hash_insert,
-    )
+        (outdated_codes
+            .into_par_iter()
+            .with_min_len(JOB_SLOT_COUNT / 2))
+        .for_each(|(node, code)| write_code(codes, batch.read_vector(node, &mut Vec::new()), code));
+        bytes
+    }
 }

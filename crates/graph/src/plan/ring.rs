@@ -10,7 +10,6 @@ use super::batch::Batch;
 use super::links::LinkChoice;
 use crate::rows::{Edit, FREE, RING_COLUMN};
 use hashbrown::HashMap;
-use std::ops::Range;
 
 struct RingEditor<'a> {
     batch: &'a Batch<'a>,
@@ -19,11 +18,11 @@ struct RingEditor<'a> {
 
 impl RingEditor<'_> {
     fn get_link(&self, node: u32) -> Option<u32> {
-        let rows = &self.batch.graph.rows;
+        let base = self.batch.base;
         match self.new_links.get(&node) {
             Some(&link) => link,
-            None if self.batch.is_reset || rows.get_state(node) == FREE => None,
-            None => rows.get_ring_link(node),
+            None if self.batch.is_reset || base.get_state_byte(node) == FREE => None,
+            None => base.get_ring_link(node),
         }
     }
 
@@ -43,32 +42,30 @@ impl RingEditor<'_> {
     }
 }
 
+/// `swept_nodes` may be followed by expiring nodes.
 pub fn plan_ring_edits(
     batch: &Batch<'_>,
-    insert_choices: &[LinkChoice],
-    swept_slots: Range<u32>,
+    insert_choices: &[LinkChoice<'_>],
+    swept_nodes: &[u32],
 ) -> Vec<Edit> {
-    let rows = &batch.graph.rows;
     let mut editor = RingEditor {
         batch,
-        new_links: HashMap::with_capacity(2 * insert_choices.len()),
+        new_links: HashMap::with_capacity(2 * (insert_choices.len() + swept_nodes.len())),
     };
-    for node in swept_slots.filter(|&node| rows.get_state(node) != FREE) {
-        if rows
-            .get_ring_link(node)
-            .is_some_and(|next| batch.is_expiring(next))
-            && !batch.is_expiring(node)
-        {
-            editor.skip_expiring_nodes(node);
-        }
-    }
     for nearest in insert_choices
         .iter()
-        .filter_map(|choice| choice.neighbors.first())
+        .filter_map(|choice| choice.links.first())
     {
-        if nearest.insert_index.is_none() {
-            rows.prefetch_links(nearest.node);
-        }
+        batch.base.prefetch_links(nearest.target.node);
+    }
+    for next in swept_nodes
+        .iter()
+        .filter_map(|&node| batch.base.get_ring_link(node))
+    {
+        batch.base.prefetch_links(next);
+    }
+    for &node in swept_nodes {
+        editor.skip_expiring_nodes(node);
     }
     let mut anchor = batch
         .view
@@ -76,18 +73,15 @@ pub fn plan_ring_edits(
         .first()
         .copied()
         .filter(|_| !batch.is_reset);
-    for LinkChoice {
-        node, neighbors, ..
-    } in insert_choices
-    {
+    for LinkChoice { node, links } in insert_choices {
         let node = node.node;
         // A dead slot that is reused early keeps its ring link if it still has one.
         if editor.skip_expiring_nodes(node).is_some() {
             continue;
         }
-        let predecessor = neighbors
+        let predecessor = links
             .first()
-            .map_or(*anchor.get_or_insert(node), |nearest| nearest.node);
+            .map_or(*anchor.get_or_insert(node), |nearest| nearest.target.node);
         let successor = editor
             .skip_expiring_nodes(predecessor)
             .unwrap_or(predecessor);

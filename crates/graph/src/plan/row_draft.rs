@@ -3,9 +3,7 @@
 use super::batch::{Batch, Endpoint};
 use super::prune::Pruner;
 use crate::config::MAX_ROW_WIDTH;
-use crate::rows::{Edit, RING_COLUMN, Rows};
-use std::sync::atomic::Ordering::Relaxed;
-use xxhash_rust::xxh3::xxh3_64;
+use crate::rows::{Edit, RING_COLUMN, mix_bits};
 
 /// The link words of a row, with an empty word in place of the ring link.
 ///
@@ -16,46 +14,56 @@ pub struct RowCopy {
 }
 
 impl RowCopy {
-    /// A row beyond the capacity is empty.
-    #[inline]
-    pub fn load_row(rows: &Rows, node: u32) -> Self {
-        let mut words = [0; MAX_ROW_WIDTH];
-        if (node as usize) < rows.get_capacity() {
-            for (copy, word) in words.iter_mut().zip(rows.get_words(node)) {
-                *copy = word.load(Relaxed);
-            }
-        }
+    #[inline(always)]
+    pub fn load_row(batch: &Batch<'_>, node: u32) -> Self {
+        let (mut words, width) = (batch.base.load_words(node), batch.graph.config.row_width);
         words[usize::from(RING_COLUMN)] = 0;
-        let width = rows.get_width();
         Self { words, width }
     }
 
-    pub fn compute_hash(&self) -> u64 {
-        xxh3_64(bytemuck::cast_slice(&self.words[..self.width]))
-    }
-
-    /// Returns the mask of the words that satisfy `is_selected`. The loop has no early exit, so the
-    /// reads of a predicate overlap.
     #[inline(always)]
-    fn find_words(&self, is_selected: impl Fn(u32) -> bool) -> u64 {
-        let words = self.words[..self.width].iter().enumerate();
-        words.fold(0, |mask, (column, &word)| {
-            mask | u64::from(is_selected(word)) << column
-        })
+    pub fn get_links(&self, column_mask: u64) -> LinkSet {
+        let words = list_columns(column_mask).map(|column| u64::from(self.words[column]));
+        let checksum = words.map(mix_bits).fold(0, u64::wrapping_add) as u32;
+        LinkSet {
+            column_mask,
+            checksum,
+        }
     }
 
     /// Returns the mask of the links whose target satisfies `is_selected`, which is also called with
-    /// node 0 for each empty word.
+    /// node 0 for each empty word. The loop has no early exit, so the reads of a predicate overlap.
     #[inline(always)]
     pub fn find_links(&self, is_selected: impl Fn(u32) -> bool) -> u64 {
-        self.find_words(|word| is_selected(word.saturating_sub(1)) & (word != 0))
+        let words = self.words[..self.width].iter().enumerate();
+        let mask = words.fold(0, |mask, (column, &word)| {
+            mask | u64::from(is_selected(word.saturating_sub(1))) << column
+        });
+        mask & self.find_used_words()
     }
 
-    #[inline]
+    /// Returns the mask of the words that equal `expected`. Those beyond the width are 0.
+    #[inline(always)]
+    fn find_words(&self, expected: u32) -> u64 {
+        /// Moves the lowest bit of each byte to the highest byte of the product.
+        const GATHERING_FACTOR: u64 = 0x0102_0408_1020_4080;
+        let mut flags = [0; MAX_ROW_WIDTH];
+        for (flag, &word) in flags.iter_mut().zip(&self.words) {
+            *flag = u8::from(word == expected);
+        }
+        flags.as_chunks().0.iter().rfold(0, |mask, &bytes| {
+            mask << 8 | u64::from_le_bytes(bytes).wrapping_mul(GATHERING_FACTOR) >> 56
+        })
+    }
+
+    #[inline(always)]
+    pub fn find_used_words(&self) -> u64 {
+        !self.find_words(0)
+    }
+
+    #[inline(always)]
     fn find_target(&self, target: u32) -> u64 {
-        let column = (self.words[..self.width].contains(&(target + 1)))
-            .then(|| self.find_words(|word| word == target + 1));
-        column.unwrap_or(0)
+        self.find_words(target + 1)
     }
 
     fn get_pinned_mask(&self) -> u64 {
@@ -75,14 +83,18 @@ pub fn list_columns(mut column_mask: u64) -> impl Iterator<Item = usize> {
     })
 }
 
-/// The result of pruning a full row that is offered one more link.
-#[derive(Clone, Copy)]
-pub struct ShrunkRow {
-    pub node: u32,
-    /// Of the row that was pruned.
-    row_hash: u64,
-    kept_mask: u64,
-    accepts_link: bool,
+/// Some links of one row. They are identified whatever happens to its other links.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct LinkSet {
+    column_mask: u64,
+    /// Of their words.
+    checksum: u32,
+}
+
+impl LinkSet {
+    pub fn is_empty(self) -> bool {
+        self.column_mask == 0
+    }
 }
 
 pub struct RowDraft<'a> {
@@ -97,10 +109,10 @@ pub struct RowDraft<'a> {
 }
 
 impl<'a> RowDraft<'a> {
-    #[inline]
-    pub fn load_row(rows: &Rows, node: Endpoint, buffer: &'a mut Vec<Endpoint>) -> Self {
-        let row = RowCopy::load_row(rows, node.node);
-        let used_mask = row.find_links(|_| true);
+    #[inline(always)]
+    pub fn load_row(batch: &Batch<'_>, node: Endpoint, buffer: &'a mut Vec<Endpoint>) -> Self {
+        let row = RowCopy::load_row(batch, node.node);
+        let used_mask = row.find_used_words();
         buffer.clear();
         Self {
             node,
@@ -114,6 +126,14 @@ impl<'a> RowDraft<'a> {
 
     pub fn remove_links(&mut self, column_mask: u64) {
         self.kept_mask &= !column_mask;
+    }
+
+    /// Removes `links` and returns true, unless one of them has changed.
+    #[inline(always)]
+    pub fn remove_unchanged_links(&mut self, links: LinkSet) -> bool {
+        let is_unchanged = self.row.get_links(links.column_mask) == links;
+        self.remove_links(if is_unchanged { links.column_mask } else { 0 });
+        is_unchanged
     }
 
     /// Removes the pinned link unless both of its ends stay live.
@@ -138,18 +158,23 @@ impl<'a> RowDraft<'a> {
     }
 
     /// Replaces all links but the pinned one. `targets` are distinct.
-    pub fn replace_links(&mut self, targets: &[Endpoint]) {
+    #[inline(always)]
+    pub fn replace_links(&mut self, targets: impl Iterator<Item = Endpoint>) {
         self.kept_mask &= self.row.get_pinned_mask();
         self.added.clear();
-        targets.iter().for_each(|&target| self.push_link(target));
+        for target in targets {
+            self.push_link(target);
+        }
     }
 
+    #[inline(always)]
     pub fn add_link(&mut self, target: Endpoint) {
         if !self.added.contains(&target) {
             self.push_link(target);
         }
     }
 
+    #[inline(always)]
     fn push_link(&mut self, target: Endpoint) {
         let mut column_mask = self.row.find_target(target.node);
         if self.pinned_target.is_some() {
@@ -180,36 +205,28 @@ impl<'a> RowDraft<'a> {
         pruner: &mut Pruner,
         links: &mut Vec<Endpoint>,
     ) {
-        self.remove_links(self.row.find_links(|target| !batch.was_live(target)));
+        let is_unusable = |target| batch.was_dead(target) | !batch.is_in_view(target);
+        self.remove_links(self.row.find_links(is_unusable));
         if self.is_overfull() {
             links.clear();
             let kept_targets = self.row.list_targets(self.get_unpinned_mask());
             links.extend(kept_targets.map(Endpoint::from_stored));
             links.append(self.added);
             pruner.shrink_row(batch, self.node, links);
-            self.replace_links(links);
+            self.replace_links(links.iter().copied());
         }
     }
 
-    /// Describes a draft that was offered one link and then shrunk.
-    pub fn to_shrunk_row(&self) -> ShrunkRow {
-        ShrunkRow {
-            node: self.node.node,
-            row_hash: self.row.compute_hash(),
-            kept_mask: self.kept_mask,
-            accepts_link: !self.added.is_empty(),
-        }
+    pub fn get_removed_links(&self) -> LinkSet {
+        self.row.get_links(self.used_mask & !self.kept_mask)
     }
 
-    /// Shrinks a draft that was offered the same link as `shrunk_row`, unless the row has changed.
-    pub fn repeat_shrinking(&mut self, shrunk_row: &ShrunkRow) {
-        if shrunk_row.row_hash == self.row.compute_hash() {
-            self.kept_mask &= shrunk_row.kept_mask;
-            self.added.truncate(usize::from(shrunk_row.accepts_link));
-        }
+    pub fn has_added_link(&self) -> bool {
+        !self.added.is_empty()
     }
 
     /// Appends the fewest edits. Words that must be overwritten anyway are used before empty ones.
+    #[inline(always)]
     pub fn list_edits(&self, edits: &mut Vec<Edit>) {
         let create_edit = |column, target| Edit::new_link(self.node.node, column as u8, target);
         let mut targets = self.added.iter().map(|target| target.node);

@@ -7,15 +7,17 @@ use super::audit::PinnedLink;
 use super::batch::{Batch, Endpoint};
 use super::links::{LinkChoice, WORKSPACE, Workspace};
 use super::repair::LinkRemoval;
-use super::row_draft::{RowDraft, list_columns};
+use super::row_draft::RowDraft;
+use crate::config::MAX_ROW_WIDTH;
 use crate::delta::EncodedRows;
 use crate::rows::Edit;
 use rayon::prelude::*;
+use vecgraft_distance::run_vectorized;
 
 /// Rows that one task updates, if it must prune the full ones and if that was done ahead. Fewer take
 /// less time than waking another thread for them.
 const PRUNING_TASK_ROW_COUNT: usize = 128;
-const PREPARED_TASK_ROW_COUNT: usize = 4096;
+const PREPARED_TASK_ROW_COUNT: usize = 2048;
 /// Rows that are prefetched together.
 const PREFETCH_ROW_COUNT: usize = 32;
 const MIN_PARALLEL_SORT_LENGTH: usize = 16384;
@@ -23,8 +25,9 @@ const MIN_PARALLEL_SORT_LENGTH: usize = 16384;
 /// In the order in which a row's updates take effect.
 #[derive(Clone, Copy, Eq, PartialEq)]
 enum Reason {
-    OwnChoice,
     Removal,
+    OwnChoice,
+    /// Its index is that of the choice times `MAX_ROW_WIDTH`, plus that of the link.
     Backlink,
     PinnedLink,
     Edit,
@@ -51,7 +54,7 @@ impl RowUpdate {
 
     fn get_reason(self) -> Reason {
         use Reason::*;
-        [OwnChoice, Removal, Backlink, PinnedLink, Edit]
+        [Removal, OwnChoice, Backlink, PinnedLink, Edit]
             [(self.0 as u32 >> Self::INDEX_BITS) as usize]
     }
 
@@ -61,10 +64,10 @@ impl RowUpdate {
 }
 
 #[derive(Default)]
-pub struct RowChanges {
+pub struct RowChanges<'a> {
     /// Of distinct nodes, each of whose neighbors is offered a link back.
-    pub choices: Vec<LinkChoice>,
-    /// Of distinct nodes that have no choice.
+    pub choices: Vec<LinkChoice<'a>>,
+    /// Of distinct nodes that are no inserts.
     pub removals: Vec<LinkRemoval>,
     /// Of distinct sources.
     pub pinned_links: Vec<PinnedLink>,
@@ -72,57 +75,79 @@ pub struct RowChanges {
     pub edits: Vec<Edit>,
 }
 
-impl RowChanges {
-    /// Returns the rows of the delta, and what they add to the digest.
-    pub fn encode_rows(&self, batch: &Batch<'_>) -> (Vec<EncodedRows>, u64) {
-        let updates = self.list_updates();
-        let groups: Vec<&[RowUpdate]> = updates
-            .chunk_by(|left, right| left.get_node() == right.get_node())
-            .collect();
-        let encode_task = |groups: &[&[RowUpdate]], workspace: &mut Workspace| {
-            let (rows, mut encoded_rows) = (&batch.graph.rows, EncodedRows::default());
-            let (mut edits, mut digest_change) = (Vec::new(), 0_u64);
-            for groups in groups.chunks(PREFETCH_ROW_COUNT) {
-                for node in groups.iter().map(|updates| updates[0].get_node()) {
-                    if (node as usize) < rows.get_capacity() {
-                        rows.prefetch_links(node);
-                    }
-                }
-                for updates in groups {
-                    edits.clear();
-                    self.list_row_edits(batch, updates, workspace, &mut edits);
-                    for &edit in &edits {
-                        digest_change =
-                            digest_change.wrapping_add(rows.compute_digest_change(edit));
-                    }
-                    encoded_rows.push_row(&edits);
-                }
-            }
-            (encoded_rows, digest_change)
-        };
-        let unprepared_choices =
-            (self.choices.iter()).filter(|choice| choice.shrunk_rows.is_none());
-        let unprepared_row_count: usize = unprepared_choices
-            .map(|choice| choice.neighbors.len())
-            .sum();
-        let task_row_count = match unprepared_row_count <= PRUNING_TASK_ROW_COUNT {
+/// Consecutive rows of a delta.
+#[derive(Default)]
+pub struct DeltaPart {
+    pub rows: EncodedRows,
+    pub edits: Vec<Edit>,
+    pub digest_change: u64,
+}
+
+impl RowChanges<'_> {
+    /// `are_rows_pruned` tells whether the full rows were pruned ahead of the plan.
+    pub fn encode_rows(&self, batch: &Batch<'_>, are_rows_pruned: bool) -> Vec<DeltaPart> {
+        let (updates, mut tasks) = (self.list_updates(batch), Vec::new());
+        let task_length = match are_rows_pruned {
             true => PREPARED_TASK_ROW_COUNT,
             false => PRUNING_TASK_ROW_COUNT,
         };
-        let (parts, digest_changes): (_, Vec<u64>) = (groups.par_chunks(task_row_count))
-            .map(|groups| WORKSPACE.with_borrow_mut(|workspace| encode_task(groups, workspace)))
-            .unzip();
-        (parts, digest_changes.into_iter().fold(0, u64::wrapping_add))
+        let mut rest = &updates[..];
+        while rest.len() >= 2 * task_length {
+            let last_node = rest[task_length].get_node();
+            let length = rest.partition_point(|update| update.get_node() <= last_node);
+            tasks.extend(rest.split_off(..length));
+        }
+        tasks.push(rest);
+        let encode_task = |updates| {
+            WORKSPACE.with_borrow_mut(|workspace| {
+                run_vectorized(
+                    #[inline(always)]
+                    || self.encode_part(batch, updates, workspace),
+                )
+            })
+        };
+        tasks
+            .into_par_iter()
+            .with_max_len(1)
+            .map(encode_task)
+            .collect()
     }
 
-    fn list_updates(&self) -> Vec<RowUpdate> {
-        let mut updates = Vec::new();
+    #[inline(always)]
+    fn encode_part(
+        &self,
+        batch: &Batch<'_>,
+        updates: &[RowUpdate],
+        workspace: &mut Workspace,
+    ) -> DeltaPart {
+        let mut part = DeltaPart::default();
+        part.edits.reserve(2 * updates.len());
+        let (mut later_updates, mut prefetched_count) = (updates.chunks(PREFETCH_ROW_COUNT), 0);
+        for updates in updates.chunk_by(|left, right| left.get_node() == right.get_node()) {
+            while prefetched_count < updates.len() {
+                for update in later_updates.next().unwrap_or_default() {
+                    batch.base.prefetch_links(update.get_node());
+                }
+                prefetched_count += PREFETCH_ROW_COUNT;
+            }
+            prefetched_count -= updates.len();
+            let start = part.edits.len();
+            self.list_row_edits(batch, updates, workspace, &mut part.edits);
+            let digest_change = batch.base.compute_digest_change(&part.edits[start..]);
+            part.digest_change = part.digest_change.wrapping_add(digest_change);
+            part.rows.push_row(&part.edits[start..]);
+        }
+        part
+    }
+
+    fn list_updates(&self, batch: &Batch<'_>) -> Vec<RowUpdate> {
+        let link_count = self.choices.len() * batch.graph.config.row_width;
+        let mut updates = Vec::with_capacity(link_count + self.removals.len() + self.edits.len());
         for (index, choice) in self.choices.iter().enumerate() {
             updates.push(RowUpdate::new(choice.node.node, Reason::OwnChoice, index));
-            let neighbors = choice.neighbors.iter();
-            updates.extend(
-                neighbors.map(|target| RowUpdate::new(target.node, Reason::Backlink, index)),
-            );
+            for (link, index) in choice.links.iter().zip(index * MAX_ROW_WIDTH..) {
+                updates.push(RowUpdate::new(link.target.node, Reason::Backlink, index));
+            }
         }
         for (index, removal) in self.removals.iter().enumerate() {
             updates.push(RowUpdate::new(removal.node, Reason::Removal, index));
@@ -141,6 +166,7 @@ impl RowChanges {
     }
 
     /// Appends the edits for `updates`, which are all those of one row.
+    #[inline(always)]
     fn list_row_edits(
         &self,
         batch: &Batch<'_>,
@@ -151,14 +177,8 @@ impl RowChanges {
         let link_update_count =
             updates.partition_point(|update| update.get_reason() != Reason::Edit);
         let (link_updates, other_updates) = updates.split_at(link_update_count);
-        match link_updates {
-            [] => {}
-            [update] if update.get_reason() == Reason::Removal => {
-                let LinkRemoval { node, column_mask } = self.removals[update.get_index()];
-                let create_edit = |column| Edit::new_link(node, column as u8, None);
-                edits.extend(list_columns(column_mask).map(create_edit));
-            }
-            _ => self.list_link_edits(batch, link_updates, workspace, edits),
+        if !link_updates.is_empty() {
+            self.list_link_edits(batch, link_updates, workspace, edits);
         }
         edits.extend((other_updates.iter()).map(|update| self.edits[update.get_index()]));
     }
@@ -175,30 +195,35 @@ impl RowChanges {
             Reason::OwnChoice => self.choices[updates[0].get_index()].node,
             _ => Endpoint::from_stored(updates[0].get_node()),
         };
-        let mut draft = RowDraft::load_row(&batch.graph.rows, node, &mut workspace.added_links);
+        let mut draft = RowDraft::load_row(batch, node, &mut workspace.added_links);
         for update in updates {
             let index = update.get_index();
             match update.get_reason() {
-                Reason::OwnChoice => {
-                    draft.check_pinned_link(batch);
-                    draft.replace_links(&self.choices[index].neighbors);
+                Reason::Removal => {
+                    if !draft.remove_unchanged_links(self.removals[index].links) {
+                        draft
+                            .remove_links(draft.row.find_links(|target| batch.is_expiring(target)));
+                    }
                 }
-                Reason::Removal => draft.remove_links(self.removals[index].column_mask),
-                Reason::Backlink => draft.add_link(self.choices[index].node),
+                Reason::OwnChoice => {
+                    let targets = self.choices[index].links.iter().map(|link| link.target);
+                    if node.insert_index.is_some() {
+                        draft.remove_links(u64::MAX);
+                        draft.replace_links(targets);
+                    } else {
+                        targets.for_each(|target| draft.add_link(target));
+                    }
+                }
+                Reason::Backlink => {
+                    let choice = &self.choices[index / MAX_ROW_WIDTH];
+                    let link = &choice.links[index % MAX_ROW_WIDTH];
+                    if !draft.remove_unchanged_links(link.dropped_links) || link.has_backlink {
+                        draft.add_link(choice.node);
+                    }
+                }
                 Reason::PinnedLink => draft.pin_link(batch, self.pinned_links[index].target),
                 Reason::Edit => {}
             }
-        }
-        if let [update] = updates
-            && update.get_reason() != Reason::PinnedLink
-            && draft.is_overfull()
-            && let Some(shrunk_row) = (self.choices[update.get_index()]
-                .shrunk_rows
-                .iter()
-                .flatten())
-            .find(|shrunk_row| shrunk_row.node == node.node)
-        {
-            draft.repeat_shrinking(shrunk_row);
         }
         if draft.is_overfull() {
             draft.shrink_row(batch, &mut workspace.pruner, &mut workspace.neighbors);

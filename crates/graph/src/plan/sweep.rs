@@ -5,10 +5,13 @@
 
 use super::audit::Finding;
 use super::batch::Batch;
-use super::repair::has_emptied_row;
+use super::jobs::{Job, Pace, Queues};
+use super::repair::{RepairTask, has_emptied_row};
 use crate::header::{Header, LinkCheck, Sweep};
 use crate::rows::{FREE, Rows};
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
 /// A sweep begins at one dead node per this many live ones.
 const LIVE_NODES_PER_DEAD_NODE: u32 = 40;
@@ -16,22 +19,28 @@ const LIVE_NODES_PER_DEAD_NODE: u32 = 40;
 const ROW_COST: usize = 16;
 /// Rows swept per delete: enough to end a sweep before the next one is due.
 const ROWS_PER_DELETE: usize = 50;
-/// Rows swept per batch that has inserts or deletes, and per batch that has none.
+/// Rows swept per batch that has clients, and per idle batch.
 const BUSY_ROW_COUNT: usize = 16;
 const IDLE_ROW_COUNT: usize = 2048;
+/// The rows of one job, with codes and without. A row that is linked again then reads full vectors.
+const JOB_ROW_COUNTS: [usize; 2] = [64, 8];
+/// A plan takes at most this many rows, and twice those that it pays for, which bounds its duration.
+const MAX_OVERDUE_ROW_COUNT: usize = 1024;
+/// Above one dead node per this many live ones, a plan that replaces vectors runs its jobs itself.
+const MIN_LIVE_NODES_PER_DEAD_NODE: u32 = 10;
+/// It may then take this long for each insert, whatever the other graphs have taken.
+const MIN_TIMEOUT_PER_INSERT: Duration = Duration::from_micros(200);
 
 #[derive(Default)]
 pub struct SweepStep {
-    pub swept_slots: Range<u32>,
-    /// The slots to sweep in the next plan, if their repairs are prepared.
-    pub next_slots: Option<Range<u32>>,
+    /// For the slots that the cursor passes.
+    pub jobs: Vec<Arc<Job<RepairTask>>>,
     pub released_nodes: Vec<u32>,
     pub next_sweep: Sweep,
 }
 
-/// With `prepared_end`, the step ends there, and this batch's deletes set the length of the next.
-pub fn plan_sweep_step(batch: &Batch<'_>, prepared_end: Option<u32>) -> SweepStep {
-    let rows = &batch.graph.rows;
+pub fn plan_sweep_step(batch: &Batch<'_>, queues: &mut Queues) -> SweepStep {
+    let (rows, counts) = (&batch.graph.rows, batch.view.header.counts);
     let row_count = ROWS_PER_DELETE * batch.deleted_nodes.len()
         + if batch.is_idle() {
             IDLE_ROW_COUNT
@@ -42,18 +51,40 @@ pub fn plan_sweep_step(batch: &Batch<'_>, prepared_end: Option<u32>) -> SweepSte
     let mut step = SweepStep::default();
     match batch.view.header.sweep {
         _ if batch.is_reset => {
-            let counts = batch.view.header.counts;
-            let used_nodes = (0..counts.slot_count).filter(|&node| rows.get_state(node) != FREE);
+            queues.repairs = Default::default();
+            let used_nodes =
+                (0..counts.slot_count).filter(|&node| batch.base.get_state_byte(node) != FREE);
             let used_nodes = used_nodes.take((counts.live_count + counts.dead_count) as usize);
             step.released_nodes
                 .extend(used_nodes.filter(|node| !batch.inserted_nodes.contains(node)));
         }
         Sweep::Idle => {}
-        Sweep::Repairing { cursor: start, end } => {
-            let cursor = prepared_end.unwrap_or_else(|| find_step_end(rows, start..end, budget));
-            step.next_slots =
-                (cursor < end).then(|| cursor..find_step_end(rows, cursor..end, budget));
-            step.swept_slots = start..cursor;
+        Sweep::Repairing { cursor, end } => {
+            let job_row_count = JOB_ROW_COUNTS[usize::from(batch.view.codes.is_none())];
+            let is_overdue = !batch.inserts.is_empty()
+                && !batch.deleted_nodes.is_empty()
+                && counts.dead_count > counts.live_count / MIN_LIVE_NODES_PER_DEAD_NODE;
+            let pace = Pace {
+                job_count: row_count as f32 / job_row_count as f32,
+                max_taken_count: (2 * row_count + MAX_OVERDUE_ROW_COUNT) / job_row_count,
+                deadline: match is_overdue {
+                    true => Some(
+                        batch
+                            .deadline
+                            .extend_timeout(MIN_TIMEOUT_PER_INSERT * batch.inserts.len() as u32),
+                    ),
+                    false => (!batch.defers_jobs).then_some(batch.deadline),
+                },
+            };
+            let mut start = (queues.repairs.get_last_task()).map_or(cursor, |task| task.slots.end);
+            step.jobs = queues.repairs.advance_jobs(batch, pace, || {
+                let slots = start..find_step_end(rows, start..end, job_row_count * ROW_COST);
+                start = slots.end;
+                (!slots.is_empty()).then_some(RepairTask { slots })
+            });
+            let mut deltas = batch.base.pending.get_deltas().iter();
+            queues.is_sweep_applied = !deltas.any(|delta| delta.begins_sweep);
+            let cursor = step.jobs.last().map_or(cursor, |job| job.task.slots.end);
             step.next_sweep = if cursor < end {
                 Sweep::Repairing { cursor, end }
             } else {

@@ -84,7 +84,7 @@ impl Table {
         self.plan_and_apply_with(record, PlanRequest::default())
     }
 
-    /// Like `plan_and_apply`, with the hints and recent nodes of `request`.
+    /// Like `plan_and_apply`, with the hints and options of `request`.
     pub fn plan_and_apply_with(&self, record: &Record, request: PlanRequest<'_>) -> Vec<u8> {
         let inserts: Vec<_> = record
             .inserts

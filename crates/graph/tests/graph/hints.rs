@@ -4,7 +4,7 @@ use crate::harness::{Generator, Table, Vector, create_options};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use std::collections::VecDeque;
-use vecgraft_graph::{NeighborHint, PlanRequest};
+use vecgraft_graph::{NeighborHint, PendingDeltas, PlanRequest};
 use vecgraft_model::{Metric, NodeId};
 
 /// With codes, and too small for codes.
@@ -18,28 +18,34 @@ struct HintedBatch {
 impl HintedBatch {
     fn search_neighbors(table: &Table, vectors: Vec<Vector>) -> Self {
         let find_hint = |vector: &Vector| {
-            (table.graph).find_neighbor_hint(bytemuck::cast_slice(vector), 0, &table.vectors)
+            (table.graph).find_neighbor_hint(bytemuck::cast_slice(vector), &table.vectors)
         };
         let hints = vectors.iter().map(find_hint).collect();
         Self { vectors, hints }
     }
 
-    /// Returns the inserted nodes.
+    /// Calls `before_apply` between the plan and its delta.
     fn write_batch(
         &self,
         table: &Table,
-        deletes: &[NodeId],
-        recent_nodes: &[NodeId],
-    ) -> Vec<NodeId> {
-        let record = table.create_record(&self.vectors, deletes);
-        let hints: Vec<_> = self.hints.iter().map(Option::as_ref).collect();
+        request: PlanRequest<'_>,
+        pending: &mut PendingDeltas,
+        before_apply: impl FnOnce(),
+    ) {
+        let record = table.create_record(&self.vectors, request.deletes);
+        let inserts = (record.inserts.iter()).map(|(node, vector)| (*node, vector.as_slice()));
         let request = PlanRequest {
-            hints: &hints,
-            recent_nodes,
-            ..PlanRequest::default()
+            inserts: &Vec::from_iter(inserts),
+            hints: &Vec::from_iter(self.hints.iter().map(Option::as_ref)),
+            pending: Some(pending),
+            ..request
         };
-        table.plan_and_apply_with(&record, request);
-        record.inserts.iter().map(|(node, _)| *node).collect()
+        let delta = table.graph.plan(request, &table.vectors).unwrap().unwrap();
+        before_apply();
+        table.write_vectors(&record);
+        table.graph.apply(&delta.bytes, &table.vectors).unwrap();
+        pending.push_delta(delta.effects);
+        pending.pop_applied();
     }
 }
 
@@ -48,7 +54,8 @@ fn keep_the_invariants_with_hints_older_than_deletes_slot_reuse_and_a_reset() {
     for dimension in DIMENSIONS {
         let table = Table::new(create_options(dimension, Metric::L2));
         let mut generator = Generator::new(dimension, 1);
-        let mut recent_nodes = table.insert_vectors(&generator.generate_vectors(1500), 500);
+        let mut pending = PendingDeltas::default();
+        table.insert_vectors(&generator.generate_vectors(1500), 500);
         let (mut batches, mut hint_count) = (VecDeque::new(), 0);
         for round in 0..150 {
             let batch = HintedBatch::search_neighbors(&table, generator.generate_vectors(60));
@@ -66,7 +73,13 @@ fn keep_the_invariants_with_hints_older_than_deletes_slot_reuse_and_a_reset() {
                 .copied()
                 .collect();
             let batch = batches.remove(generator.rng.random_range(0..batches.len()));
-            recent_nodes = batch.unwrap().write_batch(&table, &deletes, &recent_nodes);
+            let request = PlanRequest {
+                deletes: &deletes,
+                ..PlanRequest::default()
+            };
+            batch
+                .unwrap()
+                .write_batch(&table, request, &mut pending, || {});
             table.check_invariants();
         }
         assert!(hint_count > 7000, "hint_count is {hint_count}");
@@ -83,7 +96,7 @@ fn link_to_the_nodes_that_were_inserted_during_the_search() {
         table.insert_vectors(&generator.generate_vectors(2000), 500);
         table.finish_pending_work();
         // Each pair of batches forms a new cluster, so a hint lacks half of the true neighbors.
-        let (mut queries, mut recent_nodes) = (Vec::new(), Vec::new());
+        let (mut queries, mut pending) = (Vec::new(), PendingDeltas::default());
         for _ in 0..6 {
             let center = generator.generate_vectors(1).remove(0);
             let mut vectors = generator.generate_vectors(620);
@@ -94,7 +107,7 @@ fn link_to_the_nodes_that_were_inserted_during_the_search() {
             let halves = [vectors.split_off(300), vectors];
             for batch in halves.map(|vectors| HintedBatch::search_neighbors(&table, vectors)) {
                 assert!(batch.hints.iter().all(Option::is_some));
-                recent_nodes = batch.write_batch(&table, &[], &recent_nodes);
+                batch.write_batch(&table, PlanRequest::default(), &mut pending, || {});
             }
         }
         table.check_invariants();
@@ -109,39 +122,28 @@ fn keep_the_invariants_and_recall_with_repairs_prepared_before_or_after_the_last
         let table = Table::new(create_options(dimension, Metric::L2));
         let mut generator = Generator::new(dimension, 3);
         table.insert_vectors(&generator.generate_vectors(1500), 500);
-        let (mut repairs, mut step_count) = (None, 0);
+        let (mut pending, mut step_count) = (PendingDeltas::default(), 0);
         for round in 0..500 {
             let batch = HintedBatch::search_neighbors(&table, generator.generate_vectors(6));
             let live_nodes = table.list_live_nodes();
             let deletes: Vec<_> = live_nodes.sample(&mut generator.rng, 6).copied().collect();
-            let record = table.create_record(&batch.vectors, &deletes);
-            let inserts: Vec<_> = (record.inserts.iter())
-                .map(|(node, vector)| (*node, vector.as_slice()))
-                .collect();
             let request = PlanRequest {
-                inserts: &inserts,
-                hints: &batch.hints.iter().map(Option::as_ref).collect::<Vec<_>>(),
                 deletes: &deletes,
-                repairs: repairs.as_ref(),
+                defers_jobs: true,
                 ..PlanRequest::default()
             };
-            let delta = table.graph.plan(request, &table.vectors).unwrap().unwrap();
-            let prepare_repairs = || {
-                let step = delta.next_repair_step.clone()?;
-                Some(
-                    table
-                        .graph
-                        .prepare_repairs(step, &table.vectors, Default::default()),
-                )
+            let mut run_jobs = |is_due: bool| {
+                let jobs = if is_due {
+                    table.graph.take_background_jobs()
+                } else {
+                    Vec::new()
+                };
+                step_count += usize::from(!jobs.is_empty());
+                (jobs.iter()).for_each(|job| job.run_job(&table.graph, &table.vectors));
             };
-            let early_repairs = (round % 2 == 0).then(prepare_repairs);
-            table.write_vectors(&record);
-            table.graph.apply(&delta.bytes, &table.vectors).unwrap();
-            // Every seventh plan gets outdated repairs, which it must ignore.
-            if round % 7 != 0 {
-                repairs = early_repairs.unwrap_or_else(prepare_repairs);
-                step_count += usize::from(repairs.is_some());
-            }
+            batch.write_batch(&table, request, &mut pending, || run_jobs(round % 2 == 0));
+            // Some plans find no finished job.
+            run_jobs(round % 7 != 0);
             table.check_invariants();
         }
         assert!(step_count > 200, "step_count is {step_count}");

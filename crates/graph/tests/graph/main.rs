@@ -10,6 +10,7 @@ mod hints;
 mod hubs;
 mod minorities;
 mod norm_bands;
+mod pending;
 mod precision;
 mod recall;
 mod replication;

@@ -30,7 +30,7 @@ fn list_link_digests(primary: &Primary) -> Vec<u64> {
     Vec::from_iter((tables.iter()).map(|table| table.graph.load_full().unwrap().get_digest()))
 }
 
-/// Prepares the next batch's repairs, as the pipeline does. Returns how many graphs changed.
+/// Returns how many graphs changed.
 fn run_batch_with_repairs(primary: &mut Primary, commands: Vec<WriteCommand>) -> usize {
     let create_transaction = |command| vec![DataCommand::Write(command)];
     let transactions = Vec::from_iter(commands.into_iter().map(create_transaction));
@@ -40,20 +40,17 @@ fn run_batch_with_repairs(primary: &mut Primary, commands: Vec<WriteCommand>) ->
     if let Some(record) = planned.record {
         primary.commit_entry(record);
     }
-    primary.planner.repairs = planned.repair_steps.prepare_repairs();
     let digests = list_link_digests(primary).into_iter().zip(old_digests);
     digests.filter(|(new, old)| new != old).count()
 }
 
 /// Returns the number of batches that it took.
 fn finish_repairs(primary: &mut Primary) -> usize {
-    // Every graph with inserts in the last batch has prepared repairs.
-    run_batch_with_repairs(primary, Vec::new());
-    let mut batch_count = 1;
+    let mut batch_count = 0;
     while (primary.planner).has_pending_work(&primary.store, primary.now_unix_ms) {
-        // The graph whose turn it is, and the one whose repairs were prepared.
+        // The graph whose turn it is.
         let changed_count = run_batch_with_repairs(primary, Vec::new());
-        assert!(changed_count <= 2, "changed_count is {changed_count}");
+        assert!(changed_count <= 1, "changed_count is {changed_count}");
         batch_count += 1;
         assert!(batch_count < 20_000, "background work did not end");
     }
@@ -76,10 +73,10 @@ fn repair_many_graphs_in_short_steps_after_a_large_delete() {
     let keys = (0..TABLE_COUNT).flat_map(list_keys);
     let deletes = keys.map(|(number, key)| delete_key(&format!("{number}:{key}")));
     run_batch_with_repairs(&mut primary, deletes.collect());
-    // Each of a batch's two steps takes one block of 8 slots.
+    // A batch takes one job of 8 slots.
     let batch_count = finish_repairs(&mut primary);
     assert!(
-        batch_count >= TABLE_COUNT * KEY_COUNT / 16,
+        batch_count >= TABLE_COUNT * (KEY_COUNT / 8),
         "batch_count is {batch_count}"
     );
 }

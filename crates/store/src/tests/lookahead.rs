@@ -29,11 +29,23 @@ fn keep_all_nodes_equal_across_failovers_skipped_records_and_slot_reuse() {
     let (mut primary, mut follower) = (Primary::new(4), create_store(7));
     primary.write_one(create_index("products", "p:"));
     let mut transactions = generate_batch(&mut random);
-    let mut repair_step_count = 0;
+    let mut release_count = 0;
+    let count_free_slots = |store: &Store| {
+        let table = store.state.read().tables.first().cloned();
+        table.map_or(0, |table| {
+            table
+                .graph
+                .load_full()
+                .unwrap()
+                .get_counts()
+                .get_free_count()
+        })
+    };
     for batch_index in 0..2 * BATCH_COUNT {
+        primary.planner.defers_graph_jobs = true;
         let planned = primary.plan_batch(&transactions, &[]);
         let record = planned.record.unwrap();
-        repair_step_count += usize::from(!planned.repair_steps.is_empty());
+        let free_count = count_free_slots(&primary.store);
         let is_deposed = batch_index % 20 == 19;
         if is_deposed {
             primary.feed_follower(&follower);
@@ -51,32 +63,29 @@ fn keep_all_nodes_equal_across_failovers_skipped_records_and_slot_reuse() {
             transactions.truncate(10);
         }
         let log_index = primary.log.len() as u64 + 1;
-        let (outcome, hints, repairs) = std::thread::scope(|scope| {
-            let repair = scope.spawn(|| planned.repair_steps.prepare_repairs());
+        let (outcome, hints) = std::thread::scope(|scope| {
             let search = scope.spawn(|| {
                 let (mut finder, mut hints) = (NeighborFinder::default(), NeighborHints::default());
                 for transaction in &transactions {
-                    hints.append_hints(finder.find_hints(&primary.store, transaction, 0));
+                    hints.append_hints(finder.find_hints(&primary.store, transaction));
                 }
                 hints
             });
             let outcome = primary.store.apply(log_index, &record).unwrap();
-            (outcome, search.join().unwrap(), repair.join().unwrap())
+            (outcome, search.join().unwrap())
         });
         assert_eq!(outcome == ApplyOutcome::Skipped, is_deposed);
         primary.log.push((log_index, record));
+        release_count += usize::from(count_free_slots(&primary.store) > free_count);
         match batch_index {
             50 => transactions.insert(30, vec![DataCommand::Write(WriteCommand::FlushAll)]),
             51 => _ = primary.write_one(create_index("products", "p:")),
             _ => {}
         }
-        (primary.planner.hints, primary.planner.repairs) = (hints, repairs);
+        primary.planner.hints = hints;
         check_derived_state(&primary.store);
     }
-    assert!(
-        repair_step_count > 10,
-        "repair_step_count is {repair_step_count}"
-    );
+    assert!(release_count > 10, "release_count is {release_count}");
     primary.feed_follower(&follower);
     check_derived_state(&follower);
     assert_eq!(follower.get_cursor(), primary.store.get_cursor());

@@ -1,0 +1,264 @@
+//! A graph as it will be after its pending deltas. They may be applied while it is read.
+
+use super::pending::PendingDeltas;
+use crate::code_digests::{CodeDigests, hash_code, hash_code_bytes, hash_new_code};
+use crate::codes::CodeTable;
+use crate::config::MAX_ROW_WIDTH;
+use crate::delta::Delta;
+use crate::graph::View;
+use crate::header::Header;
+use crate::rows::{Edit, FREE, RING_COLUMN, STATE_COLUMN, hash_cell};
+use crate::{Graph, GraphError, SlotCounts, SlotState};
+use rayon::prelude::*;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use vecgraft_distance::CodeLine;
+use vecgraft_model::NodeId;
+
+/// One slot in this many may stay free, which bounds the mean scan for a free slot.
+const MAX_MEAN_FREE_GAP: u32 = 256;
+/// Edits that one task checks: about 100 µs of work.
+const TASK_EDIT_COUNT: usize = 8192;
+
+#[derive(Clone)]
+pub struct PlannedGraph<'a> {
+    pub(super) graph: &'a Graph,
+    pub(super) pending: &'a PendingDeltas,
+    pub(crate) view: Arc<View>,
+}
+
+impl Graph {
+    pub fn after<'a>(&'a self, pending: &'a PendingDeltas) -> PlannedGraph<'a> {
+        let last_delta = pending.get_deltas().back();
+        PlannedGraph {
+            graph: self,
+            pending,
+            view: last_delta.map_or_else(|| self.view.load_full(), |delta| delta.view.clone()),
+        }
+    }
+
+    /// Returns the graph as far as it is applied.
+    pub fn read_applied(&self) -> PlannedGraph<'_> {
+        self.after(PendingDeltas::get_empty())
+    }
+}
+
+impl<'a> PlannedGraph<'a> {
+    pub fn get_counts(&self) -> SlotCounts {
+        self.view.header.counts
+    }
+
+    pub fn get_digest(&self) -> u64 {
+        (self.get_rows_digest()).wrapping_add(self.view.compute_digest())
+    }
+
+    pub fn get_state(&self, node: NodeId) -> SlotState {
+        SlotState::from_byte(self.get_state_byte(node.0))
+    }
+
+    /// Lists the slots to use for inserts: free ones, then new ones. It omits those that a pending
+    /// delta frees, because a traversal can still reach them.
+    pub fn list_free_slots(&self) -> impl Iterator<Item = NodeId> + use<'a> {
+        let (rows, pending) = (&self.graph.rows, self.pending);
+        let Header {
+            counts,
+            allocation_cursor,
+            ..
+        } = self.view.header;
+        let states = pending.get_deltas().iter().flat_map(|delta| &delta.states);
+        let omitted_count = counts.slot_count / MAX_MEAN_FREE_GAP
+            + states.filter(|&&(_, state)| state == FREE).count() as u32;
+        (allocation_cursor..counts.slot_count)
+            .chain(0..allocation_cursor)
+            .filter(move |&node| rows.get_state(node) == FREE && pending.find_state(node).is_none())
+            .take(counts.get_free_count().saturating_sub(omitted_count) as usize)
+            .chain(counts.slot_count..u32::MAX - 1)
+            .map(NodeId)
+    }
+
+    /// Fails if [`Graph::apply`] would after `set_code` for each of `inserts`, and otherwise returns
+    /// the digest after `delta`.
+    pub fn check_delta(
+        &self,
+        delta: &[u8],
+        inserts: &[(NodeId, &[u8])],
+    ) -> Result<u64, GraphError> {
+        let delta = Delta::decode_bytes(delta, self.graph.config.row_width)?;
+        self.check_code_change(&delta, inserts)?;
+        let mut view = View::clone(&self.view);
+        delta.preamble.update_view(&mut view, &self.graph.config)?;
+        let is_same_row = |left: &Edit, right: &Edit| left.node == right.node;
+        let compute_change = |edits| self.compute_digest_change(edits);
+        let digest_change = if delta.edits.len() < 2 * TASK_EDIT_COUNT {
+            let changes = delta.edits.chunk_by(is_same_row).map(compute_change);
+            changes.fold(0, u64::wrapping_add)
+        } else {
+            let changes = delta.edits.par_chunk_by(is_same_row).map(compute_change);
+            changes.reduce(|| 0, u64::wrapping_add)
+        };
+        let actual = (self.get_rows_digest())
+            .wrapping_add(digest_change)
+            .wrapping_add(view.compute_digest());
+        match delta.digest {
+            expected if expected == actual => Ok(actual),
+            expected => Err(GraphError::Diverged { expected, actual }),
+        }
+    }
+
+    fn check_code_change(
+        &self,
+        delta: &Delta,
+        inserts: &[(NodeId, &[u8])],
+    ) -> Result<(), GraphError> {
+        let Some(change) = &delta.code_change else {
+            return Ok(());
+        };
+        if let Some((codes, slots)) = self.view.find_recoded_slots(&delta.preamble.header) {
+            codes.check_byte_count(&slots, change.recoded_bytes)?;
+        }
+        let Some(expected) = change.digests else {
+            return Ok(());
+        };
+        let released_nodes: Vec<u32> = (delta.edits.iter())
+            .filter(|edit| edit.column == STATE_COLUMN && edit.value == u32::from(FREE))
+            .map(|edit| edit.node)
+            .collect();
+        let actual = self.preview_code_digests(
+            &delta.preamble,
+            change.recoded_bytes,
+            &released_nodes,
+            inserts,
+            |codes, index| hash_new_code(codes, inserts[index].0, inserts[index].1),
+        );
+        actual.compare_digests(expected)
+    }
+
+    pub(super) fn get_rows_digest(&self) -> u64 {
+        let last_delta = self.pending.get_deltas().back();
+        last_delta.map_or_else(|| self.graph.rows.get_digest(), |delta| delta.rows_digest)
+    }
+
+    pub(crate) fn get_code_digests(&self) -> CodeDigests {
+        let digests = (self.pending.get_deltas().back()).and_then(|delta| delta.code_digests);
+        digests.unwrap_or_else(|| self.graph.get_code_digests())
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_state_byte(&self, node: u32) -> u8 {
+        (self.pending.find_state(node)).unwrap_or_else(|| self.graph.rows.get_state(node))
+    }
+
+    /// Returns the link words of `node`, followed by zeros.
+    #[inline(always)]
+    pub(super) fn load_words(&self, node: u32) -> [u32; MAX_ROW_WIDTH] {
+        let (rows, mut words) = (&self.graph.rows, [0; MAX_ROW_WIDTH]);
+        if (node as usize) < rows.get_capacity() {
+            for (copy, word) in words.iter_mut().zip(rows.get_words(node)) {
+                *copy = word.load(Relaxed);
+            }
+        }
+        self.pending
+            .visit_edits(node, |edit| match words.get_mut(usize::from(edit.column)) {
+                Some(word) => *word = edit.value,
+                None if edit.frees_slot() => words.fill(0),
+                None => {}
+            });
+        words
+    }
+
+    /// Returns the value that an [`Edit`] of `node` and `column` replaces.
+    #[inline(always)]
+    fn load_cell(&self, node: u32, column: u8) -> u32 {
+        let rows = &self.graph.rows;
+        let mut value = match column {
+            STATE_COLUMN => rows.get_state(node).into(),
+            _ if node as usize >= rows.get_capacity() => 0,
+            _ => rows.get_words(node)[usize::from(column)].load(Relaxed),
+        };
+        self.pending.visit_edits(node, |edit| {
+            if edit.column == column || edit.frees_slot() {
+                value = edit.value;
+            }
+        });
+        value
+    }
+
+    /// Lists the targets of the links of `node` other than its ring link.
+    pub(super) fn list_neighbors(&self, node: u32) -> impl Iterator<Item = u32> + use<> {
+        (self.load_words(node).into_iter().skip(1)).filter_map(|word| word.checked_sub(1))
+    }
+
+    pub(super) fn get_ring_link(&self, node: u32) -> Option<u32> {
+        self.load_cell(node, RING_COLUMN).checked_sub(1)
+    }
+
+    pub(super) fn get_pinned_link(&self, node: u32) -> Option<u32> {
+        let column = self.graph.config.row_width.checked_sub(1)?;
+        self.load_cell(node, column as u8).checked_sub(1)
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_links(&self, node: u32) {
+        if (node as usize) < self.graph.rows.get_capacity() {
+            self.graph.rows.prefetch_links(node);
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_state(&self, node: u32) {
+        if (node as usize) < self.graph.rows.get_capacity() {
+            self.graph.rows.prefetch_state(node);
+        }
+    }
+
+    /// Returns what `edits`, which are those of one row, add to the digest.
+    #[inline(always)]
+    pub(super) fn compute_digest_change(&self, edits: &[Edit]) -> u64 {
+        let compute_change = |&Edit {
+                                  node,
+                                  column,
+                                  value,
+                              }: &Edit| {
+            let old_hash = hash_cell(node, column, self.load_cell(node, column));
+            hash_cell(node, column, value).wrapping_sub(old_hash)
+        };
+        match edits {
+            // Freeing a slot clears its row, whatever the earlier edits wrote.
+            [.., last] if last.frees_slot() => ((0..).zip(self.load_words(last.node)))
+                .map(|(column, word)| hash_cell(last.node, column, word))
+                .fold(compute_change(last), u64::wrapping_sub),
+            _ => edits.iter().map(compute_change).fold(0, u64::wrapping_add),
+        }
+    }
+
+    /// Returns the current code of `node`, which is not free.
+    #[inline(always)]
+    pub(super) fn get_code<'s>(&'s self, codes: &'s CodeTable, node: u32) -> &'s [CodeLine] {
+        (self.pending.find_code(node)).unwrap_or_else(|| codes.get_code(node))
+    }
+
+    /// Returns the share of `node`, which is not free, in the digest of either table.
+    pub(crate) fn hash_stored_code(&self, codes: &CodeTable, node: u32) -> u64 {
+        if self.view.is_current_table(codes) {
+            return hash_code(node, self.get_code(codes, node));
+        }
+        if let Some((delta, index)) = self.pending.find_insert(node) {
+            return delta.replacement_hashes[index as usize];
+        }
+        let mut deltas = self.pending.get_deltas().iter();
+        let Some(delta) = deltas.find(|delta| delta.recoded_slots.contains(&node)) else {
+            return hash_code(node, codes.get_code(node));
+        };
+        let offset = (node - delta.recoded_slots.start) as usize * codes.get_code_bytes();
+        hash_code_bytes(
+            node,
+            &delta.recoded_bytes[offset..][..codes.get_code_bytes()],
+        )
+    }
+}
+
+impl View {
+    pub(super) fn is_current_table(&self, codes: &CodeTable) -> bool {
+        (self.codes.as_deref()).is_some_and(|current| std::ptr::eq(current, codes))
+    }
+}
