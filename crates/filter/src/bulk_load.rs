@@ -3,6 +3,7 @@
 use crate::index::FilterIndex;
 use crate::numeric_index::{NumericIndexBuilder, parse_numeric};
 use crate::segment::*;
+use crate::sort_bounds::{BlockBounds, KeyEncoder, SortPrefix};
 use crate::term_batch::TermBatch;
 use crate::term_index::TermIndex;
 use roaring::RoaringBitmap;
@@ -57,7 +58,7 @@ impl OffsetSet {
 
 enum FieldBuilder {
     Terms(TermIndex, Box<TermBatch>, OffsetSet),
-    Numeric(NumericIndexBuilder),
+    Numeric(NumericIndexBuilder, OffsetSet),
     Vector(OffsetSet),
     RequiredVector,
 }
@@ -68,7 +69,7 @@ impl FieldBuilder {
             FieldKind::Tag { .. } | FieldKind::Text => {
                 Self::Terms(Default::default(), Default::default(), Default::default())
             }
-            FieldKind::Numeric => Self::Numeric(Default::default()),
+            FieldKind::Numeric => Self::Numeric(Default::default(), Default::default()),
             FieldKind::Vector(_) if is_required => Self::RequiredVector,
             FieldKind::Vector(_) => Self::Vector(Default::default()),
         }
@@ -94,13 +95,15 @@ impl FieldBuilder {
             Self::Terms(terms, batch, present) => {
                 if let Some(value) = document.get_value(identifier) {
                     present.insert_offset(offset);
+                    (terms.bounds).edit_row(row, SortPrefix::from_value(Some(value), false), true);
                     batch.begin_row(row);
                     visit_terms(&definition.kind, value, |term| terms.push_term(batch, term));
                 }
             }
-            Self::Numeric(numbers) => {
+            Self::Numeric(numbers, present) => {
                 if let Some(number) = document.get_value(identifier).and_then(parse_numeric) {
                     numbers.push_value(offset, number);
+                    present.insert_offset(offset);
                 }
             }
             Self::Vector(present) if document.has_vector(identifier) => {
@@ -116,7 +119,9 @@ impl FieldBuilder {
                 terms.insert_batch(*batch);
                 FieldIndex::Terms(terms, present.to_bitmap(first_row))
             }
-            Self::Numeric(numbers) => FieldIndex::Numeric(numbers.finish_index()),
+            Self::Numeric(numbers, present) => {
+                FieldIndex::Numeric(numbers.finish_index(), present.to_bitmap(first_row))
+            }
             Self::Vector(present) => FieldIndex::Rows(present.to_bitmap(first_row)),
             Self::RequiredVector => FieldIndex::RequiredVector,
         }
@@ -140,7 +145,10 @@ impl FilterIndex {
             FieldBuilder::new(definition, Some(field_index) == self.required_field_index)
         };
         let mut builders = Vec::from_iter(definitions.iter().enumerate().map(create_builder));
-        let mut expiries = NumericIndexBuilder::default();
+        let (mut expiries, mut expiring_offsets) =
+            (NumericIndexBuilder::default(), OffsetSet::default());
+        let (key_encoder, mut key_bounds) =
+            (KeyEncoder::new(&self.definition), BlockBounds::default());
         for (rank, &index) in order.iter().enumerate() {
             let find_later = |distance| {
                 order
@@ -162,14 +170,21 @@ impl FilterIndex {
             }
             if let Some(time) = get_expiry(document) {
                 expiries.push_value(row % SEGMENT_ROW_COUNT, time);
+                expiring_offsets.insert_offset(row % SEGMENT_ROW_COUNT);
+            }
+            if let Some(prefix) = key_encoder.and_then(|own| own.encode_key(document.get_key())) {
+                key_bounds.edit_row(*row, prefix, true);
             }
         }
         drop((documents, order));
-        builders.push(FieldBuilder::Numeric(expiries));
+        builders.push(FieldBuilder::Numeric(expiries, expiring_offsets));
         let first_row = *get_segment_rows(segment_index).start();
         let fields = (builders.into_iter())
             .map(|builder| builder.finish_index(first_row))
-            .chain([FieldIndex::Rows(members.to_bitmap(first_row))]);
+            .chain([
+                FieldIndex::Keys(key_bounds),
+                FieldIndex::Rows(members.to_bitmap(first_row)),
+            ]);
         Segment {
             contested_rows,
             ..Segment::new(segment_index, fields.collect())

@@ -7,7 +7,7 @@ use crate::segment::SEGMENT_ROW_COUNT;
 use hashbrown::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
-use std::sync::atomic::{AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicU16, AtomicU64};
 
 /// The array grows only while at least one in this many of its elements has a value.
 const MAX_ELEMENTS_PER_VALUE: usize = 8;
@@ -44,7 +44,7 @@ macro_rules! implement_element {
     };
 }
 
-implement_element!(AtomicU8, u8);
+implement_element!(AtomicU16, u16);
 implement_element!(AtomicU64, u64);
 
 #[derive(Default)]
@@ -69,12 +69,6 @@ impl<Atomic: Element> Column<Atomic> {
     pub fn prefetch_value(&self, offset: u32) {
         let address = self.dense.as_ptr().wrapping_add(offset as usize);
         vecgraft_memory::prefetch_cache_line(address.cast());
-    }
-
-    /// Returns the values by offset, if they are all stored in the array.
-    pub fn get_dense_values(&self) -> Option<&[Atomic]> {
-        let length = self.end_offset.min(self.dense.len());
-        self.sparse.is_empty().then(|| &self.dense[..length])
     }
 
     /// Returns the array, if it covers the whole segment.
@@ -142,6 +136,6 @@ mod tests {
                 assert!(values.eq(expected.iter().copied()), "step {step}");
             }
         }
-        assert!(column.get_dense_values().is_some());
+        assert!(column.sparse.is_empty());
     }
 }

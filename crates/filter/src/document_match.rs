@@ -6,7 +6,8 @@ use crate::numeric_index::{encode_key, parse_numeric_key};
 use crate::predicate::{CompiledFilter, Predicate};
 use crate::segment::{DocumentFields, get_expiry, visit_terms};
 use crate::term_index::Term;
-use crate::tokenizer::split_words;
+use crate::term_set::TermSet;
+use crate::tokenizer::visit_words;
 use smallvec::SmallVec;
 use vecgraft_model::{FieldKind, IndexDefinition};
 
@@ -23,18 +24,11 @@ impl CompiledFilter {
     }
 }
 
-pub(crate) fn has_term(
-    definition: &IndexDefinition,
-    document: &impl DocumentFields,
-    field_index: usize,
-    term: &Term,
-) -> bool {
-    let (field, mut has_term) = (&definition.fields[field_index], false);
-    if let Some(value) = document.get_value(&field.identifier) {
-        visit_terms(&field.kind, value, |stored| {
-            has_term |= *stored == *term.bytes
-        });
-    }
+pub(crate) fn contains_any_term(kind: &FieldKind, value: &[u8], terms: &TermSet) -> bool {
+    let mut has_term = false;
+    visit_terms(kind, value, |term| {
+        has_term = has_term || terms.find_index(term).is_some()
+    });
     has_term
 }
 
@@ -51,16 +45,18 @@ pub(crate) fn matches_predicate(
         Predicate::And(operands) => operands.iter().all(matches),
         Predicate::Or(operands) => operands.iter().any(matches),
         Predicate::Not(operand) => !matches(operand),
-        Predicate::Term { field_index, term } => has_term(definition, document, *field_index, term),
+        Predicate::Terms { field_index, terms } => get_value(*field_index).is_some_and(|value| {
+            contains_any_term(&definition.fields[*field_index].kind, value, terms)
+        }),
         Predicate::Phrase { field_index, words } => {
             get_value(*field_index).is_some_and(|value| contains_phrase(value, words))
         }
         Predicate::Numeric { field_index, keys } if *field_index == definition.fields.len() => {
-            get_expiry(document).is_some_and(|time| keys.contains(&encode_key(time)))
+            get_expiry(document).is_some_and(|time| keys.contains_key(encode_key(time)))
         }
         Predicate::Numeric { field_index, keys } => (get_value(*field_index)
             .and_then(parse_numeric_key))
-        .is_some_and(|key| keys.contains(&key)),
+        .is_some_and(|key| keys.contains_key(key)),
         Predicate::Missing { field_index } => match definition.fields[*field_index].kind {
             FieldKind::Vector(_) => {
                 !document.has_vector(&definition.fields[*field_index].identifier)
@@ -73,7 +69,18 @@ pub(crate) fn matches_predicate(
 
 /// Returns whether the TEXT `value` has the words of `phrase` consecutively.
 pub(crate) fn contains_phrase(value: &[u8], phrase: &[Term]) -> bool {
-    let words: SmallVec<[_; 16]> = split_words(value).collect();
-    (words.windows(phrase.len()))
-        .any(|window| (window.iter().zip(phrase)).all(|(word, term)| **word == *term.bytes))
+    // The lengths of the leading parts of `phrase` that end at the current word.
+    let (mut lengths, mut has_phrase) = (SmallVec::<[usize; 8]>::new(), false);
+    visit_words(value, |word| {
+        lengths.retain(|length| {
+            *length += 1;
+            let is_next_word = *phrase[*length - 1].bytes == *word;
+            has_phrase |= is_next_word && *length == phrase.len();
+            is_next_word && *length < phrase.len()
+        });
+        if *phrase[0].bytes == *word {
+            lengths.push(1);
+        }
+    });
+    has_phrase
 }

@@ -1,151 +1,29 @@
-//! Estimates match counts without reading posting lists.
+//! Estimates the match count of an index from the counts in some of its segments.
 //!
-//! The count of a single term or range is exact, and operands are assumed to be independent.
+//! Operands are assumed to be independent. Invariant: an estimate depends only on the rows and their
+//! documents, so all nodes choose the same method at one position.
 
-use crate::document_match::{has_term, matches_predicate};
-use crate::numeric_index::ALL_KEYS;
+use crate::counts::{ChangedRows, NoChanges, count_members, count_rows};
 use crate::predicate::{CompiledFilter, Predicate};
 use crate::reader::IndexReader;
-use crate::segment::*;
-use crate::term_index::Term;
-use roaring::RoaringBitmap;
-use vecgraft_model::IndexDefinition;
+use smallvec::SmallVec;
+use std::cmp::Reverse;
 
-/// An estimate reads at most this many segments, at about 1 µs for each term and segment.
-const MAX_ESTIMATE_SEGMENT_COUNT: usize = 16;
+/// A condition is counted in the first of these numbers of segments at which the counts agree.
+const SAMPLE_LENGTHS: [usize; 3] = [4, 16, 64];
+/// A list of terms or ranges is counted in fewer segments, so that it takes about this many lookups.
+const MAX_LOOKUP_COUNT: usize = 2048;
+/// Fewer matches do not show whether they are spread evenly.
+const MIN_EVEN_MATCH_COUNT: f64 = 16.0;
 
-/// The rows of a filter index that have changed since an earlier state.
-pub trait ChangedRows {
-    /// Includes every row whose update began before the call. It must not wait for a lock.
-    fn list_changed_rows(&mut self) -> &RoaringBitmap;
-
-    /// Returns the document that a listed row had in the earlier state, if it was a member.
-    fn find_old_document(&self, row: u32) -> Option<impl DocumentFields>;
-}
-
-#[derive(Default)]
-struct NoChanges(RoaringBitmap);
-
-impl ChangedRows for NoChanges {
-    fn list_changed_rows(&mut self) -> &RoaringBitmap {
-        &self.0
-    }
-
-    fn find_old_document(&self, _row: u32) -> Option<impl DocumentFields> {
-        None::<VectorOnlyDocument>
-    }
-}
-
-/// A set of rows whose size in a segment is known.
-#[derive(Clone, Copy)]
-enum RowSet<'a> {
-    Members,
-    Term(usize, &'a Term),
-    /// The matches of a `Numeric`, `Missing` or `VectorRange` predicate.
-    Matches(&'a Predicate),
-}
-
-impl RowSet<'_> {
-    /// Returns the size in the state before `changes`. Whatever part of its update a changed row has
-    /// received, its share is subtracted under the lock, and that of its old document is added.
-    fn count_rows(
-        self,
-        reader: &mut impl IndexReader,
-        segment_index: usize,
-        changes: &mut impl ChangedRows,
-    ) -> f64 {
-        reader.check_cancellation();
-        let Some(index) = reader.get_index() else {
-            return 0.0;
-        };
-        let segment_rows = get_segment_rows(segment_index);
-        let field_index = match self {
-            Self::Members => index.get_member_field_index(),
-            Self::Matches(&Predicate::Missing { field_index })
-                if index.required_field_index == Some(field_index) =>
-            {
-                return 0.0;
-            }
-            Self::Term(field_index, _)
-            | Self::Matches(
-                &(Predicate::Numeric { field_index, .. } | Predicate::Missing { field_index }),
-            ) => field_index,
-            Self::Matches(Predicate::VectorRange { range_index }) => {
-                return (reader.get_range_matches(*range_index))
-                    .map_or(0.0, |rows| rows.range_cardinality(segment_rows) as f64);
-            }
-            Self::Matches(predicate) => unreachable!("{predicate:?} has no count of its own"),
-        };
-        let Some(segment) = index.segments.get(segment_index) else {
-            return 0.0;
-        };
-        // This call does most of the work of the next, without the lock.
-        changes.list_changed_rows();
-        let field = segment.fields[field_index].read();
-        let changed_rows = Vec::from_iter(changes.list_changed_rows().range(segment_rows));
-        let stored_rows = changed_rows
-            .iter()
-            .filter(|&&row| self.is_stored(&field, row));
-        let unchanged_count = self.count_stored_rows(&field) - stored_rows.count();
-        drop(field);
-        let old_documents = (changed_rows.into_iter())
-            .filter_map(|row| changes.find_old_document(row))
-            .filter(|document| self.would_store(&index.definition, document));
-        let count = (unchanged_count + old_documents.count()) as f64;
-        match self {
-            Self::Matches(Predicate::Missing { .. }) => {
-                Self::Members.count_rows(reader, segment_index, changes) - count
-            }
-            _ => count,
-        }
-    }
-
-    /// For `Missing`, a field stores the rows that do not match.
-    fn count_stored_rows(self, field: &FieldIndex) -> usize {
-        match (self, field) {
-            (Self::Term(_, term), _) => (field.get_terms().find_postings(term))
-                .map_or(0, |postings| postings.get_document_count() as usize),
-            (Self::Matches(Predicate::Numeric { keys, .. }), _) => {
-                field.get_numbers().count_range(keys)
-            }
-            (_, FieldIndex::Numeric(numbers)) => numbers.count_range(&ALL_KEYS),
-            (_, FieldIndex::Terms(_, rows) | FieldIndex::Rows(rows)) => rows.len() as usize,
-            (_, FieldIndex::RequiredVector) => unreachable!("a required field stores no rows"),
-        }
-    }
-
-    fn is_stored(self, field: &FieldIndex, row: u32) -> bool {
-        match self {
-            // The fingerprint of a row can be cleared before the last of its postings.
-            Self::Term(_, term) => (field.get_terms().find_postings(term))
-                .is_some_and(|postings| postings.contains_row(row)),
-            Self::Matches(Predicate::Numeric { keys, .. }) => {
-                (field.get_numbers()).is_in_range(row % SEGMENT_ROW_COUNT, keys)
-            }
-            _ => field.has_value(row),
-        }
-    }
-
-    fn would_store(self, definition: &IndexDefinition, document: &impl DocumentFields) -> bool {
-        match self {
-            Self::Members => true,
-            Self::Term(field_index, term) => has_term(definition, document, field_index, term),
-            Self::Matches(predicate) => {
-                matches_predicate(predicate, definition, document, &|_| false)
-                    != matches!(predicate, Predicate::Missing { .. })
-            }
-        }
-    }
-}
-
-/// Estimates the matches among `member_count` rows.
-fn combine_counts<'a>(
+/// Estimates the matches among `member_count` rows. `count_leaf` gets the predicates without operands.
+pub(crate) fn combine_counts<'a>(
     predicate: &'a Predicate,
     member_count: f64,
-    count_rows: &mut impl FnMut(RowSet<'a>) -> f64,
+    count_leaf: &mut impl FnMut(&'a Predicate) -> f64,
 ) -> f64 {
     let mut get_fraction =
-        |operand| combine_counts(operand, member_count, count_rows) / member_count.max(1.0);
+        |operand| combine_counts(operand, member_count, count_leaf) / member_count.max(1.0);
     let count = match predicate {
         Predicate::And(operands) => {
             member_count * operands.iter().map(get_fraction).product::<f64>()
@@ -154,18 +32,45 @@ fn combine_counts<'a>(
             let miss_fractions = operands.iter().map(|operand| 1.0 - get_fraction(operand));
             member_count * (1.0 - miss_fractions.product::<f64>())
         }
-        Predicate::Not(operand) => member_count - combine_counts(operand, member_count, count_rows),
-        Predicate::Term { field_index, term } => count_rows(RowSet::Term(*field_index, term)),
-        Predicate::Phrase { field_index, words } => (words.iter())
-            .map(|word| count_rows(RowSet::Term(*field_index, word)))
-            .fold(member_count, f64::min),
-        _ => count_rows(RowSet::Matches(predicate)),
+        Predicate::Not(operand) => member_count - combine_counts(operand, member_count, count_leaf),
+        Predicate::Phrase { .. } => member_count,
+        _ => count_leaf(predicate),
     };
     count.clamp(0.0, member_count)
 }
 
+/// Lists each segment once, so that each leading part of the list is spread evenly and has both ends.
+fn spread_segments(segment_count: usize) -> impl Iterator<Item = usize> {
+    let last_index = segment_count.checked_sub(1);
+    let (other_count, length) = (last_index.unwrap_or(0), segment_count.next_power_of_two());
+    // Bit reversal halves the gaps between the points. A point yields the index that begins in it.
+    let others = (0..length).filter_map(move |number| {
+        let point = number.reverse_bits().rotate_left(length.ilog2());
+        let [index, next_index] =
+            [point, point + 1].map(|own| (own * other_count).div_ceil(length));
+        (index < next_index).then_some(index)
+    });
+    last_index.into_iter().chain(others)
+}
+
+/// Returns the sums of (match count, member count) pairs.
+fn sum_counts(counts: &[(f64, f64)]) -> (f64, f64) {
+    (counts.iter()).fold((0.0, 0.0), |sums, own| (sums.0 + own.0, sums.1 + own.1))
+}
+
+/// Returns whether each segment has its share of the matches, within a half and the sampling noise.
+fn is_spread_evenly(counts: &[(f64, f64)]) -> bool {
+    let (match_count, member_count) = sum_counts(counts);
+    match_count >= MIN_EVEN_MATCH_COUNT
+        && counts.iter().all(|&(actual_count, own_member_count)| {
+            let expected_count = match_count * own_member_count / member_count;
+            (actual_count - expected_count).abs()
+                <= expected_count / 2.0 + 3.0 * expected_count.sqrt()
+        })
+}
+
 impl CompiledFilter {
-    /// Estimates the number of members that match, from evenly spaced segments, the last among them.
+    /// Estimates the number of members that match.
     pub fn estimate_match_count(&self, reader: &mut impl IndexReader) -> f64 {
         let index_size = (reader.get_index()).map_or((0, 0), |index| {
             (index.get_segment_count(), index.get_document_count())
@@ -180,40 +85,46 @@ impl CompiledFilter {
         (segment_count, document_count): (usize, u64),
         changes: &mut impl ChangedRows,
     ) -> f64 {
-        let stride = segment_count.div_ceil(MAX_ESTIMATE_SEGMENT_COUNT).max(1);
-        let (mut match_count, mut sampled_count) = (0.0, 0.0);
-        for segment_index in (0..segment_count).rev().step_by(stride) {
-            let mut count_rows = |set: RowSet| set.count_rows(reader, segment_index, changes);
-            let member_count = count_rows(RowSet::Members);
-            match_count += combine_counts(&self.root, member_count, &mut count_rows);
-            sampled_count += member_count;
-        }
-        match_count * (document_count as f64 / sampled_count.max(1.0))
-    }
-}
-
-/// Estimates for one segment.
-#[derive(Clone, Copy)]
-pub(crate) struct Estimator {
-    segment_index: usize,
-    member_count: f64,
-}
-
-impl Estimator {
-    pub fn new(reader: &mut impl IndexReader, segment_index: usize) -> Self {
-        Self {
-            segment_index,
-            member_count: RowSet::Members.count_rows(
-                reader,
-                segment_index,
-                &mut NoChanges::default(),
-            ),
-        }
-    }
-
-    pub fn estimate_count(self, reader: &mut impl IndexReader, predicate: &Predicate) -> f64 {
-        combine_counts(predicate, self.member_count, &mut |set| {
-            set.count_rows(reader, self.segment_index, &mut NoChanges::default())
+        let mut segment_indexes = spread_segments(segment_count);
+        // The index and the member count of each sampled segment. None is empty.
+        let mut sample = SmallVec::<[(usize, u64); 16]>::new();
+        combine_counts(&self.root, document_count as f64, &mut |leaf| {
+            let max_length = (MAX_LOOKUP_COUNT / leaf.count_lookups().max(1)).max(1);
+            let mut counts = SmallVec::<[(f64, f64); 16]>::new();
+            for length in SAMPLE_LENGTHS {
+                let known_count = sample.len();
+                let segments = (segment_indexes.by_ref())
+                    .map(|index| (index, count_members(reader, index, changes)))
+                    .filter(|&(_, member_count)| member_count > 0);
+                sample.extend(segments.take(length.saturating_sub(known_count)));
+                sample[known_count..].sort_by_key(|&(_, member_count)| Reverse(member_count));
+                for &(index, member_count) in
+                    &sample[counts.len()..sample.len().min(length).min(max_length)]
+                {
+                    let match_count = count_rows(leaf, reader, index, changes);
+                    counts.push((match_count as f64, member_count as f64));
+                }
+                if counts.len() < length || is_spread_evenly(&counts) {
+                    break;
+                }
+            }
+            let (match_count, member_count) = sum_counts(&counts);
+            match_count * (document_count as f64 / member_count.max(1.0))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn list_each_segment_once_and_spread_the_first() {
+        for segment_count in 0..200 {
+            let mut indexes = Vec::from_iter(spread_segments(segment_count));
+            indexes.sort_unstable();
+            assert!(indexes.into_iter().eq(0..segment_count));
+        }
+        assert!(spread_segments(81).take(5).eq([80, 0, 40, 20, 60]));
     }
 }

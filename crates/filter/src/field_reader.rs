@@ -3,7 +3,7 @@
 use crate::index::FilterIndex;
 use crate::numeric_index::ABSENT_KEY;
 use crate::segment::{FieldIndex, SEGMENT_ROW_COUNT, Segment, SharedColumn, get_segment_index};
-use crate::term_index::Term;
+use crate::term_set::TermSet;
 use parking_lot::RwLockReadGuard;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
@@ -52,30 +52,44 @@ impl<'a> FieldReader<'a> {
         })
     }
 
+    /// Returns the key of a NUMERIC field or the fingerprint of a TAG or TEXT field, or 0 without one.
+    #[inline]
+    pub fn get_column_value(&mut self, row: u32) -> u64 {
+        let offset = row % SEGMENT_ROW_COUNT;
+        match self.find_column(row) {
+            Some(SharedColumn::Keys(keys)) => keys[offset as usize].load(Acquire),
+            Some(SharedColumn::Fingerprints(values)) => {
+                values[offset as usize].load(Acquire).into()
+            }
+            None => match self.lock_field(row) {
+                Some(FieldIndex::Numeric(numbers, _)) => {
+                    numbers.get_key(offset).unwrap_or(ABSENT_KEY)
+                }
+                Some(FieldIndex::Terms(terms, _)) => terms.get_fingerprint(offset).into(),
+                _ => 0,
+            },
+        }
+    }
+
     /// Returns an integer that is ordered like the value of a NUMERIC field.
     #[inline]
     pub fn get_key(&mut self, row: u32) -> Option<u64> {
-        let offset = row % SEGMENT_ROW_COUNT;
-        match self.find_column(row) {
-            Some(SharedColumn::Keys(keys)) => {
-                Some(keys[offset as usize].load(Acquire)).filter(|&key| key != ABSENT_KEY)
-            }
-            _ => self.lock_field(row)?.get_numbers().get_key(offset),
-        }
+        Some(self.get_column_value(row)).filter(|&key| key != ABSENT_KEY)
     }
 
     #[inline]
-    pub(crate) fn has_term(&mut self, term: &Term, row: u32) -> bool {
-        if let Some(SharedColumn::Fingerprints(fingerprints)) = self.find_column(row)
-            && !term.may_match(fingerprints[(row % SEGMENT_ROW_COUNT) as usize].load(Acquire))
-        {
-            return false;
-        }
-        (self.lock_field(row)).is_some_and(|field| field.get_terms().has_term(term, row))
+    pub(crate) fn has_any_term(&mut self, terms: &TermSet, row: u32) -> bool {
+        terms.check_candidates(self.get_column_value(row) as u16, |term| {
+            (self.lock_field(row))
+                .and_then(|field| field.get_terms().find_postings(term))
+                .is_some_and(|postings| postings.contains_row(row))
+        })
     }
 
+    /// The result for a row that is not a member is unspecified.
     #[inline]
     pub(crate) fn has_value(&mut self, row: u32) -> bool {
-        (self.lock_field(row)).is_some_and(|field| field.has_value(row))
+        (self.lock_field(row))
+            .is_some_and(|field| (field.get_present_rows()).is_none_or(|rows| rows.contains(row)))
     }
 }

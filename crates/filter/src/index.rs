@@ -1,8 +1,8 @@
 //! The filter index of one set of rows: a list of segments.
 
-use crate::numeric_index::LEAST_KEY;
+use crate::numeric_index::BUILT_BUCKET_LENGTH;
 use crate::predicate::encode_expired_keys;
-use crate::segment::{Segment, VectorOnlyDocument, get_segment_index, get_segment_rows};
+use crate::segment::{Segment, VectorOnlyDocument, get_segment_index};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use std::ops::RangeInclusive;
@@ -72,6 +72,11 @@ impl FilterIndex {
     /// Returns the index of the members among the fields of a segment.
     #[inline]
     pub(crate) fn get_member_field_index(&self) -> usize {
+        self.get_key_field_index() + 1
+    }
+
+    #[inline]
+    pub(crate) fn get_key_field_index(&self) -> usize {
         self.definition.fields.len() + 1
     }
 
@@ -106,43 +111,26 @@ impl FilterIndex {
         size_of::<(Self, Totals)>() + self.totals.memory_bytes.load(Relaxed) as usize
     }
 
-    /// Returns keys of a NUMERIC field up to which, from the least or the greatest, at least `count`
-    /// of `rows` lie. `count` must be positive.
-    pub fn find_leading_keys(
-        &self,
-        field_index: usize,
-        is_descending: bool,
-        rows: &RoaringBitmap,
-        count: usize,
-    ) -> Option<RangeInclusive<u64>> {
-        // Three segments bound the time, and hold both ends of a field that grows with each insert,
-        // even if the last one has fewer than `count` of `rows`.
-        let (first_index, last_index) = (
-            get_segment_index(rows.min()?),
-            get_segment_index(rows.max()?),
-        );
-        let later_indexes = last_index.saturating_sub(1).max(first_index + 1)..=last_index;
-        let last_keys = (later_indexes.chain([first_index])).filter_map(|segment_index| {
-            let segment = self.segments.get(segment_index)?;
-            let segment_rows = get_segment_rows(segment_index);
-            (rows.range_cardinality(segment_rows) >= count as u64).then_some(())?;
-            let is_counted = |offset| rows.contains(segment.first_row + offset);
-            (segment.read_numbers(field_index)).find_key_at_rank(count, is_descending, is_counted)
-        });
-        Some(match is_descending {
-            true => last_keys.max()?..=u64::MAX,
-            false => LEAST_KEY..=last_keys.min()?,
-        })
-    }
-
-    /// Returns the rows in one segment whose NUMERIC field has one of `keys`.
-    pub fn select_keys(
+    /// Appends keys of a NUMERIC field that divide the rows with `keys` into groups: for each segment,
+    /// enough for `row_count` rows from the least or the greatest key on. Returns how many that are.
+    /// The keys depend on the order of the updates, so they must not influence a result.
+    pub fn append_dividing_keys(
         &self,
         field_index: usize,
         keys: &RangeInclusive<u64>,
-        segment_index: usize,
-    ) -> RoaringBitmap {
-        let segment = &self.segments[segment_index];
-        (segment.read_numbers(field_index)).select_range(keys, segment.first_row)
+        is_descending: bool,
+        row_count: usize,
+        dividing_keys: &mut Vec<u64>,
+    ) -> usize {
+        let key_count = row_count.div_ceil(BUILT_BUCKET_LENGTH);
+        for segment in &self.segments {
+            let numbers = segment.read_numbers(field_index);
+            let bucket_keys = numbers.list_bucket_keys(keys);
+            match is_descending {
+                true => dividing_keys.extend(bucket_keys.rev().take(key_count)),
+                false => dividing_keys.extend(bucket_keys.take(key_count)),
+            }
+        }
+        key_count
     }
 }

@@ -7,32 +7,41 @@
 
 mod bulk_load;
 mod column;
+mod counts;
 mod document_match;
 mod estimate;
 mod evaluation;
 mod field_reader;
+mod fingerprint;
 pub mod growth;
 mod index;
+mod key_ranges;
 mod numeric_index;
 mod postings;
 mod predicate;
 mod reader;
 mod row_check;
+mod rows;
 mod segment;
+mod simplify;
+mod sort_bounds;
 mod term_batch;
 mod term_index;
+mod term_set;
 mod term_table;
 mod tokenizer;
 mod update;
 
-pub use estimate::ChangedRows;
+pub use counts::{ChangedRows, NoChanges};
 pub use field_reader::FieldReader;
 pub use index::FilterIndex;
 pub use numeric_index::{parse_numeric, parse_numeric_key};
 pub use predicate::{CompiledFilter, RangeClause, find_field_index};
 pub use reader::IndexReader;
+pub use rows::append_bitmap;
 pub use segment::{
     DocumentFields, SEGMENT_ROW_COUNT, Segment, VectorOnlyDocument, get_segment_index,
     get_segment_rows, visit_terms,
 };
+pub use sort_bounds::{BLOCK_ROW_COUNT, BoundOrder, KeyEncoder, SortPrefix, get_block_rows};
 pub use update::{DefaultHoldPolicy, HoldPolicy, RowUpdate, update_filters};

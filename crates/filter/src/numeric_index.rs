@@ -4,24 +4,18 @@
 //! Invariant: a document with a value is in exactly one bucket, the last whose lower bound is not
 //! above its (key, offset) pair. Including the offset lets buckets of equal values split.
 
-use crate::column::{Column, Element};
+mod ranges;
+
+use crate::column::Column;
 use crate::segment::SEGMENT_ROW_COUNT;
-use roaring::RoaringBitmap;
 use std::ops::{Bound, Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use vecgraft_memory::prefetch_bytes;
 
 const MAX_BUCKET_LENGTH: usize = 256;
 /// Leaves room for inserts before the first split.
-const BUILT_BUCKET_LENGTH: usize = MAX_BUCKET_LENGTH / 4 * 3;
+pub(crate) const BUILT_BUCKET_LENGTH: usize = MAX_BUCKET_LENGTH / 4 * 3;
 const OFFSET_BITS: u32 = SEGMENT_ROW_COUNT.ilog2();
-/// Selections up to this size are sorted; larger ones go through a dense bit set.
-const MAX_SORTED_SELECTION_LENGTH: usize = 256;
-/// A range that covers more than this fraction of the buckets is read from the column.
-const COLUMN_SCAN_DIVISOR: usize = 5;
-/// A search for a rank gives up after this many buckets, which take about 0.3 ms.
-const MAX_RANKED_BUCKET_COUNT: usize = 128;
 /// The key of a NaN, which is never stored.
 pub(crate) const ABSENT_KEY: u64 = 0;
 pub(crate) const LEAST_KEY: u64 = ABSENT_KEY + 1;
@@ -144,11 +138,6 @@ impl NumericIndex {
         self.keys.share_values()
     }
 
-    #[inline]
-    pub fn is_in_range(&self, offset: u32, range: &RangeInclusive<u64>) -> bool {
-        range.contains(&self.keys.get_value(offset))
-    }
-
     pub fn set_value(&mut self, offset: u32, number: Option<f64>) {
         let (old_key, new_key) = (self.get_key(offset), number.map(encode_key));
         if old_key != new_key {
@@ -263,127 +252,6 @@ impl NumericIndex {
             let pairs = Vec::from_iter(entries.map(|&entry| self.read_entry(entry)));
             self.fill_bucket(bucket_index - 1, &pairs);
         }
-    }
-
-    /// Returns the exact number of documents in `range`. An estimate from the buckets would depend
-    /// on the order of the updates.
-    pub fn count_range(&self, range: &RangeInclusive<u64>) -> usize {
-        let mut bucket_indexes = self.find_buckets(range);
-        let mut count = 0;
-        for bucket_index in [bucket_indexes.next(), bucket_indexes.next_back()]
-            .into_iter()
-            .flatten()
-        {
-            self.visit_outer_bucket(bucket_index, range, |_| count += 1);
-        }
-        let inner_lengths = self.bucket_lengths[bucket_indexes].iter();
-        count + inner_lengths.map(|&length| u32::from(length)).sum::<u32>() as usize
-    }
-
-    /// Calls `visit` with the offset of each of a bucket's documents that is in `range`.
-    #[inline]
-    fn visit_outer_bucket(
-        &self,
-        bucket_index: usize,
-        range: &RangeInclusive<u64>,
-        mut visit: impl FnMut(u32),
-    ) {
-        let get_key = |bound: &u128| (bound >> 64) as u64;
-        let first_key = get_key(&self.lower_bounds[bucket_index]).max(LEAST_KEY);
-        let last_key = (self.lower_bounds.get(bucket_index + 1)).map_or(u64::MAX, get_key);
-        let [first, last] =
-            [range.start(), range.end()].map(|&key| self.compute_digit(bucket_index, key));
-        for &entry in &self.buckets[bucket_index] {
-            let (digit, offset) = (entry >> OFFSET_BITS, entry % SEGMENT_ROW_COUNT);
-            let is_inside = (first < digit || *range.start() <= first_key)
-                & (digit < last || last_key <= *range.end());
-            if is_inside || ((digit == first || digit == last) && self.is_in_range(offset, range)) {
-                visit(offset);
-            }
-        }
-    }
-
-    /// Appends the offsets of the documents in `range`, in no particular order.
-    pub fn append_offsets(&self, range: &RangeInclusive<u64>, offsets: &mut Vec<u32>) {
-        let bucket_indexes = self.find_buckets(range);
-        let mut later_buckets = self.buckets[bucket_indexes.clone()].iter();
-        offsets.reserve(later_buckets.len() * MAX_BUCKET_LENGTH);
-        let mut prefetch_next_bucket = || {
-            let bucket = later_buckets.next().map_or(&[][..], Vec::as_slice);
-            prefetch_bytes(bucket.as_ptr().cast(), size_of_val(bucket));
-        };
-        (0..3).for_each(|_| prefetch_next_bucket());
-        for bucket_index in bucket_indexes.clone() {
-            prefetch_next_bucket();
-            let entries = self.buckets[bucket_index].iter();
-            if bucket_index > bucket_indexes.start && bucket_index + 1 < bucket_indexes.end {
-                offsets.extend(entries.map(|entry| entry % SEGMENT_ROW_COUNT));
-            } else {
-                self.visit_outer_bucket(bucket_index, range, |offset| offsets.push(offset));
-            }
-        }
-    }
-
-    /// Returns `first_row + offset` for every document in `range`.
-    pub fn select_range(&self, range: &RangeInclusive<u64>, first_row: u32) -> RoaringBitmap {
-        if self.find_buckets(range).len() * COLUMN_SCAN_DIVISOR > self.buckets.len()
-            && let Some(keys) = self.keys.get_dense_values()
-        {
-            let (first_key, span) = (*range.start(), range.end() - range.start());
-            let create_byte = |keys: &[AtomicU64]| {
-                let is_inside =
-                    |key: &AtomicU64| u8::from(key.get_value().wrapping_sub(first_key) <= span);
-                keys.iter().rfold(0, |byte, key| byte << 1 | is_inside(key))
-            };
-            let (groups, last_keys) = keys.as_chunks::<8>();
-            let bytes = groups.iter().map(|keys| create_byte(keys));
-            let bytes = bytes.chain((!last_keys.is_empty()).then(|| create_byte(last_keys)));
-            return RoaringBitmap::from_lsb0_bytes(first_row, &Vec::from_iter(bytes));
-        }
-        let mut offsets = Vec::new();
-        self.append_offsets(range, &mut offsets);
-        if offsets.len() <= MAX_SORTED_SELECTION_LENGTH {
-            offsets.sort_unstable();
-            let rows = offsets.iter().map(|offset| first_row + offset);
-            return RoaringBitmap::from_sorted_iter(rows).expect("offsets must be distinct");
-        }
-        let mut bits = vec![0_u8; SEGMENT_ROW_COUNT as usize / 8];
-        for offset in offsets {
-            bits[offset as usize / 8] |= 1 << (offset % 8);
-        }
-        RoaringBitmap::from_lsb0_bytes(first_row, &bits)
-    }
-
-    /// Returns the key of the document at `rank`, counted from 1 at the least or the greatest key,
-    /// among those for which `is_counted` holds. Returns `None` unless it lies near that end.
-    pub fn find_key_at_rank(
-        &self,
-        rank: usize,
-        is_descending: bool,
-        is_counted: impl Fn(u32) -> bool,
-    ) -> Option<u64> {
-        let (mut buckets, mut remaining_count) = (self.buckets.iter(), rank);
-        for _ in 0..MAX_RANKED_BUCKET_COUNT {
-            let bucket = if is_descending {
-                buckets.next_back()
-            } else {
-                buckets.next()
-            };
-            let offsets = bucket?.iter().map(|entry| entry % SEGMENT_ROW_COUNT);
-            let get_key = |offset| self.keys.get_value(offset);
-            let mut keys =
-                Vec::from_iter(offsets.filter(|&offset| is_counted(offset)).map(get_key));
-            if keys.len() >= remaining_count {
-                let index = if is_descending {
-                    keys.len() - remaining_count
-                } else {
-                    remaining_count - 1
-                };
-                return Some(*keys.select_nth_unstable(index).1);
-            }
-            remaining_count -= keys.len();
-        }
-        None
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -46,6 +46,14 @@ impl Postings {
         }
     }
 
+    /// Counts those of the ascending `rows` that have the term.
+    pub fn count_common_rows(&self, rows: &[u32]) -> usize {
+        match self {
+            Self::Single(row) => rows.binary_search(row).is_ok().into(),
+            _ => rows.iter().filter(|&&row| self.contains_row(row)).count(),
+        }
+    }
+
     pub fn get_document_count(&self) -> u64 {
         match self {
             Self::Single(_) => 1,

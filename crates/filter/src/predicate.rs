@@ -1,13 +1,18 @@
 //! Compiles a parsed filter against a schema: resolves attributes, checks their types, and
 //! normalizes terms and bounds.
 
-use crate::numeric_index::encode_key_range;
+use crate::key_ranges::KeyRanges;
+use crate::numeric_index::{ALL_KEYS, encode_key_range};
 use crate::segment::convert_expiry;
 use crate::term_index::Term;
+use crate::term_set::TermSet;
 use crate::tokenizer::{normalize_tag, split_words};
 use bytes::Bytes;
 use std::ops::{Bound, RangeInclusive};
 use vecgraft_model::{CommandError, FieldKind, Filter, IndexDefinition, quote_bytes};
+
+/// The words of a phrase that select its candidates. Further ones would exclude few.
+const MAX_PHRASE_LOOKUP_COUNT: usize = 16;
 
 /// `field_index` is an index into the schema's fields, and the field has the matching type.
 #[derive(Debug)]
@@ -17,11 +22,12 @@ pub(crate) enum Predicate {
     /// False if there are no operands.
     Or(Vec<Predicate>),
     Not(Box<Predicate>),
-    Term {
+    /// True if the field has one of `terms`.
+    Terms {
         field_index: usize,
-        term: Term,
+        terms: TermSet,
     },
-    /// Two or more consecutive words.
+    /// Two or more consecutive words. It reads the document, and is in an `And` with its words.
     Phrase {
         field_index: usize,
         words: Vec<Term>,
@@ -29,7 +35,7 @@ pub(crate) enum Predicate {
     /// The `field_index` after the schema's last field stands for the expiry time.
     Numeric {
         field_index: usize,
-        keys: RangeInclusive<u64>,
+        keys: KeyRanges,
     },
     Missing {
         field_index: usize,
@@ -40,11 +46,46 @@ pub(crate) enum Predicate {
 }
 
 impl Predicate {
+    pub(crate) fn get_operands(&self) -> &[Self] {
+        match self {
+            Self::And(operands) | Self::Or(operands) => operands,
+            Self::Not(operand) => std::slice::from_ref(operand),
+            _ => &[],
+        }
+    }
+
+    /// Returns predicates whose conjunction is `self`.
+    pub(crate) fn get_conjuncts(&self) -> &[Self] {
+        match self {
+            Self::And(operands) => operands,
+            _ => std::slice::from_ref(self),
+        }
+    }
+
+    pub(crate) fn has_phrase(&self) -> bool {
+        matches!(self, Self::Phrase { .. }) || self.get_operands().iter().any(Self::has_phrase)
+    }
+
+    /// Returns the number of terms and ranges that a selection looks up in each segment.
+    pub(crate) fn count_lookups(&self) -> usize {
+        match self {
+            Self::Terms { terms, .. } => terms.get_terms().len(),
+            Self::Numeric { keys, .. } => keys.get_ranges().len(),
+            _ => self.get_operands().iter().map(Self::count_lookups).sum(),
+        }
+    }
+
+    fn count_checks(&self) -> usize {
+        (self.get_operands().iter().map(Self::count_checks))
+            .sum::<usize>()
+            .max(1)
+    }
+
     fn implies_membership(&self) -> bool {
         match self {
             Self::And(operands) => operands.iter().any(Self::implies_membership),
             Self::Or(operands) => operands.iter().all(Self::implies_membership),
-            Self::Term { .. } | Self::Phrase { .. } | Self::Numeric { .. } => true,
+            Self::Terms { .. } | Self::Phrase { .. } | Self::Numeric { .. } => true,
             Self::Not(_) | Self::Missing { .. } | Self::VectorRange { .. } => false,
         }
     }
@@ -96,8 +137,8 @@ impl CompiledFilter {
     /// Bounds the memory that `compile_filter` needs for text terms. Only they can take many times
     /// their size in the request: each word is stored apart, once for each field that it searches.
     pub fn estimate_bytes(filter: &Filter, definition: &IndexDefinition) -> usize {
-        /// A `Term` in a growing list, its allocation, and its copy in the tokenizer.
-        const WORD_BYTES: usize = 4 * size_of::<Term>();
+        /// A `Term` in a growing list, and its copy in the tokenizer.
+        const WORD_BYTES: usize = 3 * size_of::<Term>();
         let estimate = |operand| Self::estimate_bytes(operand, definition);
         match filter {
             Filter::And(operands) | Filter::Or(operands) => operands.iter().map(estimate).sum(),
@@ -111,7 +152,10 @@ impl CompiledFilter {
                     |byte: &&u8| !byte.is_ascii_alphanumeric() && !(0x80..0xc0).contains(*byte);
                 let word_count = 1 + 2 * phrase.iter().filter(may_end_word).count();
                 let word_count = word_count.min(phrase.len().div_ceil(2));
-                field_count * (size_of::<Predicate>() + phrase.len() + word_count * WORD_BYTES)
+                let predicate_count = 1 + word_count.min(MAX_PHRASE_LOOKUP_COUNT);
+                field_count
+                    * (2 * (predicate_count * size_of::<Predicate>() + phrase.len())
+                        + word_count * WORD_BYTES)
             }
             _ => 0,
         }
@@ -124,18 +168,32 @@ impl CompiledFilter {
         ranges: impl Iterator<Item = RangeInclusive<u64>>,
     ) {
         let field_index = definition.fields.len();
-        let exclusions = encode_expired_keys(ranges)
-            .map(|keys| Predicate::Not(Box::new(Predicate::Numeric { field_index, keys })));
+        let keys = encode_expired_keys(ranges).collect();
+        let exclusion = Predicate::negate_operand(Predicate::Numeric { field_index, keys });
         let root = std::mem::replace(&mut self.root, Predicate::And(Vec::new()));
-        self.root = Predicate::And(match root {
-            Predicate::And(operands) => operands.into_iter().chain(exclusions).collect(),
-            root => [root].into_iter().chain(exclusions).collect(),
-        });
+        self.root = Predicate::intersect_operands([root, exclusion]);
         self.column_fields.push(field_index);
     }
 
     pub fn matches_all_documents(&self) -> bool {
         matches!(&self.root, Predicate::And(operands) if operands.is_empty())
+    }
+
+    /// Returns the number of conditions that a check of one row evaluates. A list of values is one.
+    pub fn count_checks(&self) -> usize {
+        self.root.count_checks()
+    }
+
+    /// Returns a range that has the key of each match that has the NUMERIC field.
+    pub fn find_key_span(&self, field_index: usize) -> RangeInclusive<u64> {
+        let find_span = |operand: &Predicate| match operand {
+            Predicate::Numeric {
+                field_index: own_index,
+                keys,
+            } if *own_index == field_index => keys.find_span(),
+            _ => None,
+        };
+        (self.root.get_conjuncts().iter().find_map(find_span)).unwrap_or(ALL_KEYS)
     }
 
     /// Returns the `VECTOR_RANGE` terms in query order. An index into them is a `range_index`.
@@ -191,11 +249,13 @@ impl Compiler<'_> {
                     let mut operands = operands.iter();
                     predicates.retain(|_| !operands.next().is_some_and(is_punctuation_term));
                 }
-                Predicate::And(predicates)
+                Predicate::intersect_operands(predicates)
             }
-            Filter::Or(operands) => Predicate::Or(self.compile_operands(operands, is_negated)?),
+            Filter::Or(operands) => {
+                Predicate::unite_operands(self.compile_operands(operands, is_negated)?)
+            }
             Filter::Not(operand) => {
-                Predicate::Not(Box::new(self.compile_predicate(operand, !is_negated)?))
+                Predicate::negate_operand(self.compile_predicate(operand, !is_negated)?)
             }
             Filter::Tag { attribute, tags } => {
                 let field_index = self.find_typed_field(attribute, "TAG")?;
@@ -206,16 +266,9 @@ impl Compiler<'_> {
                         ..
                     }
                 );
-                let mut tags: Vec<_> = tags
-                    .iter()
-                    .map(|tag| normalize_tag(tag, is_case_sensitive))
-                    .collect();
-                tags.sort_unstable();
-                tags.dedup();
-                combine_alternatives(tags.iter().map(|tag| Predicate::Term {
-                    field_index,
-                    term: Term::new(tag),
-                }))
+                let create_term = |tag: &Bytes| Term::new(&normalize_tag(tag, is_case_sensitive));
+                let terms = tags.iter().map(create_term).collect();
+                Predicate::Terms { field_index, terms }
             }
             Filter::Numeric {
                 attribute,
@@ -225,7 +278,7 @@ impl Compiler<'_> {
                 let field_index = self.find_typed_field(attribute, "NUMERIC")?;
                 Predicate::Numeric {
                     field_index,
-                    keys: encode_key_range(*lower, *upper),
+                    keys: KeyRanges::from_iter([encode_key_range(*lower, *upper)]),
                 }
             }
             Filter::Text {
@@ -235,7 +288,7 @@ impl Compiler<'_> {
             Filter::Text {
                 attribute: None,
                 phrase,
-            } => combine_alternatives(
+            } => Predicate::unite_operands(
                 (self.definition.fields.iter().enumerate())
                     .filter(|(_, field)| field.kind == FieldKind::Text)
                     .map(|(field_index, _)| compile_phrase(field_index, phrase)),
@@ -309,23 +362,21 @@ fn is_punctuation_term(filter: &Filter) -> bool {
     }
 }
 
-fn combine_alternatives(alternatives: impl Iterator<Item = Predicate>) -> Predicate {
-    let mut operands: Vec<Predicate> = alternatives.collect();
-    if operands.len() == 1 {
-        operands.remove(0)
-    } else {
-        Predicate::Or(operands)
-    }
-}
-
 fn compile_phrase(field_index: usize, phrase: &[u8]) -> Predicate {
     let words: Vec<Term> = split_words(phrase).map(|word| Term::new(&word)).collect();
-    if words.len() > 1 {
-        return Predicate::Phrase { field_index, words };
+    let create_lookup = |words: &[Term]| Predicate::Terms {
+        field_index,
+        terms: words.iter().cloned().collect(),
+    };
+    if words.len() <= 1 {
+        return create_lookup(&words);
     }
-    combine_alternatives(
+    let mut operands = Vec::from_iter(
         words
-            .into_iter()
-            .map(|term| Predicate::Term { field_index, term }),
-    )
+            .chunks(1)
+            .take(MAX_PHRASE_LOOKUP_COUNT)
+            .map(create_lookup),
+    );
+    operands.push(Predicate::Phrase { field_index, words });
+    Predicate::And(operands)
 }

@@ -13,11 +13,11 @@ pub trait IndexReader {
     /// Returns `None` if the index has no members, or the read was cancelled.
     fn get_index(&self) -> Option<&FilterIndex>;
 
-    /// Calls `visit` with the value of the TEXT field `identifier` of each of `rows`, to verify a
-    /// phrase. An absent value is empty.
+    /// Calls `visit` with the value of the hash field `identifier` of each of up to 64 `rows`. An absent
+    /// value is empty.
     fn visit_values(
         &self,
-        rows: impl Iterator<Item = u32>,
+        rows: &[u32],
         identifier: &[u8],
         visit: impl FnMut(&[u8]) -> ControlFlow<()>,
     );

@@ -1,21 +1,25 @@
 //! Evaluates a predicate on given rows, one term at a time for up to 64 rows.
 
-use crate::document_match::contains_phrase;
+use crate::document_match::{contains_any_term, contains_phrase};
 use crate::field_reader::FieldReader;
+use crate::fingerprint::SEVERAL_TERMS;
 use crate::index::FilterIndex;
 use crate::predicate::{CompiledFilter, Predicate};
 use crate::reader::IndexReader;
-use crate::term_index::Term;
+use crate::term_set::TermSet;
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use vecgraft_memory::prefetch_cache_line;
+use vecgraft_model::FieldKind;
 
 /// Bit `n` stands for the row at index `n` of a group.
 type RowMask = u64;
 const GROUP_ROW_COUNT: usize = RowMask::BITS as usize;
 /// The column entries of this many groups are prefetched together, so that their page walks overlap.
 const PREFETCH_GROUP_COUNT: usize = 2;
-/// A phrase check copies values until it has this many bytes, and splits them without the lock.
+/// A row with several terms is checked against a longer list by reading its document.
+const MAX_LOOKUP_TERM_COUNT: usize = 32;
+/// A check of documents copies values until it has this many bytes, and splits them without the lock.
 const MAX_COPIED_BYTES: usize = 256 << 10;
 
 impl CompiledFilter {
@@ -28,7 +32,13 @@ impl CompiledFilter {
     ) {
         retain_groups(items, &get_row, |rows, later_items| {
             if let Some(later_items) = later_items {
-                self.prefetch_columns(reader, later_items.iter().map(|&item| get_row(item)));
+                for &field_index in &self.column_fields {
+                    prefetch_column(
+                        reader,
+                        field_index,
+                        later_items.iter().map(|&item| get_row(item)),
+                    );
+                }
             }
             let matches = check_rows(reader, &self.root, rows, select_all(rows));
             match reader.get_index().map(FilterIndex::get_member_field_index) {
@@ -42,23 +52,16 @@ impl CompiledFilter {
             }
         });
     }
+}
 
-    fn prefetch_columns(
-        &self,
-        reader: &mut impl IndexReader,
-        rows: impl Iterator<Item = u32> + Clone,
-    ) {
-        for &field_index in &self.column_fields {
-            reader.check_cancellation();
-            let Some(index) = reader.get_index() else {
-                return;
-            };
-            let field = index.read_field(field_index);
-            let find_address = |row| field.find_address(row);
-            let addresses: SmallVec<[_; PREFETCH_GROUP_COUNT * GROUP_ROW_COUNT]> =
-                rows.clone().filter_map(find_address).collect();
-            addresses.into_iter().for_each(prefetch_cache_line);
-        }
+fn prefetch_column(reader: &impl IndexReader, field_index: usize, rows: impl Iterator<Item = u32>) {
+    if let Some(field) = reader
+        .get_index()
+        .map(|index| index.read_field(field_index))
+    {
+        let addresses: SmallVec<[_; PREFETCH_GROUP_COUNT * GROUP_ROW_COUNT]> =
+            rows.filter_map(|row| field.find_address(row)).collect();
+        addresses.into_iter().for_each(prefetch_cache_line);
     }
 }
 
@@ -85,31 +88,28 @@ fn retain_groups<Item: Copy>(
     items.truncate(kept_count);
 }
 
-/// Keeps those of the members `rows` that match `predicate`.
+/// Keeps those of the members `rows` that match `predicate`, or with `is_negated` the others.
 pub(crate) fn retain_rows(
     reader: &mut impl IndexReader,
     predicate: &Predicate,
+    is_negated: bool,
     rows: &mut Vec<u32>,
 ) {
-    retain_groups(
-        rows,
-        |row| row,
-        |rows, _| check_rows(reader, predicate, rows, select_all(rows)),
-    );
-}
-
-/// Keeps those of `rows` whose TEXT field has `words` consecutively.
-pub(crate) fn retain_phrases(
-    reader: &mut impl IndexReader,
-    field_index: usize,
-    words: &[Term],
-    rows: &mut Vec<u32>,
-) {
-    retain_groups(
-        rows,
-        |row| row,
-        |rows, _| check_phrase(reader, field_index, words, rows, select_all(rows)),
-    );
+    let check_group = |rows: &[u32], later_rows: Option<&[u32]>| {
+        if let Some(later_rows) = later_rows
+            && let Predicate::Numeric { field_index, .. } | Predicate::Terms { field_index, .. } =
+                predicate
+        {
+            prefetch_column(reader, *field_index, later_rows.iter().copied());
+        }
+        let matches = check_rows(reader, predicate, rows, select_all(rows));
+        if is_negated {
+            select_all(rows) & !matches
+        } else {
+            matches
+        }
+    };
+    retain_groups(rows, |row| row, check_group);
 }
 
 /// `rows` must not be empty.
@@ -143,17 +143,17 @@ fn check_rows(
             matches | check_rows(reader, operand, rows, candidates & !matches)
         }),
         Predicate::Not(operand) => candidates & !check_rows(reader, operand, rows, candidates),
-        Predicate::Term { field_index, term } => {
-            check_term(reader, *field_index, term, rows, candidates)
+        Predicate::Terms { field_index, terms } => {
+            check_terms(reader, *field_index, terms, rows, candidates)
         }
         Predicate::Phrase { field_index, words } => {
-            let check_word = |matches, word| check_term(reader, *field_index, word, rows, matches);
-            let candidates = words.iter().fold(candidates, check_word);
-            check_phrase(reader, *field_index, words, rows, candidates)
+            check_values(reader, *field_index, rows, candidates, |_, value| {
+                contains_phrase(value, words)
+            })
         }
         Predicate::Numeric { field_index, keys } => {
             check_each(reader, *field_index, rows, candidates, |field, row| {
-                field.get_key(row).is_some_and(|key| keys.contains(&key))
+                keys.contains_key(field.get_column_value(row))
             })
         }
         Predicate::Missing { field_index } => {
@@ -192,34 +192,46 @@ fn check_each(
     })
 }
 
-fn check_term(
+fn check_terms(
     reader: &mut impl IndexReader,
     field_index: usize,
-    term: &Term,
+    terms: &TermSet,
     rows: &[u32],
-    candidates: RowMask,
+    mut candidates: RowMask,
 ) -> RowMask {
-    check_each(reader, field_index, rows, candidates, |field, row| {
-        field.has_term(term, row)
-    })
+    let mut matches = 0;
+    if terms.get_terms().len() > MAX_LOOKUP_TERM_COUNT {
+        let read_rows = check_each(reader, field_index, rows, candidates, |field, row| {
+            field.get_column_value(row) >= SEVERAL_TERMS.into()
+        });
+        candidates &= !read_rows;
+        matches = check_values(reader, field_index, rows, read_rows, |kind, value| {
+            contains_any_term(kind, value, terms)
+        });
+    }
+    matches
+        | check_each(reader, field_index, rows, candidates, |field, row| {
+            field.has_any_term(terms, row)
+        })
 }
 
-/// Splitting a value into words takes about 50 times as long as copying it.
-fn check_phrase(
+/// Splitting a value into words takes many times as long as copying it.
+fn check_values(
     reader: &mut impl IndexReader,
     field_index: usize,
-    words: &[Term],
     rows: &[u32],
     candidates: RowMask,
+    is_match: impl Fn(&FieldKind, &[u8]) -> bool,
 ) -> RowMask {
     let (mut matches, mut unchecked) = (0, candidates);
     let (mut bytes, mut values) = (Vec::new(), SmallVec::<[_; GROUP_ROW_COUNT]>::new());
     while unchecked != 0
         && let Some(filter_index) = reader.get_index()
     {
-        let identifier = &filter_index.definition.fields[field_index].identifier;
-        let unchecked_rows = list_indexes(unchecked).map(|index| rows[index]);
-        reader.visit_values(unchecked_rows, identifier, |value| {
+        let field = &filter_index.definition.fields[field_index];
+        let unchecked_rows: SmallVec<[_; GROUP_ROW_COUNT]> =
+            list_indexes(unchecked).map(|index| rows[index]).collect();
+        reader.visit_values(&unchecked_rows, &field.identifier, |value| {
             values.push(bytes.len()..bytes.len() + value.len());
             bytes.extend_from_slice(value);
             match bytes.len() < MAX_COPIED_BYTES {
@@ -228,7 +240,7 @@ fn check_phrase(
             }
         });
         for (range, index) in values.drain(..).zip(list_indexes(unchecked)) {
-            matches |= RowMask::from(contains_phrase(&bytes[range], words)) << index;
+            matches |= RowMask::from(is_match(&field.kind, &bytes[range])) << index;
             unchecked &= !(1 << index);
         }
         bytes.clear();

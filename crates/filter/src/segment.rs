@@ -8,12 +8,13 @@
 //! of its current claimants, but may lack some. Every other row is exact.
 
 use crate::numeric_index::NumericIndex;
+use crate::sort_bounds::BlockBounds;
 use crate::term_index::TermIndex;
 use crate::tokenizer::{split_tags, visit_words};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use roaring::RoaringBitmap;
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicU16, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use vecgraft_model::FieldKind;
 
@@ -36,6 +37,8 @@ pub fn get_segment_rows(segment_index: usize) -> RangeInclusive<u32> {
 
 /// One version of a document.
 pub trait DocumentFields {
+    fn get_key(&self) -> &[u8];
+
     /// Returns the value of the hash field `identifier`, which has the type TAG, NUMERIC or TEXT.
     fn get_value(&self, identifier: &[u8]) -> Option<&[u8]>;
 
@@ -54,6 +57,10 @@ pub trait DocumentFields {
 pub struct VectorOnlyDocument;
 
 impl DocumentFields for VectorOnlyDocument {
+    fn get_key(&self) -> &[u8] {
+        &[]
+    }
+
     fn get_value(&self, _identifier: &[u8]) -> Option<&[u8]> {
         None
     }
@@ -66,7 +73,9 @@ impl DocumentFields for VectorOnlyDocument {
 pub(crate) enum FieldIndex {
     /// A TAG or TEXT field, and the rows that have the field.
     Terms(TermIndex, RoaringBitmap),
-    Numeric(NumericIndex),
+    /// A NUMERIC field, and the rows that have the field.
+    Numeric(NumericIndex, RoaringBitmap),
+    Keys(BlockBounds),
     /// The rows that have a VECTOR field, or the members.
     Rows(RoaringBitmap),
     /// A VECTOR field that every member has.
@@ -76,7 +85,7 @@ pub(crate) enum FieldIndex {
 /// The column of a field, once it covers the whole segment.
 pub(crate) enum SharedColumn {
     Keys(Arc<[AtomicU64]>),
-    Fingerprints(Arc<[AtomicU8]>),
+    Fingerprints(Arc<[AtomicU16]>),
 }
 
 impl FieldIndex {
@@ -91,42 +100,44 @@ impl FieldIndex {
     #[inline]
     pub fn get_numbers(&self) -> &NumericIndex {
         match self {
-            Self::Numeric(numbers) => numbers,
+            Self::Numeric(numbers, _) => numbers,
             _ => unreachable!("the field must have the type NUMERIC"),
         }
     }
 
-    /// The result for a row that is not a member is unspecified.
+    /// Returns the rows that have the field, or `None` if every member has it.
     #[inline]
-    pub fn has_value(&self, row: u32) -> bool {
+    pub fn get_present_rows(&self) -> Option<&RoaringBitmap> {
         match self {
-            Self::Terms(_, rows) | Self::Rows(rows) => rows.contains(row),
-            Self::Numeric(numbers) => numbers.get_key(row % SEGMENT_ROW_COUNT).is_some(),
-            Self::RequiredVector => true,
+            Self::Terms(_, rows) | Self::Numeric(_, rows) | Self::Rows(rows) => Some(rows),
+            Self::Keys(_) | Self::RequiredVector => None,
         }
     }
 
     /// Returns whether that changes the rows that have the field.
     pub fn set_presence(&mut self, row: u32, is_present: bool) -> bool {
-        match self {
-            Self::Terms(_, rows) | Self::Rows(rows) if is_present => rows.insert(row),
-            Self::Terms(_, rows) | Self::Rows(rows) => rows.remove(row),
-            Self::Numeric(_) | Self::RequiredVector => unreachable!("the field must have a bitmap"),
+        let (Self::Terms(_, rows) | Self::Numeric(_, rows) | Self::Rows(rows)) = self else {
+            unreachable!("the field must have a bitmap");
+        };
+        match is_present {
+            true => rows.insert(row),
+            false => rows.remove(row),
         }
     }
 
     fn share_column(&self) -> Option<SharedColumn> {
         match self {
             Self::Terms(terms, _) => terms.share_fingerprints().map(SharedColumn::Fingerprints),
-            Self::Numeric(numbers) => numbers.share_keys().map(SharedColumn::Keys),
-            Self::Rows(_) | Self::RequiredVector => None,
+            Self::Numeric(numbers, _) => numbers.share_keys().map(SharedColumn::Keys),
+            Self::Keys(_) | Self::Rows(_) | Self::RequiredVector => None,
         }
     }
 
     fn get_memory_bytes(&self) -> usize {
         match self {
             Self::Terms(terms, rows) => terms.get_memory_bytes() + rows.serialized_size(),
-            Self::Numeric(numbers) => numbers.get_memory_bytes(),
+            Self::Numeric(numbers, rows) => numbers.get_memory_bytes() + rows.serialized_size(),
+            Self::Keys(bounds) => bounds.get_memory_bytes(),
             Self::Rows(rows) => rows.serialized_size(),
             Self::RequiredVector => 0,
         }
@@ -135,7 +146,7 @@ impl FieldIndex {
 
 pub struct Segment {
     pub(crate) first_row: u32,
-    /// Parallel to the schema's fields, then a NUMERIC index of the expiry times, and then the members.
+    /// Parallel to the schema's fields, then a NUMERIC index of the expiry times, the keys and the members.
     pub(crate) fields: Box<[RwLock<FieldIndex>]>,
     /// Parallel to `fields`.
     pub(crate) columns: Box<[OnceLock<SharedColumn>]>,
@@ -212,26 +223,6 @@ pub(crate) fn get_expiry(document: &impl DocumentFields) -> Option<f64> {
 #[inline]
 pub(crate) fn convert_expiry(stored_time: u64) -> f64 {
     stored_time as i64 as f64
-}
-
-/// Sorts the offsets in one segment and removes repeats, in linear time.
-pub(crate) fn sort_offsets(offsets: &mut Vec<u32>) {
-    /// Up to this length a comparison sort costs less than a pass over a segment's bit set.
-    const MAX_COMPARISON_SORT_LENGTH: usize = 256;
-    if offsets.len() <= MAX_COMPARISON_SORT_LENGTH {
-        offsets.sort_unstable();
-        return offsets.dedup();
-    }
-    let mut words = vec![0_u64; SEGMENT_ROW_COUNT as usize / 64];
-    for offset in offsets.drain(..) {
-        words[offset as usize / 64] |= 1 << (offset % 64);
-    }
-    for (mut word, first_offset) in words.into_iter().zip((0..).step_by(64)) {
-        while word != 0 {
-            offsets.push(first_offset + word.trailing_zeros());
-            word &= word - 1;
-        }
-    }
 }
 
 #[inline]

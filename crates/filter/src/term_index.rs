@@ -3,18 +3,17 @@
 //! Invariant: no entry has an empty posting list, so memory follows the live terms.
 
 use crate::column::Column;
+use crate::fingerprint::{NO_TERM, add_term, compute_fingerprint, compute_signature};
 use crate::postings::Postings;
 use crate::segment::SEGMENT_ROW_COUNT;
+use crate::sort_bounds::ValueBounds;
 use crate::term_batch::TermBatch;
 use crate::term_table::TermTable;
 use smallvec::SmallVec;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::atomic::AtomicU8;
+use std::sync::atomic::AtomicU16;
 use std::sync::{Arc, LazyLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-const NO_TERM: u8 = 0;
-const SEVERAL_TERMS: u8 = u8::MAX;
 
 /// Random per process, so that clients cannot choose colliding terms.
 static HASH_SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(0));
@@ -36,29 +35,28 @@ pub(crate) fn hash_term(term: &[u8]) -> u64 {
     xxh3_64_with_seed(term, *HASH_SEED)
 }
 
-fn compute_fingerprint(hash: u64) -> u8 {
-    ((hash >> 32) as u8).clamp(NO_TERM + 1, SEVERAL_TERMS - 1)
-}
-
 /// A normalized term of a query, hashed once for all segments.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Term {
-    pub bytes: Box<[u8]>,
+    pub bytes: TermBytes,
     hash: u64,
+    /// The bits that the fingerprint of a row with this term and others has.
+    pub signature: u16,
 }
 
 impl Term {
     pub fn new(bytes: &[u8]) -> Self {
+        let hash = hash_term(bytes);
         Self {
-            bytes: bytes.into(),
-            hash: hash_term(bytes),
+            bytes: TermBytes::from_slice(bytes),
+            hash,
+            signature: compute_signature(compute_fingerprint(hash)),
         }
     }
 
-    /// Returns false if a row with `fingerprint` lacks this term.
     #[inline]
-    pub fn may_match(&self, fingerprint: u8) -> bool {
-        [compute_fingerprint(self.hash), SEVERAL_TERMS].contains(&fingerprint)
+    pub fn get_fingerprint(&self) -> u16 {
+        compute_fingerprint(self.hash)
     }
 }
 
@@ -84,12 +82,12 @@ impl PostingEdit {
 
 #[derive(Default)]
 pub(crate) struct TermIndex {
-    /// For each offset, the fingerprint of the document's only term, `NO_TERM` or `SEVERAL_TERMS`.
-    /// It rejects most documents with one memory read, where a posting list takes about eight.
-    fingerprints: Column<AtomicU8>,
+    /// A fingerprint rejects most documents with one memory read, where a posting list takes about eight.
+    fingerprints: Column<AtomicU16>,
     entries: TermTable,
     /// The heap bytes of all terms and posting lists.
     entry_bytes: usize,
+    pub bounds: ValueBounds,
 }
 
 impl TermIndex {
@@ -98,13 +96,21 @@ impl TermIndex {
         Some(&self.entries.get_entry(number).postings)
     }
 
+    /// Calls `visit` with the postings of those of `terms` that a row has.
     #[inline]
-    pub fn has_term(&self, term: &Term, row: u32) -> bool {
-        term.may_match(self.fingerprints.get_value(row % SEGMENT_ROW_COUNT))
-            && (self.find_postings(term)).is_some_and(|postings| postings.contains_row(row))
+    pub fn visit_postings(&self, terms: &[Term], mut visit: impl FnMut(&Postings)) {
+        for terms in terms.chunks(PREFETCH_GROUP_SIZE) {
+            (self.entries).prefetch_postings(terms.iter().map(|term| term.hash));
+            (terms.iter().filter_map(|term| self.find_postings(term))).for_each(&mut visit);
+        }
     }
 
-    pub fn share_fingerprints(&self) -> Option<Arc<[AtomicU8]>> {
+    #[inline]
+    pub fn get_fingerprint(&self, offset: u32) -> u16 {
+        self.fingerprints.get_value(offset)
+    }
+
+    pub fn share_fingerprints(&self) -> Option<Arc<[AtomicU16]>> {
         self.fingerprints.share_values()
     }
 
@@ -141,11 +147,8 @@ impl TermIndex {
     /// `rows` must be ascending, distinct and not empty.
     fn insert_postings(&mut self, term: &[u8], hash: u64, rows: &[u32]) {
         for offset in rows.iter().map(|row| row % SEGMENT_ROW_COUNT) {
-            match self.fingerprints.get_value(offset) {
-                NO_TERM => (self.fingerprints).set_value(offset, compute_fingerprint(hash)),
-                SEVERAL_TERMS => {}
-                _ => self.fingerprints.set_value(offset, SEVERAL_TERMS),
-            }
+            let fingerprint = add_term(self.get_fingerprint(offset), compute_fingerprint(hash));
+            self.fingerprints.set_value(offset, fingerprint);
         }
         let number = self.entries.find_number(term, hash).unwrap_or_else(|| {
             self.entry_bytes += count_heap_bytes(term);
@@ -178,6 +181,9 @@ impl TermIndex {
 
     /// Returns an estimate, in constant time.
     pub fn get_memory_bytes(&self) -> usize {
-        self.entries.get_memory_bytes() + self.fingerprints.get_memory_bytes() + self.entry_bytes
+        self.entries.get_memory_bytes()
+            + self.fingerprints.get_memory_bytes()
+            + self.bounds.get_memory_bytes()
+            + self.entry_bytes
     }
 }

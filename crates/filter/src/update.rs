@@ -6,6 +6,7 @@
 use crate::index::FilterIndex;
 use crate::numeric_index::parse_numeric;
 use crate::segment::*;
+use crate::sort_bounds::{KeyEncoder, SortPrefix};
 use crate::term_index::PostingEdit;
 use rayon::prelude::*;
 use std::cmp::Reverse;
@@ -85,9 +86,10 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
     fn update_field(&self) {
         let definitions = &self.index.definition.fields;
         let Some(definition) = definitions.get(self.field_index) else {
-            return match self.field_index == definitions.len() {
-                true => self.update_numbers(self.list_changes(get_expiry), Some),
-                false => self.update_members(),
+            return match self.field_index {
+                index if index == self.index.get_member_field_index() => self.update_members(),
+                index if index == self.index.get_key_field_index() => self.update_keys(),
+                _ => self.update_numbers(self.list_changes(get_expiry), Some),
             };
         };
         let identifier = &definition.identifier;
@@ -157,6 +159,24 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
         });
     }
 
+    fn update_keys(&self) {
+        let Some(encoder) = KeyEncoder::new(&self.index.definition) else {
+            return;
+        };
+        let changes = self.list_changes(|document| Some(document.get_key()));
+        let edits = changes
+            .flat_map(|(row, old_key, new_key)| [(row, old_key, false), (row, new_key, true)])
+            .filter_map(|(row, key, is_insert)| Some((row, encoder.encode_key(key?)?, is_insert)));
+        self.apply_edits(edits, |field, edits| {
+            let FieldIndex::Keys(bounds) = field else {
+                unreachable!("field_index {} must name the keys", self.field_index);
+            };
+            for &(row, prefix, is_insert) in edits {
+                bounds.edit_row(row, prefix, is_insert);
+            }
+        });
+    }
+
     fn update_numbers<Value>(
         &self,
         changes: impl Iterator<Item = (u32, Option<Value>, Option<Value>)>,
@@ -165,24 +185,34 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
         let edits =
             changes.map(|(row, _, value)| (row % SEGMENT_ROW_COUNT, value.and_then(&parse_value)));
         self.apply_edits(edits, |field, edits| {
-            let FieldIndex::Numeric(numbers) = field else {
+            let FieldIndex::Numeric(numbers, present_rows) = field else {
                 unreachable!("field_index {} must name a NUMERIC field", self.field_index);
             };
             (edits.iter()).for_each(|&(offset, number)| numbers.set_value(offset, number));
+            for &(offset, number) in edits {
+                match number {
+                    Some(_) => present_rows.insert(self.segment.first_row + offset),
+                    None => present_rows.remove(self.segment.first_row + offset),
+                };
+            }
         });
     }
 
     fn update_terms(&self, definition: &FieldDefinition) {
-        let (mut edits, mut presences) = (Vec::new(), Vec::new());
-        let flush_edits = |edits: &mut Vec<PostingEdit>, presences: &mut Vec<(u32, bool)>| {
+        let (mut edits, mut values) = (Vec::new(), Vec::new());
+        let flush_edits = |edits: &mut Vec<PostingEdit>,
+                           values: &mut Vec<(u32, SortPrefix, bool)>| {
             self.edit_field(|field| {
-                for (row, is_present) in presences.drain(..) {
-                    field.set_presence(row, is_present);
-                }
                 let FieldIndex::Terms(terms, _) = field else {
                     unreachable!("field_index {} must have terms", self.field_index);
                 };
                 terms.edit_postings(edits);
+                for &(row, prefix, is_insert) in &*values {
+                    terms.bounds.edit_row(row, prefix, is_insert);
+                }
+                for (row, _, is_insert) in values.drain(..) {
+                    field.set_presence(row, is_insert);
+                }
             });
             edits.clear();
         };
@@ -190,21 +220,19 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
         for (row, old_value, new_value) in
             self.list_changes(|document| document.get_value(&definition.identifier))
         {
-            if old_value.is_some() != new_value.is_some() {
-                presences.push((row, new_value.is_some()));
-            }
             for (value, is_insert) in [(old_value, false), (new_value, true)] {
                 let Some(value) = value else { continue };
+                values.push((row, SortPrefix::from_value(Some(value), false), is_insert));
                 visit_terms(&definition.kind, value, |term| {
                     edits.push(PostingEdit::new(term, row, is_insert));
                     if edits.len() == max_edit_count {
-                        flush_edits(&mut edits, &mut presences);
+                        flush_edits(&mut edits, &mut values);
                     }
                 });
             }
         }
-        if edits.len() + presences.len() > 0 {
-            flush_edits(&mut edits, &mut presences);
+        if edits.len() + values.len() > 0 {
+            flush_edits(&mut edits, &mut values);
         }
     }
 }

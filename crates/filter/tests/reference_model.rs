@@ -22,11 +22,16 @@ const ROWS: Range<u32> = SEGMENT_ROW_COUNT - 1_000..SEGMENT_ROW_COUNT + 7_000;
 
 #[derive(Clone)]
 struct Document {
+    key: String,
     values: [Option<String>; 3],
     has_vector: bool,
 }
 
 impl DocumentFields for Document {
+    fn get_key(&self) -> &[u8] {
+        self.key.as_bytes()
+    }
+
     fn get_value(&self, identifier: &[u8]) -> Option<&[u8]> {
         let field_index = (ATTRIBUTES.iter()).position(|name| name.as_bytes() == identifier)?;
         self.values[field_index].as_deref().map(str::as_bytes)
@@ -51,11 +56,13 @@ impl IndexReader for Reader<'_> {
 
     fn visit_values(
         &self,
-        rows: impl Iterator<Item = u32>,
+        rows: &[u32],
         identifier: &[u8],
         visit: impl FnMut(&[u8]) -> ControlFlow<()>,
     ) {
-        let values = rows.map(|row| self.1.documents[&row].get_value(identifier));
+        let values = rows
+            .iter()
+            .map(|row| self.1.documents[row].get_value(identifier));
         let _ = values.map(Option::unwrap_or_default).try_for_each(visit);
     }
 
@@ -132,6 +139,7 @@ fn generate_document(random: &mut StdRng) -> Document {
         generate_terms(random, 6).join(" "),
     ];
     Document {
+        key: random.random::<u16>().to_string(),
         values: values.map(|value| random.random_bool(0.9).then_some(value)),
         has_vector: random.random_bool(0.9),
     }
@@ -148,10 +156,11 @@ fn generate_filter(random: &mut StdRng, depth: u32) -> Filter {
         1 | 2 => Bound::Excluded(generate_number(random)),
         _ => Bound::Included(generate_number(random)),
     };
+    let max_tag_count = if random.random_bool(0.2) { 200 } else { 3 };
     match random.random_range(0..if depth == 0 { 6 } else { 12 }) {
         0 => Filter::Tag {
             attribute: "tag".into(),
-            tags: generate_terms(random, 3)
+            tags: generate_terms(random, max_tag_count)
                 .into_iter()
                 .map(Bytes::from)
                 .collect(),
@@ -258,7 +267,7 @@ fn check_filter(
         assert_eq!(estimate, expected_matches.len() as f64, "{filter:?}");
     }
     if let Filter::Tag { tags, .. } = filter {
-        // Several tags are assumed to be independent.
+        // A document counts once for each of the tags that it has.
         let match_count = expected_matches.len() as f64;
         let max_error = match tags.len() {
             1 => 0.0,

@@ -13,11 +13,18 @@ fn parse_infinities_but_not_nan_or_blanks() {
 fn treat_both_zeros_as_equal() {
     let mut index = NumericIndex::new();
     index.set_value(0, Some(-0.0));
-    assert!(index.is_in_range(
-        0,
-        &encode_key_range(Bound::Included(0.0), Bound::Included(0.0))
-    ));
-    assert!(!index.is_in_range(0, &encode_key_range(Bound::Unbounded, Bound::Excluded(0.0))));
+    let count_range = |lower, upper| index.count_range(&encode_key_range(lower, upper));
+    assert_eq!(count_range(Bound::Included(0.0), Bound::Included(0.0)), 1);
+    assert_eq!(count_range(Bound::Unbounded, Bound::Excluded(0.0)), 0);
+}
+
+fn list_offsets(index: &NumericIndex, range: &RangeInclusive<u64>) -> Vec<u32> {
+    let mut offsets = Vec::new();
+    index.visit_entries(&[range.clone()].into_iter().collect(), |entries| {
+        offsets.extend(entries.iter().map(|entry| entry % SEGMENT_ROW_COUNT));
+    });
+    offsets.sort_unstable();
+    offsets
 }
 
 #[test]
@@ -38,8 +45,8 @@ fn select_the_same_documents_after_a_bulk_build_and_later_writes() {
         let lower = f64::from(offset % 800) - 60.0;
         let range = encode_key_range(Bound::Included(lower), Bound::Excluded(lower + 90.0));
         assert_eq!(
-            actual.select_range(&range, 0),
-            expected.select_range(&range, 0)
+            list_offsets(&actual, &range),
+            list_offsets(&expected, &range)
         );
     }
 }

@@ -1,0 +1,206 @@
+//! Sets of the rows of one segment, as an evaluation builds them.
+
+use crate::segment::SEGMENT_ROW_COUNT;
+use roaring::RoaringBitmap;
+
+/// A larger set is cheaper as a bitmap: Roaring stores it as bits, and a smaller one as sorted arrays.
+pub(crate) const MAX_LIST_LENGTH: usize = SEGMENT_ROW_COUNT as usize / 8;
+/// Up to this length a comparison sort costs less than the counters of a radix sort.
+const MAX_COMPARISON_SORT_LENGTH: usize = 96;
+/// Up to this length a sort costs less than a pass over the bits of a segment.
+const MAX_SORTED_LENGTH: usize = 2048;
+const DIGIT_BITS: u32 = SEGMENT_ROW_COUNT.ilog2().div_ceil(2);
+const BYTE_COUNT: usize = (SEGMENT_ROW_COUNT / u8::BITS) as usize;
+
+/// One bit for each row of a segment.
+pub(crate) struct RowBits(Box<[u8; BYTE_COUNT]>);
+
+impl RowBits {
+    pub fn new() -> Self {
+        Self((vec![0; BYTE_COUNT].try_into()).expect("the vector must have BYTE_COUNT bytes"))
+    }
+
+    /// A table lookup takes fewer instructions than a variable shift without BMI2.
+    #[inline(always)]
+    fn locate_bit(row: u32) -> (usize, u8) {
+        const MASKS: [u8; 8] = [1, 2, 4, 8, 16, 32, 64, 128];
+        (row as usize / 8 % BYTE_COUNT, MASKS[row as usize % 8])
+    }
+
+    #[inline(always)]
+    pub fn contains_row(&self, row: u32) -> bool {
+        let (index, mask) = Self::locate_bit(row);
+        self.0[index] & mask != 0
+    }
+
+    /// Uses only the offset of each row in its segment.
+    #[inline]
+    pub fn insert_rows(&mut self, rows: &[u32]) {
+        let bytes = &mut *self.0;
+        for (index, mask) in rows.iter().copied().map(Self::locate_bit) {
+            bytes[index] |= mask;
+        }
+    }
+
+    pub fn to_bitmap(&self, first_row: u32) -> RoaringBitmap {
+        RoaringBitmap::from_lsb0_bytes(first_row, &self.0[..])
+    }
+}
+
+#[derive(Clone)]
+pub(crate) enum Rows {
+    /// Distinct, in any order.
+    List(Vec<u32>),
+    Bitmap(RoaringBitmap),
+}
+
+impl Default for Rows {
+    fn default() -> Self {
+        Self::List(Vec::new())
+    }
+}
+
+impl Rows {
+    pub fn count_rows(&self) -> usize {
+        match self {
+            Self::List(rows) => rows.len(),
+            Self::Bitmap(rows) => rows.len() as usize,
+        }
+    }
+
+    pub fn into_list(self) -> Vec<u32> {
+        match self {
+            Self::List(rows) => rows,
+            Self::Bitmap(bitmap) => {
+                let mut rows = Vec::new();
+                append_bitmap(&bitmap, &mut rows);
+                rows
+            }
+        }
+    }
+
+    pub fn into_bitmap(self) -> RoaringBitmap {
+        match self {
+            Self::List(mut rows) if rows.len() <= MAX_SORTED_LENGTH => {
+                sort_rows(&mut rows);
+                RoaringBitmap::from_sorted_iter(rows).expect("rows must be distinct")
+            }
+            Self::List(rows) => {
+                let mut bits = RowBits::new();
+                bits.insert_rows(&rows);
+                bits.to_bitmap(rows[0] - rows[0] % SEGMENT_ROW_COUNT)
+            }
+            Self::Bitmap(rows) => rows,
+        }
+    }
+
+    /// Keeps the rows that are among `others`, or with `is_negated` those that are not.
+    pub fn restrict_rows(self, others: Self, is_negated: bool) -> Self {
+        match (self, others) {
+            (Self::List(mut rows), Self::List(others)) => {
+                let mut bits = RowBits::new();
+                bits.insert_rows(&others);
+                retain_listed(&mut rows, |row| bits.contains_row(row) != is_negated);
+                Self::List(rows)
+            }
+            (Self::Bitmap(rows), others @ Self::List(_)) if !is_negated => {
+                others.restrict_to_bitmap(&rows, false)
+            }
+            (rows, others) => rows.restrict_to_bitmap(&others.into_bitmap(), is_negated),
+        }
+    }
+
+    pub fn restrict_to_bitmap(mut self, others: &RoaringBitmap, is_negated: bool) -> Self {
+        match &mut self {
+            Self::List(rows) => retain_listed(rows, |row| others.contains(row) != is_negated),
+            Self::Bitmap(rows) if is_negated => *rows -= others,
+            Self::Bitmap(rows) => *rows &= others,
+        }
+        self
+    }
+}
+
+/// Unites sets in time proportional to the sum of their sizes, however many they are.
+#[derive(Default)]
+pub(crate) struct RowUnion {
+    /// Its rows may repeat.
+    list: Vec<u32>,
+    bitmap: RoaringBitmap,
+}
+
+impl RowUnion {
+    pub fn add_list(&mut self, rows: &[u32]) {
+        self.list.extend_from_slice(rows);
+        self.limit_list();
+    }
+
+    pub fn add_bitmap(&mut self, rows: &RoaringBitmap) {
+        match rows.len() as usize > MAX_LIST_LENGTH / 2 {
+            true => self.bitmap |= rows,
+            false => append_bitmap(rows, &mut self.list),
+        }
+        self.limit_list();
+    }
+
+    fn limit_list(&mut self) {
+        if self.list.len() > SEGMENT_ROW_COUNT as usize {
+            self.bitmap |= Rows::List(std::mem::take(&mut self.list)).into_bitmap();
+        }
+    }
+
+    pub fn finish_rows(mut self) -> Rows {
+        let rows = &mut self.list;
+        if rows.len() <= MAX_SORTED_LENGTH {
+            sort_rows(rows);
+            rows.dedup();
+            if self.bitmap.is_empty() {
+                return Rows::List(self.list);
+            }
+        }
+        Rows::Bitmap(self.bitmap | Rows::List(self.list).into_bitmap())
+    }
+}
+
+pub fn append_bitmap(bitmap: &RoaringBitmap, rows: &mut Vec<u32>) {
+    let start = rows.len();
+    rows.resize(start + bitmap.len() as usize, 0);
+    _ = bitmap.iter().next_many(&mut rows[start..]);
+}
+
+/// Like `Vec::retain`, without a branch on the unpredictable `is_kept`.
+#[inline(always)]
+pub(crate) fn retain_listed(rows: &mut Vec<u32>, is_kept: impl Fn(u32) -> bool) {
+    let (slice, mut kept_count) = (&mut rows[..], 0);
+    for index in 0..slice.len() {
+        let row = slice[index];
+        slice[kept_count] = row;
+        kept_count += usize::from(is_kept(row));
+    }
+    rows.truncate(kept_count);
+}
+
+/// Sorts rows of one segment in linear time.
+pub(crate) fn sort_rows(rows: &mut [u32]) {
+    if rows.len() <= MAX_COMPARISON_SORT_LENGTH {
+        rows.sort_unstable();
+    } else if !rows.is_sorted() {
+        let mut buffer = vec![0; rows.len()];
+        sort_by_digit(rows, &mut buffer, 0);
+        sort_by_digit(&buffer, rows, DIGIT_BITS);
+    }
+}
+
+#[inline(always)]
+fn sort_by_digit(rows: &[u32], output: &mut [u32], shift: u32) {
+    let get_digit = |row: u32| (row >> shift) as usize % (1 << DIGIT_BITS);
+    let (mut starts, mut row_count) = ([0_u32; 1 << DIGIT_BITS], 0);
+    rows.iter().for_each(|&row| starts[get_digit(row)] += 1);
+    for start in &mut starts {
+        row_count += std::mem::replace(start, row_count);
+    }
+    for &row in rows {
+        let start = &mut starts[get_digit(row)];
+        output[*start as usize] = row;
+        *start += 1;
+    }
+}
