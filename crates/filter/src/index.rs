@@ -111,6 +111,30 @@ impl FilterIndex {
         size_of::<(Self, Totals)>() + self.totals.memory_bytes.load(Relaxed) as usize
     }
 
+    /// Returns those of the members `rows`, which lie in one segment, that have a field.
+    pub fn select_present_rows(
+        &self,
+        field_index: usize,
+        segment_index: usize,
+        rows: &RoaringBitmap,
+    ) -> RoaringBitmap {
+        let field = self.segments[segment_index].fields[field_index].read();
+        (field.get_present_rows()).map_or_else(|| rows.clone(), |present_rows| rows & present_rows)
+    }
+
+    /// Returns about the number of rows whose NUMERIC field has one of `keys`. It depends on the order of
+    /// the updates, so it must not influence a result.
+    pub fn estimate_key_count(&self, field_index: usize, keys: &RangeInclusive<u64>) -> usize {
+        let keys = [keys.clone()].into_iter().collect();
+        (self.segments.iter())
+            .map(|segment| {
+                segment
+                    .read_numbers(field_index)
+                    .estimate_entry_count(&keys)
+            })
+            .sum()
+    }
+
     /// Appends keys of a NUMERIC field that divide the rows with `keys` into groups: for each segment,
     /// enough for `row_count` rows from the least or the greatest key on. Returns how many that are.
     /// The keys depend on the order of the updates, so they must not influence a result.

@@ -122,7 +122,7 @@ impl BlockBounds {
 
 /// The bounds of a TAG or TEXT field in ascending and in descending order.
 #[derive(Default)]
-pub(crate) struct ValueBounds([BlockBounds; 2]);
+pub(crate) struct ValueBounds(Box<[BlockBounds; 2]>);
 
 impl ValueBounds {
     /// `prefix` is that of the ascending order.
@@ -133,7 +133,12 @@ impl ValueBounds {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.0.iter().map(BlockBounds::get_memory_bytes).sum()
+        size_of_val(&*self.0)
+            + self
+                .0
+                .iter()
+                .map(BlockBounds::get_memory_bytes)
+                .sum::<usize>()
     }
 }
 

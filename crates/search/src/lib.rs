@@ -9,6 +9,7 @@
 //! 3. `resolve` decides on those others from the undo log, and writes the response. If too few
 //!    proposed hits are left, the search proposes more.
 
+mod changed_rows;
 mod exact;
 mod filtered;
 mod missed_nodes;
@@ -21,6 +22,7 @@ mod projection;
 mod range;
 mod resolve;
 mod selection;
+mod shortlist;
 mod source;
 mod unsorted;
 mod view;

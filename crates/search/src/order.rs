@@ -1,13 +1,11 @@
 //! The order of hits: by a column, with documents that lack it last, and then by key.
 
 use crate::range::RangeMatches;
-use crate::selection::RowGroup;
-use crate::view::PartitionReader;
 use crate::{Hit, Search};
 use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::ops::Range;
-use vecgraft_filter::{IndexReader, parse_numeric_key};
+use vecgraft_filter::parse_numeric_key;
 use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::document::Document;
 use vecgraft_state::pin::ReadError;
@@ -43,6 +41,8 @@ pub(crate) enum SortValue<'a> {
 }
 
 impl SortValue<'_> {
+    pub const MIN: Self = Self::Integer(0);
+
     pub fn from_integer(integer: u64, is_descending: bool) -> Self {
         Self::Integer(if is_descending { !integer } else { integer })
     }
@@ -56,8 +56,8 @@ impl SortValue<'_> {
 
 #[derive(Clone)]
 pub(crate) struct SortText<'a> {
-    bytes: Cow<'a, [u8]>,
-    is_descending: bool,
+    pub bytes: Cow<'a, [u8]>,
+    pub is_descending: bool,
 }
 
 impl Ord for SortText<'_> {
@@ -120,7 +120,7 @@ impl SortKey<'_> {
 }
 
 /// Maps a distance to an integer with the same order.
-fn encode_distance(distance: f32) -> u64 {
+pub(crate) fn encode_distance(distance: f32) -> u64 {
     let bits = (distance + 0.0).to_bits();
     u64::from(if bits >> 31 == 0 {
         bits | 1 << 31
@@ -180,37 +180,14 @@ pub(crate) fn compute_sort_key<'a>(
     }
 }
 
-impl PartitionReader<'_> {
-    /// Removes the rows that sort after `last_value`, if that is known without their documents.
-    pub fn remove_later_rows(
-        &self,
-        sort_plan: SortPlan,
-        ranges: &[RangeMatches],
-        last_value: &SortValue,
-        rows: &mut RowGroup,
-    ) {
-        let is_kept = |integer| {
-            SortValue::from_optional_integer(integer, sort_plan.is_descending) <= *last_value
-        };
-        match (sort_plan.column, self.get_index()) {
-            (SortColumn::Number { field_index }, Some(index)) => {
-                let mut field = index.read_field(field_index);
-                rows.retain(|row| is_kept(field.get_key(*row)));
-            }
-            (SortColumn::RangeDistance { range_index }, _) => {
-                let (state, distances) = (self.store.state.read(), &ranges[range_index].distances);
-                let find_distance =
-                    |row| distances.get(&self.find_document_id(&state, row)?).copied();
-                rows.retain(|row| is_kept(find_distance(*row).map(encode_distance)));
-            }
-            _ => {}
-        }
-    }
-}
-
 impl Search<'_> {
-    /// Sorts the first `hit_count` of `context.hits` by their documents at the pinned position.
-    pub(crate) fn sort_by_plan(&mut self, hit_count: usize) -> Result<(), ReadError> {
+    /// Orders the first `hit_count` of `context.hits` by their documents at the pinned position. Those
+    /// before `offset` stay unsorted.
+    pub(crate) fn sort_by_plan(
+        &mut self,
+        offset: usize,
+        hit_count: usize,
+    ) -> Result<(), ReadError> {
         let (hits, sort_plan) = (&mut self.context.hits[..hit_count], self.plan.sort_plan);
         let mut ranked_hits = Vec::with_capacity(hits.len());
         let (mut charge, mut byte_count) = (ReplyCharge::default(), 0);
@@ -223,7 +200,11 @@ impl Search<'_> {
             ranked_hits.push((key.into_owned(), hits[index]));
             Ok(())
         })?;
-        ranked_hits.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+        let compare = |left: &(SortKey, Hit), right: &(SortKey, Hit)| left.0.cmp(&right.0);
+        if offset < hit_count {
+            let (_, _, later_hits) = ranked_hits.select_nth_unstable_by(offset, compare);
+            later_hits.sort_unstable_by(compare);
+        }
         (hits.iter_mut().zip(ranked_hits)).for_each(|(hit, (_, ranked_hit))| *hit = ranked_hit);
         Ok(())
     }

@@ -5,27 +5,24 @@
 //! proposal says about it is exact. Every other document is examined anew, as it was then.
 //! If the graphs are pinned, a vector clause has seen those too, and only its own nodes count.
 
+use crate::changed_rows::is_member;
 use crate::order::compute_sort_key;
-use crate::selection::{Shortlist, count_matches};
-use crate::view::{RowLayout, RowSets};
+use crate::selection::Selection;
+use crate::view::RowLayout;
 use crate::{Hit, Interruption, Search};
 use roaring::RoaringBitmap;
 use std::ops::Range;
 use vecgraft_model::SearchResponse;
-use vecgraft_state::document::Document;
 use vecgraft_state::keyspace::DocumentId;
 use vecgraft_state::pin::ReadError;
 
-pub(crate) enum Proposal {
+pub(crate) enum Proposal<'a> {
     Nearest {
         neighbor_count: usize,
         /// Matches beyond this distance may be missing. `None` if all matches were proposed.
         max_distance: Option<f32>,
     },
-    Selection {
-        matches: RowSets,
-        shortlist: Shortlist,
-    },
+    Selection(Box<Selection<'a>>),
 }
 
 impl Search<'_> {
@@ -37,8 +34,8 @@ impl Search<'_> {
         response: &mut SearchResponse,
     ) -> Result<(), Interruption> {
         drop(self.undo.lock_state(self.store)?);
-        if let Proposal::Selection { matches, .. } = &mut proposal {
-            self.remove_changed_rows(layout, matches)?;
+        if let Proposal::Selection(selection) = &mut proposal {
+            selection.remove_changed_rows(self.undo);
         }
         let changed_ids = &mut self.context.changed_ids;
         match (&proposal, self.pinned_index.and(self.plan.clauses.last())) {
@@ -65,35 +62,8 @@ impl Search<'_> {
         if let Some(damage) = tables.find_map(|table| table.vectors.get_damage()) {
             return Err(damage.into());
         }
-        let page = self.order_hits(layout, &proposal, response)?;
+        let page = self.order_hits(layout, proposal, response)?;
         Ok(self.write_hits(page, response)?)
-    }
-
-    /// Removes the row of each version that a changed document has had since the pinned position,
-    /// because a new vector moves a document to another row. Whichever document had one of those
-    /// rows at that position is afterwards among `undo.list_changes`.
-    fn remove_changed_rows(
-        &mut self,
-        layout: RowLayout,
-        matches: &mut RowSets,
-    ) -> Result<(), ReadError> {
-        let mut remove_row = |document_id, document: Option<Document>| {
-            if let Some(address) =
-                document.and_then(|document| layout.locate_row(document_id, document))
-            {
-                matches[address.partition_index].remove(address.row);
-            }
-        };
-        let mut ids = Vec::from_iter(self.undo.list_changes().map(|(document_id, _)| document_id));
-        ids.extend_from_slice(&self.context.changed_ids);
-        (self.undo).visit_documents(self.store, &ids, DocumentId::clone, |index, _, state| {
-            remove_row(ids[index], state.keyspace.get_document(ids[index]));
-            Ok(())
-        })?;
-        for (document_id, document) in self.undo.list_replaced_documents() {
-            remove_row(document_id, Some(document));
-        }
-        Ok(())
     }
 
     /// Fills `context.changed_distances`.
@@ -178,7 +148,7 @@ impl Search<'_> {
             let distance = match proposal {
                 Proposal::Nearest { max_distance, .. } => get_distance(range_clauses.len())
                     .filter(|&distance| max_distance.is_none_or(|limit| distance <= limit)),
-                Proposal::Selection { .. } => Some(0.0),
+                Proposal::Selection(_) => Some(0.0),
             };
             candidates.extend(distance.map(|distance| Hit {
                 document_id,
@@ -190,28 +160,21 @@ impl Search<'_> {
             let hit = candidates[hit_index];
             let is_in_range =
                 |range_index: usize| ranges[range_index].distances.contains_key(&hit.document_id);
-            let Some(document) = document.filter(|&document| {
-                (self.catalog.compute_membership(document)).contains_index(index.id)
-                    && !self.catalog.is_deleted(document)
-                    && (plan.filter).matches_fields(&index.definition, &document, is_in_range)
-            }) else {
+            let Some(document) = document else {
                 return Ok(());
             };
-            let is_listed = match proposal {
-                Proposal::Nearest { .. } => true,
-                Proposal::Selection { matches, shortlist } => {
-                    if let Some(address) = layout.locate_row(hit.document_id, document) {
-                        matches[address.partition_index].insert(address.row);
-                    }
-                    match shortlist {
-                        Shortlist::Unordered => false,
-                        Shortlist::Complete => true,
-                        Shortlist::Through(last_key) => {
-                            compute_sort_key(plan.sort_plan, index, hit, ranges, document)
-                                <= *last_key
-                        }
-                    }
+            let is_match = is_member(self.catalog, index.id, document)
+                && (plan.filter).matches_fields(&index.definition, &document, is_in_range);
+            let is_listed = match (&mut *proposal, layout.locate_row(hit.document_id, document)) {
+                (Proposal::Selection(selection), Some(address)) => {
+                    selection.matches.set_row(address, is_match);
+                    let compute_key =
+                        || compute_sort_key(plan.sort_plan, index, hit, ranges, document);
+                    (selection.shortlist.as_mut()).is_some_and(|shortlist| {
+                        shortlist.decide_row(address, is_match.then(compute_key))
+                    })
                 }
+                _ => is_match,
             };
             context.hits.extend(is_listed.then_some(hit));
             Ok(())
@@ -222,37 +185,40 @@ impl Search<'_> {
     fn order_hits(
         &mut self,
         layout: RowLayout,
-        proposal: &Proposal,
+        proposal: Proposal,
         response: &mut SearchResponse,
     ) -> Result<Range<usize>, Interruption> {
         let hit_count = self.context.hits.len();
-        let (offset, limit) = (self.request.offset, self.request.limit);
-        let page_end = offset.saturating_add(limit);
+        let (mut offset, limit) = (self.request.offset, self.request.limit);
+        let mut page_end = offset.saturating_add(limit);
         let ordered_count = match proposal {
             Proposal::Nearest {
                 neighbor_count,
                 max_distance,
             } => {
-                if max_distance.is_some() && hit_count < *neighbor_count {
+                if max_distance.is_some() && hit_count < neighbor_count {
                     return Err(Interruption::Restart);
                 }
-                let total_count = hit_count.min(*neighbor_count);
+                let total_count = hit_count.min(neighbor_count);
                 self.sort_by_distance(total_count)?;
                 if self.plan.sort_plan.is_some() {
-                    self.sort_by_plan(total_count)?;
+                    self.sort_by_plan(offset, total_count)?;
                 }
                 response.total_count = total_count as u64;
                 total_count
             }
-            Proposal::Selection { matches, shortlist } => {
-                response.total_count = count_matches(matches);
-                if matches!(shortlist, Shortlist::Unordered) {
-                    return Ok(self.list_unsorted_page(layout, matches)?);
-                }
-                if hit_count < page_end.min(response.total_count as usize) {
+            Proposal::Selection(selection) => {
+                let total_count = selection.matches.count_rows();
+                response.total_count = total_count as u64;
+                let Some(shortlist) = &selection.shortlist else {
+                    return self.list_unsorted_page(layout, *selection);
+                };
+                let skipped_count = shortlist.skipped_rows.count_rows();
+                if skipped_count > offset || skipped_count + hit_count < page_end.min(total_count) {
                     return Err(Interruption::Restart);
                 }
-                self.sort_by_plan(hit_count)?;
+                (offset, page_end) = (offset - skipped_count, page_end - skipped_count);
+                self.sort_by_plan(offset, hit_count)?;
                 hit_count
             }
         };

@@ -3,53 +3,68 @@
 //! Few matches are ordered by key. Of more, those with the row field come first, by `NodeId`, and the
 //! others follow by key hash. Stripes are ranges of that hash, so a page reads only its own stripes.
 
-use crate::selection::count_matches;
-use crate::view::{NODE_PARTITION_INDEX, RowLayout};
-use crate::{Hit, Search};
+use crate::selection::Selection;
+use crate::view::{NODE_PARTITION_INDEX, RowLayout, SegmentId};
+use crate::{Hit, Interruption, Search};
 use hashbrown::HashMap;
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 use std::ops::Range;
 use vecgraft_model::NodeId;
 use vecgraft_state::document::Document;
 use vecgraft_state::keyspace::{DocumentId, KeyHash};
 use vecgraft_state::pin::ReadError;
 
-const MAX_KEY_ORDERED_COUNT: u64 = 4096;
+const MAX_KEY_ORDERED_COUNT: usize = 4096;
 /// Labels or key hashes read in one hold of the publish lock, in under 1 ms if each is a cache miss.
 const SLICE_ROW_COUNT: usize = 8192;
 
 impl Search<'_> {
-    /// Fills `context.hits` from the `matches` at the pinned position, and returns the page in them.
+    /// Fills `context.hits` from the resolved `selection`, and returns the page in them.
     pub(crate) fn list_unsorted_page(
         &mut self,
         layout: RowLayout,
-        matches: &[RoaringBitmap],
-    ) -> Result<Range<usize>, ReadError> {
+        mut selection: Selection,
+    ) -> Result<Range<usize>, Interruption> {
         self.context.hits.clear();
-        let match_count = count_matches(matches);
+        let match_count = selection.matches.count_rows();
         let page_end = self
             .request
             .offset
             .saturating_add(self.request.limit)
-            .min(match_count as usize);
+            .min(match_count);
         let page = self.request.offset.min(page_end)..page_end;
         if page.is_empty() {
             return Ok(0..0);
         }
         let is_key_ordered = match_count <= MAX_KEY_ORDERED_COUNT;
         let ranks = if is_key_ordered {
-            0..match_count as usize
+            0..match_count
         } else {
             page.clone()
         };
         let mut first_rank = 0;
-        for (partition_index, rows) in matches.iter().enumerate() {
-            let to_local = |rank: usize| rank.saturating_sub(first_rank).min(rows.len() as usize);
+        let segments = selection.matches.list_counts();
+        // The order of a stripe does not follow its rows, so its segments are listed together.
+        let is_same_stripe = |(left, _): &(SegmentId, _), (right, _): &(SegmentId, _)| {
+            left.partition_index == right.partition_index
+                && left.partition_index != NODE_PARTITION_INDEX
+        };
+        let (mut parts, mut needed_ids) = (Vec::new(), Vec::new());
+        for segments in segments.chunk_by(is_same_stripe) {
+            let row_count = segments.iter().map(|(_, count)| count).sum();
+            let to_local = |rank: usize| rank.saturating_sub(first_rank).min(row_count);
             let local_ranks = to_local(ranks.start)..to_local(ranks.end);
-            first_rank += rows.len() as usize;
-            if local_ranks.is_empty() {
-                continue;
+            first_rank += row_count;
+            if !local_ranks.is_empty() {
+                needed_ids.extend(segments.iter().map(|&(segment_id, _)| segment_id));
+                parts.push((segments, local_ranks));
             }
+        }
+        self.list_counted_matches(&mut selection, &needed_ids)?;
+        for (segments, local_ranks) in parts {
+            let (partition_index, listed) =
+                (segments[0].0.partition_index, &mut selection.matches.listed);
+            let rows = &(segments.iter().filter_map(|(id, _)| listed.0.remove(id))).union();
             let get_id = |slot_index| layout.get_slot_id(partition_index, slot_index);
             let document_ids = match partition_index {
                 NODE_PARTITION_INDEX => self.find_node_owners(layout, rows, local_ranks)?,

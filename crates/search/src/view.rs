@@ -9,10 +9,11 @@ use crate::plan::{SearchPlan, VectorClause};
 use crate::range::RangeMatches;
 use crate::{Interruption, Store};
 use roaring::RoaringBitmap;
+use smallvec::SmallVec;
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use vecgraft_filter::{FilterIndex, IndexReader};
+use vecgraft_filter::{FilterIndex, IndexReader, get_segment_index};
 use vecgraft_model::{NodeId, TableId};
 use vecgraft_state::cancellation::{check_cancellation, describe_cancellation};
 use vecgraft_state::catalog::IndexEntry;
@@ -21,14 +22,40 @@ use vecgraft_state::keyspace::{DocumentId, ShardLayout, SlotAddress};
 use vecgraft_state::store::State;
 
 pub(crate) const NODE_PARTITION_INDEX: usize = 0;
+/// The rows whose documents a search reads in one hold of the publish lock.
+pub(crate) const DOCUMENT_GROUP_SIZE: usize = 64;
 
 /// One set of rows for each partition.
 pub(crate) type RowSets = Vec<RoaringBitmap>;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
 pub(crate) struct RowAddress {
     pub partition_index: usize,
     pub row: u32,
+}
+
+impl RowAddress {
+    pub fn get_segment_id(self) -> SegmentId {
+        SegmentId {
+            partition_index: self.partition_index,
+            segment_index: get_segment_index(self.row),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) struct SegmentId {
+    pub partition_index: usize,
+    pub segment_index: usize,
+}
+
+impl SegmentId {
+    pub fn locate_row(self, row: u32) -> RowAddress {
+        RowAddress {
+            partition_index: self.partition_index,
+            row,
+        }
+    }
 }
 
 /// How the documents of one search map to rows.
@@ -60,17 +87,48 @@ impl RowLayout {
     /// Returns the row that a version of a document has if it is a member of the index, or `None`
     /// if the search does not consider it.
     pub fn locate_row(self, document_id: DocumentId, document: Document) -> Option<RowAddress> {
-        let (partition_index, row) = match self.table_id.and_then(|id| document.find_node_id(id)) {
-            Some(node_id) => (NODE_PARTITION_INDEX, node_id.0),
-            None => {
-                let address = self.shards.get_slot_address(document_id);
-                (1 + address.stripe_index as usize, address.slot_index)
-            }
+        let address = match self.table_id.and_then(|id| document.find_node_id(id)) {
+            Some(NodeId(row)) => RowAddress {
+                partition_index: NODE_PARTITION_INDEX,
+                row,
+            },
+            None => self.locate_slot(document_id),
         };
-        (partition_index < self.partition_count).then_some(RowAddress {
-            partition_index,
-            row,
-        })
+        (address.partition_index < self.partition_count).then_some(address)
+    }
+
+    /// Returns the row of a document without the row field.
+    pub fn locate_slot(self, document_id: DocumentId) -> RowAddress {
+        let address = self.shards.get_slot_address(document_id);
+        RowAddress {
+            partition_index: 1 + address.stripe_index as usize,
+            row: address.slot_index,
+        }
+    }
+
+    /// Returns the document that now has a row. A slot may hold one that is not a member.
+    #[inline]
+    pub fn find_document_id(self, state: &State, address: RowAddress) -> Option<DocumentId> {
+        match address.partition_index {
+            NODE_PARTITION_INDEX => state
+                .find_table(self.table_id?)?
+                .get_label(NodeId(address.row)),
+            partition_index => Some(self.get_slot_id(partition_index, address.row)),
+        }
+    }
+
+    /// Returns the document that now has each of a few rows. Their cache misses overlap.
+    #[inline]
+    pub fn find_documents(
+        self,
+        state: &State,
+        addresses: impl Iterator<Item = RowAddress>,
+    ) -> impl Iterator<Item = Option<(DocumentId, Document<'_>)>> {
+        let ids: SmallVec<[_; DOCUMENT_GROUP_SIZE]> = addresses
+            .map(|address| self.find_document_id(state, address))
+            .collect();
+        (state.keyspace).prefetch_documents(ids.iter().flatten().copied());
+        (ids.into_iter()).map(|id| Some((id?, state.keyspace.get_document(id?)?)))
     }
 
     /// `partition_index` must be that of a stripe.
@@ -86,7 +144,7 @@ impl RowLayout {
 /// Holds no lock. Its filter index has every row of the pinned position, even after a drop.
 pub(crate) struct PartitionReader<'a> {
     pub partition_index: usize,
-    pub store: &'a Store,
+    store: &'a Store,
     plan: &'a SearchPlan,
     filter: Option<Cow<'a, Arc<FilterIndex>>>,
     ranges: &'a [RangeMatches],
@@ -119,18 +177,15 @@ impl<'a> PartitionReader<'a> {
         })
     }
 
-    /// Moves to the next partition that has a filter index. Returns false if there is none.
-    pub fn advance_partition(&mut self) -> Result<bool, Interruption> {
-        let state = self.store.state.read();
-        self.plan.find_index(&state)?;
-        for partition_index in self.partition_index + 1..self.plan.layout.partition_count {
-            let stripe = &state.keyspace.stripes[partition_index - 1];
-            if let Some(filter) = stripe.share_slot_filter(self.plan.index_id) {
-                (self.partition_index, self.filter) = (partition_index, Some(Cow::Owned(filter)));
-                return Ok(true);
-            }
+    /// Returns the reader of a stripe's partition.
+    fn open_stripe(&self, state: &State, partition_index: usize) -> Self {
+        let stripe = &state.keyspace.stripes[partition_index - 1];
+        let filter = stripe.share_slot_filter(self.plan.index_id).map(Cow::Owned);
+        Self {
+            partition_index,
+            filter,
+            ..*self
         }
-        Ok(false)
     }
 
     /// Lets cheaper reads run. Fails if the read was cancelled.
@@ -146,16 +201,6 @@ impl<'a> PartitionReader<'a> {
     pub fn get_segment_count(&self) -> usize {
         self.get_index().map_or(0, FilterIndex::get_segment_count)
     }
-
-    /// Returns the document that now has `row`. A slot may hold one that is not a member any more.
-    #[inline]
-    pub fn find_document_id(&self, state: &State, row: u32) -> Option<DocumentId> {
-        let layout = self.plan.layout;
-        match self.partition_index {
-            NODE_PARTITION_INDEX => state.find_table(layout.table_id?)?.get_label(NodeId(row)),
-            partition_index => Some(layout.get_slot_id(partition_index, row)),
-        }
-    }
 }
 
 impl IndexReader for PartitionReader<'_> {
@@ -166,16 +211,20 @@ impl IndexReader for PartitionReader<'_> {
 
     fn visit_values(
         &self,
-        rows: impl Iterator<Item = u32>,
+        rows: &[u32],
         identifier: &[u8],
         visit: impl FnMut(&[u8]) -> ControlFlow<()>,
     ) {
         let state = self.store.state.read();
-        let find_value = |row| {
-            let document = (state.keyspace).get_document(self.find_document_id(&state, row)?)?;
-            document.find_inline_value(identifier)
-        };
-        let _ = (rows.map(|row| find_value(row).unwrap_or_default())).try_for_each(visit);
+        let partition_index = self.partition_index;
+        let addresses = rows.iter().map(|&row| RowAddress {
+            partition_index,
+            row,
+        });
+        let _ = (self.plan.layout.find_documents(&state, addresses))
+            .map(|entry| entry.and_then(|(_, document)| document.find_inline_value(identifier)))
+            .map(Option::unwrap_or_default)
+            .try_for_each(visit);
     }
 
     fn get_range_matches(&self, range_index: usize) -> Option<&RoaringBitmap> {
@@ -188,17 +237,50 @@ impl IndexReader for PartitionReader<'_> {
     }
 }
 
-/// Calls `visit` with the reader of each partition that has a filter index.
-pub(crate) fn visit_partitions(
-    store: &Store,
-    plan: &SearchPlan,
-    ranges: &[RangeMatches],
-    mut visit: impl FnMut(&mut PartitionReader) -> Result<(), Interruption>,
-) -> Result<(), Interruption> {
-    let mut reader = PartitionReader::open_reader(store, plan, ranges)?;
-    visit(&mut reader)?;
-    while reader.advance_partition()? {
-        visit(&mut reader)?;
+/// One reader for each partition.
+pub(crate) struct Partitions<'a>(Vec<PartitionReader<'a>>);
+
+impl<'a> Partitions<'a> {
+    pub fn open_readers(
+        store: &'a Store,
+        plan: &'a SearchPlan,
+        ranges: &'a [RangeMatches],
+    ) -> Result<Self, Interruption> {
+        let node_reader = PartitionReader::open_reader(store, plan, ranges)?;
+        let state = store.state.read();
+        plan.find_index(&state)?;
+        let open_stripe = |partition_index| node_reader.open_stripe(&state, partition_index);
+        let mut readers = Vec::from_iter((1..plan.layout.partition_count).map(open_stripe));
+        readers.insert(NODE_PARTITION_INDEX, node_reader);
+        Ok(Self(readers))
     }
-    reader.finish_step()
+
+    pub fn list_indexes(&self) -> impl Iterator<Item = &FilterIndex> {
+        self.0.iter().filter_map(IndexReader::get_index)
+    }
+
+    pub fn list_segments(&self) -> Vec<SegmentId> {
+        let list_own = |reader: &PartitionReader| {
+            let partition_index = reader.partition_index;
+            (0..reader.get_segment_count()).map(move |segment_index| SegmentId {
+                partition_index,
+                segment_index,
+            })
+        };
+        self.0.iter().flat_map(list_own).collect()
+    }
+
+    /// Begins a step on a partition.
+    pub fn get_reader(
+        &mut self,
+        partition_index: usize,
+    ) -> Result<&mut PartitionReader<'a>, Interruption> {
+        let reader = &mut self.0[partition_index];
+        reader.finish_step().map(|()| reader)
+    }
+
+    /// Fails if the read was cancelled, and a result may be incomplete.
+    pub fn finish_reads(mut self) -> Result<(), Interruption> {
+        self.0[0].finish_step()
+    }
 }

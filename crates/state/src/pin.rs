@@ -231,16 +231,21 @@ impl UndoReader {
         &'a self,
         step_count: &mut usize,
     ) -> impl Iterator<Item = (DocumentId, Document<'a>)> + use<'a> {
+        (self.list_addresses_after(step_count))
+            .filter_map(|(id, address)| Some((id, self.get_old_document(address)?)))
+    }
+
+    /// Like `list_changes_after`, but it includes the ids that had no document.
+    pub fn list_addresses_after<'a>(
+        &'a self,
+        step_count: &mut usize,
+    ) -> impl Iterator<Item = (DocumentId, ChangeAddress)> + use<'a> {
         let first_index = std::mem::replace(step_count, self.later_versions.len());
         (first_index..*step_count).flat_map(move |step_index| {
             let changed_ids = self.later_versions[step_index].changed_ids.iter();
-            changed_ids
-                .enumerate()
-                .filter_map(move |(change_index, &id)| {
-                    let address = Some((step_index, change_index));
-                    let address = address.filter(|&address| self.changes[&id] == address)?;
-                    Some((id, self.get_old_document(address)?))
-                })
+            (changed_ids.enumerate())
+                .map(move |(change_index, &id)| (id, (step_index, change_index)))
+                .filter(|(id, address)| self.changes[id] == *address)
         })
     }
 

@@ -40,6 +40,11 @@ const PREFETCHED_DOCUMENT_BYTES: usize = 256;
 
 impl DocumentFields for Document<'_> {
     #[inline]
+    fn get_key(&self) -> &[u8] {
+        Document::get_key(*self)
+    }
+
+    #[inline]
     fn get_value(&self, identifier: &[u8]) -> Option<&[u8]> {
         self.find_inline_value(identifier)
     }

@@ -1,0 +1,112 @@
+//! The rows of each partition that have changed since the pinned position.
+
+use crate::view::{NODE_PARTITION_INDEX, RowAddress, RowLayout, RowSets};
+use hashbrown::HashMap;
+use roaring::RoaringBitmap;
+use vecgraft_filter::{ChangedRows, DocumentFields};
+use vecgraft_state::catalog::{Catalog, IndexId};
+use vecgraft_state::document::Document;
+use vecgraft_state::pin::{ChangeAddress, ReadError, UndoReader};
+
+pub(crate) struct RowChanges<'a> {
+    layout: RowLayout,
+    catalog: &'a Catalog,
+    index_id: IndexId,
+    /// The rows that a document has had or got in the first `step_count` steps.
+    pub rows: RowSets,
+    /// Those of `rows` that had a member at the position.
+    old_documents: HashMap<RowAddress, ChangeAddress>,
+    step_count: usize,
+}
+
+impl<'a> RowChanges<'a> {
+    /// `catalog` is that of the position.
+    pub fn new(layout: RowLayout, catalog: &'a Catalog, index_id: IndexId) -> Self {
+        Self {
+            layout,
+            catalog,
+            index_id,
+            rows: layout.create_sets(),
+            old_documents: HashMap::new(),
+            step_count: 0,
+        }
+    }
+
+    /// Adds the steps that `undo` has read.
+    pub fn add_steps(&mut self, undo: &UndoReader) {
+        if let Some(table_id) = self.layout.table_id {
+            let nodes = undo.list_nodes_after(table_id, &mut { self.step_count });
+            self.rows[NODE_PARTITION_INDEX].extend(nodes.map(|(node, _)| node.0));
+        }
+        for (document_id, change) in undo.list_addresses_after(&mut self.step_count) {
+            let slot = self.layout.locate_slot(document_id);
+            if let Some(rows) = self.rows.get_mut(slot.partition_index) {
+                rows.insert(slot.row);
+            }
+            if let Some(document) = undo.get_old_document(change)
+                && is_member(self.catalog, self.index_id, document)
+                && let Some(address) = self.layout.locate_row(document_id, document)
+            {
+                self.old_documents.insert(address, change);
+            }
+        }
+    }
+
+    /// Returns the member that a changed row had at the position.
+    pub fn find_old_document<'u>(
+        &self,
+        undo: &'u UndoReader,
+        address: RowAddress,
+    ) -> Option<Document<'u>> {
+        undo.get_old_document(*self.old_documents.get(&address)?)
+    }
+
+    /// Calls `read` with the changes of one partition, which follow the undo log while it runs.
+    pub fn read_partition<Output>(
+        &mut self,
+        undo: &mut UndoReader,
+        partition_index: usize,
+        read: impl FnOnce(&mut PartitionChanges) -> Output,
+    ) -> Result<Output, ReadError> {
+        let mut changes = PartitionChanges {
+            changes: self,
+            undo,
+            partition_index,
+            result: Ok(()),
+        };
+        let output = read(&mut changes);
+        changes.result.map(|()| output)
+    }
+}
+
+pub(crate) fn is_member(catalog: &Catalog, index_id: IndexId, document: Document) -> bool {
+    (catalog.compute_membership(document)).contains_index(index_id) && !catalog.is_deleted(document)
+}
+
+pub(crate) struct PartitionChanges<'a, 'b> {
+    changes: &'a mut RowChanges<'b>,
+    undo: &'a mut UndoReader,
+    partition_index: usize,
+    result: Result<(), ReadError>,
+}
+
+impl ChangedRows for PartitionChanges<'_, '_> {
+    fn list_changed_rows(&mut self) -> &RoaringBitmap {
+        if self.result.is_ok() {
+            self.result = self.undo.read_new_steps();
+            self.changes.add_steps(self.undo);
+        }
+        &self.changes.rows[self.partition_index]
+    }
+
+    fn find_old_document(&self, row: u32) -> Option<impl DocumentFields> {
+        let partition_index = self.partition_index;
+        (self.changes).find_old_document(
+            self.undo,
+            RowAddress {
+                partition_index,
+                row,
+            },
+        )
+    }
+}

@@ -1,0 +1,120 @@
+//! Reads documents, and keeps those that come first in sort order.
+
+use super::Shortlist;
+use crate::order::{SortKey, SortPlan, SortValue, compute_sort_key};
+use crate::selection::SegmentRows;
+use crate::view::{DOCUMENT_GROUP_SIZE, RowAddress};
+use crate::{Hit, Interruption, Search};
+use smallvec::SmallVec;
+use std::collections::BinaryHeap;
+use vecgraft_state::cancellation::check_cancellation;
+use vecgraft_state::keyspace::DocumentId;
+use vecgraft_state::reply_budget::ReplyCharge;
+
+pub(super) struct Collector<'a> {
+    pub search: &'a Search<'a>,
+    pub sort_plan: SortPlan,
+    pub hit_count: usize,
+    /// The caller adds no unchanged match with a later value.
+    last_value: SortValue<'static>,
+    first_matches: BinaryHeap<(SortKey<'static>, DocumentId)>,
+    byte_count: usize,
+    charge: ReplyCharge,
+}
+
+fn create_hit(document_id: DocumentId) -> Hit {
+    Hit {
+        document_id,
+        distance: 0.0,
+    }
+}
+
+impl<'a> Collector<'a> {
+    pub fn new(
+        search: &'a Search<'a>,
+        sort_plan: SortPlan,
+        hit_count: usize,
+        last_value: SortValue<'static>,
+    ) -> Self {
+        Self {
+            search,
+            sort_plan,
+            hit_count,
+            last_value,
+            first_matches: BinaryHeap::new(),
+            byte_count: 0,
+            charge: ReplyCharge::default(),
+        }
+    }
+
+    /// Returns the key that a further hit must precede, once there are enough.
+    pub fn get_last_key(&self) -> Option<&SortKey<'static>> {
+        let (key, _) = self.first_matches.peek()?;
+        (self.first_matches.len() >= self.hit_count).then_some(key)
+    }
+
+    pub fn add_all_rows(&mut self, rows: &SegmentRows) -> Result<(), Interruption> {
+        let mut addresses = (rows.0.iter())
+            .flat_map(|(segment_id, rows)| rows.iter().map(|row| segment_id.locate_row(row)))
+            .peekable();
+        while addresses.peek().is_some() {
+            let group = addresses.by_ref().take(DOCUMENT_GROUP_SIZE);
+            self.add_group(&SmallVec::<[_; DOCUMENT_GROUP_SIZE]>::from_iter(group))?;
+        }
+        Ok(())
+    }
+
+    /// Reads the documents of a few rows in one hold of the publish lock.
+    pub fn add_group(&mut self, addresses: &[RowAddress]) -> Result<(), Interruption> {
+        check_cancellation()?;
+        let Search {
+            store,
+            plan,
+            index,
+            ranges,
+            ..
+        } = self.search;
+        let state = store.state.read();
+        for (document_id, document) in (plan
+            .layout
+            .find_documents(&state, addresses.iter().copied()))
+        .flatten()
+        {
+            let hit = create_hit(document_id);
+            let key = compute_sort_key(Some(self.sort_plan), index, hit, ranges, document);
+            match self.get_last_key() {
+                Some(last_key) if key >= *last_key => continue,
+                Some(last_key) => {
+                    self.byte_count -= last_key.count_bytes();
+                    self.first_matches.pop();
+                }
+                None if key.value > self.last_value => continue,
+                None => {}
+            }
+            self.byte_count += key.count_bytes();
+            self.charge.grow_to(self.byte_count)?;
+            self.first_matches.push((key.into_owned(), document_id));
+        }
+        Ok(())
+    }
+
+    pub fn finish_shortlist(
+        mut self,
+        skipped_rows: SegmentRows,
+        first_value: SortValue<'static>,
+    ) -> Result<(Shortlist, Vec<Hit>), Interruption> {
+        let hits = Vec::from_iter(self.first_matches.iter().map(|&(_, id)| create_hit(id)));
+        let last_key = match (self.get_last_key(), &self.last_value) {
+            (None, SortValue::Missing) => None,
+            _ => Some(self.first_matches.pop().ok_or(Interruption::Restart)?.0),
+        };
+        Ok((
+            Shortlist {
+                skipped_rows,
+                first_value,
+                last_key,
+            },
+            hits,
+        ))
+    }
+}
