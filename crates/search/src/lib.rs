@@ -209,7 +209,7 @@ impl<'a> Search<'a> {
         self.compute_ranges(layout)?;
         let proposal = match &self.request.knn {
             Some(knn) => self.propose_nearest(knn)?,
-            None => self.propose_selection(layout)?,
+            None => self.propose_selection()?,
         };
         self.resolve_proposal(layout, proposal, response)
     }

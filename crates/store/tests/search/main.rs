@@ -9,3 +9,4 @@ mod recall;
 mod reference;
 mod replies;
 mod scheduling;
+mod sorting;

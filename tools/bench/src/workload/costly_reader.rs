@@ -1,4 +1,6 @@
-//! A read whose cost grows with the index: the first page of all documents, sorted by a tag.
+//! A read whose cost grows with the index: a sort by a tag whose filter excludes the least value.
+//!
+//! Nearly every block of rows has that value, so the sort can skip none and reads each match.
 
 use super::schema::INDEX_NAME;
 use crate::client::driver::Client;
@@ -15,7 +17,7 @@ impl Client for CostlyReader {
 
     fn encode_request(&mut self, _scheduled_us: u64, output: &mut Vec<u8>) -> Option<((), usize)> {
         let command = format!(
-            "FT.SEARCH {INDEX_NAME} * SORTBY brand DESC LIMIT 0 {PAGE_SIZE} RETURN 1 brand"
+            "FT.SEARCH {INDEX_NAME} -@brand:{{b0}} SORTBY brand LIMIT 0 {PAGE_SIZE} RETURN 1 brand"
         );
         encode_command(
             output,
@@ -35,8 +37,8 @@ impl Client for CostlyReader {
             .collect::<Result<Vec<_>>>()?;
         let expected_count = total.get_integer()?.min(PAGE_SIZE);
         ensure!(
-            brands.len() as i64 == expected_count && brands.iter().rev().is_sorted(),
-            "expected {expected_count} brands in descending order, got {brands:?}"
+            brands.len() as i64 == expected_count && brands.is_sorted(),
+            "expected {expected_count} brands in ascending order, got {brands:?}"
         );
         Ok(None)
     }
@@ -49,8 +51,8 @@ mod tests {
     #[test]
     fn reject_a_page_that_is_unsorted_or_short() {
         for (brands, is_valid) in [
-            (&["b9", "b10"][..], true),
-            (&["b1", "b2"], false),
+            (&["b10", "b9"][..], true),
+            (&["b2", "b1"], false),
             (&["b1"], false),
         ] {
             let mut elements = vec![Reply::Integer(2)];
