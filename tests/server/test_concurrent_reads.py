@@ -93,7 +93,8 @@ def test_apply_writes_while_a_read_transaction_runs(cluster, slow_read, read_cou
 
 SLOW_FILTERS = {
     "phrase": '@text:"w1 w0"',
-    "ranges": "|".join(f"@n:[{number} 9e9]" for number in range(3000)),
+    # Without the exclusions, the ranges would merge into one.
+    "ranges": "|".join(f"(@n:[{number} 31000] -@text:w{number})" for number in range(3000)),
 }
 
 

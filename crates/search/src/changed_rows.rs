@@ -8,9 +8,8 @@ use vecgraft_state::catalog::{Catalog, IndexId};
 use vecgraft_state::document::Document;
 use vecgraft_state::pin::{ChangeAddress, ReadError, UndoReader};
 
-pub(crate) struct RowChanges<'a> {
+pub(crate) struct RowChanges {
     layout: RowLayout,
-    catalog: &'a Catalog,
     index_id: IndexId,
     /// The rows that a document has had or got in the first `step_count` steps.
     pub rows: RowSets,
@@ -19,12 +18,10 @@ pub(crate) struct RowChanges<'a> {
     step_count: usize,
 }
 
-impl<'a> RowChanges<'a> {
-    /// `catalog` is that of the position.
-    pub fn new(layout: RowLayout, catalog: &'a Catalog, index_id: IndexId) -> Self {
+impl RowChanges {
+    pub fn new(layout: RowLayout, index_id: IndexId) -> Self {
         Self {
             layout,
-            catalog,
             index_id,
             rows: layout.create_sets(),
             old_documents: HashMap::new(),
@@ -32,8 +29,8 @@ impl<'a> RowChanges<'a> {
         }
     }
 
-    /// Adds the steps that `undo` has read.
-    pub fn add_steps(&mut self, undo: &UndoReader) {
+    /// Adds the steps that `undo` has read. `catalog` is that of its position.
+    pub fn add_steps(&mut self, undo: &UndoReader, catalog: &Catalog) {
         if let Some(table_id) = self.layout.table_id {
             let nodes = undo.list_nodes_after(table_id, &mut { self.step_count });
             self.rows[NODE_PARTITION_INDEX].extend(nodes.map(|(node, _)| node.0));
@@ -44,7 +41,7 @@ impl<'a> RowChanges<'a> {
                 rows.insert(slot.row);
             }
             if let Some(document) = undo.get_old_document(change)
-                && is_member(self.catalog, self.index_id, document)
+                && is_member(catalog, self.index_id, document)
                 && let Some(address) = self.layout.locate_row(document_id, document)
             {
                 self.old_documents.insert(address, change);
@@ -65,12 +62,14 @@ impl<'a> RowChanges<'a> {
     pub fn read_partition<Output>(
         &mut self,
         undo: &mut UndoReader,
+        catalog: &Catalog,
         partition_index: usize,
         read: impl FnOnce(&mut PartitionChanges) -> Output,
     ) -> Result<Output, ReadError> {
         let mut changes = PartitionChanges {
             changes: self,
             undo,
+            catalog,
             partition_index,
             result: Ok(()),
         };
@@ -83,18 +82,19 @@ pub(crate) fn is_member(catalog: &Catalog, index_id: IndexId, document: Document
     (catalog.compute_membership(document)).contains_index(index_id) && !catalog.is_deleted(document)
 }
 
-pub(crate) struct PartitionChanges<'a, 'b> {
-    changes: &'a mut RowChanges<'b>,
+pub(crate) struct PartitionChanges<'a> {
+    changes: &'a mut RowChanges,
+    catalog: &'a Catalog,
     undo: &'a mut UndoReader,
     partition_index: usize,
     result: Result<(), ReadError>,
 }
 
-impl ChangedRows for PartitionChanges<'_, '_> {
+impl ChangedRows for PartitionChanges<'_> {
     fn list_changed_rows(&mut self) -> &RoaringBitmap {
         if self.result.is_ok() {
             self.result = self.undo.read_new_steps();
-            self.changes.add_steps(self.undo);
+            self.changes.add_steps(self.undo, self.catalog);
         }
         &self.changes.rows[self.partition_index]
     }

@@ -32,10 +32,7 @@ impl SearchContext {
 
 impl Search<'_> {
     /// Fills `context.hits`.
-    pub(crate) fn propose_nearest(
-        &mut self,
-        knn: &KnnClause,
-    ) -> Result<Proposal<'static>, Interruption> {
+    pub(crate) fn propose_nearest(&mut self, knn: &KnnClause) -> Result<Proposal, Interruption> {
         self.context.hits.clear();
         if knn.neighbor_count == 0 {
             return Ok(Proposal::Nearest {

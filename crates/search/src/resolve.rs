@@ -16,13 +16,13 @@ use vecgraft_model::SearchResponse;
 use vecgraft_state::keyspace::DocumentId;
 use vecgraft_state::pin::ReadError;
 
-pub(crate) enum Proposal<'a> {
+pub(crate) enum Proposal {
     Nearest {
         neighbor_count: usize,
         /// Matches beyond this distance may be missing. `None` if all matches were proposed.
         max_distance: Option<f32>,
     },
-    Selection(Box<Selection<'a>>),
+    Selection(Box<Selection>),
 }
 
 impl Search<'_> {
@@ -35,7 +35,7 @@ impl Search<'_> {
     ) -> Result<(), Interruption> {
         drop(self.undo.lock_state(self.store)?);
         if let Proposal::Selection(selection) = &mut proposal {
-            selection.remove_changed_rows(self.undo);
+            selection.remove_changed_rows(self.undo, self.catalog);
         }
         let changed_ids = &mut self.context.changed_ids;
         match (&proposal, self.pinned_index.and(self.plan.clauses.last())) {

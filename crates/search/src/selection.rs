@@ -11,6 +11,7 @@ use crate::{Interruption, Search};
 use roaring::RoaringBitmap;
 use std::collections::BTreeMap;
 use vecgraft_filter::get_segment_rows;
+use vecgraft_state::catalog::Catalog;
 use vecgraft_state::pin::UndoReader;
 
 /// Rows by their segment.
@@ -78,20 +79,20 @@ impl Matches {
     }
 }
 
-pub(crate) struct Selection<'a> {
+pub(crate) struct Selection {
     pub matches: Matches,
     /// `None` if the page is empty or unsorted.
     pub shortlist: Option<Shortlist>,
-    changes: RowChanges<'a>,
+    changes: RowChanges,
 }
 
-impl Selection<'_> {
+impl Selection {
     /// Removes the row of each version that a changed document has had since the pinned position,
     /// because a new vector moves a document to another row. Whichever document had one of those
     /// rows at that position is among `undo.list_changes`.
-    pub fn remove_changed_rows(&mut self, undo: &UndoReader) {
+    pub fn remove_changed_rows(&mut self, undo: &UndoReader, catalog: &Catalog) {
         if undo.has_changes() {
-            self.changes.add_steps(undo);
+            self.changes.add_steps(undo, catalog);
             self.matches.listed.remove_rows(&self.changes.rows);
             if let Some(shortlist) = &mut self.shortlist {
                 shortlist.skipped_rows.remove_rows(&self.changes.rows);
@@ -100,7 +101,7 @@ impl Selection<'_> {
     }
 }
 
-impl<'a> Search<'a> {
+impl Search<'_> {
     /// Lists the matches that counted segments had at the pinned position.
     pub(crate) fn list_counted_matches(
         &mut self,
@@ -125,7 +126,7 @@ impl<'a> Search<'a> {
             let mut rows =
                 filter.select_matches(partitions.get_reader(partition_index)?, segment_index);
             self.undo.read_new_steps()?;
-            changes.add_steps(self.undo);
+            changes.add_steps(self.undo, self.catalog);
             for row in changes.rows[partition_index].range(get_segment_rows(segment_index)) {
                 let document = changes.find_old_document(self.undo, segment_id.locate_row(row));
                 match document.is_some_and(|own| {
@@ -141,9 +142,9 @@ impl<'a> Search<'a> {
     }
 
     /// Fills `context.hits`.
-    pub(crate) fn propose_selection(&mut self) -> Result<Proposal<'a>, Interruption> {
+    pub(crate) fn propose_selection(&mut self) -> Result<Proposal, Interruption> {
         let filter = &self.plan.filter;
-        let mut changes = RowChanges::new(self.plan.layout, self.catalog, self.index.id);
+        let mut changes = RowChanges::new(self.plan.layout, self.index.id);
         let mut partitions = Partitions::open_readers(self.store, self.plan, &self.ranges)?;
         let mut matches = Matches::default();
         for segment_id @ SegmentId {
@@ -152,9 +153,10 @@ impl<'a> Search<'a> {
         } in partitions.list_segments()
         {
             let reader = partitions.get_reader(partition_index)?;
-            let count = changes.read_partition(self.undo, partition_index, |changes| {
-                filter.count_matches(reader, segment_index, changes)
-            })?;
+            let count =
+                changes.read_partition(self.undo, self.catalog, partition_index, |changes| {
+                    filter.count_matches(reader, segment_index, changes)
+                })?;
             match count {
                 Some(count) => _ = matches.counts.insert(segment_id, count as usize),
                 None => (matches.listed)
