@@ -1,13 +1,13 @@
 //! Keeps a window of recent measurements for each table, within a CPU budget.
 
 use crate::decision::TableEvidence;
-use crate::measurement::Measurement;
-use crate::probe::Prober;
+use crate::probe::{ProbeResult, Prober};
 use crate::query_window::QueryWindow;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::{BTreeMap, VecDeque};
+use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use vecgraft_graph::{Graph, SearchScratch, SlotCounts, VectorSource};
@@ -26,8 +26,10 @@ const URGENT_SIZE_RATIO: f64 = 1.25;
 /// With more than one dead node per this many live ones, the repair of a mass delete is under way. A
 /// steady stream of deletes leaves less than half as many.
 const LIVE_NODES_PER_DEAD_NODE: u32 = 8;
-/// CPU time of one step, after which the level is selected again.
-const STEP_DURATION: Duration = Duration::from_millis(20);
+/// A step measures as many probes of each kind as the table's vectors fit into this size, within
+/// `STEP_PROBE_COUNTS`. The effort is then selected again.
+const STEP_VECTOR_BYTES: usize = 512 << 20;
+const STEP_PROBE_COUNTS: (usize, usize) = (2, 16);
 /// The pause after a step, as a multiple of its CPU time: half a core, or a tenth.
 const URGENT_PAUSE_FACTOR: u32 = 1;
 const ROUTINE_PAUSE_FACTOR: u32 = 9;
@@ -76,7 +78,7 @@ impl GraphVersion {
 /// A stored vector is replaced by another one, and not measured again.
 struct StoredProbe {
     version: GraphVersion,
-    measurements: [Measurement; 2],
+    result: ProbeResult,
 }
 
 #[derive(Default)]
@@ -180,8 +182,9 @@ impl Calibrator {
                 _ => || {},
             },
         };
-        let (end_cpu_time, mut buffer) = (get_thread_cpu_time() + STEP_DURATION, Vec::new());
-        while get_thread_cpu_time() < end_cpu_time {
+        let table_bytes = version.counts.live_count as usize * table.vectors.get_vector_bytes();
+        let ((min_count, max_count), mut buffer) = (STEP_PROBE_COUNTS, Vec::new());
+        for _ in 0..(STEP_VECTOR_BYTES / table_bytes).clamp(min_count, max_count) {
             let mut has_query = false;
             for window in &mut state.windows {
                 has_query |= window.measure_due_query(version, |query| {
@@ -206,10 +209,7 @@ impl Calibrator {
                 && let vector = table.read_vector(node, &mut buffer).to_vec()
                 && let Some(result) = prober.measure_query(&vector, Filter::All, Some(node))
             {
-                let probe = StoredProbe {
-                    version,
-                    measurements: result.measurements,
-                };
+                let probe = StoredProbe { version, result };
                 push_bounded(&mut state.stored_probes, probe, STORED_WINDOW_LENGTH);
             }
         }
@@ -218,7 +218,7 @@ impl Calibrator {
         let evidence = TableEvidence {
             table_id: table.id,
             target_recall: table.options.target_recall,
-            stored: (state.stored_probes.iter().map(|probe| probe.measurements)).collect(),
+            stored: (state.stored_probes.iter().map(|probe| &probe.result)).collect(),
             windows: &state.windows,
             precedes_mass_delete: state.precedes_mass_delete(version),
         };
@@ -235,10 +235,16 @@ impl Calibrator {
     }
 }
 
-/// Returns the levels and the number of hard topics of each kind.
-fn summarize_efforts(calibration: &Calibration) -> [[([u8; 3], usize); 2]; 2] {
+/// Returns the levels of each kind, those of its far queries, and the number of its hard topics.
+fn summarize_efforts(calibration: &Calibration) -> [[impl Debug + PartialEq + Copy + use<>; 2]; 2] {
     calibration.efforts.each_ref().map(|efforts| {
-        (efforts.each_ref()).map(|effort| (effort.levels.to_array(), effort.hard_topics.len()))
+        (efforts.each_ref()).map(|effort| {
+            (
+                effort.levels.to_array(),
+                effort.far_queries.map(|far| far.levels.to_array()),
+                effort.hard_topics.len(),
+            )
+        })
     })
 }
 

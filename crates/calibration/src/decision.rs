@@ -1,7 +1,7 @@
 //! Turns all measurements of a table into its next calibration.
 
 use crate::frequent_queries::{has_nodes, select_frequent_queries};
-use crate::measurement::Measurement;
+use crate::probe::ProbeResult;
 use crate::query_window::QueryWindow;
 use crate::selection::Evidence;
 use vecgraft_model::TableId;
@@ -13,7 +13,7 @@ const RECALL_TOLERANCE: f32 = 0.003;
 pub(crate) struct TableEvidence<'a> {
     pub table_id: TableId,
     pub target_recall: f32,
-    pub stored: Vec<[Measurement; 2]>,
+    pub stored: Vec<&'a ProbeResult>,
     /// The unfiltered queries and the filtered ones.
     pub windows: &'a [QueryWindow; 2],
     pub precedes_mass_delete: bool,
@@ -73,7 +73,11 @@ impl TableEvidence<'_> {
         });
         Evidence {
             target_recall: self.target_recall,
-            stored: self.stored.iter().map(|pair| pair[index]).collect(),
+            stored: self
+                .stored
+                .iter()
+                .map(|result| (result.measurements[index], &result.sketch))
+                .collect(),
             queries: (window.list_distinct_results())
                 .map(|result| (result.measurements[index], &result.sketch))
                 .collect(),

@@ -6,13 +6,14 @@
 //! narrowest remedy first (`decision`):
 //!
 //! 1. A frequent query gets the neighbors that it misses (`frequent_queries`).
-//! 2. A hard topic gets an effort of its own (`topics`).
+//! 2. A hard topic gets an effort of its own (`topics`), and so do the farthest queries (`far_queries`).
 //! 3. A budget rises, which costs only the searches that reach it, or else the beam (`selection`).
 //!
 //! The result travels in the stream, so every node turns a request into the same effort.
 
 mod calibrator;
 mod decision;
+mod far_queries;
 mod frequent_queries;
 mod groups;
 mod measurement;

@@ -20,10 +20,10 @@ pub(crate) struct Measurement {
     /// are high enough.
     pub miss_counts: [[u8; EXACT_LEVEL as usize + 1]; 3],
     pub neighbor_count: u8,
-    /// To the last true neighbor. Hard queries tend to be far from the data.
+    /// To the tenth true neighbor. Hard queries tend to be far from the data.
     pub distance: f32,
-    /// Those of the hard topics that contain the query.
-    pub topic_levels: EffortLevels,
+    /// Those that the query gets as a member of hard topics, or as a far one.
+    pub local_levels: EffortLevels,
 }
 
 impl Measurement {
@@ -32,13 +32,13 @@ impl Measurement {
             miss_counts: Default::default(),
             neighbor_count: neighbor_count as u8,
             distance,
-            topic_levels: EffortLevels::default(),
+            local_levels: EffortLevels::default(),
         }
     }
 
     /// Every limit ends the same sequence of expansions, so the one that ends it first decides.
     pub fn get_miss_rate(&self, levels: EffortLevels) -> f64 {
-        let levels = levels.raise_to(self.topic_levels);
+        let levels = levels.raise_to(self.local_levels);
         if levels.beam >= EXACT_LEVEL {
             return 0.0;
         }

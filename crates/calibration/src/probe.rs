@@ -120,7 +120,10 @@ impl Prober<'_> {
             };
             least_count = count_misses(high_levels)?;
         }
-        let mut measurement = Measurement::without_misses(truth.len(), last_distance);
+        let mut measurement = Measurement::without_misses(
+            truth.len(),
+            truth[MEASURED_NEIGHBOR_COUNTS[0] - 1].distance,
+        );
         for (index, miss_counts) in measurement.miss_counts.iter_mut().enumerate() {
             miss_counts.fill(least_count);
             let mut levels = high_levels.to_array();

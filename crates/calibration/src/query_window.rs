@@ -15,12 +15,16 @@ pub(crate) const WINDOW_LENGTH: usize = 1024;
 /// The earlier queries whose results are kept, but not measured again. Then 3% of all are 128 queries,
 /// whose mean no two unlucky ones decide.
 const RETIRED_RESULT_COUNT: usize = 3 * WINDOW_LENGTH;
+/// Under writes, the result of a frequent query serves for this many samples.
+const REUSE_SAMPLE_COUNT: u64 = 128;
 
 pub(crate) struct QueryProbe {
     query: Vec<u8>,
     pub query_hash: u64,
     /// Of the latest sample with this query.
     sample_number: u64,
+    /// Of the latest sample when this query was measured.
+    measured_sample_number: u64,
     version: GraphVersion,
     pub result: ProbeResult,
 }
@@ -73,8 +77,12 @@ impl QueryWindow {
                 let query_hash = compute_vector_hash(&query);
                 push_bounded(&mut self.samples, (query_hash, weight), WINDOW_LENGTH);
                 self.sample_count += 1;
-                let is_current =
-                    |probe: &QueryProbe| (probe.query_hash, probe.version) == (query_hash, version);
+                let is_current = |probe: &QueryProbe| {
+                    let is_recent = self.sample_count
+                        < probe.measured_sample_number + REUSE_SAMPLE_COUNT
+                        && probe.version.is_similar(version);
+                    probe.query_hash == query_hash && (probe.version == version || is_recent)
+                };
                 if let Some(probe) = self.probes.iter_mut().find(|probe| is_current(probe)) {
                     probe.sample_number = self.sample_count;
                     return true;
@@ -92,6 +100,7 @@ impl QueryWindow {
                 query,
                 query_hash,
                 sample_number,
+                measured_sample_number: self.sample_count,
                 version,
                 result,
             });

@@ -3,6 +3,7 @@
 //! Invariant: any measurements can raise the effort. Only as many sampled queries as the current
 //! effort rests on can lower it.
 
+use crate::far_queries::select_far_queries;
 use crate::groups::find_outlier_groups;
 use crate::measurement::{Measurement, RecallEstimate, adjust_levels, compute_group_target};
 use crate::query_window::WINDOW_LENGTH;
@@ -27,7 +28,7 @@ const GROUP_TOLERANCE: f64 = 2.0;
 /// The latest measurements of one kind of search, oldest first.
 pub(crate) struct Evidence<'a> {
     pub target_recall: f32,
-    pub stored: Vec<Measurement>,
+    pub stored: Vec<(Measurement, &'a QuerySketch)>,
     /// Each distinct query once.
     pub queries: Vec<(Measurement, &'a QuerySketch)>,
     /// Each sample with the number of searches that it stands for. A frequent query occurs several times.
@@ -47,9 +48,10 @@ impl Evidence<'_> {
         let may_lower = recent_count >= MIN_MEASUREMENT_COUNT.max(effort.query_count.into())
             && !self.precedes_mass_delete;
         effort.query_count = effort.query_count.max(recent_count as u16);
-        self.update_topics(&mut effort, may_lower);
+        self.update_local_efforts(&mut effort, may_lower);
         self.limit_traffic_weights();
-        let queries = Vec::from_iter(self.queries.iter().map(|query| query.0));
+        let [stored, queries] = [&self.stored, &self.queries]
+            .map(|queries| Vec::from_iter(queries.iter().map(|query| query.0)));
         let recent_queries = &queries[queries.len() - recent_count..];
         let estimate_mean = |measurements: &[Measurement], levels| {
             (measurements.len() >= MIN_MEASUREMENT_COUNT)
@@ -62,7 +64,7 @@ impl Evidence<'_> {
                     .then(|| RecallEstimate::from_weights(traffic, levels)),
                 estimate_mean(&queries, levels),
                 // The stored vectors stand for the queries that have not come yet.
-                estimate_mean(&self.stored, levels),
+                estimate_mean(&stored, levels),
             ];
             means.into_iter().flatten()
         };
@@ -70,11 +72,8 @@ impl Evidence<'_> {
         let outlier_groups = [queries.clone(), sort_by_distance(&queries)]
             .map(|measurements| find_outlier_groups(measurements, min_levels))
             .concat();
-        let orders = [
-            (&self.stored[..], HIDDEN_NODE_LEVEL_COST),
-            (recent_queries, 0),
-        ]
-        .map(|(by_time, cost)| [(by_time.to_vec(), cost), (sort_by_distance(by_time), cost)]);
+        let orders = [(&stored[..], HIDDEN_NODE_LEVEL_COST), (recent_queries, 0)]
+            .map(|(by_time, cost)| [(by_time.to_vec(), cost), (sort_by_distance(by_time), cost)]);
         let group_target = compute_group_target(self.target_recall);
         let is_sufficient = |levels: EffortLevels, margin: f64| {
             let does_group_pass = |group: &[Measurement], levels, margin| {
@@ -107,17 +106,33 @@ impl Evidence<'_> {
         Some(effort)
     }
 
-    /// Also gives each measurement the levels of its topics.
-    fn update_topics(&mut self, effort: &mut KindEffort, may_lower: bool) {
+    /// Also sets the `local_levels` of each measurement.
+    fn update_local_efforts(&mut self, effort: &mut KindEffort, may_lower: bool) {
         let evidence = TopicEvidence {
             target_recall: self.target_recall,
             queries: &self.queries[self.queries.len().saturating_sub(WINDOW_LENGTH)..],
         };
         evidence.update_topics(&mut effort.hard_topics, may_lower);
-        let queries = self.queries.iter_mut().map(|query| (&mut query.0, query.1));
+        self.raise_local_levels(|_, sketch| HardTopic::find_levels(&effort.hard_topics, sketch));
+        let queries = sort_by_distance(&Vec::from_iter(self.queries.iter().map(|query| query.0)));
+        effort.far_queries =
+            select_far_queries(&queries, effort.far_queries, self.target_recall, may_lower);
+        self.raise_local_levels(|distance, _| {
+            let far_queries = effort
+                .far_queries
+                .filter(|far| distance >= far.min_distance);
+            far_queries.map(|far| far.levels).unwrap_or_default()
+        });
+    }
+
+    /// `find_levels` takes the distance and the sketch of a query.
+    fn raise_local_levels(&mut self, find_levels: impl Fn(f32, &QuerySketch) -> EffortLevels) {
+        let queries =
+            (self.stored.iter_mut().chain(&mut self.queries)).map(|query| (&mut query.0, query.1));
         let traffic = self.traffic.iter_mut().map(|query| (&mut query.0, query.1));
         for (measurement, sketch) in queries.chain(traffic) {
-            measurement.topic_levels = HardTopic::find_levels(&effort.hard_topics, sketch);
+            let levels = find_levels(measurement.distance, sketch);
+            measurement.local_levels = measurement.local_levels.raise_to(levels);
         }
     }
 

@@ -34,6 +34,7 @@ fn create_effort(level: u8, query_count: u16) -> KindEffort {
     KindEffort {
         levels: EffortLevels::from_level(level),
         hard_topics: Vec::new(),
+        far_queries: None,
         measured_recall: 0.98,
         query_count,
     }
@@ -43,7 +44,7 @@ fn create_evidence<'a>(stored: &[Measurement], queries: &[Measurement]) -> Evide
     let queries = Vec::from_iter(queries.iter().copied().zip(&*SKETCHES));
     Evidence {
         target_recall: TARGET_RECALL,
-        stored: stored.to_vec(),
+        stored: stored.iter().copied().zip(&*SKETCHES).collect(),
         traffic: queries.iter().map(|query| (query.0, query.1, 1)).collect(),
         queries,
         precedes_mass_delete: false,
@@ -63,6 +64,14 @@ fn select_level(
     let next_effort = create_evidence(stored, queries).select_effort(effort.as_ref());
     assert_eq!(next_effort, effort);
     Some(effort?.levels.beam)
+}
+
+fn select_near_and_far_levels(queries: &[Measurement]) -> (u8, Option<u8>) {
+    let effort = create_evidence(&[], queries).select_effort(None).unwrap();
+    (
+        effort.levels.beam,
+        effort.far_queries.map(|far| far.levels.beam),
+    )
 }
 
 #[test]
@@ -96,12 +105,18 @@ fn lower_the_level_only_with_as_many_queries_as_it_rests_on() {
 fn raise_the_level_for_a_distant_or_recent_minority_that_the_mean_hides() {
     let easy = create_measurements(1000, 0, 0.0);
     let (mut with_distant, mut with_recent) = (easy.clone(), easy.clone());
+    for (index, query) in with_distant.iter_mut().enumerate() {
+        query.distance = index as f32 / 1000.0;
+    }
     for index in (0..1000).step_by(20) {
         with_distant[index] = create_measurements(1, 9, 1.0)[0];
     }
     with_recent.extend(create_measurements(24, 9, 0.0));
     let current = Some((MIN_LEVEL, 1000));
-    assert_eq!(select_level(current, &easy, &with_distant), Some(9));
+    assert_eq!(
+        select_near_and_far_levels(&with_distant),
+        (MIN_LEVEL, Some(9))
+    );
     assert_eq!(
         select_level(current, &with_distant, &easy),
         Some(9 - HIDDEN_NODE_LEVEL_COST)
@@ -139,7 +154,7 @@ fn follow_the_primary_on_a_rebuilt_graph_unless_measurements_contradict_it() {
 fn raise_the_level_for_a_minority_whose_queries_miss_all_or_nothing() {
     let easy = create_measurements(1024, 0, 0.0);
     // The group has recall 0.875, and lies among the others or beyond them.
-    for group_distance in [500.5, 2000.0] {
+    for (group_distance, expected_levels) in [(500.5, (9, None)), (2000.0, (MIN_LEVEL, Some(9)))] {
         let mut queries = easy.clone();
         for (index, query) in queries.iter_mut().enumerate() {
             query.distance = index as f32;
@@ -150,8 +165,7 @@ fn raise_the_level_for_a_minority_whose_queries_miss_all_or_nothing() {
                 query.miss_counts[0][..9].fill(10);
             }
         }
-        let level = select_level(Some((MIN_LEVEL, 1024)), &easy, &queries);
-        assert_eq!(level, Some(9));
+        assert_eq!(select_near_and_far_levels(&queries), expected_levels);
     }
 }
 

@@ -52,19 +52,19 @@ impl Search<'_> {
         let kind = SearchKind::new(self.request.filter != Filter::All, knn.neighbor_count);
         let levels = (self.context.fixed_levels)
             .or_else(|| clause.effort_model.find_levels(table, &clause.vector, kind));
-        let traversal = plan_traversal(
-            table,
-            live_count,
-            levels,
-            &clause.vector,
-            result_count,
-            Some(knn),
-        );
-        let query = NearestQuery {
+        let plan_query = |levels| NearestQuery {
             clause,
             result_count,
             live_count,
-            approximation: traversal.map(|traversal| {
+            approximation: plan_traversal(
+                table,
+                live_count,
+                levels,
+                &clause.vector,
+                result_count,
+                Some(knn),
+            )
+            .map(|traversal| {
                 (
                     &*graph,
                     SearchQuery {
@@ -74,15 +74,17 @@ impl Search<'_> {
                 )
             }),
         };
-        let mut neighbors = std::mem::take(&mut self.context.neighbors);
-        neighbors.clear();
-        if self.plan.filter.matches_all_documents() {
-            self.find_nearest(query, &mut neighbors)?;
-        } else {
-            self.find_nearest_matches(query, &mut neighbors)?;
-        }
+        let (query, mut neighbors) = (
+            plan_query(levels),
+            std::mem::take(&mut self.context.neighbors),
+        );
+        self.replace_neighbors(query, &mut neighbors)?;
         let is_calibrated = knn.ef_runtime.is_none() && self.context.fixed_levels.is_none();
-        if is_calibrated && traversal.is_some() {
+        if let Some(levels) = levels.filter(|_| is_calibrated && query.approximation.is_some()) {
+            let far_levels = levels.raise_to(clause.effort_model.find_far_levels(kind, &neighbors));
+            if far_levels != levels {
+                self.replace_neighbors(plan_query(Some(far_levels)), &mut neighbors)?;
+            }
             self.add_missed_nodes(query, &mut neighbors)?;
         }
         // A search that is restarted, or repeated on a pool thread, counts once.
@@ -110,6 +112,18 @@ impl Search<'_> {
             neighbor_count: knn.neighbor_count,
             max_distance,
         })
+    }
+
+    fn replace_neighbors(
+        &mut self,
+        query: NearestQuery,
+        neighbors: &mut Vec<Neighbor>,
+    ) -> Result<(), Interruption> {
+        neighbors.clear();
+        match self.plan.filter.matches_all_documents() {
+            true => self.find_nearest(query, neighbors),
+            false => self.find_nearest_matches(query, neighbors),
+        }
     }
 
     /// Ignores the filter. Returns fewer than `result_count` neighbors only if no more exist.

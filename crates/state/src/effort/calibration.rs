@@ -43,6 +43,7 @@ pub struct Calibration {
 pub struct KindEffort {
     pub levels: EffortLevels,
     pub hard_topics: Vec<HardTopic>,
+    pub far_queries: Option<FarQueries>,
     pub measured_recall: f32,
     /// The sampled queries on which this effort rests. Lowering it takes at least as many, so a node
     /// that has lost the samples in a failover or restart can only raise it.
@@ -54,6 +55,13 @@ pub struct KindEffort {
 pub struct HardTopic {
     pub center: QuerySketch,
     pub squared_radius: f32,
+    pub levels: EffortLevels,
+}
+
+/// A search whose tenth hit has at least `min_distance` is repeated with `levels`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FarQueries {
+    pub min_distance: f32,
     pub levels: EffortLevels,
 }
 
@@ -84,11 +92,15 @@ impl HardTopic {
 impl KindEffort {
     /// `get_sketch` is called only if there are hard topics.
     pub fn find_levels(&self, get_sketch: impl FnOnce() -> QuerySketch) -> EffortLevels {
-        if self.hard_topics.is_empty() {
-            return self.levels;
+        // A higher budget alone costs a near query nothing, and saves a far one its second search.
+        let far_queries = self
+            .far_queries
+            .filter(|far| far.levels.beam <= self.levels.beam);
+        let levels = far_queries.map_or(self.levels, |far| far.levels.raise_to(self.levels));
+        match self.hard_topics.is_empty() {
+            true => levels,
+            false => levels.raise_to(HardTopic::find_levels(&self.hard_topics, &get_sketch())),
         }
-        self.levels
-            .raise_to(HardTopic::find_levels(&self.hard_topics, &get_sketch()))
     }
 }
 
@@ -103,6 +115,7 @@ impl Calibration {
         let effort = KindEffort {
             levels,
             hard_topics: Vec::new(),
+            far_queries: None,
             measured_recall,
             query_count,
         };

@@ -18,7 +18,7 @@ use crate::search_cost::{get_nominal_width, is_traversal_useful};
 use crate::store::State;
 use crate::table::Table;
 use std::sync::Arc;
-use vecgraft_graph::SearchQuery;
+use vecgraft_graph::{Neighbor, SearchQuery};
 use vecgraft_model::{KnnClause, NodeId, TableId};
 
 /// The calibrations that apply to a table on this node. A search gets the higher effort of the two.
@@ -60,6 +60,21 @@ impl EffortModel {
             .reduce(EffortLevels::raise_to)?;
         let target_recall = table.options.target_recall;
         Some(levels.raise_to(EffortLevels::from_target_recall(target_recall)))
+    }
+
+    /// Returns the levels that a search needs if it has found `neighbors`.
+    pub fn find_far_levels(&self, kind: SearchKind, neighbors: &[Neighbor]) -> EffortLevels {
+        let is_far = |far: &FarQueries| {
+            let near_hits = neighbors
+                .iter()
+                .filter(|hit| hit.distance < far.min_distance);
+            near_hits.count() < neighbors.len().min(MEASURED_NEIGHBOR_COUNTS[0])
+        };
+        (self.iterate_calibrations())
+            .filter_map(|calibration| calibration.get_effort(kind).far_queries.filter(is_far))
+            .fold(EffortLevels::default(), |levels, far| {
+                levels.raise_to(far.levels)
+            })
     }
 
     /// Lists the neighbors that searches for `vector` have missed. A node can occur twice.

@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_model::*;
-use vecgraft_state::effort::{EffortLevels, SearchKind};
+use vecgraft_state::effort::{EXACT_LEVEL, EffortLevels, FarQueries, SearchKind};
 use vecgraft_store::{Calibration, Maintenance};
 use vecgraft_vectors::StorageConfig;
 
@@ -125,6 +125,25 @@ fn repair_a_frequent_query_at_no_cost_to_the_others() {
     fixture.commit_writes(keys.iter().map(|key| create_delete(key)));
     let later_keys = search_keys(&fixture, Filter::All);
     assert!(later_keys.len() == 10 && later_keys.iter().all(|key| !keys.contains(key)));
+}
+
+#[test]
+fn repeat_only_a_far_search_with_the_levels_of_far_queries() {
+    let mut fixture = create_fixture(15_000, LOW_TARGET_RECALL);
+    let table_id = fixture.store.state.read().tables[0].id;
+    let miss_counts = [f32::MAX, 0.0].map(|min_distance| {
+        let mut calibration = Calibration::from_levels(table_id, EffortLevels::default(), 1.0, 0);
+        calibration.efforts[0][0].far_queries = Some(FarQueries {
+            min_distance,
+            levels: EffortLevels::from_level(EXACT_LEVEL),
+        });
+        fixture.commit_batch(Vec::new(), &[Maintenance::Calibration(calibration.into())]);
+        let queries = generate_queries(200).into_iter();
+        queries
+            .filter(|query| measure_recall(&fixture, query) < 1.0)
+            .count()
+    });
+    assert!(miss_counts[0] > 0 && miss_counts[1] == 0, "{miss_counts:?}");
 }
 
 #[test]
