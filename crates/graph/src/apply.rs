@@ -4,20 +4,15 @@
 
 use crate::code_digests::{CodeDigests, hash_code};
 use crate::codes::CodeTable;
-use crate::delta::{CodeChange, Delta, MIN_PARALLEL_EDIT_COUNT, Preamble};
+use crate::delta::{CodeChange, Delta, Preamble};
 use crate::graph::View;
 use crate::header::decode_versioned;
+use crate::row_edits::{MIN_PARALLEL_EDIT_COUNT, map_node_ranges};
 use crate::rows::{Edit, FREE, STATE_COLUMN};
 use crate::{Graph, GraphError, HistoryBytes, VectorSource};
 use rayon::prelude::*;
 use std::ops::Range;
 use std::sync::Arc;
-
-/// The narrower a partition's range of slots, the more of its edits share a TLB entry.
-const MAX_PARTITION_COUNT: usize = 512;
-const MIN_PARTITION_EDIT_COUNT: usize = 1 << 10;
-/// A large delta is distributed in slices of this many edits.
-const SLICE_EDIT_COUNT: usize = 1 << 12;
 
 /// The slots to which one delta gives replacement codes.
 struct RecodeStep<'a> {
@@ -110,22 +105,22 @@ impl Graph {
 
     /// Returns the code digests of `view` after the slots that `delta` adds and frees.
     fn count_state_edits(&self, delta: &Delta, view: &View) -> CodeDigests {
-        let mut digests = self.get_code_digests();
-        for &Edit {
-            node,
-            column,
-            value,
-        } in &delta.edits
-        {
-            let is_added = value != u32::from(FREE);
-            if column == STATE_COLUMN && is_added == (self.rows.get_state(node) == FREE) {
-                digests.count_slot(view, node, is_added, |codes| {
-                    codes.reserve_slots(node + 1);
-                    hash_code(node, codes.get_code(node))
-                });
+        let count_range = |lists: &[&[Edit]]| {
+            let mut digests = CodeDigests::default();
+            let state_edits = lists[0].iter().filter(|edit| edit.column == STATE_COLUMN);
+            for &Edit { node, value, .. } in state_edits {
+                let is_added = value != u32::from(FREE);
+                if is_added == (self.rows.get_state(node) == FREE) {
+                    digests.count_slot(view, node, is_added, |codes| {
+                        codes.reserve_slots(node + 1);
+                        hash_code(node, codes.get_code(node))
+                    });
+                }
             }
-        }
-        digests
+            digests
+        };
+        (map_node_ranges(&[&delta.edits], count_range).into_iter())
+            .fold(self.get_code_digests(), CodeDigests::add_digests)
     }
 
     /// Applies consecutive deltas in parallel to a copy that may be torn, without comparing digests.
@@ -153,7 +148,10 @@ impl Graph {
             Some(bytes) => self.append_step(&deltas[0].edits, view.clone(), bytes),
             None => self.end_history(),
         }
-        self.apply_row_edits(deltas, view.header.counts.slot_count);
+        let lists = Vec::from_iter(deltas.iter().map(|delta| &delta.edits[..]));
+        map_node_ranges(&lists, |lists| {
+            self.rows.apply_edits(lists.iter().copied().flatten())
+        });
         recode_steps
             .retain(|step| (view.list_code_tables()).any(|codes| Arc::ptr_eq(codes, &step.codes)));
         // The steps of one table cover distinct slots.
@@ -178,45 +176,5 @@ impl Graph {
         self.rows.reserve_slots(slot_count);
         view.list_code_tables()
             .for_each(|codes| codes.reserve_slots(slot_count));
-    }
-
-    /// Each task owns a range of slots and applies that range's edits in delta order.
-    fn apply_row_edits(&self, deltas: &[Delta], slot_count: u32) {
-        let edit_count: usize = deltas.iter().map(|delta| delta.edits.len()).sum();
-        if edit_count < MIN_PARALLEL_EDIT_COUNT {
-            return (self.rows).apply_edits(deltas.iter().flat_map(|delta| &delta.edits));
-        }
-        let max_count = (edit_count / MIN_PARTITION_EDIT_COUNT).min(MAX_PARTITION_COUNT);
-        let range_bits = (slot_count as usize)
-            .div_ceil(max_count)
-            .next_power_of_two()
-            .ilog2();
-        let partition_count = (slot_count as usize).div_ceil(1 << range_bits);
-        let partition_edits = |slices: &[&[Edit]]| {
-            let mean_length =
-                slices.iter().map(|edits| edits.len()).sum::<usize>() / partition_count;
-            let mut partitions = Vec::new();
-            partitions.resize_with(partition_count, || Vec::with_capacity(mean_length));
-            for &edit in slices.iter().copied().flatten() {
-                partitions[edit.node as usize >> range_bits].push(edit);
-            }
-            partitions
-        };
-        let slices: Vec<_> = (deltas.iter())
-            .flat_map(|delta| delta.edits.chunks(SLICE_EDIT_COUNT))
-            .collect();
-        let group_length = slices.len().div_ceil(rayon::current_num_threads());
-        let groups: Vec<_> = slices
-            .par_chunks(group_length)
-            .map(partition_edits)
-            .collect();
-        // New nodes get half of all edits and are often the last slots, so those start first.
-        (0..partition_count)
-            .into_par_iter()
-            .rev()
-            .with_max_len(1)
-            .for_each(|index| {
-                (self.rows).apply_edits(groups.iter().flat_map(|group| &group[index]));
-            });
     }
 }

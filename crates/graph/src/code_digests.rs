@@ -76,7 +76,7 @@ impl CodeDigests {
         }
     }
 
-    fn add_digests(self, other: Self) -> Self {
+    pub fn add_digests(self, other: Self) -> Self {
         Self {
             current: self.current.wrapping_add(other.current),
             replacement: self.replacement.wrapping_add(other.replacement),

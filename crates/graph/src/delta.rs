@@ -13,15 +13,13 @@ use crate::codes::CodeTable;
 use crate::config::Config;
 use crate::graph::View;
 use crate::header::{Header, decode_versioned, encode_versioned};
+use crate::row_edits::merge_edits;
 use crate::rows::{DEAD_STATES, Edit, STATE_COLUMN};
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize, Serializer};
 use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_distance::Quantizer;
 
-/// Below this number of edits, waking other threads costs more than it saves.
-pub const MIN_PARALLEL_EDIT_COUNT: usize = 1 << 14;
 const STATE_TAG_BITS: u32 = 3;
 const LINK_EDIT_BYTES: usize = 5;
 const MAX_VARINT_BYTES: usize = 5;
@@ -157,35 +155,23 @@ impl<'a> Delta<'a> {
 
     /// Returns one delta with the effect of the consecutive `deltas`. If there are several, none may
     /// change the quantizer or recode a slot, and none may use a slot that an earlier one frees.
-    pub fn merge_deltas(deltas: Vec<Self>) -> Result<Self, GraphError> {
+    pub fn merge_deltas(mut deltas: Vec<Self>) -> Result<Self, GraphError> {
         if !deltas.is_sorted_by_key(|delta| delta.preamble.header.counts.slot_count) {
             return Err(GraphError::from_malformed(
                 "slot_count decreases between two deltas",
             ));
         }
-        let (delta_count, mut deltas) = (deltas.len(), deltas.into_iter());
+        if deltas.len() > 1 {
+            let edits = merge_edits(&Vec::from_iter(deltas.iter().map(|own| &own.edits[..])));
+            deltas[0].edits = edits;
+        }
+        let mut deltas = deltas.into_iter();
         let mut merged = deltas.next().expect("deltas must not be empty");
-        (merged.edits).reserve_exact(deltas.as_slice().iter().map(|own| own.edits.len()).sum());
         for mut delta in deltas {
-            merged.edits.append(&mut delta.edits);
             delta.edits = merged.edits;
             let entry_points = &mut delta.preamble.entry_points;
             *entry_points = entry_points.take().or(merged.preamble.entry_points);
             merged = delta;
-        }
-        if delta_count > 1 {
-            let get_cell = |edit: &Edit| u64::from(edit.node) << u8::BITS | u64::from(edit.column);
-            match merged.edits.len() < MIN_PARALLEL_EDIT_COUNT {
-                true => merged.edits.sort_by_key(get_cell),
-                false => merged.edits.par_sort_by_key(get_cell),
-            }
-            merged.edits.dedup_by(|later, earlier| {
-                let is_overwritten = get_cell(later) == get_cell(earlier);
-                if is_overwritten {
-                    earlier.value = later.value;
-                }
-                is_overwritten
-            });
         }
         Ok(merged)
     }

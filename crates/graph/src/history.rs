@@ -8,19 +8,22 @@
 
 use crate::codes::CodeTable;
 use crate::graph::View;
+use crate::old_links::OldLinks;
+use crate::row_edits::map_node_ranges;
 use crate::rows::{Edit, FREE, LIVE, STATE_COLUMN};
 use crate::{Graph, SlotCounts};
 use hashbrown::HashMap;
 use smallvec::SmallVec;
+use std::cell::{RefCell, RefMut};
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicUsize, fence};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, OnceLock};
 use vecgraft_distance::CodeLine;
 use vecgraft_model::NodeId;
 
-/// A lookup in one step takes about as long as merging this many of its links.
-const MERGED_LINKS_PER_LOOKUP: usize = 2;
+/// Merging one link of a step takes about as long as this many lookups in it.
+const LOOKUPS_PER_MERGED_LINK: usize = 8;
 
 /// The graph after one delta.
 #[derive(Default)]
@@ -32,8 +35,8 @@ pub struct GraphVersion {
 
 /// What one delta has replaced.
 struct Step {
-    /// Sorted by node. It omits the rows of free slots, which are empty and unreachable.
-    old_links: Vec<Edit>,
+    /// It omits the rows of free slots, which are empty and unreachable.
+    old_links: OldLinks,
     old_states: Vec<(u32, u8)>,
     /// The slots that later records can overwrite, and their codes under the preceding view.
     freed_nodes: Vec<u32>,
@@ -122,12 +125,12 @@ impl Graph {
         self.view.store(view);
     }
 
-    /// Saves what the `edits` of one delta will replace. `next_view` is the view after it.
-    pub(crate) fn append_step(&self, edits: &[Edit], next_view: Arc<View>, bytes: &HistoryBytes) {
+    /// Returns the links and the states that `edits` will replace, and the slots that they free.
+    fn read_old_values(&self, edits: &[Edit]) -> (Vec<Edit>, Vec<(u32, u8)>, Vec<u32>) {
         const PREFETCH_DISTANCE: usize = 16;
-        let (rows, version) = (&self.rows, self.version.load());
+        let rows = &self.rows;
         let (mut old_links, mut old_states) = (Vec::with_capacity(edits.len()), Vec::new());
-        let (mut freed_nodes, mut freed_codes) = (Vec::new(), Vec::new());
+        let mut freed_nodes = Vec::new();
         let edited_rows = edits.chunk_by(|left, right| left.node == right.node);
         let mut later_rows = edited_rows.clone().skip(PREFETCH_DISTANCE);
         for edits in edited_rows {
@@ -148,9 +151,6 @@ impl Graph {
                 if last.value == u32::from(FREE) {
                     old_links.extend((0..rows.get_width() as u8).map(read_link));
                     freed_nodes.push(node);
-                    if let Some(codes) = &version.view.codes {
-                        freed_codes.extend_from_slice(codes.get_code(node));
-                    }
                     continue;
                 }
             }
@@ -161,9 +161,23 @@ impl Graph {
                     .map(read_link),
             );
         }
-        old_links.shrink_to_fit();
+        (old_links, old_states, freed_nodes)
+    }
+
+    /// Saves what the `edits` of one delta will replace. `next_view` is the view after it.
+    pub(crate) fn append_step(&self, edits: &[Edit], next_view: Arc<View>, bytes: &HistoryBytes) {
+        let (version, mut freed_codes) = (self.version.load(), Vec::new());
+        let ranges = map_node_ranges(&[edits], |lists| self.read_old_values(lists[0]));
+        let (old_links, old_states, freed_nodes): (Vec<_>, Vec<_>, Vec<_>) =
+            ranges.into_iter().collect();
+        let old_links = OldLinks::new(old_links.concat());
+        let (old_states, freed_nodes) = (old_states.concat(), freed_nodes.concat());
+        if let Some(codes) = &version.view.codes {
+            (freed_nodes.iter())
+                .for_each(|&node| freed_codes.extend_from_slice(codes.get_code(node)));
+        }
         let byte_count = size_of::<(GraphVersion, View)>()
-            + size_of_val(&old_links[..])
+            + old_links.get_memory_bytes()
             + size_of_val(&old_states[..])
             + size_of_val(&freed_nodes[..])
             + size_of_val(&freed_codes[..]);
@@ -186,7 +200,7 @@ impl Graph {
 pub struct PinnedGraph {
     graph: Arc<Graph>,
     version: Arc<GraphVersion>,
-    replaced: Mutex<ReplacedValues>,
+    replaced: RefCell<ReplacedValues>,
 }
 
 /// The values at the pinned version of what the known steps have replaced.
@@ -208,10 +222,10 @@ impl ReplacedValues {
     fn merge_links(&mut self) {
         self.lookup_count += self.versions.len() - self.merged_count;
         while let Some(step) = (self.versions.get(self.merged_count)).and_then(|v| v.get_step())
-            && let Some(lookup_count) =
-                (self.lookup_count).checked_sub(step.old_links.len() / MERGED_LINKS_PER_LOOKUP)
+            && let Some(lookup_count) = (self.lookup_count)
+                .checked_sub(step.old_links.get_links().len() * LOOKUPS_PER_MERGED_LINK)
         {
-            for link in &step.old_links {
+            for link in step.old_links.get_links() {
                 let row = self.links.entry(link.node).or_default();
                 if row.iter().all(|&(column, _)| column != link.column) {
                     row.push((link.column, link.value));
@@ -228,7 +242,7 @@ impl PinnedGraph {
         Self {
             version: graph.get_version(),
             graph,
-            replaced: Mutex::default(),
+            replaced: RefCell::default(),
         }
     }
 
@@ -250,14 +264,21 @@ impl PinnedGraph {
 
     /// Returns `None` if no delta has begun since the version. Call it after reading the current values.
     #[inline(always)]
-    fn read_new_steps(&self) -> Option<MutexGuard<'_, ReplacedValues>> {
+    fn read_new_steps(&self) -> Option<RefMut<'_, ReplacedValues>> {
         fence(Acquire);
-        self.version.next_step.get().map(|_| self.index_new_steps())
+        self.version.next_step.get()?;
+        let replaced = self.replaced.borrow_mut();
+        let last_step = replaced.versions.last().and_then(|last| last.get_step());
+        if last_step.is_some_and(|step| step.next_version.get_step().is_none()) {
+            return Some(replaced);
+        }
+        drop(replaced);
+        Some(self.index_new_steps())
     }
 
     #[inline(never)]
-    fn index_new_steps(&self) -> MutexGuard<'_, ReplacedValues> {
-        let mut guard = self.replaced.lock().expect("a search must not panic");
+    fn index_new_steps(&self) -> RefMut<'_, ReplacedValues> {
+        let mut guard = self.replaced.borrow_mut();
         let replaced = &mut *guard;
         let get_codes = |version: &GraphVersion| version.view.codes.as_ref().map(Arc::as_ptr);
         loop {
@@ -315,10 +336,7 @@ impl PinnedGraph {
         replaced.merge_links();
         let versions = replaced.versions[replaced.merged_count..].iter().rev();
         for step in versions.filter_map(|version| version.get_step()) {
-            let links = &step.old_links[step.old_links.partition_point(|link| link.node < node)..];
-            for link in links.iter().take_while(|link| link.node == node) {
-                words[usize::from(link.column)] = link.value;
-            }
+            step.old_links.restore_words(node, words);
         }
         for &(column, value) in replaced.links.get(&node).into_iter().flatten() {
             words[usize::from(column)] = value;

@@ -6,6 +6,7 @@ use crate::range::RangeMatches;
 use crate::view::PartitionReader;
 use crate::{Interruption, Search};
 use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
 use roaring::RoaringBitmap;
 use vecgraft_filter::{ChangedRows, DocumentFields, get_segment_rows};
 use vecgraft_model::{IndexDefinition, NodeId, TableId};
@@ -18,12 +19,15 @@ pub(crate) struct PinnedMatches<'a> {
     table_id: TableId,
     plan: &'a SearchPlan,
     definition: &'a IndexDefinition,
-    /// The nodes that documents have had or got in the first `step_count` steps, and those that matched.
-    changed_nodes: RoaringBitmap,
+    /// The nodes that documents have had or got in the first `step_count` steps, each with its document
+    /// at the position.
+    changed_nodes: HashMap<u32, Option<ChangeAddress>>,
+    /// Together they have the keys of `changed_nodes`, whose order a traversal does not need.
+    sorted_nodes: RoaringBitmap,
+    unsorted_nodes: Vec<u32>,
+    /// The changed nodes that matched.
     matching_nodes: RoaringBitmap,
-    /// Those of `changed_nodes` that had a document at the position.
-    old_documents: HashMap<u32, ChangeAddress>,
-    /// Those of them on which the filter has not been evaluated.
+    /// The changed nodes on which the filter has not been evaluated.
     undecided_nodes: Vec<(u32, ChangeAddress)>,
     step_count: usize,
 }
@@ -36,9 +40,10 @@ impl<'a> Search<'a> {
             table_id,
             plan: self.plan,
             definition: &self.index.definition,
-            changed_nodes: RoaringBitmap::new(),
+            changed_nodes: HashMap::new(),
+            sorted_nodes: RoaringBitmap::new(),
+            unsorted_nodes: Vec::new(),
             matching_nodes: RoaringBitmap::new(),
-            old_documents: HashMap::new(),
             undecided_nodes: Vec::new(),
             step_count: 0,
         })
@@ -53,14 +58,18 @@ impl PinnedMatches<'_> {
     fn read_changed_nodes(&mut self, undo: &mut UndoReader) -> Result<(), ReadError> {
         undo.read_new_steps()?;
         for (node, address) in undo.list_nodes_after(self.table_id, &mut self.step_count) {
-            if self.changed_nodes.insert(node.0)
-                && let Some(address) = address
-            {
-                self.old_documents.insert(node.0, address);
-                self.undecided_nodes.push((node.0, address));
+            if let Entry::Vacant(entry) = self.changed_nodes.entry(node.0) {
+                entry.insert(address);
+                self.unsorted_nodes.push(node.0);
+                (self.undecided_nodes).extend(address.map(|address| (node.0, address)));
             }
         }
         Ok(())
+    }
+
+    fn sort_changed_nodes(&mut self) {
+        self.unsorted_nodes.sort();
+        self.sorted_nodes.extend(self.unsorted_nodes.drain(..));
     }
 
     /// Call it after an evaluation of the filter index, and before correcting its result.
@@ -84,30 +93,41 @@ impl PinnedMatches<'_> {
         Ok(())
     }
 
-    fn is_unchanged(&self, node: NodeId) -> bool {
-        !self.changed_nodes.contains(node.0)
-    }
-
     /// Corrects `matches`, which the filter index has retained of `nodes`.
     pub fn correct_retained(&self, nodes: &[NodeId], matches: &mut Vec<NodeId>) {
-        if !self.changed_nodes.is_empty() {
+        let is_changed = |node: &NodeId| self.changed_nodes.contains_key(&node.0);
+        if !self.changed_nodes.is_empty() && nodes.iter().any(is_changed) {
             let mut current_matches = std::mem::take(matches).into_iter().peekable();
             matches.extend(nodes.iter().filter(|&node| {
-                current_matches.next_if_eq(node).is_some() && self.is_unchanged(*node)
-                    || self.matching_nodes.contains(node.0)
+                let is_current_match = current_matches.next_if_eq(node).is_some();
+                match is_changed(node) {
+                    true => self.matching_nodes.contains(node.0),
+                    false => is_current_match,
+                }
             }));
         }
     }
 
     /// Corrects `matches[start..]`, which are the ascending matches of one segment.
-    pub fn correct_segment(&self, segment_index: usize, matches: &mut Vec<NodeId>, start: usize) {
-        if !self.changed_nodes.is_empty() {
-            let current_matches = matches.split_off(start).into_iter();
-            matches.extend(current_matches.filter(|&node| self.is_unchanged(node)));
-            matches
-                .extend((self.matching_nodes.range(get_segment_rows(segment_index))).map(NodeId));
-            matches[start..].sort();
+    pub fn correct_segment(
+        &mut self,
+        segment_index: usize,
+        matches: &mut Vec<NodeId>,
+        start: usize,
+    ) {
+        self.sort_changed_nodes();
+        let mut nodes = (self.sorted_nodes.range(get_segment_rows(segment_index))).peekable();
+        if nodes.peek().is_none() {
+            return;
         }
+        let mut remainder = &matches.split_off(start)[..];
+        for node in nodes.map(NodeId) {
+            let (earlier, later) = remainder.split_at(remainder.partition_point(|&own| own < node));
+            matches.extend_from_slice(earlier);
+            matches.extend(self.matching_nodes.contains(node.0).then_some(node));
+            remainder = later.strip_prefix(&[node]).unwrap_or(later);
+        }
+        matches.extend_from_slice(remainder);
     }
 
     /// Returns the estimate that the filter index gave at the position.
@@ -143,10 +163,11 @@ impl ChangedRows for ChangeReader<'_, '_> {
         if self.result.is_ok() {
             self.result = self.matches.read_changed_nodes(self.undo);
         }
-        &self.matches.changed_nodes
+        self.matches.sort_changed_nodes();
+        &self.matches.sorted_nodes
     }
 
     fn find_old_document(&self, row: u32) -> Option<impl DocumentFields> {
-        (self.undo).get_old_document(*self.matches.old_documents.get(&row)?)
+        (self.undo).get_old_document((*self.matches.changed_nodes.get(&row)?)?)
     }
 }

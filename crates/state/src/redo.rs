@@ -2,6 +2,7 @@
 //!
 //! Records are grouped into runs that share one catalog, and clear slots only at their start.
 //! A run is written like one of `apply`, but in one slice, and may reuse a slot.
+//! An absent vector stays absent; the second stage of the sync fetches the new one.
 //! Labels need no order: all released ones are cleared, then the final documents set theirs.
 
 use crate::apply::ApplyError;
@@ -129,7 +130,7 @@ fn redo_table(
     // a vector file can be newer than the slots' checksums, which a read would report as damage.
     write_inserts(run, table.id, |inserts| {
         (inserts.iter())
-            .try_for_each(|&(node_id, vector)| table.vectors.write_vector(node_id, vector))
+            .try_for_each(|&(node_id, vector)| table.vectors.write_unless_absent(node_id, vector))
     })?;
     let Some(graph) = graph else {
         return Ok(graph_mode);

@@ -62,6 +62,17 @@ impl VectorTable {
         }
     }
 
+    /// Like `write_vector`, but an absent slot stays absent and gets only the fingerprint: the first
+    /// write to a huge page zeroes all of it. No installation may run meanwhile.
+    pub fn write_unless_absent(&self, slot: NodeId, vector: &[u8]) -> Result<(), VectorError> {
+        if !self.is_absent(slot) {
+            return self.write_vector(slot, vector);
+        }
+        self.mark_used(slot);
+        (self.checksums).set_fingerprints(slot, [self.compute_fingerprint(vector)]);
+        Ok(())
+    }
+
     /// Installs one vector if its slot is absent and has its fingerprint. It does not wait for the disk.
     pub fn install_vector(&self, slot: NodeId, vector: &[u8]) -> Result<(), VectorError> {
         let Rows::Disk(rows) = &self.rows else {
@@ -121,7 +132,7 @@ impl VectorTable {
                 // One word at a time, so that the copy below finds the vectors in the CPU cache.
                 matches.extend(part.clone().map(has_fingerprint));
             }
-            // A slot that is still absent has had the same fingerprint since the table was loaded.
+            // A slot that is still absent has had the same fingerprint since the table was verified.
             let word = self.absent.lock_word(part.start);
             for slot in part.map(NodeId) {
                 if !matches[(slot.0 - first_slot.0) as usize] || !self.is_absent(slot) {

@@ -136,6 +136,7 @@ impl Workload<'_> {
                 {
                     let query = SearchQuery {
                         vector: bytemuck::cast_slice(&self.queries[index]),
+                        pinned: None,
                         ..template
                     };
                     let expected = &self.truth[index][..template.result_count];
