@@ -10,7 +10,7 @@ use crate::history_file::{History, HistoryFile};
 use crate::manifest_file::{CheckpointManifest, MANIFEST_NAME, list_checkpoint_files};
 use crate::pacing::Pacer;
 use crate::restore::restore_checkpoint;
-use crate::schedule::CheckpointCost;
+use crate::schedule::{CheckpointCost, estimate_redo_bytes};
 use crate::write::{VectorWrite, write_snapshot};
 use crate::{CheckpointInfo, PersistenceError, WriteOptions};
 use parking_lot::Mutex;
@@ -238,8 +238,10 @@ impl Checkpoints {
         let log_bytes = (log.estimate_bytes_from(next_index)).saturating_sub(unapplied_bytes);
         let released_bytes = self.released_bytes.load(Relaxed);
         let stored_bytes = latest.map_or(0, |info| info.byte_count.saturating_sub(released_bytes));
+        let first_position = latest.map_or(0, |info| info.cursor.position.0);
+        let write_count = store.get_cursor().position.0.saturating_sub(first_position);
         next_index < log.get_bounds().first_index
-            || cost.is_justified(log_bytes, is_space_low)
+|| cost.is_justified(estimate_redo_bytes(log_bytes, write_count), is_space_low)
             || (is_space_low && cost.has_shrunk(stored_bytes))
             // No write would make the log long enough to justify a checkpoint.
             || (log_bytes >= SMALL_SEGMENT_BYTES && !log.has_space())

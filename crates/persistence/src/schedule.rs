@@ -7,10 +7,18 @@ use vecgraft_store::{ExportSnapshot, Store};
 
 /// A smaller log is redone in well under a second.
 const MIN_LOG_BYTES: u64 = 64 << 20;
+/// A write counts as this much log at least: a patch is short, but its redo rewrites a document.
+const MIN_WRITE_BYTES: u64 = 256;
+const MIN_PATCH_BYTES: u64 = 32;
 /// Checkpoint bytes per log byte. With the log itself, the disk receives 3.5 bytes per log byte.
 pub(crate) const MEMORY_MODE_WRITE_RATIO: f64 = 2.5;
 /// Disk mode has already written each vector once, in whole sectors or pages.
 const DISK_MODE_WRITE_RATIO: f64 = 1.0;
+
+/// Returns the size of a log of whole documents whose redo takes as long. `write_count` may be too high.
+pub(crate) fn estimate_redo_bytes(log_bytes: u64, write_count: u64) -> u64 {
+    log_bytes.max(MIN_WRITE_BYTES * write_count.min(log_bytes / MIN_PATCH_BYTES))
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CheckpointCost {

@@ -6,6 +6,7 @@
 use crate::document::Document;
 use crate::expired_times::decode_expiry;
 use crate::keyspace::{KeyHash, Keyspace};
+use crate::replay::map_ranges;
 use crate::table::Table;
 use bytes::Bytes;
 use hashbrown::{HashMap, HashTable};
@@ -44,7 +45,7 @@ pub struct PendingRecord {
 pub(crate) struct PendingDocuments {
     locations: HashTable<(KeyHash, DocumentLocation)>,
     /// The results of the record's patches.
-    pub patched_bytes: Vec<u8>,
+    pub patched_bytes: Vec<Vec<u8>>,
     /// The least stored expiry time of each generation.
     first_expiries: BTreeMap<usize, u64>,
 }
@@ -52,8 +53,8 @@ pub(crate) struct PendingDocuments {
 pub(crate) enum DocumentLocation {
     /// The document, in the record.
     Stored(Range<usize>),
-    /// The document, in `patched_bytes`.
-    Patched(Range<usize>),
+    /// The document, in an element of `patched_bytes`.
+    Patched(usize, Range<usize>),
     /// The key, in the record.
     Deleted(Range<usize>),
 }
@@ -69,10 +70,10 @@ pub(crate) struct PendingTable {
 }
 
 impl PendingDocuments {
-    pub fn new(key_count: usize, patched_byte_count: usize) -> Self {
+    pub fn new(key_count: usize) -> Self {
         Self {
             locations: HashTable::with_capacity(key_count),
-            patched_bytes: Vec::with_capacity(patched_byte_count),
+            patched_bytes: Vec::new(),
             first_expiries: BTreeMap::new(),
         }
     }
@@ -98,7 +99,9 @@ impl PendingRecord {
         (candidates.filter(|entry| entry.0 == hash)).find_map(|(_, location)| {
             let document = Document::from_valid_bytes(match location {
                 DocumentLocation::Stored(range) => &self.bytes[range.clone()],
-                DocumentLocation::Patched(range) => &self.documents.patched_bytes[range.clone()],
+                DocumentLocation::Patched(index, range) => {
+                    &self.documents.patched_bytes[*index][range.clone()]
+                }
                 DocumentLocation::Deleted(range) => {
                     return (self.bytes[range.clone()] == *key).then_some(None);
                 }
@@ -229,13 +232,14 @@ impl PendingRecords {
             .map_or_else(|| vectors.get_digest(), |pending| pending.vector_digest);
         let clearing_deltas = (cleared_slots.iter().cloned().flatten())
             .map(|slot| vectors.compute_clearing_delta(NodeId(slot)));
-        let insert_deltas =
-            inserts
-                .iter()
-                .map(|&(slot, vector)| match self.find_vector(table, slot) {
-                    Some(old_vector) => vectors.compute_replacement_delta(slot, old_vector, vector),
-                    None => vectors.compute_digest_delta(slot, vector),
-                });
+        let compute_delta = |&(slot, vector): &(NodeId, &[u8])| match self.find_vector(table, slot)
+        {
+            Some(old_vector) => vectors.compute_replacement_delta(slot, old_vector, vector),
+            None => vectors.compute_digest_delta(slot, vector),
+        };
+        let insert_deltas = map_ranges(inserts.len(), |range| {
+            (inserts[range].iter().map(compute_delta)).fold(0, u64::wrapping_add)
+        });
         clearing_deltas
             .chain(insert_deltas)
             .fold(digest, u64::wrapping_add)

@@ -11,11 +11,12 @@ use crate::local_graph::GraphMode;
 use crate::pending::{
     DocumentLocation, PendingDocuments, PendingRecord, PendingRecords, PendingTable,
 };
-use crate::record::{DocumentChange, Record, compute_record_hash};
+use crate::record::{Record, compute_record_hash};
 use crate::record_check::{
     check_effects, check_header, check_slot_counts, compare_digest, hash_node_changes,
     hash_references,
 };
+use crate::replay::map_ranges;
 use crate::store::{State, Store};
 use crate::table::Table;
 use bytes::Bytes;
@@ -127,67 +128,46 @@ fn locate_part(bytes: &[u8], part: &[u8]) -> Range<usize> {
     offset..offset + part.len()
 }
 
+/// What some of a record's changes do.
+#[derive(Default)]
+struct ChangeEffects {
+    digest_change: Wrapping<u64>,
+    node_balance: Wrapping<u64>,
+    /// Each with its expiry time.
+    keys: Vec<(KeyHash, DocumentLocation, Option<u64>)>,
+    patched_bytes: Vec<u8>,
+}
+
 fn check_documents(
     record: &Record,
     bytes: &[u8],
     keyspace: &Keyspace,
     pending: &PendingRecords,
 ) -> Result<PendingDocuments, ApplyError> {
-    let key_count = record.changes.len() + record.patches.len();
-    let mut documents = PendingDocuments::new(key_count, record.count_patched_bytes());
+    let find_old_document = |hash, key: &[u8]| {
+        (pending.find_document(keyspace, hash, key)).filter(|_| !record.clears_keyspace)
+    };
+    let results = map_ranges(record.count_changes(), |indexes| {
+        preview_changes(record, bytes, indexes, find_old_document)
+    });
+    let mut documents = PendingDocuments::new(record.count_changes());
     let mut digest = Wrapping(match pending.get_last_cursor() {
         _ if record.clears_keyspace => 0,
         Some(cursor) => cursor.digests.documents,
         None => keyspace.sum_digests(),
     });
     let mut node_balance = Wrapping(0);
-    let find_old_document = |key| {
-        let hash = KeyHash::compute_hash(key);
-        (
-            hash,
-            pending
-                .find_document(keyspace, hash, key)
-                .filter(|_| !record.clears_keyspace),
-        )
-    };
-    for &change in &record.changes {
-        let (hash, old_document) = find_old_document(change.get_key());
-        if let Some(old) = old_document {
-            digest -= old.compute_digest();
-            node_balance -= hash_references(old);
-        }
-        match change {
-            DocumentChange::Delete { key } => {
-                documents.insert_key(
-                    hash,
-                    DocumentLocation::Deleted(locate_part(bytes, key)),
-                    None,
-                );
+    for (task_index, effects) in results.into_iter().enumerate() {
+        let effects = effects?;
+        digest += effects.digest_change;
+        node_balance += effects.node_balance;
+        for (hash, mut location, expiry) in effects.keys {
+            if let DocumentLocation::Patched(index, _) = &mut location {
+                *index = task_index;
             }
-            DocumentChange::Store(new) => {
-                digest += new.compute_digest();
-                node_balance += hash_references(new);
-                let location = DocumentLocation::Stored(locate_part(bytes, new.get_bytes()));
-                documents.insert_key(hash, location, new.get_expiry_unix_ms());
-            }
+            documents.insert_key(hash, location, expiry);
         }
-    }
-    for patch in &record.patches {
-        let (hash, old_document) = find_old_document(patch.get_key());
-        let actual = old_document.map_or(0, Document::compute_digest);
-        compare_digest(LOG_INDEX, "document", patch.old_digest, actual)?;
-        let start = documents.patched_bytes.len();
-        let (old, new) = old_document
-            .and_then(|old| Some((old, patch.apply_to(old, &mut documents.patched_bytes)?)))
-            .ok_or_else(|| report_malformed("a patch does not fit its document".to_owned()))?;
-        digest += patch.new_digest.wrapping_sub(patch.old_digest);
-        node_balance += hash_references(new) - hash_references(old);
-        let expiry = new.get_expiry_unix_ms();
-        documents.insert_key(
-            hash,
-            DocumentLocation::Patched(start..start + patch.new_byte_count),
-            expiry,
-        );
+        documents.patched_bytes.push(effects.patched_bytes);
     }
     compare_digest(LOG_INDEX, "document", record.digests.documents, digest.0)?;
     match node_balance == hash_node_changes(record) {
@@ -196,6 +176,60 @@ fn check_documents(
             "its inserted and released nodes do not match its documents".to_owned(),
         )),
     }
+}
+
+/// `indexes` count the record's changes and then its patches.
+fn preview_changes<'a>(
+    record: &Record,
+    bytes: &[u8],
+    indexes: Range<usize>,
+    find_old_document: impl Fn(KeyHash, &[u8]) -> Option<Document<'a>>,
+) -> Result<ChangeEffects, ApplyError> {
+    let bounds = [indexes.start, indexes.end];
+    let [start, end] = bounds.map(|index| index.min(record.changes.len()));
+    let (changes, patches) = (
+        &record.changes[start..end],
+        &record.patches[indexes.start - start..indexes.end - end],
+    );
+    let mut effects = ChangeEffects::default();
+    effects.keys.reserve(indexes.len());
+    (effects.patched_bytes).reserve(patches.iter().map(|patch| patch.new_byte_count).sum());
+    for change in changes {
+        let (key, new_document) = (change.get_key(), change.get_document());
+        let hash = KeyHash::compute_hash(key);
+        if let Some(old) = find_old_document(hash, key) {
+            effects.digest_change -= old.compute_digest();
+            effects.node_balance -= hash_references(old);
+        }
+        let mut location = DocumentLocation::Deleted(locate_part(bytes, key));
+        if let Some(new) = new_document {
+            effects.digest_change += new.compute_digest();
+            effects.node_balance += hash_references(new);
+            location = DocumentLocation::Stored(locate_part(bytes, new.get_bytes()));
+        }
+        effects.keys.push((
+            hash,
+            location,
+            new_document.and_then(Document::get_expiry_unix_ms),
+        ));
+    }
+    for patch in patches {
+        let hash = KeyHash::compute_hash(patch.get_key());
+        let old_document = find_old_document(hash, patch.get_key());
+        let actual = old_document.map_or(0, Document::compute_digest);
+        compare_digest(LOG_INDEX, "document", patch.old_digest, actual)?;
+        let start = effects.patched_bytes.len();
+        let (old, new) = old_document
+            .and_then(|old| Some((old, patch.apply_to(old, &mut effects.patched_bytes)?)))
+            .ok_or_else(|| report_malformed("a patch does not fit its document".to_owned()))?;
+        effects.digest_change += patch.new_digest.wrapping_sub(patch.old_digest);
+        effects.node_balance += hash_references(new) - hash_references(old);
+        let location = DocumentLocation::Patched(0, start..start + patch.new_byte_count);
+        effects
+            .keys
+            .push((hash, location, new.get_expiry_unix_ms()));
+    }
+    Ok(effects)
 }
 
 /// Returns one table for each of `record.table_changes`.
@@ -254,7 +288,8 @@ fn check_graph_deltas(
 }
 
 impl Store {
-    /// Takes the publish lock for reading. An `apply` that waits for this guard blocks no search.
+    /// Takes the publish lock for reading. An `apply` that waits for this guard blocks no search. The
+    /// holder uses the global rayon pool, so a concurrent `apply` must run in another one.
     pub fn lock_for_planning(&self) -> parking_lot::RwLockUpgradableReadGuard<'_, State> {
         self.state.upgradable_read()
     }

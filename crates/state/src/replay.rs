@@ -10,6 +10,7 @@ use crate::record::{Record, TableChange, compute_record_hash};
 use crate::store::State;
 use crate::table::{Table, find_table};
 use rayon::prelude::*;
+use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_graph::{Graph, GraphError};
 use vecgraft_model::{Cursor, LogIndex, NodeId, TableId};
@@ -92,6 +93,20 @@ pub(crate) fn map_tasks<Task, Output: Send>(
         true => tasks.into_par_iter().map(run_task).collect(),
         false => tasks.into_iter().map(run_task).collect(),
     }
+}
+
+/// Splits the indexes of `change_count` documents or vectors into ranges, and returns the result of each
+/// in order. A single range stays on the calling thread, where it costs less than a handoff.
+pub fn map_ranges<Output: Send>(
+    change_count: usize,
+    run_task: impl Fn(Range<usize>) -> Output + Send + Sync,
+) -> Vec<Output> {
+    const TASK_CHANGE_COUNT: usize = 128;
+    let task_count = (change_count / TASK_CHANGE_COUNT).max(1);
+    let get_start = |task_index| change_count * task_index / task_count;
+    map_tasks(0..task_count, task_count > 1, |index| {
+        run_task(get_start(index)..get_start(index + 1))
+    })
 }
 
 /// Calls `write` with the vectors that `run` inserts into a table. Calls for different slots may be

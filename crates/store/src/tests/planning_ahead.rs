@@ -45,10 +45,10 @@ fn skip_every_record_that_follows_a_lost_one() {
             submit_write(&mut primary, increment_counter()),
             Reply::Integer(number)
         );
+        submit_write(&mut primary, set_point(100 + number as usize));
     }
-    submit_write(&mut primary, set_point(101));
     let records = std::mem::take(&mut primary.pending_records);
-    assert_eq!(records.len(), 5);
+    assert_eq!(records.len(), 8);
     for record in records.into_iter().skip(1) {
         assert_eq!(primary.commit_entry(record), ApplyOutcome::Skipped);
     }
@@ -103,7 +103,6 @@ fn plan_while_another_thread_applies() {
             let commands = (0..8).map(|_| {
                 let key = format!("p:{}", random.random_range(0..100));
                 match random.random_range(0..4) {
-                    _ if round % 16 != 0 => set_field(&key, "n", round.to_string()),
                     0 => delete_key(&key),
                     1 => set_field(&key, "n", round.to_string()),
                     _ => set_field(
