@@ -10,6 +10,7 @@ import argparse
 import contextlib
 import json
 import os
+import runpy
 import shutil
 import signal
 import socket
@@ -17,6 +18,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -25,7 +27,7 @@ from typing import Any
 
 Figures = dict[str, float | None]
 
-SECTIONS = ["search", "write", "replica", "sync", "spike"]
+SECTIONS = ["search", "write", "replica", "voters", "sync", "spike"]
 CORES = sorted(os.sched_getaffinity(0))
 PRIMARY_CORES = CORES[: len(CORES) // 2]
 REPLICA_CORES = CORES[len(CORES) // 2 : len(CORES) * 7 // 8]
@@ -76,6 +78,16 @@ def measure_catch_up(port: int, start_position: int, end_position: int) -> float
     return (end_position - first_position) / (time.monotonic() - start_time)
 
 
+def allocate_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
+
+
+def describe_latency(name: str, summary: Any) -> Figures:
+    latency = summary["latency"]
+    return {f"{name}: {key}, ms": latency[f"{key}_ms"] for key in ("p50", "p99", "max")}
+
+
 @dataclass
 class Subject:
     """One server binary and its directories."""
@@ -100,11 +112,10 @@ class Subject:
 
     @contextlib.contextmanager
     def start_node(
-        self, name: str, cores: list[int], *flags: str
+        self, name: str, cores: list[int], *flags: str, port: int = 0
     ) -> Iterator[tuple[int, subprocess.Popen[bytes]]]:
         """Yields the port and the process."""
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
+        port = port or allocate_port()
         command = ["taskset", "-c", format_cores(cores), str(self.binary), "server"]
         command += ["--port", str(port), *flags]
         log_path = self.directory / f"{name}.log"
@@ -158,6 +169,8 @@ class Subject:
                 figures |= self.measure_writes(port)
             if "replica" in sections:
                 figures |= self.measure_replica(port)
+            if "voters" in sections:
+                figures |= self.measure_voters(port)
         shutil.rmtree(data_directory.parent)
         return figures
 
@@ -180,18 +193,54 @@ class Subject:
             figures[f"Recall@{k} of the worst kind of search"] = min(recalls)
         return figures
 
+    def run_writes(self, port: int, flags: str) -> Any:
+        return self.run_client(port, f"write --seconds {self.options.seconds} --write-mix {flags}")
+
+    def measure_latencies(self, port: int, name: str) -> Figures:
+        figures: Figures = {}
+        options = self.options
+        for mix, rate in [("churn", options.write_rate), ("price", options.price_rate)]:
+            summary = self.run_writes(port, f"{mix} --rate {rate}")
+            figures |= describe_latency(f"{name}, {rate} {mix} writes/s", summary)
+        return figures
+
     def measure_writes(self, port: int) -> Figures:
-        flags = f"write --seconds {self.options.seconds} --write-mix"
-        price_rate = self.options.price_rate
-        price = self.run_client(port, f"{flags} price --rate {price_rate}")
-        fields = self.run_client(port, f"{flags} fields --closed-loop")
-        churn = self.run_client(port, f"{flags} churn --closed-loop")
-        return {
-            f"Price writes/s of {price_rate}": price["writes_per_second"],
-            "Their p99, ms": price["latency"]["p99_ms"],
-            "Highest field-only writes/s": fields["writes_per_second"],
-            "Highest churn writes/s": churn["writes_per_second"],
-        }
+        figures: Figures = {}
+        # The churn also starts the delete sweeps of the steady state.
+        for mix, name in [("fields", "field-only"), ("churn", "churn")]:
+            summary = self.run_writes(port, f"{mix} --closed-loop")
+            figures[f"Highest {name} writes/s"] = summary["writes_per_second"]
+        figures |= self.measure_latencies(port, "Alone")
+        checkpoint = threading.Timer(1, call_command, (port, b"SAVE"))
+        checkpoint.start()
+        summary = self.run_writes(port, f"churn --rate {self.options.write_rate}")
+        checkpoint.join()
+        return figures | describe_latency("That churn during a checkpoint", summary)
+
+    def measure_voters(self, port: int) -> Figures:
+        """Adds two voters on the replica's cores."""
+        proxy_path = Path(__file__).parents[1] / "tests/harness/proxy.py"
+        with contextlib.ExitStack() as stack:
+            for index in (1, 2):
+                advertised_port = voter_port = allocate_port()
+                if self.options.round_trip_ms:
+                    proxy = runpy.run_path(str(proxy_path))["Proxy"](voter_port)
+                    stack.callback(proxy.close)
+                    proxy.round_trip_s = self.options.round_trip_ms / 1000
+                    advertised_port = proxy.port
+                flags = f"--replica-of 127.0.0.1:{port} --advertise 127.0.0.1:{advertised_port}"
+                directory = self.directory / "run" / f"voter-{index}"
+                cores = REPLICA_CORES[index - 1 :: 2] or REPLICA_CORES
+                arguments = [*flags.split(), "--data-dir", str(directory)]
+                stack.enter_context(
+                    self.start_node(directory.name, cores, *arguments, port=voter_port)
+                )
+                reply = call_command(port, b"VOTER ADD 127.0.0.1 %d" % advertised_port)
+                if not reply.startswith(b"+OK"):
+                    sys.exit(f"VOTER ADD replied {reply!r}: expected OK")
+            summary = self.run_writes(port, "churn --rate 2000")
+            figures = describe_latency("Three voters, 2000 churn writes/s", summary)
+            return figures | self.measure_latencies(port, "Three voters")
 
     def measure_replica(self, primary_port: int) -> Figures:
         """Measures what following the writes costs a replica, and how fast it applies a backlog."""
@@ -290,6 +339,7 @@ def parse_options() -> argparse.Namespace:
     add_argument("--search-rate", default=2000, help="searches/s for latencies")
     add_argument("--write-rate", default=15000, help="churn writes/s")
     add_argument("--price-rate", default=50000, help="price writes/s")
+    add_argument("--round-trip-ms", type=float, default=0, help="added between the voters")
     add_argument("--link-mbit", type=int, help="caps the sync's link, which needs root")
     add_argument("--data-dir", type=Path, help="keeps the loaded data for later runs")
     add_argument("--output", type=Path, default=os.devnull, help="appends all summaries here")
