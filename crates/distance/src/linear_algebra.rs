@@ -13,6 +13,7 @@ use rayon::prelude::*;
 const TASK_ROW_COUNT: usize = 16;
 
 /// A row-major matrix.
+#[derive(Default)]
 pub struct Matrix {
     pub values: Vec<f32>,
     pub column_count: usize,
@@ -31,6 +32,14 @@ impl Matrix {
 
     fn get_row_count(&self) -> usize {
         self.values.len() / self.column_count
+    }
+
+    /// Removes and returns the rows from `row_index` on.
+    pub fn split_off_rows(&mut self, row_index: usize) -> Self {
+        Self {
+            values: self.values.split_off(row_index * self.column_count),
+            column_count: self.column_count,
+        }
     }
 
     pub fn to_transposed(&self) -> Self {

@@ -3,13 +3,16 @@
 //! A vector is normalized (for cosine), centered, and multiplied by a matrix with orthonormal rows
 //! or columns, in integers. The code is a pure function of the vector and these parameters.
 
+mod stored;
+
 use crate::code::Projection;
 use crate::element::{decode_vector_inline, normalize_vector};
-use crate::kernels::{InputQuad, KernelTask, Kernels, LINE_COMPONENT_COUNT, MatrixBlock, run_task};
+use crate::kernels::{InputQuad, KernelTask, Kernels, MatrixBlock, PLANE_LENGTH, run_task};
 use crate::lanes::{compute_dot, divide_or_zero, round_to_integer};
-use crate::{CodeLine, CodeQuery, Measure};
+use crate::{CodeLine, CodeQuery, CodeShape, Measure};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use stored::StoredQuantizer;
 use vecgraft_model::{Metric, VectorFormat};
 
 /// The largest magnitude of an integer input or matrix entry. Rounding the inputs adds under 1% to
@@ -24,91 +27,16 @@ const PROJECTION_VECTOR_COUNT: usize = 4;
 const MAX_MISSED_CENTER_SHARE: f32 = 0.25;
 
 #[derive(Clone, Serialize, Deserialize)]
-#[serde(try_from = "QuantizerParameters", into = "QuantizerParameters")]
+#[serde(try_from = "StoredQuantizer", into = "StoredQuantizer")]
 pub struct Quantizer {
     metric: Metric,
     format: VectorFormat,
+    shape: CodeShape,
     center: Vec<f32>,
     /// The value of a matrix entry of 1.
     matrix_unit: f32,
-    /// For each line of a code, one block per four vector elements. Clones share it.
+    /// For each plane of a code, one block per four vector elements. Clones share it.
     blocks: Arc<Vec<MatrixBlock>>,
-}
-
-/// The serialized form of a [`Quantizer`].
-#[derive(Serialize, Deserialize)]
-struct QuantizerParameters {
-    metric: Metric,
-    format: VectorFormat,
-    center: Vec<f32>,
-    matrix_unit: f32,
-    /// Indexed by line, pair of vector elements, component in the line, and element in the pair.
-    matrix: Vec<i8>,
-}
-
-/// Lists, in the order of [`QuantizerParameters::matrix`], the index of each pair of entries among
-/// the pairs of the blocks.
-fn list_pair_indexes(dimension: usize, line_count: usize) -> impl Iterator<Item = usize> {
-    let (pair_count, quad_count) = (dimension.div_ceil(2), dimension.div_ceil(4));
-    (0..line_count * pair_count).flat_map(move |index| {
-        let (line_index, pair_index) = (index / pair_count, index % pair_count);
-        let first_quad = (line_index * quad_count + pair_index / 2) * LINE_COMPONENT_COUNT;
-        (first_quad..first_quad + LINE_COMPONENT_COUNT).map(move |quad| 2 * quad + pair_index % 2)
-    })
-}
-
-impl From<Quantizer> for QuantizerParameters {
-    fn from(quantizer: Quantizer) -> Self {
-        let pairs: &[[i8; 2]] = bytemuck::cast_slice(&quantizer.blocks);
-        let indexes = list_pair_indexes(quantizer.center.len(), quantizer.get_line_count());
-        Self {
-            metric: quantizer.metric,
-            format: quantizer.format,
-            center: quantizer.center,
-            matrix_unit: quantizer.matrix_unit,
-            matrix: indexes.flat_map(|index| pairs[index]).collect(),
-        }
-    }
-}
-
-impl TryFrom<QuantizerParameters> for Quantizer {
-    type Error = String;
-
-    fn try_from(parameters: QuantizerParameters) -> Result<Self, String> {
-        let QuantizerParameters {
-            metric,
-            format,
-            center,
-            matrix_unit,
-            matrix,
-        } = parameters;
-        let line_bytes = center.len().next_multiple_of(2) * LINE_COMPONENT_COUNT;
-        if center.len() != format.dimension as usize
-            || matrix.is_empty()
-            || !matrix.len().is_multiple_of(line_bytes)
-        {
-            return Err(format!(
-                "center length {} and matrix length {} do not match dimension {}",
-                center.len(),
-                matrix.len(),
-                format.dimension
-            ));
-        }
-        let line_count = matrix.len() / line_bytes;
-        let mut blocks = bytemuck::zeroed_vec(line_count * center.len().div_ceil(4));
-        let pairs: &mut [[i8; 2]] = bytemuck::cast_slice_mut(&mut blocks);
-        for (index, &pair) in list_pair_indexes(center.len(), line_count).zip(matrix.as_chunks().0)
-        {
-            pairs[index] = pair;
-        }
-        Ok(Self {
-            metric,
-            format,
-            center,
-            matrix_unit,
-            blocks: Arc::new(blocks),
-        })
-    }
 }
 
 /// Per-thread buffers for encoding.
@@ -126,10 +54,11 @@ struct VectorScratch {
 }
 
 impl Quantizer {
-    /// `rows` holds one row of `center.len()` values for each component of a code.
+    /// `rows` holds one row of `center.len()` values for each byte of each plane of a code.
     pub(crate) fn new(
         metric: Metric,
         format: VectorFormat,
+        shape: CodeShape,
         center: Vec<f32>,
         rows: &[f32],
     ) -> Self {
@@ -138,19 +67,18 @@ impl Quantizer {
             .fold(0.0, |maximum, value| value.abs().max(maximum))
             / MAX_MAGNITUDE;
         let quad_count = center.len().div_ceil(4);
-        let line_count = rows.len() / center.len() / LINE_COMPONENT_COUNT;
-        let mut blocks: Vec<MatrixBlock> = bytemuck::zeroed_vec(line_count * quad_count);
+        let mut blocks: Vec<MatrixBlock> = bytemuck::zeroed_vec(shape.count_planes() * quad_count);
         for (component, row) in rows.chunks(center.len()).enumerate() {
             for (element, value) in row.iter().enumerate() {
-                let block =
-                    &mut blocks[component / LINE_COMPONENT_COUNT * quad_count + element / 4];
-                block.0[component % LINE_COMPONENT_COUNT][element % 4] =
+                let block = &mut blocks[component / PLANE_LENGTH * quad_count + element / 4];
+                block.0[component % PLANE_LENGTH][element % 4] =
                     (value / matrix_unit).round() as i8;
             }
         }
         Self {
             metric,
             format,
+            shape,
             center,
             matrix_unit,
             blocks: Arc::new(blocks),
@@ -162,8 +90,17 @@ impl Quantizer {
     }
 
     /// Returns the length of a code.
+    #[inline(always)]
     pub fn get_line_count(&self) -> usize {
-        self.blocks.len() / self.center.len().div_ceil(4)
+        self.shape.line_count
+    }
+
+    pub fn get_shape(&self) -> CodeShape {
+        self.shape
+    }
+
+    pub fn get_matrix_bytes(&self) -> usize {
+        size_of_val(&self.blocks[..])
     }
 
     /// Under an inner product, returns the squared norm of the center's part outside the basis if that
@@ -237,7 +174,7 @@ impl Quantizer {
     /// Multiplies the `values` of each vector by the matrix, into its `projection`.
     #[inline(always)]
     fn project_values(&self, kernels: impl Kernels, batch: &mut [VectorScratch]) {
-        let (quad_count, line_count) = (self.center.len().div_ceil(4), self.get_line_count());
+        let quad_count = self.center.len().div_ceil(4);
         for scratch in batch.iter_mut() {
             // The order of non-negative floats is that of their bits, and integer maxima vectorize.
             let magnitudes = scratch.values.iter().map(|value| value.abs().to_bits());
@@ -251,16 +188,16 @@ impl Quantizer {
             for (input, value) in inputs.iter_mut().zip(&scratch.values) {
                 *input = round_to_integer(value * inverse_unit) as i8;
             }
-            (scratch.projection.lines).resize_with(line_count, || [0; LINE_COMPONENT_COUNT]);
+            scratch.projection.set_shape(self.shape);
         }
-        // One line's part of the matrix stays in the cache for the whole batch.
-        for (line_index, blocks) in self.blocks.chunks(quad_count).enumerate() {
+        // One plane's part of the matrix stays in the cache for the whole batch.
+        for (plane_index, blocks) in self.blocks.chunks(quad_count).enumerate() {
             let (groups, rest) = batch.as_chunks_mut::<PROJECTION_VECTOR_COUNT>();
             for group in groups {
-                project_group(kernels, blocks, line_index, group);
+                project_group(kernels, blocks, plane_index, group);
             }
             for scratch in rest {
-                project_group(kernels, blocks, line_index, std::array::from_mut(scratch));
+                project_group(kernels, blocks, plane_index, std::array::from_mut(scratch));
             }
         }
         for scratch in batch {
@@ -270,31 +207,31 @@ impl Quantizer {
     }
 }
 
-/// Computes the components of one line, whose matrix is `blocks`, from the `inputs` of each vector.
+/// Computes the components of one plane, whose matrix is `blocks`, from the `inputs` of each vector.
 #[inline(always)]
 fn project_group<const N: usize>(
     kernels: impl Kernels,
     blocks: &[MatrixBlock],
-    line_index: usize,
+    plane_index: usize,
     group: &mut [VectorScratch; N],
 ) {
     let mut inputs: [&[InputQuad]; N] = [&[]; N];
     let mut input_iterator = inputs.iter_mut();
     let outputs = group.each_mut().map(|scratch| {
         *input_iterator.next().expect("both arrays have N elements") = &scratch.inputs;
-        &mut scratch.projection.lines[line_index]
+        &mut scratch.projection.planes[plane_index]
     });
-    kernels.project_line(blocks, inputs, outputs);
+    kernels.project_plane(blocks, inputs, outputs);
 }
 
 #[inline(always)]
 fn write_codes(batch: &[VectorScratch], codes: &[&[CodeLine]]) {
-    let mut inverse_steps = [0.0; BATCH_VECTOR_COUNT];
-    for (inverse_step, scratch) in inverse_steps.iter_mut().zip(batch) {
-        *inverse_step = scratch.projection.compute_inverse_step();
+    let mut batch_steps = [[0.0; 2]; BATCH_VECTOR_COUNT];
+    for (inverse_steps, scratch) in batch_steps.iter_mut().zip(batch) {
+        *inverse_steps = scratch.projection.compute_inverse_steps();
     }
-    for ((scratch, code), inverse_step) in batch.iter().zip(codes).zip(inverse_steps) {
-        scratch.projection.write_code(inverse_step, code);
+    for ((scratch, code), inverse_steps) in batch.iter().zip(codes).zip(batch_steps) {
+        scratch.projection.write_code(inverse_steps, code);
     }
 }
 
@@ -359,34 +296,5 @@ impl KernelTask for EncodeTask<'_> {
                 query.set_distance(&batch[0].projection, measure)
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use vecgraft_model::ElementType;
-
-    #[test]
-    fn store_the_matrix_by_pairs_of_elements() {
-        const DIMENSION: usize = 5;
-        let format = VectorFormat {
-            element_type: ElementType::Float32,
-            dimension: DIMENSION as u32,
-        };
-        let entry_count = 2 * LINE_COMPONENT_COUNT * DIMENSION;
-        let rows: Vec<_> = (0..entry_count).map(|index| (index % 128) as f32).collect();
-        let quantizer = Quantizer::new(Metric::L2, format, vec![0.0; DIMENSION], &rows);
-        let parameters = QuantizerParameters::from(quantizer.clone());
-        for (index, &expected) in rows.iter().enumerate() {
-            let (component, element) = (index / DIMENSION, index % DIMENSION);
-            let pair_index = component / 128 * DIMENSION.div_ceil(2) + element / 2;
-            let offset = (pair_index * 128 + component % 128) * 2 + element % 2;
-            assert_eq!(f32::from(parameters.matrix[offset]), expected, "{index}");
-        }
-        let restored = Quantizer::try_from(parameters).unwrap();
-        let [actual, expected]: [&[i8]; 2] =
-            [&restored.blocks, &quantizer.blocks].map(|blocks| bytemuck::cast_slice(blocks));
-        assert_eq!(actual, expected);
     }
 }

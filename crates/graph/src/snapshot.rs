@@ -54,9 +54,9 @@ impl Graph {
     /// Like [`Self::export_header`], it must not overlap a change of the graph.
     pub fn capture_header(&self) -> CapturedHeader {
         let view = self.view.load();
-        let code_bytes: usize = view
+        let matrix_bytes = view
             .list_code_tables()
-            .map(|codes| codes.get_code_bytes())
+            .map(|codes| codes.quantizer.get_matrix_bytes())
             .sum();
         CapturedHeader {
             header: view.header,
@@ -64,7 +64,7 @@ impl Graph {
             quantizers: [&view.codes, &view.next_codes]
                 .map(|codes| codes.as_ref().map(|codes| codes.quantizer.clone())),
             code_digests: self.get_code_digests(),
-            matrix_bytes: 2 * code_bytes * self.config.format.dimension as usize,
+            matrix_bytes,
         }
     }
 

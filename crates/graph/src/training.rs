@@ -16,14 +16,21 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use vecgraft_distance::{
-    CodeLine, CodeQuery, DistancePredictions, EncodeScratch, ExactQuery, Measure, Quantizer,
-    TrainingSample, is_outside_basis,
+    CodeLayout, CodeLine, CodeQuery, CodeShape, DistancePredictions, EncodeScratch, ExactQuery,
+    Measure, Quantizer, TrainingSample, is_outside_basis,
 };
 use vecgraft_model::NodeId;
 
 /// A smaller graph is searched by exact distance.
 const MIN_LIVE_COUNT: u32 = 1024;
 const MAX_SAMPLE_COUNT: u32 = 4096;
+/// From this many live nodes on, training takes a larger sample, within a bound on its bytes. That
+/// lowers the residuals of text embeddings by a tenth.
+const MIN_LARGE_LIVE_COUNT: u32 = 1 << 16;
+const LARGE_SAMPLE_COUNT: u32 = 1 << 14;
+const MAX_LARGE_SAMPLE_BYTES: u32 = 48 << 20;
+/// Up to this many live nodes, recomputing all codes is worth the gain of that larger sample.
+const MAX_REFINED_LIVE_COUNT: u32 = 1 << 20;
 /// The error is measured whenever the inserts amount to this fraction of the live nodes.
 const CHECK_DIVISOR: u32 = 8;
 /// The fraction of the vectors that may lie outside the basis. A search among them reads full vectors
@@ -37,6 +44,12 @@ const GROUP_COUNT: usize = 256;
 const GROUP_NEIGHBOR_COUNT: usize = 16;
 /// The code lengths to try, in cache lines.
 const LINE_COUNTS: [usize; 5] = [1, 2, 3, 4, 6];
+/// A mixed code is tried only if the uniform one misses this share of the mean squared norm. Below it,
+/// the noise of 2-bit components exceeds what further components could add.
+const MIN_MIXED_RESIDUAL_SHARE: f32 = 0.02;
+/// It is taken only if it misses at most this share. Queries have larger residuals than stored vectors,
+/// so a short mixed code can meet the targets and yet fail one query in 25.
+const MAX_MIXED_RESIDUAL_SHARE: f32 = 0.08;
 /// The shortest code whose error ratio is below this is chosen.
 const TARGET_ERROR_RATIO: f32 = 0.55;
 /// The spread of the distances counts as at most this fraction of their mean. A query is farther
@@ -54,9 +67,31 @@ const MAX_MISSED_CENTER_RATIO: f32 = 0.25;
 struct Fit {
     median_ratio: f32,
     outside_fraction: f32,
+    mean_residual_share: f32,
 }
 
 impl Fit {
+    fn new<'a>(
+        median_ratio: f32,
+        test_codes: impl Iterator<Item = &'a [CodeLine]> + Clone,
+    ) -> Self {
+        let code_count = test_codes.clone().count().max(1) as f32;
+        let outside_codes = test_codes.clone().filter(|code| is_outside_basis(code));
+        Self {
+            median_ratio,
+            outside_fraction: outside_codes.count() as f32 / code_count,
+            mean_residual_share: test_codes
+                .map(CodeQuery::compute_residual_share)
+                .sum::<f32>()
+                / code_count,
+        }
+    }
+
+    fn count_missed_targets(self) -> usize {
+        usize::from(self.get_error_ratio() > TARGET_ERROR_RATIO)
+            + usize::from(self.median_ratio > TARGET_ERROR_RATIO)
+    }
+
     /// Returns the worse of the two errors, on the scale of `median_ratio`.
     fn get_error_ratio(self) -> f32 {
         let outside_ratio = TARGET_ERROR_RATIO * self.outside_fraction / MAX_OUTSIDE_FRACTION;
@@ -86,8 +121,11 @@ impl Graph {
     /// Returns the peak memory of [`Self::run_training`]: four copies of the sample, the groups, and
     /// the matrices of the longest code.
     pub fn estimate_training_bytes(&self) -> u64 {
-        const MATRIX_ROW_COUNT: usize = 4 * 768;
-        let sample_count = self.get_counts().live_count.min(MAX_SAMPLE_COUNT) as usize;
+        const MATRIX_ROW_COUNT: usize = 4 * 1152;
+        // The graph can grow before the training begins.
+        let live_count = self.get_counts().live_count;
+        let max_count = compute_max_sample_count(&self.config, live_count.saturating_mul(2));
+        let sample_count = live_count.min(max_count) as usize;
         let row_count =
             4 * sample_count + GROUP_COUNT * (GROUP_NEIGHBOR_COUNT + 1) + MATRIX_ROW_COUNT;
         let element_count = row_count * self.config.format.dimension as usize;
@@ -125,20 +163,30 @@ impl Graph {
         if groups.len() < GROUP_COUNT {
             return None;
         }
-        let sample_count = live_count.min(MAX_SAMPLE_COUNT);
-        let mut test_nodes = sample_live_nodes(self, sample_count as usize, &mut rng);
+        let max_sample_count = compute_max_sample_count(config, live_count);
+        let sample_count = live_count.min(max_sample_count);
+        let test_count = live_count.min(MAX_SAMPLE_COUNT);
+        let mut test_nodes = sample_live_nodes(self, test_count as usize, &mut rng);
         // The code table may lack a slot that a concurrent delta adds.
         test_nodes.retain(|node| node.0 < view.header.counts.slot_count);
         let current = view.codes.as_ref().map(|codes| {
             let test_codes = test_nodes.iter().map(|node| codes.get_code(node.0));
-            let fit = Fit {
-                median_ratio: measure_error_ratio(&codes.quantizer, &groups, config),
-                outside_fraction: measure_outside_fraction(test_codes),
-            };
-            (codes.quantizer.get_line_count(), fit)
+            let median_ratio = measure_error_ratio(&codes.quantizer, &groups, config);
+            (
+                codes.quantizer.get_line_count(),
+                Fit::new(median_ratio, test_codes),
+            )
         });
         let is_sample_larger = sample_count > state.sample_count
-            && sample_count >= MAX_SAMPLE_COUNT.min(2 * state.sample_count);
+            && sample_count >= max_sample_count.min(2 * state.sample_count);
+        let is_refinement = is_sample_larger
+            && sample_count > MAX_SAMPLE_COUNT
+            && live_count <= MAX_REFINED_LIVE_COUNT;
+        let min_gain = if is_refinement {
+            1.0
+        } else {
+            SIGNIFICANT_ERROR_FACTOR
+        };
         let usable_current = current.filter(|_| !is_center_missed(view));
         if let Some((_, fit)) = usable_current
             && fit.get_error_ratio() <= SIGNIFICANT_ERROR_FACTOR * state.error_ratio
@@ -163,7 +211,7 @@ impl Graph {
         };
         let kept_fit = usable_current.filter(|&(line_count, current_fit)| {
             line_count == quantizer.get_line_count()
-                && current_fit.get_error_ratio() <= SIGNIFICANT_ERROR_FACTOR * fit.get_error_ratio()
+                && current_fit.get_error_ratio() <= min_gain * fit.get_error_ratio()
         });
         let fit = kept_fit.map_or(fit, |(_, fit)| fit);
         state.error_ratio = fit.get_error_ratio();
@@ -172,6 +220,16 @@ impl Graph {
             state.recode_cursor = 0;
             QuantizerChange::Begin(quantizer)
         })
+    }
+}
+
+fn compute_max_sample_count(config: &Config, live_count: u32) -> u32 {
+    let vector_bytes = config.format.dimension * size_of::<f32>() as u32;
+    match live_count < MIN_LARGE_LIVE_COUNT {
+        true => MAX_SAMPLE_COUNT,
+        false => {
+            (MAX_LARGE_SAMPLE_BYTES / vector_bytes).clamp(MAX_SAMPLE_COUNT, LARGE_SAMPLE_COUNT)
+        }
     }
 }
 
@@ -203,22 +261,34 @@ fn train_shortest_code(
     groups: &[Group],
     test_vectors: &[u8],
 ) -> Option<(Quantizer, Fit)> {
-    let mut best: Option<(Quantizer, Fit)> = None;
-    for line_count in LINE_COUNTS {
-        if 2 * line_count * size_of::<CodeLine>() > config.format.get_byte_count() {
-            break;
-        }
-        let quantizer = sample.train_quantizer(line_count);
+    let train_shape = |layout, line_count| {
+        let quantizer = sample.train_quantizer(CodeShape { layout, line_count });
         let test_count = test_vectors.len() / config.format.get_byte_count();
         let lines = create_lines(test_count * line_count);
         quantizer.encode_vectors(test_vectors, &mut EncodeScratch::default(), |index| {
             &lines[index * line_count..][..line_count]
         });
-        let fit = Fit {
-            median_ratio: measure_error_ratio(&quantizer, groups, config),
-            outside_fraction: measure_outside_fraction(lines.chunks(line_count)),
-        };
-        if fit.get_error_ratio() <= TARGET_ERROR_RATIO {
+        let median_ratio = measure_error_ratio(&quantizer, groups, config);
+        (quantizer, Fit::new(median_ratio, lines.chunks(line_count)))
+    };
+    let mut best: Option<(Quantizer, Fit)> = None;
+    for line_count in LINE_COUNTS {
+        if 2 * line_count * size_of::<CodeLine>() > config.format.get_byte_count() {
+            break;
+        }
+        let (mut quantizer, mut fit) = train_shape(CodeLayout::Uniform, line_count);
+        if fit.mean_residual_share > MIN_MIXED_RESIDUAL_SHARE {
+            // A mixed code takes more instructions, so it must be significantly better.
+            let (mixed_quantizer, mixed_fit) = train_shape(CodeLayout::Mixed, line_count);
+            let mixed_ratio = SIGNIFICANT_ERROR_FACTOR * mixed_fit.median_ratio;
+            if mixed_fit.mean_residual_share <= MAX_MIXED_RESIDUAL_SHARE
+                && (mixed_fit.count_missed_targets(), mixed_ratio)
+                    < (fit.count_missed_targets(), fit.median_ratio)
+            {
+                (quantizer, fit) = (mixed_quantizer, mixed_fit);
+            }
+        }
+        if fit.count_missed_targets() == 0 {
             return Some((quantizer, fit));
         }
         if (best.as_ref()).is_none_or(|(_, best_fit)| best_fit.median_ratio > TARGET_ERROR_RATIO) {
@@ -242,11 +312,6 @@ fn hold_out_nodes(test_nodes: Vec<NodeId>, sample_nodes: &[NodeId]) -> Vec<NodeI
 
 fn create_lines(line_count: usize) -> Vec<CodeLine> {
     (0..line_count).map(|_| CodeLine::default()).collect()
-}
-
-fn measure_outside_fraction<'a>(codes: impl ExactSizeIterator<Item = &'a [CodeLine]>) -> f32 {
-    let code_count = codes.len().max(1);
-    codes.filter(|code| is_outside_basis(code)).count() as f32 / code_count as f32
 }
 
 /// Returns fewer nodes if a concurrent delta deletes most.

@@ -3,7 +3,8 @@
 //! The 32-bit words of 16 codes are interleaved, so each SIMD lane accumulates the dot product of
 //! one code and no horizontal sum is needed. The estimates equal those of `estimate_distances`.
 
-use super::{CodeLine, CodeQuery, FACTOR_OFFSET};
+use super::layout::{CodeLayout, MIXED, UNIFORM};
+use super::{CodeLine, CodeQuery};
 use crate::kernels::{BLOCK_CODE_COUNT, BlockLine, KernelTask, Kernels, run_task};
 use bytemuck::Zeroable;
 use std::ops::Range;
@@ -70,13 +71,33 @@ impl<Visit: FnMut(usize, &[f32; BLOCK_CODE_COUNT])> KernelTask for BlockTask<'_,
     type Output = ();
 
     #[inline(always)]
-    fn run(mut self, kernels: impl Kernels) {
+    fn run(self, kernels: impl Kernels) {
+        match self.query.shape.layout {
+            CodeLayout::Uniform => self.estimate_blocks::<UNIFORM>(kernels),
+            CodeLayout::Mixed => self.estimate_blocks::<MIXED>(kernels),
+        }
+    }
+}
+
+impl<Visit: FnMut(usize, &[f32; BLOCK_CODE_COUNT])> BlockTask<'_, Visit> {
+    #[inline(always)]
+    fn estimate_blocks<const P: usize>(mut self, kernels: impl Kernels) {
         let (query, line_count) = (self.query, self.blocks.line_count);
         for block_index in self.block_indexes {
             let lines = &self.blocks.lines[block_index * line_count..][..line_count];
-            let dots = kernels.compute_block_dots(&query.weights, lines);
-            let factors = lines[0].0[FACTOR_OFFSET / 4].map(u32::from_le_bytes);
-            (self.visit)(block_index, &query.convert_dots(dots, factors));
+            let dots = kernels.compute_block_dots::<P>(query.weights.as_chunks().0, lines);
+            let [.., low_words, high_words] = &lines[0].0;
+            let estimates = query.convert_dots::<P>(
+                dots,
+                #[inline(always)]
+                |lane| {
+                    [
+                        u32::from_le_bytes(low_words[lane]),
+                        u32::from_le_bytes(high_words[lane]),
+                    ]
+                },
+            );
+            (self.visit)(block_index, &estimates);
         }
     }
 }

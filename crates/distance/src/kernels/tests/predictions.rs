@@ -1,7 +1,11 @@
 //! The predicted errors of estimates, against the exact distances.
 
 use super::{METRICS, compute_distance, compute_on_all_sets};
-use crate::{CodeLine, CodeQuery, DistancePredictions, EncodeScratch, Quantizer, TrainingSample};
+use crate::CodeLayout::{Mixed, Uniform};
+use crate::{
+    CodeLine, CodeQuery, CodeShape, CodeSum, DistancePredictions, EncodeScratch, Quantizer,
+    TrainingSample,
+};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
@@ -52,15 +56,20 @@ fn measure_errors(
 #[test]
 fn predict_the_quantization_noise_at_every_distance() {
     let rng = &mut SmallRng::seed_from_u64(5);
-    for (metric, (dimension, line_count)) in METRICS.into_iter().zip([(240, 2), (120, 1), (370, 3)])
-    {
+    let uniform_shapes = [(240, Uniform, 2), (120, Uniform, 1), (370, Uniform, 3)];
+    let shapes = [
+        uniform_shapes,
+        [(360, Mixed, 2), (168, Mixed, 1), (500, Mixed, 3)],
+    ]
+    .concat();
+    for (metric, (dimension, layout, line_count)) in METRICS.into_iter().cycle().zip(shapes) {
         let format = VectorFormat {
             element_type: ElementType::Float32,
             dimension,
         };
         let sample = Vec::from_iter((0..1000).flat_map(|_| generate_vector(dimension, 1.0, rng)));
         let sample = TrainingSample::new(metric, format, bytemuck::cast_slice(&sample));
-        let quantizer = sample.train_quantizer(line_count);
+        let quantizer = sample.train_quantizer(CodeShape { layout, line_count });
         for (decay, cosine) in [
             (1.0, 0.0),
             (1.0, 0.7),
@@ -77,8 +86,51 @@ fn predict_the_quantization_noise_at_every_distance() {
             let ratio = measure_errors(&quantizer, metric, query, vectors);
             assert!(
                 (0.55..1.2).contains(&ratio),
-                "{metric:?}, decay {decay}, cosine {cosine}: the errors are {ratio} deviations"
+                "{metric:?}, {layout:?}, decay {decay}, cosine {cosine}: the errors are {ratio} deviations"
             );
         }
+    }
+}
+
+#[test]
+fn estimate_the_distance_to_the_mean_of_codes() {
+    const VECTOR_COUNT: usize = 20;
+    let rng = &mut SmallRng::seed_from_u64(6);
+    for (dimension, layout) in [(240, Uniform), (350, Mixed)] {
+        let format = VectorFormat {
+            element_type: ElementType::Float32,
+            dimension,
+        };
+        let values = Vec::from_iter((0..500).flat_map(|_| generate_vector(dimension, 1.0, rng)));
+        let sample = TrainingSample::new(Metric::L2, format, bytemuck::cast_slice(&values));
+        let quantizer = sample.train_quantizer(CodeShape {
+            layout,
+            line_count: 2,
+        });
+        let vectors = values.chunks(dimension as usize).take(VECTOR_COUNT);
+        let compute_mean = |index: usize| {
+            vectors
+                .clone()
+                .map(|vector| vector[index] / VECTOR_COUNT as f32)
+                .sum()
+        };
+        let mean: Vec<f32> = (0..dimension as usize).map(compute_mean).collect();
+        let [estimate, squared_norm] = compute_on_all_sets(|| {
+            let (scratch, query) = (&mut EncodeScratch::default(), &mut CodeQuery::default());
+            let (code, mut sum, mut estimates) =
+                (vec![CodeLine::default(); 2], CodeSum::default(), Vec::new());
+            for vector in vectors.clone() {
+                quantizer.encode_vector(bytemuck::cast_slice(vector), scratch, &code);
+                sum.add_code(&code);
+            }
+            sum.write_mean(&code);
+            quantizer.prepare_query(bytemuck::cast_slice(&mean), Metric::L2, scratch, query);
+            query.estimate_distances(&[0], |_| &code, &mut estimates);
+            [estimates[0], query.compute_norm().powi(2)]
+        });
+        assert!(
+            estimate.abs() < 0.1 * squared_norm,
+            "{layout:?}: estimate {estimate}, squared_norm {squared_norm}"
+        );
     }
 }
