@@ -126,3 +126,13 @@ def test_lead_with_a_rebuilt_graph_if_no_voter_has_the_shared_one(cluster: Clust
     wait_until(lambda: replica.get_info()["holds_shared_graph"] == "1", "the new shared graph")
     wait_for_convergence([successor, replica])
     assert replica.execute(*build_search(7, 1)) == [1, b"p:7"]
+
+
+def test_elect_without_a_timeout_once_the_primary_has_ended(cluster: Cluster) -> None:
+    voters = cluster.start_voters()
+    wait_for_voters(voters)
+
+    cluster.wait_for_primary().kill()
+
+    wait_until(lambda: try_write(cluster.wait_for_primary()) == "OK", "a write")
+    assert any("electing another one at once" in voter.read_log() for voter in voters)

@@ -221,3 +221,19 @@ def test_recover_from_damaged_state_files(cluster: Cluster, shard_counts: list[i
     damage_state_file(replica)
     assert replica.spawn(replica_of=None).wait_for_exit() != 0
     assert "consensus.state is damaged" in replica.read_log()
+
+
+def test_resume_writes_after_clean_restarts_while_one_voter_is_down(cluster: Cluster) -> None:
+    primary, follower, lost = voters = cluster.start_voters()
+    wait_for_voters(voters)
+    lost.kill()
+
+    for count in (1, 2):
+        wait_until(lambda: try_write(cluster.wait_for_primary()) == "OK", "a write")
+        node = follower if cluster.wait_for_primary() is primary else primary
+        assert node.terminate() == 0
+        wait_for_voters([node.start()])
+        assert (primary.read_log() + follower.read_log()).count("resuming the session") == count
+
+    wait_until(lambda: try_write(cluster.wait_for_primary()) == "OK", "a write")
+    wait_for_convergence([primary, follower])

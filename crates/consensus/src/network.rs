@@ -13,6 +13,9 @@ pub trait Network: Send + Sync + 'static {
     /// Does no I/O: the channel connects on its first call, and again after each failure.
     fn open_channel(&self, address: &str) -> Arc<dyn Channel>;
 
+    /// Connects once. Returns true only if the host answers that no process listens at `address`.
+    fn is_connection_refused<'a>(&'a self, address: &'a str) -> BoxFuture<'a, bool>;
+
     /// Returns the address that the node at `address` advertises, if the latest attempt to connect
     /// has failed because the two differ.
     fn find_advertised_address(&self, _address: &str) -> Option<NodeAddress> {

@@ -15,10 +15,14 @@ use crate::raft_clock::scale_timeout;
 use crate::raft_network::Report;
 use crate::session::{Leadership, Session, TICK_INTERVAL, get_contact_timeout};
 use bytes::Bytes;
+use futures_util::FutureExt;
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
+use std::future::ready;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
+use tokio::sync::MutexGuard;
+use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, sleep, timeout};
 use vecgraft_model::LogIndex;
 
@@ -79,6 +83,38 @@ pub fn check_write_quorum(context: &Context) -> Result<(), ProposeError> {
     Err(ProposeError::NoQuorum)
 }
 
+/// The right to append the next record. Dropping it before `confirm_append` refuses the proposals that
+/// wait for it, because they were planned on this one's record.
+struct AppendPermit<'a> {
+    session: &'a Session,
+    guard: Option<MutexGuard<'a, ()>>,
+}
+
+impl<'a> AppendPermit<'a> {
+    /// Joins the queue in its first poll, also without a task budget.
+    async fn acquire(session: &'a Session) -> Result<Self, ProposeError> {
+        let refusal_count = session.refusal_count.load(Ordering::Relaxed);
+        let guard = Some(unconstrained(session.append_lock.lock()).await);
+        match session.refusal_count.load(Ordering::Relaxed) == refusal_count {
+            true => Ok(Self { session, guard }),
+            false if session.leadership.borrow().is_some() => Err(ProposeError::NoQuorum),
+            false => Err(ProposeError::NotLeader),
+        }
+    }
+
+    fn confirm_append(mut self) {
+        self.guard = None;
+    }
+}
+
+impl Drop for AppendPermit<'_> {
+    fn drop(&mut self) {
+        if self.guard.is_some() {
+            self.session.refusal_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+}
+
 pub async fn propose(
     context: &Context,
     leadership_id: u64,
@@ -86,6 +122,7 @@ pub async fn propose(
     origin: Origin,
 ) -> Result<LogIndex, ProposeError> {
     let session = context.get_session().ok_or(ProposeError::NotLeader)?;
+    let permit = AppendPermit::acquire(&session).await?;
     if origin == Origin::Client {
         check_write_quorum(context)?;
         while !has_available_quorum(&session) {
@@ -111,7 +148,7 @@ pub async fn propose(
     let is_pending = AtomicBool::new(true);
     let result = tokio::select! {
         biased;
-        result = commit_record(context, &session, leadership.leader_id, record, origin, &is_pending) => result,
+        result = commit_record(context, permit, leadership.leader_id, record, origin, &is_pending) => result,
         _ = leaderships.wait_for(|leadership| !is_current(leadership)) => Err(ProposeError::Unknown),
         () = wait_for_unavailable_quorum => Err(ProposeError::Unknown),
     };
@@ -136,15 +173,15 @@ pub async fn propose(
 /// `is_pending` is false while the record is certainly not appended.
 async fn commit_record(
     context: &Context,
-    session: &Session,
+    permit: AppendPermit<'_>,
     leader_id: LeaderId,
     record: Bytes,
     origin: Origin,
     is_pending: &AtomicBool,
 ) -> Result<LogIndex, ProposeError> {
-    let started_at = Instant::now();
-    let index = loop {
-        let (responder, outcome) = ProgressResponder::complete_only();
+    let (session, started_at) = (permit.session, Instant::now());
+    let outcome = loop {
+        let (responder, mut outcome) = ProgressResponder::complete_only();
         let write = session
             .raft
             .write(Record(record.clone()))
@@ -153,11 +190,13 @@ async fn commit_record(
             .responder(responder)
             .await
             .map_err(|_| ProposeError::Unknown)?;
-        match outcome.await {
-            Ok(Ok(response)) => break response.log_id.index,
+        // Raft handles its messages in order, and refuses a write while it handles it.
+        (session.raft.with_raft_state(|_| ()).await).map_err(|_| ProposeError::Unknown)?;
+        match unconstrained(&mut outcome).now_or_never() {
             // openraft returns this error only for an entry that it has not appended.
-            Ok(Err(ClientWriteError::ForwardToLeader(_))) => {}
-            Ok(Err(_)) | Err(_) => return Err(ProposeError::Unknown),
+            Some(Ok(Err(ClientWriteError::ForwardToLeader(_)))) => {}
+            Some(result) => break ready(result).left_future(),
+            None => break outcome.right_future(),
         }
         // Raft's lease is shorter than a leadership's, and also lapses when a voter is added.
         if !session.raft.is_leader() || session.get_leader_id() != leader_id {
@@ -170,6 +209,11 @@ async fn commit_record(
         sleep(RETRY_INTERVAL).await;
         is_pending.store(true, Ordering::Relaxed);
     };
+    permit.confirm_append();
+    let Ok(Ok(response)) = outcome.await else {
+        return Err(ProposeError::Unknown);
+    };
+    let index = response.log_id.index;
     let committed_at = Instant::now();
     context
         .log

@@ -28,7 +28,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Extra time for a request with entries: one slow fsync, and a link of 1 MB/s.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
 const TIMEOUT_PER_BYTE: Duration = Duration::from_micros(1);
-const MAX_IN_FLIGHT_APPEND_COUNT: usize = 8;
+/// Each record in flight takes two: openraft sends a new commit index in a request of its own.
+const MAX_IN_FLIGHT_APPEND_COUNT: usize = 16;
 
 type RpcResult<T> = Result<T, RPCError<RaftTypes>>;
 

@@ -64,6 +64,13 @@ impl Network for TcpNetwork {
         Arc::new(TcpChannel(sender))
     }
 
+    fn is_connection_refused<'a>(&'a self, address: &'a str) -> BoxFuture<'a, bool> {
+        Box::pin(async {
+            let result = self.transport.connect(address, Service::Consensus).await;
+            matches!(result, Err(TransportError::Io(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
+        })
+    }
+
     fn find_advertised_address(&self, address: &str) -> Option<NodeAddress> {
         self.advertised_addresses.lock().get(address).cloned()
     }

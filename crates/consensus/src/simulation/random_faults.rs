@@ -71,7 +71,8 @@ impl FaultInjector {
         };
         match draw_number(0..action_count) {
             0 | 1 => world.crash_node(node),
-            2 | 3 => self.restart_node(node),
+            2 => self.restart_node(node),
+            3 if draw_bool(0.5) => self.restart_node(node),
             4 => world.list_nodes().for_each(|node| self.restart_node(node)),
             5 => world.set_paused(node, true),
             6 => world.isolate_node(node),
@@ -102,7 +103,7 @@ impl FaultInjector {
                 .into_iter()
                 .for_each(|process| process.memory.lock().has_rebuilt_graph = true),
             12..=14 => self.lose_data(node),
-            15 => self.stop_gracefully(node),
+            3 | 15 => self.stop_gracefully(node).await,
             16..=18 => self.run_operator_command(leader, other),
             19 => world.heal_network(),
             20 => {
@@ -215,21 +216,24 @@ impl FaultInjector {
         self.world.start_node(node);
     }
 
-    fn stop_gracefully(&self, node: usize) {
+    /// Either other faults overlap the stop, or the node may return with the disk of an earlier one.
+    async fn stop_gracefully(&mut self, node: usize) {
         let world = self.world.clone();
-        if let Some(process) = world.get_process(node) {
-            process.memory.lock().is_terminating = true;
-        }
+        let (sender, receiver) = tokio::sync::oneshot::channel();
         spawn_in(ROOT_PROCESS, async move {
-            let process_id = world.get_process(node).map(|process| process.id);
-            world
-                .call_node(node, |consensus| consensus.shutdown().boxed())
-                .await;
-            if world.get_process(node).map(|process| process.id) == process_id {
-                world.crash_node(node);
+            world.shut_down_node(node).await;
+            if sender.send(()).is_err() {
                 world.start_node(node);
             }
         });
+        if draw_bool(0.5) && timeout(Duration::from_secs(1), receiver).await.is_ok() {
+            let image = self.world.copy_disk(node);
+            if draw_bool(0.5) {
+                self.lose_data(node);
+            }
+            self.old_images[node].push(image);
+            self.world.start_node(node);
+        }
     }
 
     fn lose_data(&mut self, node: usize) {
@@ -419,6 +423,7 @@ async fn run_random_faults(defect: Option<Defect>) -> String {
         },
         retained_entry_count: [0, 20, 100_000][draw_number(0..3)],
         max_write_interval_ms: [30, 100, 500][draw_number(0..3)],
+        max_in_flight_count: [1, 8][draw_number(0..2)],
         has_slow_io: draw_bool(0.5),
         requires_durable: false,
         // A forced node has no other node to fetch from, so its damaged data would be lost data.

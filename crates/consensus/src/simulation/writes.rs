@@ -2,20 +2,34 @@
 
 use super::follower::confirm_commit_index;
 use super::host::{Event, Process};
-use super::scheduler::{create_id, draw_bool, draw_duration, get_elapsed};
+use super::scheduler::{create_id, draw_bool, draw_duration, draw_number, get_elapsed};
 use super::store::create_leadership_record;
+use super::world::Defect;
 use crate::Origin;
 use crate::storage::EntryLog;
 use crate::{ProposeError, Role};
 use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use std::iter::repeat_with;
 use std::sync::Arc;
 use tokio::time::sleep;
 use vecgraft_model::LogIndex;
 
+fn create_record() -> Bytes {
+    create_id().to_string().into()
+}
+
 impl Process {
     /// Proposes one write as a client would, and checks the outcome.
     pub async fn write_record(&self, leadership_id: u64) -> Result<LogIndex, ProposeError> {
-        let record = Bytes::from(create_id().to_string());
+        self.propose_record(leadership_id, create_record()).await
+    }
+
+    async fn propose_record(
+        &self,
+        leadership_id: u64,
+        record: Bytes,
+    ) -> Result<LogIndex, ProposeError> {
         let proposed_at = get_elapsed();
         let is_recoverable =
             self.disk.image.lock().checkpoint.is_some() || self.disk.get_bounds().first_index == 1;
@@ -41,6 +55,34 @@ impl Process {
             .lock()
             .push((get_elapsed(), result.clone()));
         result
+    }
+
+    /// Proposes up to `max_in_flight_count` records without waiting for their commits, and checks their
+    /// order. Returns the index of the last acknowledged one.
+    async fn write_records(&self, leadership_id: u64) -> Option<LogIndex> {
+        let record_count = draw_number(1..self.world.settings.max_in_flight_count + 1);
+        let records: Vec<_> = repeat_with(create_record).take(record_count).collect();
+        let plan_record = |record| async {
+            if draw_bool(0.5) {
+                sleep(draw_duration(0..3)).await;
+            }
+            record
+        };
+        let proposals = stream::iter(records.clone())
+            .then(plan_record)
+            .map(|record| self.propose_record(leadership_id, record));
+        let results: Vec<_> = proposals.buffered(record_count).collect().await;
+        if self.has_defect(Defect::RefuseRecordsInFlight) {
+            let success_count = results.iter().take_while(|result| result.is_ok()).count();
+            for record in records.into_iter().skip(success_count + 1) {
+                self.disk.checker.lock().check_refusal(record);
+            }
+        }
+        assert!(
+            results.iter().flatten().is_sorted(),
+            "safety: a record has overtaken an earlier one: {results:?}"
+        );
+        results.into_iter().flatten().last()
     }
 
     /// Checks that a write that changes nothing is acknowledged only on the latest state.
@@ -115,7 +157,7 @@ impl Process {
                 self.write_nothing(leadership_id, last_written_index).await;
             } else {
                 last_written_index = self
-                    .write_record(leadership_id)
+                    .write_records(leadership_id)
                     .await
                     .unwrap_or(last_written_index);
             }
