@@ -2,7 +2,7 @@
 
 import json
 
-from harness import Cluster, Node, wait_until
+from harness import Cluster, Node, kill_nodes, wait_until
 from harness.catalog import count_syncs, load_catalog
 
 REPLICA_COUNT = 18
@@ -39,8 +39,7 @@ def test_sync_each_replica_once_when_the_origin_and_two_replicas_die(cluster: Cl
     for replica in replicas:
         wait_until(lambda node=replica: count_syncs(node), "the start of a sync")  # type: ignore[misc]
     origin = next(voter for voter in voters if "sending a snapshot" in voter.read_log())
-    for node in [origin, replicas.pop(0), replicas.pop()]:
-        node.kill()
+    kill_nodes([origin, replicas.pop(0), replicas.pop()])
     for proxy in proxies.values():
         proxy.bytes_per_second = None
     primary = cluster.wait_for_primary([voter for voter in voters if voter != origin])

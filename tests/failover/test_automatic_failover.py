@@ -3,7 +3,7 @@
 import pytest
 from failover_load import FailoverLoad, try_write, wait_for_voters
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 from harness.products import build_search, load_churned_products, load_products
 
 
@@ -55,8 +55,7 @@ def test_survive_the_loss_of_two_of_five_voters(cluster: Cluster) -> None:
     voters = cluster.start_voters([1, 2, 3, 4, 5])
     with FailoverLoad(voters[0], voters) as load:
         load.wait_for_writes()
-        for voter in voters[:2]:
-            voter.kill()
+        kill_nodes(voters[:2])
         load.wait_for_writes()
         for voter in voters[:2]:
             voter.start()

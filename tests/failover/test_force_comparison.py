@@ -7,7 +7,7 @@ import pytest
 import redis
 from failover_load import force_failover, replace_disk
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 from harness.catalog import load_catalog
 
 
@@ -63,13 +63,11 @@ def test_keep_the_writes_of_a_sibling_history_on_its_replica(
     cluster: Cluster, primary: Node
 ) -> None:
     first, second = start_known_replicas(cluster, primary)
-    for node in (second, primary):
-        node.kill()
+    kill_nodes((second, primary))
     force_failover(first)
     cluster.wait_for_primary([first]).execute("HSET", "key", "field", "first")
     replica = cluster.start_replica(first, second).wait_for_all_vectors()
-    for node in (replica, first):
-        node.kill()
+    kill_nodes((replica, first))
     force_failover(second.start().wait_until_loaded())
 
     replica.start()

@@ -10,7 +10,7 @@ import pytest
 import redis
 from failover_load import change_voters, replace_disk, wait_for_voters
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 from harness.checksum import compute_crc32c
 
 
@@ -33,8 +33,7 @@ def test_replace_a_longer_log_that_is_at_the_same_position(cluster: Cluster) -> 
     # Each rejoin adds log entries that take no position.
     for _ in range(4):
         follower.restart().wait_until_serving()
-    for voter in voters:
-        voter.kill()
+    kill_nodes(voters)
     force_failover(cluster, replica)
     replica.execute("HSET", "key", "field", "new")
 
@@ -76,8 +75,7 @@ def test_keep_abandoned_writes_aside(
 def test_keep_writes_aside_that_old_voters_acknowledge_after_a_force(cluster: Cluster) -> None:
     voters = cluster.start_voters()
     replica = stop_replica_with_checkpoint(cluster, voters[0])
-    for voter in voters:
-        voter.kill()
+    kill_nodes(voters)
     force_failover(cluster, replica)
     replica.pause()
     for voter in voters:
@@ -142,8 +140,7 @@ def replace_primary_with_voters(
         "VOTER", "ADD", "127.0.0.1", second.wait_until_serving().port
     )
     wait_for_voters(voters)
-    for node in (primary, second, first):
-        node.kill()
+    kill_nodes((primary, second, first))
     return first, second
 
 

@@ -9,7 +9,7 @@ import pytest
 import redis
 from failover_load import force_failover, try_write, wait_for_voters
 
-from harness import Cluster, Node, require_program, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, require_program, wait_for_convergence, wait_until
 from harness.router import start_router
 
 CLOCK_ERROR_S = 3600
@@ -56,8 +56,7 @@ def test_order_histories_across_a_correction_of_the_clock(
     cluster: Cluster, primary: Node, error_s: int
 ) -> None:
     first, second = (start_replica_with_clock(cluster, primary, s) for s in (0, error_s))
-    for node in cluster.nodes:
-        node.kill()
+    kill_nodes(cluster.nodes)
     second.environment["CLOCK_OFFSET_S"] = "0"
     first_position = write_in_forced_history(cluster, first.start(), "earlier")
     first.kill()
@@ -92,8 +91,7 @@ def test_stop_both_of_two_histories_that_know_nothing_of_each_other(
     cluster: Cluster, primary: Node, link: str
 ) -> None:
     earlier, later = (start_replica_with_clock(cluster, primary, 0) for _ in range(2))
-    for node in cluster.nodes:
-        node.kill()
+    kill_nodes(cluster.nodes)
     if link != "old_primary":
         node, seed = (earlier, later) if link == "seed_of_earlier" else (later, earlier)
         node.flags["replica_of"] = seed.address

@@ -8,7 +8,7 @@ import pytest
 import redis
 from failover_load import force_failover, replace_disk, try_write, wait_for_voters
 
-from harness import Cluster, Node, get_binary_path, wait_for_convergence, wait_until
+from harness import Cluster, Node, get_binary_path, kill_nodes, wait_for_convergence, wait_until
 
 REFUSAL = "already belongs to a cluster"
 
@@ -44,8 +44,7 @@ def test_adopt_a_name_once_and_then_refuse_any_other(cluster: Cluster) -> None:
     voters[0].execute("HSET", "key", "field", 1)
     replica = cluster.start_replica(*voters).wait_for_all_vectors()
     cluster_id = replica.get_info()["cluster_id"]
-    for node in cluster.nodes:
-        node.kill()
+    kill_nodes(cluster.nodes)
 
     for node in cluster.nodes:
         node.start(cluster_name="shop")
@@ -129,8 +128,7 @@ def test_name_the_voter_that_prevents_init(cluster: Cluster) -> None:
 def test_refuse_init_on_emptied_voters_while_one_voter_has_the_data(cluster: Cluster) -> None:
     survivor, *emptied = voters = cluster.start_voters(cluster_name="shop")
     survivor.execute("HSET", "key", "field", 1)
-    for voter in voters:
-        voter.kill()
+    kill_nodes(voters)
     for voter in emptied:
         replace_disk(voter, None)
     for voter in voters:

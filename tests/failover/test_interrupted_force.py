@@ -7,7 +7,7 @@ import pytest
 import redis
 from failover_load import force_failover, wait_for_voters
 
-from harness import Cluster, Node, require_program, wait_for_convergence
+from harness import Cluster, Node, kill_nodes, require_program, wait_for_convergence
 
 
 def crash_during_force(cluster: Cluster, node: Node, fsync_count: int) -> None:
@@ -35,8 +35,7 @@ def test_undo_the_force_at_the_next_start(cluster: Cluster, role: str, fsync_cou
     voters = cluster.start_voters()
     node = voters[1] if role == "voter" else cluster.start_replica(*voters).wait_for_all_vectors()
     node.execute("SAVE")
-    for running_node in cluster.nodes:
-        running_node.kill()
+    kill_nodes(cluster.nodes)
     crash_during_force(cluster, node, fsync_count)
 
     wait_for_voters([voter.start() for voter in voters])

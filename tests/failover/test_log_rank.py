@@ -7,7 +7,7 @@ import pytest
 import redis
 from failover_load import force_failover, try_write, wait_for_voters
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 
 
 def read_log_rank(node: Node) -> str:
@@ -43,14 +43,12 @@ def test_select_the_survivor_with_every_acknowledged_write(
     stale = voters[1] if stale_role == "voter" else replica
     current = voters[2] if current_role == "voter" else replica
     # The last write then needs the acknowledgement of voters[2].
-    for node in {voters[1], stale}:
-        node.kill()
+    kill_nodes({voters[1], stale})
     write_key([voters[0], voters[2]], "last")
     if current is replica:
         wait_for_convergence([voters[0], voters[2], replica])
         replica.execute("SAVE")
-    for node in (voters[2], voters[0], replica):
-        node.kill()
+    kill_nodes((voters[2], voters[0], replica))
 
     # Of equal ranks, `max` returns the first.
     selected = max((stale.start(), current.start()), key=read_log_rank)

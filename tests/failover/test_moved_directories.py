@@ -6,7 +6,7 @@ import pytest
 import redis
 from failover_load import change_voters, force_failover, try_write, wait_for_voters
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 
 MOVED_DETAIL = "was written at the address"
 LARGE_WRITE_COUNT = 60
@@ -130,8 +130,7 @@ def test_resume_without_a_force_at_the_former_addresses(cluster: Cluster, voter_
     voters = cluster.start_voters([4] * voter_count, cluster_name="shop")
     write_key(cluster, "key")
     addresses = str(voters[0].flags["voters"])
-    for voter in voters:
-        voter.kill()
+    kill_nodes(voters)
     for voter in voters:
         aliases = addresses.replace("127.0.0.1", "localhost")
         check_wait(voter.start(advertise=f"localhost:{voter.port}", voters=aliases))
@@ -168,8 +167,7 @@ def test_resume_by_a_force_after_most_voters_have_moved(
     voters[2].kill()
     write_key(cluster, "latest")
     wait_for_convergence(voters[:2])
-    for voter in voters:
-        voter.kill()
+    kill_nodes(voters)
     clones = [clone_node(cluster, voter) for voter in voters[:moved_count]]
     if takes_listed_addresses:
         for voter, clone in zip(voters, [*clones[1:], clones[0]], strict=False):
@@ -196,8 +194,7 @@ def test_rejoin_after_a_restart_while_catching_up_with_moved_voters(cluster: Clu
     for number in range(LARGE_WRITE_COUNT):
         cluster.wait_for_primary(current).execute("HSET", "key", "f", bytes([number]) * VALUE_BYTES)
     wait_for_convergence(current)
-    for voter in voters:
-        voter.kill()
+    kill_nodes(voters)
     proxies = [cluster.create_proxy(voter) for voter in voters]
     proxies[0].pause_byte_count = LARGE_WRITE_COUNT * VALUE_BYTES * 2 // 3
     for voter, proxy in zip(voters[::2], proxies[::2], strict=True):

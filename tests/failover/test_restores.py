@@ -6,7 +6,7 @@ import pytest
 import redis
 from failover_load import force_failover, replace_disk, try_write, wait_for_voters
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 
 
 def replace_disk_with_backup(node: Node, has_state: bool = True) -> None:
@@ -147,8 +147,7 @@ def test_keep_restored_voters_out_of_the_original_that_lists_their_addresses(
 
     added.start(**flags)
     wait_for_voters(cluster.initialize_voters(restored))
-    for node in restored:
-        node.kill()
+    kill_nodes(restored)
     wait_for_voters([node.start() for node in restored])
 
     assert [node.execute("KEYS", "*") for node in restored] == [[b"earlier"]] * len(restored)

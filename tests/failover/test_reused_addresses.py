@@ -9,7 +9,7 @@ import socket
 import pytest
 from failover_load import change_voters, force_failover, replace_disk, try_write, wait_for_voters
 
-from harness import Cluster, Node, Proxy, wait_for_convergence, wait_until
+from harness import Cluster, Node, Proxy, kill_nodes, wait_for_convergence, wait_until
 
 PAUSE_BYTES = 2 << 20
 PREAMBLE_SERVICE_OFFSET = 4
@@ -123,8 +123,7 @@ def test_remember_a_force_without_a_checkpoint(cluster: Cluster, primary: Node) 
     seed = cluster.start_replica(forced).wait_until_serving()
     replica = cluster.start_replica(primary, seed)
     stop_without_checkpoint(replica, forced)
-    for node in (forced, seed):
-        node.kill()
+    kill_nodes((forced, seed))
     cluster.wait_for_primary([primary.start()])
 
     assert_refusal(replica.start(), "abandoned its history")
@@ -144,8 +143,7 @@ def test_advertise_no_other_cluster_on_an_emptied_voter(cluster: Cluster) -> Non
     reused.start(
         cluster_name="foreign", voters=None, replica_of=foreign.address
     ).wait_until_serving()
-    for node in voters:
-        node.kill()
+    kill_nodes(voters)
     replace_disk(emptied, None)
     survivor.start()
 
@@ -231,8 +229,7 @@ def test_keep_a_replica_with_an_unfinished_sync_from_a_reused_seed(
     wait_until(lambda: proxy.forwarded_byte_count >= PAUSE_BYTES, "the transfer")
     if has_served:
         replica.wait_until_serving()
-    for node in (replica, primary):
-        node.kill()
+    kill_nodes((replica, primary))
     shutil.rmtree(replica.data_directory / "checkpoint", ignore_errors=True)
     cluster.initialize_voters([foreign.start()])
 

@@ -5,7 +5,7 @@ import shutil
 import pytest
 from failover_load import change_voters, force_failover, replace_disk, try_write, wait_for_voters
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 from harness.released_state import write_released_state
 
 
@@ -17,11 +17,9 @@ def test_form_no_group_of_first_voters_that_have_exchanged_their_disks(cluster: 
     wait_until(lambda: try_write(cluster.wait_for_primary()) == "OK", "a write after the changes")
     wait_for_convergence(cluster.nodes)
     wait_for_voters(cluster.nodes)
-    for node in founders:
-        node.kill()
+    kill_nodes(founders)
     wait_until(lambda: try_write(cluster.wait_for_primary(added), "durable") == "OK", "a write")
-    for node in added:
-        node.kill()
+    kill_nodes(added)
 
     directories = [node.data_directory for node in reversed(founders)]
     for node, directory in zip(founders, directories, strict=True):
@@ -40,8 +38,7 @@ def test_stay_the_primary_with_flags_that_were_updated_before_the_force(cluster:
     change_voters(cluster, cluster.nodes, "REMOVE", removed)
     wait_until(lambda: removed.get_info()["voter_state"] == "none", "the demotion")
     wait_for_convergence(cluster.nodes)
-    for node in others:
-        node.kill()
+    kill_nodes(others)
     force_failover(removed)
     cluster.wait_for_primary([removed]).execute("HSET", "forced", "field", 1)
 
@@ -108,8 +105,7 @@ def test_keep_an_emptied_voter_from_another_primary_at_a_removed_address(
     emptied = next(node for node in voters if node is not primary)
     replace_disk(emptied, None)
     stopped = [primary] if is_peer_running else [node for node in voters if node is not emptied]
-    for node in stopped:
-        node.kill()
+    kill_nodes(stopped)
 
     emptied.start()
 
@@ -144,8 +140,7 @@ def test_find_the_voters_through_a_seed_while_another_removed_voter_answers(
     wait_for_voters([last, successor])
     change_voters(cluster, [last, successor], "REMOVE", last)
     cluster.wait_for_primary([successor])
-    for node in (last, successor):
-        node.kill()
+    kill_nodes((last, successor))
     for node, image in zip(removed, removed_images, strict=True):
         replace_disk(node, image)
     for node in removed:

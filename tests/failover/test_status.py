@@ -8,7 +8,7 @@ import pytest
 import redis
 from failover_load import wait_for_voters
 
-from harness import Cluster, Node, allocate_port, get_binary_path, wait_until
+from harness import Cluster, Node, allocate_port, get_binary_path, kill_nodes, wait_until
 from harness.http_client import fetch_path
 from harness.raw_client import RawClient
 
@@ -73,8 +73,7 @@ def test_tell_lost_from_running_nodes_without_a_quorum(
     replica = cluster.start_replica(voters[1], ready_max_lag_ms=1000).wait_until_serving()
     survivor = voters.pop(survivor_index)
     wait_until(lambda: replica.address in read_rows(survivor), "the replica in the list")
-    for voter in voters:
-        voter.kill()
+    kill_nodes(voters)
     # A demoted node closes the connections on which it has last reported itself as the primary.
     wait_until(lambda: not survivor.is_primary(), "a survivor without a quorum")
     states = dict.fromkeys(voters, "unreachable") | {survivor: "serving", replica: "serving"}

@@ -6,7 +6,7 @@ import pytest
 import redis
 from failover_load import wait_for_voters
 
-from harness import Cluster, Node, wait_until
+from harness import Cluster, Node, kill_nodes, wait_until
 from harness.catalog import load_catalog
 
 
@@ -31,8 +31,7 @@ def test_remove_lost_voters_only_together(cluster: Cluster) -> None:
     voters = cluster.start_voters([1] * 5)
     wait_for_voters(voters)
     lost_voters = voters[3:]
-    for node in lost_voters:
-        node.kill()
+    kill_nodes(lost_voters)
     primary = cluster.wait_for_primary(voters[:3])
 
     with pytest.raises(redis.ResponseError, match=f"caught up; wait for .*{voters[4].address}"):

@@ -6,7 +6,7 @@ import time
 import pytest
 from failover_load import FailoverLoad, copy_disk, replace_disk, try_write, wait_for_voters
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 from harness.products import load_products
 
 # Several election timeouts.
@@ -46,8 +46,7 @@ def test_recover_after_all_voters_are_killed(cluster: Cluster, disk: str) -> Non
         for voter in voters:
             voter.execute("SAVE")
         load.wait_for_writes()
-        for node in cluster.nodes:
-            node.kill()
+        kill_nodes(cluster.nodes)
         if disk != "own":
             replace_disk(voters[0], image)
         for node in cluster.nodes:
@@ -64,8 +63,7 @@ def test_recover_when_the_voter_with_the_latest_log_has_a_damaged_checkpoint(
     primary, *followers = voters
     load_products(primary)
     primary.execute("SAVE")
-    for follower in followers:
-        follower.kill()
+    kill_nodes(followers)
     # The entry of this write makes the primary's log the latest.
     assert try_write(primary) != "OK"
     primary.kill()
@@ -80,8 +78,7 @@ def test_recover_when_the_voter_with_the_latest_log_has_a_damaged_checkpoint(
 def test_wait_for_the_third_voter_after_all_were_killed(cluster: Cluster) -> None:
     primary, *followers = cluster.start_voters()
     load_products(primary)
-    for voter in cluster.nodes:
-        voter.kill()
+    kill_nodes(cluster.nodes)
     for follower in followers:
         follower.start()
     expect_no_service(followers, followers)

@@ -1,7 +1,7 @@
 """Runs real vecgraft processes for black-box tests."""
 
 from harness.cluster import Cluster, wait_for_convergence
-from harness.node import Node, get_binary_path
+from harness.node import Node, get_binary_path, kill_nodes
 from harness.ports import allocate_port
 from harness.proxy import Proxy
 from harness.support import encode_vector, require_program, skip_test, wait_until
@@ -13,6 +13,7 @@ __all__ = [
     "allocate_port",
     "encode_vector",
     "get_binary_path",
+    "kill_nodes",
     "require_program",
     "skip_test",
     "wait_for_convergence",

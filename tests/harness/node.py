@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
@@ -187,3 +188,12 @@ class Node:
     def _check_running(self) -> bool:
         assert self.is_running(), f"{self.address} exited:\n{self.read_log()[-2000:]}"
         return True
+
+
+def kill_nodes(nodes: Collection[Node]) -> None:
+    """Kills `nodes` at one instant: none of them sees another's exit and starts an election."""
+    for node in nodes:
+        if node.is_running():
+            node.pause()
+    for node in nodes:
+        node.kill()

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 
 
 @pytest.mark.xfail(
@@ -49,8 +49,7 @@ def test_wait_with_an_old_disk_for_voters_at_reused_addresses(
     for node in others:
         primary.execute("VOTER", "ADD", "127.0.0.1", node.port)
     primary.execute("HSET", "acknowledged", "field", 1)
-    for node in cluster.nodes:
-        node.kill()
+    kill_nodes(cluster.nodes)
     shutil.rmtree(primary.data_directory)
     (tmp_path / "image").rename(primary.data_directory)
 

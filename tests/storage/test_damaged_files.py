@@ -8,7 +8,7 @@ import pytest
 import redis
 from stored_keys import StoredKeys, find_file, overwrite_bytes, pad_log
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 
 # The pattern of each irreplaceable file, and an offset at which it holds data.
 DATA_FILES = {
@@ -63,8 +63,7 @@ def test_fetch_the_links_on_an_elected_voter_with_a_damaged_graph(
     # The entry of this write makes the primary's log the latest, so it wins the next election.
     with pytest.raises(redis.ResponseError):
         primary.execute("HSET", "unacknowledged", "field", "value")
-    for voter in voters:
-        voter.kill()
+    kill_nodes(voters)
     overwrite_bytes(find_file(primary, "checkpoint/*.links"), 1000)
 
     for voter in voters:

@@ -8,7 +8,7 @@ import pytest
 import redis
 from stored_keys import DIMENSION, StoredKeys, find_file, overwrite_bytes
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 from harness.search import Answer, execute_commands, search_knn
 
 
@@ -79,8 +79,7 @@ def test_fail_over_and_restart_disk_voters(cluster: Cluster) -> None:
                 voter.wait_until_serving(position)
             keys.wait_for_writes(batch_count=20)
             killed_voters = sorted(voters, key=lambda voter: voter is not primary)[:killed_count]
-            for voter in killed_voters:
-                voter.kill()
+            kill_nodes(killed_voters)
         if killed_count == 1:
             keys.write_batches(cluster.wait_for_primary(), 5)
         for voter in killed_voters:

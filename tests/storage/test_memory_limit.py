@@ -8,7 +8,7 @@ import pytest
 import redis
 from vector_load import create_index, delete_keys, write_vectors
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 
 MIB = 1 << 20
 
@@ -132,8 +132,7 @@ def test_keep_equal_voters_after_one_write_far_beyond_their_limit(cluster: Clust
     voters[0].execute("HSET", "large", "field", value)
     for restarts in (False, True):
         if restarts:
-            for voter in voters:
-                voter.kill()
+            kill_nodes(voters)
             for voter in voters:
                 voter.start()
         primary = cluster.wait_for_primary()

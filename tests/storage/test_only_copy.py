@@ -10,7 +10,7 @@ import redis
 from stored_keys import StoredKeys, find_file, overwrite_bytes
 from volatile_disk import VolatileDisk
 
-from harness import Cluster, Node, wait_until
+from harness import Cluster, Node, kill_nodes, wait_until
 
 
 def wait_for_detail(node: Node, text: str) -> None:
@@ -308,8 +308,7 @@ def test_commit_no_entry_in_a_force_that_damage_prevents(cluster: Cluster, patte
         voter.pause()
     with pytest.raises(redis.ResponseError):
         damaged.execute("HSET", "uncommitted", "field", "value")
-    for voter in voters:
-        voter.kill()
+    kill_nodes(voters)
     # An empty voter lets the others resume without the uncommitted entry.
     image = damaged.data_directory.rename(cluster.directory / "image")
     for voter in voters:

@@ -10,7 +10,7 @@ from failing_read import preload_failing_reads
 from stored_directory import DIRECTORIES_PATH
 from stored_keys import StoredKeys, find_file
 
-from harness import Cluster, Node, wait_until
+from harness import Cluster, Node, kill_nodes, wait_until
 
 MANIFEST_PATTERN = "checkpoint/manifest"
 START_PATTERNS = ["log/*.segment", "log/status", "consensus.state"]
@@ -77,8 +77,7 @@ def test_start_all_voters_while_one_has_an_unreadable_manifest(
     keys = StoredKeys(voters[0], key_count=200)
     save_checkpoints(voters, keys)
     write_batch(cluster, voters, keys)
-    for voter in voters:
-        voter.kill()
+    kill_nodes(voters)
     preload_failing_reads(cluster, voters[:1]).hardlink_to(find_file(voters[0], MANIFEST_PATTERN))
     for voter in voters:
         voter.spawn()
