@@ -65,6 +65,20 @@ All have one cause: an address, a flag or a timely answer stood for an identity.
 - Seed 614 of the first 900 failed: a second cluster with the *same* name made read replicas of voters that
   had not received `INIT` yet. That is the cost above, so this fault now ends once a node is empty.
 
+## What `INIT` accepted at first
+
+An independent tester (a model) found three cases. None deleted data.
+
+| Case | Effect | Fix |
+|---|---|---|
+| A copy of `abandoned/` under the original name | Two clusters with one name | It gets a backup's state before it gets its name |
+| A backup without `checkpoint/` | `OK`, and a cluster that never serves | The coordinator must have loaded its backup. Other voters can fetch from it. |
+| An emptied lone primary beside its replica | An empty cluster answers at the old address | `INIT` also probes each node that has polled this one, from 250 ms after the start, as a force does |
+
+`FAILOVER FORCE` on a backup replied differently between runs. By reading, the reply depends on whether the backup has loaded,
+whether a node of the original has made contact, and without a name on whether the node has initialized itself. Each path
+refuses without a change or starts a new cluster id on the whole backup.
+
 ## Planted defects
 
 Each is planted at a seam of the simulation, and a scripted scenario must fail with a safety violation.
