@@ -9,6 +9,7 @@ prefix=vecgraft-$$ voters=10.0.0.1:6379,10.0.0.2:6379,10.0.0.3:6379
 
 remove_resources() {
     jobs -p | xargs -r kill -KILL
+    wait 2>/dev/null
     for name in bridge 1 2 3; do ip netns delete "$prefix-$name"; done
     rm -rf "$output_directory"/data[123]
 }

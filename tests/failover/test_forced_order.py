@@ -113,8 +113,7 @@ def test_keep_the_selected_history_whatever_the_clocks(
     for node in (fast, other):
         primary.execute("VOTER", "ADD", "127.0.0.1", node.port)
     wait_for_voters(cluster.nodes)
-    primary.kill()
-    other.kill()
+    kill_nodes([primary, other])
     write_in_forced_history(cluster, fast, "earlier")
     fast.kill()
     write_in_forced_history(cluster, other.start(), "later")

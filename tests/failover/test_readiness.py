@@ -5,7 +5,7 @@ import time
 import pytest
 import redis
 
-from harness import Cluster, Node, allocate_port, wait_until
+from harness import Cluster, Node, allocate_port, kill_nodes, wait_until
 from harness.http_client import fetch_path
 from harness.products import build_search, load_products
 from harness.raw_client import RawClient
@@ -41,7 +41,9 @@ def test_stay_ready_after_losing_the_quorum_during_writes(cluster, fault, lost_c
         client.send_bytes(b"HINCRBY counter value 1\n" * 50_000)
         replicas[0].wait_until_serving(position + 1)
         for voter in voters[:lost_count]:
-            getattr(voter, fault)()
+            voter.pause()
+        if fault == "kill":
+            kill_nodes(voters[:lost_count])
     wait_until(lambda: all(map(is_ready_beyond_the_lag_limit, replicas)), "ready replicas")
     wait_until(lambda: fetch_path(strict, "/ready")[0] == 503, "the explicit lag limit")
     observers, expected = [*replicas, *voters[lost_count:]], {node.port for node in replicas}

@@ -93,6 +93,8 @@ fn keep_the_order_of_records_across_a_lapse_of_the_lease() {
         };
         let (indexes, ()) = tokio::join!(biased; writes, resume_followers);
         assert!(indexes.unwrap().is_sorted());
+        // Its model of the pipeline has not planned these records, so a successor continues.
+        world.crash_node(leader);
         world.faults.lock().is_writing = true;
     });
 }
