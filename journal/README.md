@@ -10,7 +10,10 @@ product as it is.
 - [One log and one applier on every node](one-log-one-applier.md)
 - [The lifecycle as one state machine](lifecycle-state-machine.md)
 - [Which Raft, and how much of it](raft-library.md)
-- [A restarted voter takes a new Raft id, always](voter-recovery.md)
+- [No disk restores the Raft id of a restarted voter](voter-recovery.md)
+- [After a clean stop, the leader keeps the voter's Raft id](session-resumption.md)
+- [A refused connection starts an election at once](failure-detection.md)
+- [Several proposals in flight keep their order](ordered-proposals.md)
 - [Where "caught up" is enforced](caught-up-voters.md)
 - [Telling histories apart](lineage.md)
 - [The stream tree, and measuring lag](stream-tree-and-lag.md)
