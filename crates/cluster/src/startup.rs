@@ -110,7 +110,8 @@ impl Node {
         let (proposal_sender, proposals) = tokio::sync::mpsc::unbounded_channel();
         let (pipeline_context, replier_context) = (context.clone(), context.clone());
         roles::REPLIER.spawn(move || write::run_replier(&replier_context, proposals))?;
-        roles::PIPELINE.spawn(move || write::run_pipeline(&pipeline_context, &proposal_sender))?;
+        (roles::PIPELINE.create_pool()?)
+            .spawn(move || write::run_pipeline(&pipeline_context, &proposal_sender));
         spawn_threads(&context, roles::LOOKAHEAD, write::run_lookahead)?;
         spawn_threads(
             &context,

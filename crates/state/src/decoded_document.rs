@@ -107,12 +107,14 @@ impl<'a> DecodedDocument<'a> {
                 references: references.collect(),
             },
         };
+        let mut fields = SmallVec::with_capacity(document.get_fields().count());
+        fields.extend(document.get_fields().map(decode_field));
         Self {
             key: document.get_key(),
             catalog_version: document.get_catalog_version(),
             expiry_unix_ms: document.get_expiry_unix_ms(),
             exclusions: document.get_exclusions().collect(),
-            fields: document.get_fields().map(decode_field).collect(),
+            fields,
             field_index: None,
         }
     }

@@ -289,7 +289,7 @@ fn check_graph_deltas(
 
 impl Store {
     /// Takes the publish lock for reading. An `apply` that waits for this guard blocks no search. The
-    /// holder uses the global rayon pool, so a concurrent `apply` must run in another one.
+    /// holder waits for rayon tasks, so a concurrent `apply` must run in another pool.
     pub fn lock_for_planning(&self) -> parking_lot::RwLockUpgradableReadGuard<'_, State> {
         self.state.upgradable_read()
     }

@@ -6,8 +6,9 @@ use crate::ThreadRole as Role;
 
 /// Raft. Two threads, so that one slow task does not delay a heartbeat.
 pub const CONSENSUS: Role = Role("consensus", Commit, Fixed(2));
-/// Plans and proposes batches of writes.
-pub const PIPELINE: Role = Role("pipeline", Commit, Fixed(1));
+/// One plans and proposes batches of writes, and the others help with a large one. As a member of
+/// their pool, it need not wait for one to wake, or to get a core from a search.
+pub const PIPELINE: Role = Role("pipeline", Commit, PerWorkers(1));
 /// Waits for each batch to be committed and applied, and answers its writes.
 pub const REPLIER: Role = Role("replier", Commit, Fixed(1));
 /// Writes and fsyncs the log.
@@ -21,7 +22,7 @@ pub const HOLDER: Role = Role("holder", Commit, PerCore(|n| n.div_ceil(2).min(8)
 
 /// The stream and the topology. Two threads, so that one can block in the log.
 pub const REPLICATION: Role = Role("replication", Normal, Fixed(2));
-/// The global rayon pool, for the parallel steps of a plan.
+/// The global rayon pool, for the parallel work of threads without a pool of their own.
 pub const WORKER: Role = Role("worker", Normal, PerWorkers(1));
 /// Neighbor searches for the next batch.
 pub const LOOKAHEAD: Role = Role("lookahead", Normal, PerWorkers(1));

@@ -89,7 +89,9 @@ fn set_references(
         {
             references.push(insert_value(table_id));
         }
-        field.references = references;
+        if references != field.references {
+            field.references = references;
+        }
     }
 }
 
