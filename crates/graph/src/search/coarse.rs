@@ -10,18 +10,15 @@
 //! behind the constants.
 
 use super::beam::Candidate;
+use super::frontier::{Frontier, list_set_bits};
 use super::link_probe::{LinkLists, LinkProbe};
 use super::task::{MergeBuffers, Results, SearchTask};
+use super::traversal::VisitedNodes;
 use super::{Neighbor, REQUIRED_SLACK_FRACTION};
-use crate::config::MAX_ROW_WIDTH;
 use crate::norm_bands::find_band_index;
-use hashbrown::HashSet;
-use smallvec::SmallVec;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::mem::take;
 use std::ops::Range;
-use vecgraft_distance::DistancePredictions;
+use vecgraft_distance::{DistancePredictions, find_values_below};
 
 /// The nodes of a list that are compared with one of its nodes.
 const SAMPLE_LENGTH: usize = 8;
@@ -37,7 +34,7 @@ const CENTRAL_GROUP_FRACTION: f32 = 0.75;
 /// Several groups share a beam if one node of its sample is within this fraction.
 const SHARED_BEAM_FRACTION: f32 = 0.1;
 /// A node with this many links within a group takes no room in the beam of its band.
-const MIN_GROUP_LINK_COUNT: usize = 3;
+const MIN_GROUP_LINK_COUNT: u32 = 3;
 /// The members that are expanded after the best one of a group. They link to the query's side.
 const FURTHER_MEMBER_COUNT: usize = 4;
 /// By the triangle inequality, a node beyond this multiple of the distance of the results is farther
@@ -47,9 +44,7 @@ const MAX_DISTANCE_MULTIPLE: f32 = 4.0;
 /// separate it from all large bands. Its slack would include those.
 const COVERED_DIVISOR: usize = 4;
 /// A step expands this fraction of the nodes expanded so far in each band. Their reads overlap.
-const STEP_DIVISOR: usize = 16;
-/// The buffers of a traversal that has visited more nodes are freed after it.
-const MAX_RETAINED_NODE_COUNT: usize = 1 << 16;
+const STEP_DIVISOR: usize = 8;
 
 /// Returns the typical length of a link in the group that the sorted `candidates` lie in, or 0 if
 /// several groups share them. Those can still yield to nearer nodes if the traversal `is_paused`.
@@ -100,8 +95,8 @@ fn measure_group_diameter(
 /// The scratch memory of a `CoarseTraversal`.
 #[derive(Default)]
 struct TraversalBuffers {
-    frontiers: Vec<Frontier>,
-    visited_nodes: HashSet<u32>,
+    frontiers: Vec<BandProgress>,
+    visited_nodes: VisitedNodes,
     neighbors: Vec<Neighbor>,
     merge: MergeBuffers,
 }
@@ -117,7 +112,12 @@ pub(super) struct CoarseSearch {
     pub expansion_count: usize,
     pub lists: LinkLists,
     buffers: TraversalBuffers,
+    /// The nodes of one step that may be results, with their distances.
+    near_nodes: (Vec<u32>, Vec<f32>),
     predictions: DistancePredictions,
+    step_candidates: Vec<Candidate>,
+    /// The expansions that its next run may use. The run subtracts its own.
+    pub budget: usize,
     has_run: bool,
     has_met_group: bool,
 }
@@ -125,6 +125,7 @@ pub(super) struct CoarseSearch {
 impl CoarseSearch {
     pub fn clear_search(&mut self) {
         self.nodes.clear();
+        self.budget = usize::MAX;
         (self.distance_count, self.has_run, self.has_met_group) = (0, false, false);
     }
 
@@ -161,9 +162,11 @@ impl CoarseSearch {
         let least_distances =
             least_distances.chain(task.bands.is_empty().then_some(least_distance));
         let (mut buffers, frontier_count) = (take(&mut self.buffers), task.bands.len().max(1));
-        buffers.visited_nodes.clear();
+        buffers
+            .visited_nodes
+            .clear_nodes(task.query.get_beam_width());
         buffers.neighbors.clear();
-        (buffers.frontiers).resize_with(frontier_count, Frontier::default);
+        (buffers.frontiers).resize_with(frontier_count, BandProgress::default);
         for (frontier, least_distance) in buffers.frontiers.iter_mut().zip(least_distances) {
             frontier.reset_progress(least_distance);
         }
@@ -184,9 +187,7 @@ impl CoarseSearch {
             &candidates[..candidates.len().min(task.query.get_beam_width())],
         );
         let band_origin = traversal.find_slack_origin();
-        if buffers.visited_nodes.len() <= MAX_RETAINED_NODE_COUNT {
-            self.buffers = buffers;
-        }
+        self.buffers = buffers;
         self.nodes.extend(task.view.get_norm_points());
         self.nodes.sort_unstable();
         self.nodes.dedup();
@@ -207,8 +208,11 @@ enum Extent {
 
 /// The progress within one band, or among all nodes of a field without bands.
 #[derive(Default)]
-struct Frontier {
-    candidates: BinaryHeap<Reverse<Candidate>>,
+struct BandProgress {
+    candidates: Frontier,
+    /// The nodes that the next step adds to `candidates`.
+    new_nodes: Vec<u32>,
+    new_distances: Vec<f32>,
     extent: Extent,
     /// No node of the band is nearer. The slack is measured from here.
     least_distance: f32,
@@ -219,16 +223,16 @@ struct Frontier {
     expansion_count: usize,
 }
 
-impl Frontier {
+impl BandProgress {
     fn reset_progress(&mut self, least_distance: f32) {
-        self.candidates.clear();
+        self.candidates.clear_nodes();
         self.beam_distances.clear();
         (self.extent, self.expansion_count) = (Extent::BeamAndSlack, 0);
         (self.least_distance, self.nearest_distance) = (least_distance, f32::INFINITY);
     }
 
     /// Returns the distance below which candidates are expanded. The results are within `result_bound`.
-    fn compute_bound(&self, task: &SearchTask<'_>, result_bound: f32) -> f32 {
+    fn compute_bound(&self, task: &SearchTask<'_>, result_bound: f32, has_met_group: bool) -> f32 {
         let (origin, has_bands) = (self.least_distance, !task.bands.is_empty());
         let slack_factor = match self.extent {
             _ if has_bands && origin >= result_bound => return f32::NEG_INFINITY,
@@ -249,7 +253,12 @@ impl Frontier {
             bound = bound.min(last_distance.max(scale_distance(result_distance, slack_factor)));
         }
         // A result that needs a cosine below a half does not stand out from the nodes that lead to it.
-        if has_bands && self.expansion_count >= width && result_bound > origin / 2.0 {
+        // That does not hold for a group, which can hide any better result.
+        if has_bands
+            && !has_met_group
+            && self.expansion_count >= width
+            && result_bound > origin / 2.0
+        {
             bound = bound.min(scale_distance(result_bound, slack_factor));
         }
         bound
@@ -266,8 +275,8 @@ struct CoarseTraversal<'a> {
     task: &'a SearchTask<'a>,
     /// Their distances are upper bounds.
     results: Results<'a>,
-    frontiers: &'a mut [Frontier],
-    visited_nodes: &'a mut HashSet<u32>,
+    frontiers: &'a mut [BandProgress],
+    visited_nodes: &'a mut VisitedNodes,
     /// A shorter link lies within a group.
     min_link_length: f32,
 }
@@ -281,7 +290,7 @@ impl CoarseTraversal<'_> {
             self.search.lists.push_list(node, []);
         }
         self.measure_lists(probe);
-        (0..self.search.lists.nodes.len()).for_each(|index| self.push_candidate(index));
+        self.push_candidates(0..self.search.lists.nodes.len());
         if !self.search.has_met_group {
             self.limit_covered_bands(beam.len());
         }
@@ -292,6 +301,7 @@ impl CoarseTraversal<'_> {
             }
         }
         self.search.expansion_count += self.search.nodes.len();
+        self.search.budget -= self.search.nodes.len();
         (self.search.nodes).extend(
             self.results
                 .neighbors
@@ -338,48 +348,69 @@ impl CoarseTraversal<'_> {
         let (lists, bound) = (&mut self.search.lists, self.results.get_bound());
         probe.measure_links(lists);
         self.search.distance_count += lists.nodes.len();
-        let predictions = &mut self.search.predictions;
-        let near_nodes = lists
+        let (nodes, distances) = &mut self.search.near_nodes;
+        nodes.clear();
+        distances.clear();
+        for (node, distance) in lists
             .list_distances()
-            .filter(|&(_, distance)| distance < bound);
-        (self.results).add_nodes(near_nodes.map(|(node, distance)| {
-            (node, probe.compute_upper_bound(node, distance, predictions))
-        }));
+            .filter(|&(_, distance)| distance < bound)
+        {
+            nodes.push(node);
+            distances.push(distance);
+        }
+        if !nodes.is_empty() {
+            probe.raise_to_upper_bounds(nodes, distances, &mut self.search.predictions);
+            (self.results).add_nodes(nodes.iter().copied().zip(distances.iter().copied()));
+        }
     }
 
-    /// Adds the node at `index` of the lists to the frontier of its band.
-    fn push_candidate(&mut self, index: usize) {
+    /// Adds the new ones of the nodes at `indexes` of the lists to the frontiers of their bands.
+    #[inline(always)]
+    fn push_candidates(&mut self, indexes: impl Iterator<Item = usize>) {
         let lists = &self.search.lists;
-        let (node, distance) = (lists.nodes[index], lists.distances[index]);
-        if self.visited_nodes.insert(node) {
+        for index in indexes {
+            let (node, distance) = (lists.nodes[index], lists.distances[index]);
             let frontier =
                 &mut self.frontiers[find_band_index(self.task.bands, lists.norms[index])];
-            frontier
-                .candidates
-                .push(Reverse(Candidate::new(node, distance)));
+            // Whether a node is new is unpredictable, so nothing branches on it.
+            let length = frontier.new_nodes.len()
+                + usize::from(self.visited_nodes.measured.insert_node(node));
+            frontier.new_nodes.push(node);
+            frontier.new_nodes.truncate(length);
+            frontier.new_distances.push(distance);
+            frontier.new_distances.truncate(length);
             frontier.nearest_distance = frontier.nearest_distance.min(distance);
         }
     }
 
-    /// Fills the lists with the rows of the next step. Returns whether there are any.
+    /// Fills the lists with the rows of the next step. Returns `false` if the run has ended.
     fn list_next_rows(&mut self, node_limit: u32) -> bool {
-        let (task, CoarseSearch { lists, nodes, .. }) = (self.task, &mut *self.search);
-        let max_count = task.get_expansion_limit();
-        lists.clear_lists();
+        let (task, search) = (self.task, &mut *self.search);
+        let max_count = task.get_expansion_limit().min(search.budget) - search.nodes.len();
+        let candidates = &mut search.step_candidates;
+        candidates.clear();
         for frontier in self.frontiers.iter_mut() {
-            let bound = frontier.compute_bound(task, self.results.get_bound());
-            let step_end = max_count.min(nodes.len() + 1 + frontier.expansion_count / STEP_DIVISOR);
-            while nodes.len() < step_end
-                && let Some(&Reverse(next)) = frontier.candidates.peek()
-                && next.get_distance() < bound
-            {
-                frontier.candidates.pop();
-                frontier.expansion_count += 1;
-                nodes.push(next.get_node());
-                lists.push_row(task.rows, next.get_node(), |target| target < node_limit);
-            }
+            (frontier.candidates).push_nodes(&frontier.new_nodes, &frontier.new_distances);
+            frontier.new_nodes.clear();
+            frontier.new_distances.clear();
+            let (bound, start) = (
+                frontier.compute_bound(task, self.results.get_bound(), search.has_met_group),
+                candidates.len(),
+            );
+            let count = (max_count - start).min(1 + frontier.expansion_count / STEP_DIVISOR);
+            frontier.candidates.take_nearest(count, bound, candidates);
+            frontier.expansion_count += candidates.len() - start;
         }
-        !lists.nodes.is_empty()
+        let has_candidates = !candidates.is_empty();
+        self.visited_nodes.retain_unexpanded(candidates);
+        let nodes = candidates.iter().map(|candidate| candidate.get_node());
+        nodes
+            .clone()
+            .for_each(|node| task.rows.prefetch_links(node));
+        search.nodes.extend(nodes.clone());
+        search.lists.clear_lists();
+        nodes.for_each(|node| search.lists.push_row(task.rows, node, node_limit));
+        has_candidates
     }
 
     /// Follows the links of the row at `range` of the lists.
@@ -388,11 +419,11 @@ impl CoarseTraversal<'_> {
         let (distance, norm) = (lists.distances[range.start], lists.norms[range.start]);
         let min_length =
             (MAX_GROUP_LINK_FRACTION * lists.lengths[range.start]).max(self.min_link_length);
-        let (mut members, others): (SmallVec<[usize; MAX_ROW_WIDTH]>, _) = range
-            .skip(1)
-            .partition(|&index| lists.lengths[index] <= min_length);
+        let lengths = &lists.lengths[range.start + 1..range.end];
+        let member_bits = find_values_below(lengths, min_length.next_up());
+        let list_indexes = |bits| list_set_bits(bits).map(move |bit| range.start + 1 + bit);
         let frontier = &mut self.frontiers[find_band_index(self.task.bands, norm)];
-        if members.len() < MIN_GROUP_LINK_COUNT || frontier.extent == Extent::Beam {
+        if member_bits.count_ones() < MIN_GROUP_LINK_COUNT || frontier.extent == Extent::Beam {
             let distances = &mut frontier.beam_distances;
             distances.insert(
                 distances.partition_point(|&other| other < distance),
@@ -400,15 +431,24 @@ impl CoarseTraversal<'_> {
             );
             distances.truncate(get_band_width(self.task));
         }
-        members.sort_unstable_by(|&left, &right| {
-            (lists.distances[left].total_cmp(&lists.distances[right])).then(left.cmp(&right))
-        });
+        let mut best_members = [Candidate::new(u32::MAX, f32::INFINITY); FURTHER_MEMBER_COUNT];
+        for index in list_indexes(member_bits) {
+            let mut member = Candidate::new(index as u32, lists.distances[index]);
+            for best in &mut best_members {
+                (*best, member) = (member.min(*best), member.max(*best));
+            }
+        }
         // Equal vectors lead to no further member.
-        members.truncate(match members.first().map(|&index| lists.distances[index]) {
-            Some(best_distance) if best_distance < distance => 1,
-            Some(best_distance) if best_distance > distance => FURTHER_MEMBER_COUNT,
+        let member_count = match lists.distances.get(best_members[0].get_node() as usize) {
+            Some(&best_distance) if best_distance < distance => 1,
+            Some(&best_distance) if best_distance > distance => FURTHER_MEMBER_COUNT,
             _ => 0,
-        });
-        (members.into_iter().chain(others)).for_each(|index| self.push_candidate(index));
+        };
+        let members = best_members[..member_count]
+            .iter()
+            .map(|member| member.get_node() as usize);
+        let other_bits = !member_bits & ((1 << lengths.len()) - 1);
+        self.push_candidates(members.filter(|index| range.contains(index)));
+        self.push_candidates(list_indexes(other_bits));
     }
 }

@@ -116,10 +116,7 @@ impl Frontier {
         candidates.clear();
         let blocks = self.distances[start..].chunks(MAX_SELECTION_LENGTH);
         for (block, offset) in blocks.zip((start..).step_by(MAX_SELECTION_LENGTH)) {
-            let mut bits = find_values_below(block, self.threshold);
-            while bits != 0 {
-                let index = bits.trailing_zeros() as usize;
-                bits &= bits - 1;
+            for index in list_set_bits(find_values_below(block, self.threshold)) {
                 candidates.push(Candidate::new((offset + index) as u32, block[index]));
             }
         }
@@ -134,6 +131,18 @@ impl Frontier {
             self.near.truncate_keys(near_length);
         }
     }
+}
+
+#[inline(always)]
+pub(super) fn list_set_bits(mut bits: u128) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(
+        #[inline(always)]
+        move || {
+            let index = (bits != 0).then_some(bits.trailing_zeros() as usize)?;
+            bits &= bits - 1;
+            Some(index)
+        },
+    )
 }
 
 /// Returns `other` if `value` is NaN. Unlike `f32::min` it is one instruction.

@@ -41,24 +41,15 @@ impl LinkLists {
         self.ranges.push(start..self.nodes.len());
     }
 
-    /// Adds a list for those links of `source` whose targets satisfy `is_selected`.
-    pub fn push_row(
-        &mut self,
-        rows: RowReader<'_>,
-        source: u32,
-        mut is_selected: impl FnMut(u32) -> bool,
-    ) {
+    /// Adds a list for the links of `source`. An empty word is not below `node_limit`.
+    pub fn push_row(&mut self, rows: RowReader<'_>, source: u32, node_limit: u32) {
         let row = &mut [0; MAX_ROW_WIDTH];
-        let targets = rows
-            .copy_words(source, row)
-            .iter()
-            .map(|word| word.wrapping_sub(1));
-        // An empty word is out of range, and so can be one of a torn row.
-        self.push_list(
-            source,
-            targets
-                .filter(|&target| (target as usize) < rows.get_capacity() && is_selected(target)),
-        );
+        let (word_count, mut target_count) = (rows.copy_words(source, row).len(), 0);
+        for index in 0..word_count {
+            row[target_count] = row[index].wrapping_sub(1);
+            target_count += usize::from(row[target_count] < node_limit);
+        }
+        self.push_list(source, row[..target_count].iter().copied());
     }
 
     /// Lists each node with its distance from the query.
@@ -108,14 +99,13 @@ pub trait LinkProbe: Probe {
         false
     }
 
-    /// Returns an upper bound for the exact distance of `node`, which was measured at `distance`.
-    fn compute_upper_bound(
+    /// Replaces the measured `distances` of `nodes` by upper bounds for the exact ones.
+    fn raise_to_upper_bounds(
         &self,
-        _node: u32,
-        distance: f32,
+        _nodes: &[u32],
+        _distances: &mut [f32],
         _buffer: &mut DistancePredictions,
-    ) -> f32 {
-        distance
+    ) {
     }
 }
 
@@ -164,14 +154,16 @@ impl LinkProbe for CodeProbe<'_> {
         })
     }
 
-    fn compute_upper_bound(
+    fn raise_to_upper_bounds(
         &self,
-        node: u32,
-        distance: f32,
+        nodes: &[u32],
+        distances: &mut [f32],
         predictions: &mut DistancePredictions,
-    ) -> f32 {
-        self.predict_distances(&[node], [distance].into_iter(), predictions);
-        2.0 * predictions.means[0] - predictions.lower_bounds[0]
+    ) {
+        self.predict_distances(nodes, distances.iter().copied(), predictions);
+        for (index, distance) in distances.iter_mut().enumerate() {
+            *distance = 2.0 * predictions.means[index] - predictions.lower_bounds[index];
+        }
     }
 }
 

@@ -375,9 +375,12 @@ impl SearchTask<'_> {
                 probe.find_least_distance(seed.get_node(), &self.view.entry_points);
         }
         // Without this pause the slack would first widen the beam over a whole group.
-        let budget = std::mem::replace(&mut traversal.beam.limits.max_expansion_count, width);
-        let mut ending = self.expand_nodes(traversal, probe);
+        let mut budget = std::mem::replace(&mut traversal.beam.limits.max_expansion_count, width);
+        let (mut ending, min_budget) = (self.expand_nodes(traversal, probe), budget / 4);
         for is_paused in [true, false] {
+            // Both traversals draw on one budget, but neither can starve the other.
+            let expanded_count = traversal.expanded_nodes.len();
+            coarse.budget = budget.saturating_sub(expanded_count).max(min_budget);
             let beam = &mut traversal.beam;
             let (candidates, least_distance) = (beam.get_candidates(), beam.limits.least_distance);
             if let Some(least_distance) =
@@ -388,9 +391,8 @@ impl SearchTask<'_> {
             } else if !is_paused {
                 break;
             }
-            let expanded_count = traversal.expanded_nodes.len();
-            traversal.beam.limits.max_expansion_count =
-                budget.max(expanded_count.saturating_add(width));
+            budget = expanded_count.saturating_add(coarse.budget.max(min_budget));
+            traversal.beam.limits.max_expansion_count = budget;
             ending = self.expand_nodes(traversal, probe);
         }
         ending
