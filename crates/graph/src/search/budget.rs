@@ -53,6 +53,10 @@ impl SearchQuery<'_> {
         budget.max(self.get_beam_width().saturating_mul(MIN_BUDGET_PER_WIDTH))
     }
 
+    pub(super) fn get_default_budget(&self) -> usize {
+        Self { budget: 0, ..*self }.get_budget()
+    }
+
     /// Returns the most full vectors that the first stage reads if the field has codes.
     pub(super) fn get_vector_budget(&self) -> usize {
         self.get_budget() / EXPANSIONS_PER_RANKED_VECTOR
@@ -85,15 +89,10 @@ impl SearchTask<'_> {
     /// Returns the most expansions of one traversal: the budget, unless a scan would cost less than what
     /// exceeds the default.
     pub fn get_expansion_limit(&self) -> usize {
-        let default_budget = SearchQuery {
-            budget: 0,
-            ..self.query
-        }
-        .get_budget();
         match self.is_scan_within(self.query.get_budget()) {
             true => self
                 .estimate_scan_cost()
-                .max(default_budget)
+                .max(self.query.get_default_budget())
                 .min(self.query.get_budget()),
             false => self.query.get_budget(),
         }

@@ -18,7 +18,7 @@ use super::{Neighbor, REQUIRED_SLACK_FRACTION};
 use crate::norm_bands::find_band_index;
 use std::mem::take;
 use std::ops::Range;
-use vecgraft_distance::{DistancePredictions, find_values_below};
+use vecgraft_distance::find_values_below;
 
 /// The nodes of a list that are compared with one of its nodes.
 const SAMPLE_LENGTH: usize = 8;
@@ -112,9 +112,6 @@ pub(super) struct CoarseSearch {
     pub expansion_count: usize,
     pub lists: LinkLists,
     buffers: TraversalBuffers,
-    /// The nodes of one step that may be results, with their distances.
-    near_nodes: (Vec<u32>, Vec<f32>),
-    predictions: DistancePredictions,
     step_candidates: Vec<Candidate>,
     /// The expansions that its next run may use. The run subtracts its own.
     pub budget: usize,
@@ -273,7 +270,6 @@ fn get_band_width(task: &SearchTask<'_>) -> usize {
 struct CoarseTraversal<'a> {
     search: &'a mut CoarseSearch,
     task: &'a SearchTask<'a>,
-    /// Their distances are upper bounds.
     results: Results<'a>,
     frontiers: &'a mut [BandProgress],
     visited_nodes: &'a mut VisitedNodes,
@@ -345,23 +341,10 @@ impl CoarseTraversal<'_> {
     }
 
     fn measure_lists(&mut self, probe: &mut impl LinkProbe) {
-        let (lists, bound) = (&mut self.search.lists, self.results.get_bound());
+        let lists = &mut self.search.lists;
         probe.measure_links(lists);
         self.search.distance_count += lists.nodes.len();
-        let (nodes, distances) = &mut self.search.near_nodes;
-        nodes.clear();
-        distances.clear();
-        for (node, distance) in lists
-            .list_distances()
-            .filter(|&(_, distance)| distance < bound)
-        {
-            nodes.push(node);
-            distances.push(distance);
-        }
-        if !nodes.is_empty() {
-            probe.raise_to_upper_bounds(nodes, distances, &mut self.search.predictions);
-            (self.results).add_nodes(nodes.iter().copied().zip(distances.iter().copied()));
-        }
+        self.results.add_nodes(lists.list_distances());
     }
 
     /// Adds the new ones of the nodes at `indexes` of the lists to the frontiers of their bands.

@@ -7,7 +7,7 @@ use super::RowReader;
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use crate::codes::is_central;
 use crate::config::MAX_ROW_WIDTH;
-use vecgraft_distance::{CodeQuery, DistancePredictions, ExactQuery, Measure};
+use vecgraft_distance::{CodeQuery, ExactQuery, Measure};
 
 /// Lists of nodes. The first node of a list is the source of a link to each of the others.
 #[derive(Default)]
@@ -98,15 +98,6 @@ pub trait LinkProbe: Probe {
     fn is_source_central(&self, _lists: &LinkLists, _index: usize) -> bool {
         false
     }
-
-    /// Replaces the measured `distances` of `nodes` by upper bounds for the exact ones.
-    fn raise_to_upper_bounds(
-        &self,
-        _nodes: &[u32],
-        _distances: &mut [f32],
-        _buffer: &mut DistancePredictions,
-    ) {
-    }
 }
 
 impl LinkProbe for CodeProbe<'_> {
@@ -152,18 +143,6 @@ impl LinkProbe for CodeProbe<'_> {
                 scale * lists.lengths[index],
             )
         })
-    }
-
-    fn raise_to_upper_bounds(
-        &self,
-        nodes: &[u32],
-        distances: &mut [f32],
-        predictions: &mut DistancePredictions,
-    ) {
-        self.predict_distances(nodes, distances.iter().copied(), predictions);
-        for (index, distance) in distances.iter_mut().enumerate() {
-            *distance = 2.0 * predictions.means[index] - predictions.lower_bounds[index];
-        }
     }
 }
 

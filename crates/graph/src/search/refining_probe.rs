@@ -6,14 +6,18 @@
 //! learns its mean and its maximum from the exact distances. So it reads a few percent of the vectors
 //! in the first case, and all of the minority's in the second.
 
+use super::frontier::list_set_bits;
 use super::probe::{CodeProbe, ExactProbe, Probe};
+use super::scan::measure_in_blocks;
 use super::task::Results;
-use vecgraft_distance::DistancePredictions;
+use vecgraft_distance::{DistancePredictions, find_values_below};
 
 /// An unread node may have this multiple of the largest observed cosine.
 const COSINE_FACTOR: f32 = 1.3;
 /// Its quantization noise may be this many standard deviations.
 const NOISE_MARGIN: f32 = 3.0;
+/// Nodes of a scan whose full vectors are read in one round.
+const SCAN_STEP_NODE_COUNT: usize = 4096;
 
 /// The scratch memory of a [`RefiningProbe`].
 #[derive(Default)]
@@ -66,6 +70,8 @@ pub(super) struct RefiningProbe<'a> {
     /// The nearest of the nodes whose vectors have been read.
     results: Results<'a>,
     cosines: ResidualCosines,
+    /// The most by which an estimate has exceeded the least distance that its node can have.
+    max_overestimate: f32,
     remaining_vector_count: usize,
     buffers: &'a mut RefiningBuffers,
     /// Whether a node whose vector is not read counts as infinitely far.
@@ -84,6 +90,7 @@ impl<'a> RefiningProbe<'a> {
             exact_probe,
             remaining_vector_count: results.task.query.get_escalation_vector_budget(),
             results,
+            max_overestimate: f32::MIN,
             cosines: ResidualCosines::default(),
             buffers,
             omits_unread_nodes: false,
@@ -103,8 +110,37 @@ impl<'a> RefiningProbe<'a> {
         }
     }
 
-    pub fn renew_budget(&mut self) {
-        self.remaining_vector_count = self.results.task.query.get_escalation_vector_budget();
+    /// Measures `all_nodes` with a new budget. It predicts only those whose estimates are near enough by
+    /// the errors of the nodes measured so far and of the entry points.
+    pub fn scan_nodes(&mut self, mut all_nodes: impl Iterator<Item = u32>) {
+        let task = self.results.task;
+        self.remaining_vector_count = task.query.get_escalation_vector_budget();
+        let (mut nodes, mut distances) = (Vec::new(), Vec::new());
+        let mut near_nodes = task.view.entry_points.to_vec();
+        loop {
+            self.measure_nodes(&near_nodes, &mut distances);
+            nodes.clear();
+            nodes.extend(all_nodes.by_ref().take(SCAN_STEP_NODE_COUNT));
+            if nodes.is_empty() || self.is_exhausted() {
+                return;
+            }
+            let Some(probe) = &mut self.code_probe else {
+                std::mem::swap(&mut nodes, &mut near_nodes);
+                continue;
+            };
+            let max_estimate = (self.results.get_bound() + self.max_overestimate).next_up();
+            near_nodes.clear();
+            measure_in_blocks(
+                probe,
+                &nodes,
+                &mut distances,
+                #[inline(always)]
+                |block, estimates| {
+                    let indexes = list_set_bits(find_values_below(estimates, max_estimate));
+                    near_nodes.extend(indexes.map(|index| block[index]));
+                },
+            );
+        }
     }
 
     /// Returns whether it can read no further vector.
@@ -154,8 +190,9 @@ impl Probe for RefiningProbe<'_> {
                 let range = predictions.residual_ranges[index];
                 let max_error =
                     max_cosine * range + NOISE_MARGIN * predictions.noise_deviations[index];
-                *distance = orthogonal_distance - mean_cosine * range;
                 let least_distance = orthogonal_distance - max_error;
+                self.max_overestimate = self.max_overestimate.max(*distance - least_distance);
+                *distance = orthogonal_distance - mean_cosine * range;
                 if least_distance <= bound || least_distance.is_nan() {
                     indexes.push(index);
                 }

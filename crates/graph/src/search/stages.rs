@@ -22,15 +22,14 @@ use super::{
 use crate::norm_bands::BAND_SAMPLE_COUNT;
 use crate::{Graph, VectorSource};
 use std::cell::RefCell;
-use vecgraft_distance::run_vectorized;
 
 /// A traversal that has used up its first budget is near convergence if it has covered this fraction
 /// of the slack. An escalation continues within it.
 const MIN_COVERED_SLACK_FRACTION: f32 = 0.5;
 /// The beam of an escalation is wider by this factor, because links can fit its query as badly as codes.
 const ESCALATION_WIDTH_FACTOR: usize = 4;
-/// Nodes of a scan whose full vectors are read in one round.
-const SCAN_STEP_NODE_COUNT: usize = 2048;
+/// `try_short_search` ends after this multiple of the default budget.
+const SHORT_BUDGET_FACTOR: usize = 3;
 
 /// Where a search starts, and which nodes it accepts.
 pub(crate) struct Scope<'a> {
@@ -53,15 +52,30 @@ impl Graph {
         &scratch.ranking.neighbors
     }
 
-    /// Returns the result of `search`, or `None` if that needs the escalation or a scan.
+    /// Returns the result of `search`, or `None` if that needs the escalation, a scan, or much more
+    /// than the default budget.
     pub fn try_short_search<'s>(
         &self,
         query: SearchQuery<'_>,
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> Option<&'s [Neighbor]> {
-        (self.search_all_nodes(query, vectors, scratch, false))
-            .then_some(&scratch.ranking.neighbors)
+        let (max_budget, first_count) = (
+            query.get_default_budget() * SHORT_BUDGET_FACTOR,
+            scratch.count_expansions(),
+        );
+        let is_limited = query.get_budget() > max_budget;
+        let budget = if is_limited {
+            max_budget as u32
+        } else {
+            query.budget
+        };
+        let query = SearchQuery { budget, ..query };
+        let is_answered = self.search_all_nodes(query, vectors, scratch, false);
+        // A search with fewer expansions than the least of its limits does not depend on the budget.
+        let is_affected =
+            is_limited && scratch.count_expansions() - first_count >= query.get_vector_budget();
+        (is_answered && !is_affected).then_some(&scratch.ranking.neighbors)
     }
 
     /// Does the part of `search` that needs no full vector. The result lists the nodes whose exact
@@ -139,6 +153,10 @@ impl Graph {
 }
 
 impl SearchScratch {
+    fn count_expansions(&self) -> usize {
+        self.traversal.expansion_count + self.coarse.expansion_count
+    }
+
     /// Leaves the results in the ranking. If they need the escalation, it returns how the traversal ended.
     fn run_first_stage(
         &mut self,
@@ -286,30 +304,17 @@ impl SearchScratch {
             if !task.is_scan_within(budget.max(self.traversal.expanded_nodes.len())) {
                 return Ending::Exhausted;
             }
-            probe.renew_budget();
         }
         self.work.record_method(match task.view.codes {
             Some(_) => SearchMethod::CodeScan,
             None => SearchMethod::VectorScan,
         });
-        scan_nodes(probe, task.list_live_nodes())
-    }
-}
-
-fn scan_nodes(probe: &mut RefiningProbe<'_>, mut all_nodes: impl Iterator<Item = u32>) -> Ending {
-    let (mut nodes, mut distances) = (Vec::new(), Vec::new());
-    while !probe.is_exhausted() {
-        nodes.clear();
-        nodes.extend(all_nodes.by_ref().take(SCAN_STEP_NODE_COUNT));
-        if nodes.is_empty() {
-            return Ending::Converged;
+        probe.scan_nodes(task.list_live_nodes());
+        match probe.is_exhausted() {
+            true => Ending::Exhausted,
+            false => Ending::Converged,
         }
-        run_vectorized(
-            #[inline(always)]
-            || probe.measure_nodes(&nodes, &mut distances),
-        );
     }
-    Ending::Exhausted
 }
 
 impl SearchTask<'_> {
