@@ -16,7 +16,7 @@ const SLOT_BYTE_COUNT: usize = 4;
 const BUDGET_PER_EFFORT: usize = 16;
 const MIN_BUDGET_PER_WIDTH: usize = 8;
 /// The default budget of an escalation, as a multiple of the first one.
-pub const ESCALATION_FACTOR: u32 = 8;
+pub const ESCALATION_FACTOR: u32 = 3;
 /// The round of exact distances reads at most one vector for this many expansions of the budget.
 const EXPANSIONS_PER_RANKED_VECTOR: usize = 4;
 
@@ -70,9 +70,12 @@ impl SearchQuery<'_> {
         }
     }
 
-    /// Returns the most full vectors that the escalation reads. They cost as much as its expansions.
+    /// Returns the most full vectors that the escalation reads. They may cost a multiple of its
+    /// expansions, because codes that cannot rank any node leave no other way.
     pub(super) fn get_escalation_vector_budget(&self) -> usize {
-        (self.get_escalation_budget()).saturating_mul(EXPANSION_BYTE_COUNT) / self.vector.len()
+        (self.get_escalation_budget())
+            .saturating_mul(ESCALATION_FACTOR as usize * EXPANSION_BYTE_COUNT)
+            / self.vector.len()
     }
 }
 

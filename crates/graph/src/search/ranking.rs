@@ -28,8 +28,8 @@ const DENSITY_MARGIN: f32 = 2.0;
 /// The fewest exact distances against which the predictions are checked.
 const MIN_SELECTED_COUNT: usize = 8;
 /// The predictions are refuted if, by their observed errors, the unmeasured nodes are expected to hold
-/// more than this fraction of the results.
-const MAX_MISSED_FRACTION: f32 = 0.04;
+/// more than this fraction of the results. The second applies if a budget has cut the selection.
+const MAX_MISSED_FRACTIONS: [f32; 2] = [0.15, 0.04];
 
 /// A search between its traversal and its exact distances. It is reusable without allocation.
 #[derive(Default)]
@@ -216,8 +216,8 @@ impl Ranking {
         let later_count = later_distances
             .filter(|&&distance| self.is_truncated && distance < last.distance)
             .count();
-        let max_missed_count =
-            MAX_MISSED_FRACTION * self.result_count.max(MIN_SELECTED_COUNT) as f32;
+        let max_missed_count = MAX_MISSED_FRACTIONS[usize::from(self.is_truncated)]
+            * self.result_count.max(MIN_SELECTED_COUNT) as f32;
         (self.unlisted_bound).is_none_or(|bound| last.distance < bound)
             && self
                 .estimate_missed_count(last.distance)

@@ -12,9 +12,7 @@ use super::scan::measure_in_blocks;
 use super::task::Results;
 use vecgraft_distance::{DistancePredictions, find_values_below};
 
-/// An unread node may have this multiple of the largest observed cosine.
-const COSINE_FACTOR: f32 = 1.3;
-/// Its quantization noise may be this many standard deviations.
+/// The quantization noise of an unread node may be this many standard deviations.
 const NOISE_MARGIN: f32 = 3.0;
 /// Nodes of a scan whose full vectors are read in one round.
 const SCAN_STEP_NODE_COUNT: usize = 4096;
@@ -55,7 +53,7 @@ impl ResidualCosines {
         if self.weight_sum == 0.0 {
             return (0.0, 1.0);
         }
-        let max_cosine = (COSINE_FACTOR * self.maximum).min(1.0);
+        let max_cosine = self.maximum.min(1.0);
         (
             (self.weighted_sum / self.weight_sum).clamp(0.0, max_cosine),
             max_cosine,

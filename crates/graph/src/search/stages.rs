@@ -8,7 +8,7 @@
 //! Invariant: `select_by_codes` reads no full vector, and all that it decides depends on links, states
 //! and codes alone. So a node that gets the exact distances from elsewhere gives the same answer.
 
-use super::beam::BeamLimits;
+use super::beam::{Beam, BeamLimits};
 use super::coarse::CoarseSearch;
 use super::link_probe::LinkProbe;
 use super::probe::{ExactProbe, Probe};
@@ -25,7 +25,9 @@ use std::cell::RefCell;
 
 /// A traversal that has used up its first budget is near convergence if it has covered this fraction
 /// of the slack. An escalation continues within it.
-const MIN_COVERED_SLACK_FRACTION: f32 = 0.5;
+const MIN_COVERED_SLACK_FRACTION: f32 = 0.4;
+/// The exact distance of the last result may exceed the radius of the beam by this fraction.
+const MAX_UNCOVERED_FRACTION: f32 = 0.08;
 /// The beam of an escalation is wider by this factor, because links can fit its query as badly as codes.
 const ESCALATION_WIDTH_FACTOR: usize = 4;
 /// `try_short_search` ends after this multiple of the default budget.
@@ -200,6 +202,11 @@ impl SearchScratch {
                 || ending == Ending::Exhausted
                 || width <= beam.limits.width
             {
+                // Nodes with large residuals attract a query that the basis misses, and fill its beam.
+                let Beam { radius, limits, .. } = traversal.beam;
+                let max_distance =
+                    radius + MAX_UNCOVERED_FRACTION * (radius - limits.least_distance).abs();
+                ranking.unlisted_bound = radius.is_finite().then_some(max_distance.next_up());
                 return Some(task.judge_convergence(traversal));
             }
             beam.limits.width = width;
