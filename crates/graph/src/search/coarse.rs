@@ -16,7 +16,6 @@ use super::task::{MergeBuffers, Results, SearchTask};
 use super::traversal::VisitedNodes;
 use super::{Neighbor, REQUIRED_SLACK_FRACTION};
 use crate::norm_bands::find_band_index;
-use std::mem::take;
 use std::ops::Range;
 use vecgraft_distance::find_values_below;
 
@@ -111,7 +110,7 @@ pub(super) struct CoarseSearch {
     /// Nodes expanded since the owner last took this count.
     pub expansion_count: usize,
     pub lists: LinkLists,
-    buffers: TraversalBuffers,
+    buffers: Option<TraversalBuffers>,
     step_candidates: Vec<Candidate>,
     /// The expansions that its next run may use. The run subtracts its own.
     pub budget: usize,
@@ -158,7 +157,10 @@ impl CoarseSearch {
             .map(|band| -task.query_norm * band.max_norm);
         let least_distances =
             least_distances.chain(task.bands.is_empty().then_some(least_distance));
-        let (mut buffers, frontier_count) = (take(&mut self.buffers), task.bands.len().max(1));
+        let (mut buffers, frontier_count) = (
+            self.buffers.take().unwrap_or_default(),
+            task.bands.len().max(1),
+        );
         buffers
             .visited_nodes
             .clear_nodes(task.query.get_beam_width());
@@ -184,7 +186,7 @@ impl CoarseSearch {
             &candidates[..candidates.len().min(task.query.get_beam_width())],
         );
         let band_origin = traversal.find_slack_origin();
-        self.buffers = buffers;
+        self.buffers = Some(buffers);
         self.nodes.extend(task.view.get_norm_points());
         self.nodes.sort_unstable();
         self.nodes.dedup();
