@@ -42,7 +42,7 @@ fn main() {
     let indexes = Vec::from_iter(0..CODE_COUNT as u32);
     let (scratch, query) = (&mut EncodeScratch::default(), &mut CodeQuery::default());
     let (estimates, predictions) = (&mut Vec::new(), &mut DistancePredictions::default());
-    let blocks = &mut CodeBlocks::default();
+    let matrix = &mut CodeMatrix::default();
     for (layout, line_count) in [
         (Uniform, 1),
         (Mixed, 1),
@@ -72,13 +72,14 @@ fn main() {
                 predictions,
             )
         });
-        print_time("load_block", CODE_COUNT, || {
-            blocks.load_codes(line_count, lines.chunks(line_count))
+        print_time("load_matrix", CODE_COUNT, || {
+            matrix.load_codes(line_count, lines.chunks(line_count))
         });
-        print_time("estimate_block", CODE_COUNT, || {
-            query.estimate_blocks(blocks, 0..CODE_COUNT / BLOCK_CODE_COUNT, |_, estimates| {
-                black_box(estimates);
-            })
+        print_time("pairs_of_32", 1, || {
+            matrix.load_codes(line_count, lines.chunks(line_count).take(32));
+            for row in (0..32).step_by(4) {
+                matrix.compute_rows([row, row + 1, row + 2, row + 3], Measure::L2);
+            }
         });
         println!();
     }

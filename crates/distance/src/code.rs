@@ -1,17 +1,17 @@
 //! A code: one or more cache lines that hold the rounded components of a vector, and a few scalars.
 #![allow(unsafe_code)]
 
-mod blocks;
 mod error_model;
 mod factors;
 pub(crate) mod layout;
+mod pairs;
 mod projection;
 mod query;
 mod sum;
 
-pub use blocks::CodeBlocks;
 pub use error_model::{DistancePredictions, is_outside_basis};
 pub use layout::{CodeLayout, CodeShape};
+pub use pairs::CodeMatrix;
 pub(crate) use projection::Projection;
 pub use query::CodeQuery;
 pub use sum::CodeSum;
@@ -41,6 +41,13 @@ impl Clone for CodeLine {
 }
 
 impl CodeLine {
+    #[inline(always)]
+    fn set_bytes(&mut self, bytes: [u8; 64]) {
+        for (word, &bytes) in self.0.iter_mut().zip(bytes.as_chunks().0) {
+            *word.get_mut() = u64::from_le_bytes(bytes);
+        }
+    }
+
     #[inline(always)]
     pub fn load_bytes(&self) -> [u8; LINE_BYTES] {
         bytemuck::cast(self.0.each_ref().map(|word| word.load(Relaxed).to_le()))

@@ -21,8 +21,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Slots that one task hashes: about 50 µs of work.
 const TASK_SLOT_COUNT: usize = 4096;
-/// Vectors that one task encodes: up to 200 µs of work.
-const TASK_INSERT_COUNT: usize = 64;
+/// Vectors that one task encodes: up to 100 µs of work.
+const TASK_INSERT_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CodeDigests {

@@ -10,10 +10,10 @@ use crate::rows::mix_bits;
 use rayon::prelude::*;
 use std::borrow::Cow;
 use std::cell::RefCell;
+use vecgraft_distance::run_vectorized;
 
-/// Inserts per task if some need a pruning, and if all have a hint.
-const PRUNING_TASK_INSERT_COUNT: usize = 8;
-const HINTED_TASK_INSERT_COUNT: usize = 96;
+/// About 30 µs of work if few need another pruning.
+const TASK_INSERT_COUNT: usize = 6;
 /// The neighbors whose links become candidates too, if the first candidates lie in few clusters.
 const FOLLOWED_NEIGHBOR_COUNT: usize = 4;
 
@@ -69,7 +69,7 @@ pub fn search_missing_hints(batch: &Batch<'_>) -> Vec<(usize, NeighborHint)> {
     };
     (Vec::from_iter(indexes)
         .into_par_iter()
-        .with_max_len(2)
+        .with_max_len(1)
         .map(search_hint))
     .collect()
 }
@@ -86,14 +86,14 @@ pub fn choose_insert_links<'a>(batch: &Batch<'a>, are_hints_pruned: bool) -> Vec
         let links = Cow::Owned(choice.map_or_else(Vec::new, |choice| choice.links.into_owned()));
         LinkChoice { node, links }
     };
-    let task_insert_count = match are_hints_pruned {
-        true => HINTED_TASK_INSERT_COUNT,
-        false => PRUNING_TASK_INSERT_COUNT,
-    };
     (0..batch.inserts.len() as u32)
         .into_par_iter()
-        .with_min_len(task_insert_count / 2)
-        .with_max_len(task_insert_count)
+        .with_min_len(if are_hints_pruned {
+            TASK_INSERT_COUNT
+        } else {
+            2
+        })
+        .with_max_len(4 * TASK_INSERT_COUNT)
         .map(|index| WORKSPACE.with_borrow_mut(|workspace| choose_links(index, workspace)))
         .collect()
 }
@@ -103,15 +103,22 @@ impl Workspace {
     /// were offered the link back alone.
     pub fn prepare_links(&mut self, batch: &Batch<'_>, source: Endpoint) -> Vec<Link> {
         let mut links = Vec::from_iter(self.neighbors.iter().copied().map(Link::from_target));
-        for link in &mut links {
-            let mut draft = RowDraft::load_row(batch, link.target, &mut self.added_links);
-            draft.add_link(source);
-            if draft.is_overfull() && draft.row.find_links(|node| !batch.is_in_view(node)) == 0 {
-                draft.shrink_row(batch, &mut self.pruner, &mut self.neighbors);
-                (link.dropped_links, link.has_backlink) =
-                    (draft.get_removed_links(), draft.has_added_link());
-            }
-        }
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for link in &mut links {
+                    let mut draft = RowDraft::load_row(batch, link.target, &mut self.added_links);
+                    draft.add_link(source);
+                    if draft.is_overfull()
+                        && draft.row.find_links(|node| !batch.is_in_view(node)) == 0
+                    {
+                        draft.shrink_row(batch, &mut self.pruner, &mut self.neighbors);
+                        (link.dropped_links, link.has_backlink) =
+                            (draft.get_removed_links(), draft.has_added_link());
+                    }
+                }
+            },
+        );
         links
     }
 

@@ -15,7 +15,7 @@ use std::sync::{Arc, LazyLock};
 use vecgraft_distance::CodeLine;
 
 /// The filter of a delta admits about one in this many of the rows that it does not edit.
-const FILTER_BITS_PER_EDIT: usize = 32;
+const FILTER_BITS_PER_EDIT: usize = 16;
 /// A hint that is older than this many deltas with inserts can lack links to the earlier ones.
 const MAX_RECENT_DELTA_COUNT: usize = 64;
 
@@ -157,19 +157,19 @@ impl PendingDeltas {
         self.inserts.keys().copied()
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn find_state(&self, node: u32) -> Option<u8> {
         self.states.get(&node).map(|&(_, state)| state)
     }
 
     /// Returns the last delta that inserts `node`, and the index of `node` in its points.
-    #[inline]
+    #[inline(always)]
     pub(super) fn find_insert(&self, node: u32) -> Option<(&DeltaEffects, u32)> {
         let &(sequence, index) = self.inserts.get(&node)?;
         Some((&self.deltas[sequence - self.first_sequence], index))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn find_code(&self, node: u32) -> Option<&[CodeLine]> {
         (self.find_insert(node)).map(|(delta, index)| delta.points.get_code(index))
     }

@@ -1,6 +1,7 @@
 //! A graph as it will be after its pending deltas. They may be applied while it is read.
 
 use super::pending::PendingDeltas;
+use super::row_updates::split_into_tasks;
 use crate::code_digests::{CodeDigests, hash_code, hash_code_bytes, hash_new_code};
 use crate::codes::CodeTable;
 use crate::config::MAX_ROW_WIDTH;
@@ -12,13 +13,13 @@ use crate::{Graph, GraphError, SlotCounts, SlotState};
 use rayon::prelude::*;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use vecgraft_distance::CodeLine;
+use vecgraft_distance::{CodeLine, load_link_line, run_vectorized};
 use vecgraft_model::NodeId;
 
 /// One slot in this many may stay free, which bounds the mean scan for a free slot.
 const MAX_MEAN_FREE_GAP: u32 = 256;
-/// Edits that one task checks: about 100 µs of work.
-const TASK_EDIT_COUNT: usize = 8192;
+/// Edits that one task checks: about 40 µs of work.
+const TASK_EDIT_COUNT: usize = 1024;
 
 #[derive(Clone)]
 pub struct PlannedGraph<'a> {
@@ -87,15 +88,14 @@ impl<'a> PlannedGraph<'a> {
         self.check_code_change(&delta, inserts)?;
         let mut view = View::clone(&self.view);
         delta.preamble.update_view(&mut view, &self.graph.config)?;
-        let is_same_row = |left: &Edit, right: &Edit| left.node == right.node;
-        let compute_change = |edits| self.compute_digest_change(edits);
-        let digest_change = if delta.edits.len() < 2 * TASK_EDIT_COUNT {
-            let changes = delta.edits.chunk_by(is_same_row).map(compute_change);
-            changes.fold(0, u64::wrapping_add)
-        } else {
-            let changes = delta.edits.par_chunk_by(is_same_row).map(compute_change);
-            changes.reduce(|| 0, u64::wrapping_add)
-        };
+        let digest_change = split_into_tasks(&delta.edits, TASK_EDIT_COUNT, |edit| edit.node)
+            .map(|edits| {
+                run_vectorized(
+                    #[inline(always)]
+                    || self.sum_digest_changes(edits),
+                )
+            })
+            .reduce(|| 0, u64::wrapping_add);
         let actual = (self.get_rows_digest())
             .wrapping_add(digest_change)
             .wrapping_add(view.compute_digest());
@@ -153,8 +153,13 @@ impl<'a> PlannedGraph<'a> {
     pub(super) fn load_words(&self, node: u32) -> [u32; MAX_ROW_WIDTH] {
         let (rows, mut words) = (&self.graph.rows, [0; MAX_ROW_WIDTH]);
         if (node as usize) < rows.get_capacity() {
-            for (copy, word) in words.iter_mut().zip(rows.get_words(node)) {
-                *copy = word.load(Relaxed);
+            for (copy, line) in words
+                .as_chunks_mut()
+                .0
+                .iter_mut()
+                .zip(rows.get_words(node).as_chunks().0)
+            {
+                *copy = load_link_line(line);
             }
         }
         self.pending
@@ -166,15 +171,12 @@ impl<'a> PlannedGraph<'a> {
         words
     }
 
-    /// Returns the value that an [`Edit`] of `node` and `column` replaces.
     #[inline(always)]
-    fn load_cell(&self, node: u32, column: u8) -> u32 {
-        let rows = &self.graph.rows;
-        let mut value = match column {
-            STATE_COLUMN => rows.get_state(node).into(),
-            _ if node as usize >= rows.get_capacity() => 0,
-            _ => rows.get_words(node)[usize::from(column)].load(Relaxed),
-        };
+    fn load_word(&self, node: u32, column: u8) -> u32 {
+        let (rows, mut value) = (&self.graph.rows, 0);
+        if (node as usize) < rows.get_capacity() {
+            value = rows.get_words(node)[usize::from(column)].load(Relaxed);
+        }
         self.pending.visit_edits(node, |edit| {
             if edit.column == column || edit.frees_slot() {
                 value = edit.value;
@@ -189,12 +191,12 @@ impl<'a> PlannedGraph<'a> {
     }
 
     pub(super) fn get_ring_link(&self, node: u32) -> Option<u32> {
-        self.load_cell(node, RING_COLUMN).checked_sub(1)
+        self.load_word(node, RING_COLUMN).checked_sub(1)
     }
 
     pub(super) fn get_pinned_link(&self, node: u32) -> Option<u32> {
         let column = self.graph.config.row_width.checked_sub(1)?;
-        self.load_cell(node, column as u8).checked_sub(1)
+        self.load_word(node, column as u8).checked_sub(1)
     }
 
     #[inline(always)]
@@ -214,21 +216,41 @@ impl<'a> PlannedGraph<'a> {
     /// Returns what `edits`, which are those of one row, add to the digest.
     #[inline(always)]
     pub(super) fn compute_digest_change(&self, edits: &[Edit]) -> u64 {
-        let compute_change = |&Edit {
-                                  node,
-                                  column,
-                                  value,
-                              }: &Edit| {
-            let old_hash = hash_cell(node, column, self.load_cell(node, column));
-            hash_cell(node, column, value).wrapping_sub(old_hash)
+        let Some(&last) = edits.last() else {
+            return 0;
         };
-        match edits {
-            // Freeing a slot clears its row, whatever the earlier edits wrote.
-            [.., last] if last.frees_slot() => ((0..).zip(self.load_words(last.node)))
-                .map(|(column, word)| hash_cell(last.node, column, word))
-                .fold(compute_change(last), u64::wrapping_sub),
-            _ => edits.iter().map(compute_change).fold(0, u64::wrapping_add),
+        let (node, words, mut change) = (last.node, self.load_words(last.node), 0_u64);
+        let mut replace_cell = |column, old_value, value| {
+            change = (change.wrapping_add(hash_cell(node, column, value)))
+                .wrapping_sub(hash_cell(node, column, old_value));
+        };
+        if last.column == STATE_COLUMN {
+            replace_cell(STATE_COLUMN, self.get_state_byte(node).into(), last.value);
         }
+        // Freeing a slot clears its row, whatever the earlier edits wrote.
+        if last.frees_slot() {
+            ((0..).zip(words)).for_each(|(column, word)| replace_cell(column, word, 0));
+        } else {
+            for edit in edits.iter().filter(|edit| edit.column != STATE_COLUMN) {
+                replace_cell(edit.column, words[usize::from(edit.column)], edit.value);
+            }
+        }
+        change
+    }
+
+    /// Returns what `edits`, which are those of whole rows, add to the digest.
+    #[inline(always)]
+    fn sum_digest_changes(&self, edits: &[Edit]) -> u64 {
+        const PREFETCH_DISTANCE: usize = 16;
+        let rows = edits.chunk_by(|left, right| left.node == right.node);
+        let (mut later_rows, mut change) = (rows.clone().skip(PREFETCH_DISTANCE), 0_u64);
+        for edits in rows {
+            later_rows
+                .next()
+                .inspect(|edits| self.prefetch_links(edits[0].node));
+            change = change.wrapping_add(self.compute_digest_change(edits));
+        }
+        change
     }
 
     /// Returns the current code of `node`, which is not free.

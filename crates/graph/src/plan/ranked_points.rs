@@ -6,7 +6,7 @@ use super::batch::{Batch, Endpoint};
 use super::ties::{is_tie, separate_tie};
 use crate::codes::CodeTable;
 use crate::search::beam::Candidate;
-use vecgraft_distance::{BLOCK_CODE_COUNT, CodeBlocks, CodeQuery, ExactQuery};
+use vecgraft_distance::{BLOCK_CODE_COUNT, CodeMatrix, CodeQuery, ExactQuery};
 use vecgraft_model::NodeId;
 
 /// This many candidates may be below the noise floor of the codes without any vector being read.
@@ -24,10 +24,10 @@ const MAX_HUB_PATH_RATIO: f32 = 1.1;
 pub struct RankedPoints {
     /// The indexes of the candidates with their lifted distances from the node, nearest first.
     order: Vec<Candidate>,
-    /// By rank.
-    node_distances: Vec<f32>,
+    /// By rank, followed by NaN.
+    node_distances: Vec<[f32; BLOCK_CODE_COUNT]>,
     neighbor_distances: Vec<[f32; BLOCK_CODE_COUNT]>,
-    /// By rank, from the last chosen neighbor. They are infinite up to its rank.
+    /// By rank, from the last chosen neighbor. They are NaN up to its rank.
     later_distances: Vec<[f32; BLOCK_CODE_COUNT]>,
     /// The indexes of the candidates that are measured by their vectors, ascending.
     exact_indexes: Vec<u32>,
@@ -36,7 +36,7 @@ pub struct RankedPoints {
     /// The first this many candidates are below the noise floor of the codes that measure them.
     unresolved_count: usize,
     /// By rank.
-    codes: CodeBlocks,
+    codes: CodeMatrix,
     code_query: CodeQuery,
     /// Those of `exact_indexes`, followed by the node's.
     vector_bytes: Vec<u8>,
@@ -69,15 +69,25 @@ impl RankedPoints {
             (self.order)
                 .sort_by_key(|point| self.exact_indexes.binary_search(&point.get_node()).is_err());
         }
-        self.node_distances.clear();
-        (self.node_distances).extend(self.order.iter().map(|point| point.get_distance()));
         self.load_codes(batch, candidates);
-        for distances in [&mut self.neighbor_distances, &mut self.later_distances] {
+        for (distances, value) in [
+            (&mut self.node_distances, f32::NAN),
+            (&mut self.neighbor_distances, f32::INFINITY),
+            (&mut self.later_distances, f32::NAN),
+        ] {
             distances.clear();
             distances.resize(
                 candidates.len().div_ceil(BLOCK_CODE_COUNT),
-                [f32::INFINITY; BLOCK_CODE_COUNT],
+                [value; BLOCK_CODE_COUNT],
             );
+        }
+        for (distance, point) in self
+            .node_distances
+            .as_flattened_mut()
+            .iter_mut()
+            .zip(&self.order)
+        {
+            *distance = point.get_distance();
         }
     }
 
@@ -88,7 +98,7 @@ impl RankedPoints {
 
     #[inline(always)]
     pub fn get_node_distance(&self, rank: usize) -> f32 {
-        self.node_distances[rank]
+        self.node_distances.as_flattened()[rank]
     }
 
     /// A copy of a chosen neighbor is always occluded, so equal vectors cannot fill a row. The few
@@ -123,31 +133,79 @@ impl RankedPoints {
         occlusion_limits: [f32; 2],
         pending: &[u32],
     ) {
-        self.measure_later_points(batch, candidates, rank, occlusion_limits[1]);
+        self.measure_later_points(batch, candidates, rank, occlusion_limits, pending);
         // Only candidates that have not been examined can change their ranks.
         let are_later_points_pending = || {
-            let later_ranks = pending.iter().filter(|&&other| other as usize > rank);
-            rank + 1 + later_ranks.count() == self.order.len()
+            let later_ranks = pending.iter().map(|&other| u32::from(other > rank as u32));
+            rank + 1 + later_ranks.fold(0, u32::wrapping_add) as usize == self.order.len()
         };
         if self.is_hub(rank, occlusion_limits[0]) && are_later_points_pending() {
             return self.lift_later_points(batch, candidates, rank);
         }
         let first_block = rank / BLOCK_CODE_COUNT;
-        let minimums = self.neighbor_distances[first_block..].iter_mut();
-        for (minimums, distances) in minimums.zip(&self.later_distances[first_block..]) {
-            for (minimum, &distance) in minimums.iter_mut().zip(distances) {
-                *minimum = if distance < *minimum {
-                    distance
-                } else {
-                    *minimum
-                };
-            }
+        let minimums = self.neighbor_distances[first_block..].as_flattened_mut();
+        let distances = self.later_distances[first_block..].as_flattened();
+        for (minimum, &distance) in minimums.iter_mut().zip(distances) {
+            *minimum = if distance < *minimum {
+                distance
+            } else {
+                *minimum
+            };
         }
     }
 
-    /// Fills `later_distances`. It may skip the candidates that are occluded at `max_occlusion_limit`.
+    /// Fills `later_distances`. It may skip the candidates that are occluded at both limits.
     #[inline(always)]
     fn measure_later_points(
+        &mut self,
+        batch: &Batch<'_>,
+        candidates: &[Endpoint],
+        rank: usize,
+        [min_limit, max_limit]: [f32; 2],
+        pending: &[u32],
+    ) {
+        if self.find_codes(batch).is_some() {
+            if !self.codes.has_row(rank) {
+                // The next visible candidates will probably be chosen too.
+                let limit = if self.is_visible(rank, min_limit) {
+                    min_limit
+                } else {
+                    max_limit
+                };
+                let is_likely =
+                    |&other: &usize| self.is_visible(other, limit) && !self.codes.has_row(other);
+                let likely_ranks = pending
+                    .iter()
+                    .map(|&other| other as usize)
+                    .filter(is_likely);
+                let mut ranks = [rank; _];
+                (ranks[1..].iter_mut().zip(likely_ranks))
+                    .for_each(|(element, rank)| *element = rank);
+                self.codes
+                    .compute_rows(ranks, batch.graph.config.link_measure);
+            }
+            let blocks = &mut self.later_distances[rank / BLOCK_CODE_COUNT..];
+            for (distances, estimates) in blocks.iter_mut().zip(self.codes.list_blocks(rank)) {
+                *distances = *estimates;
+            }
+            // A value with all bits set is a NaN.
+            const MASKS: [[u32; BLOCK_CODE_COUNT]; 2] = [[u32::MAX; _], [0; _]];
+            let masks = &MASKS.as_flattened()[BLOCK_CODE_COUNT - 1 - rank % BLOCK_CODE_COUNT..];
+            let mut distances = blocks[0];
+            for lane in 0..BLOCK_CODE_COUNT {
+                distances[lane] = f32::from_bits(distances[lane].to_bits() | masks[lane]);
+            }
+            blocks[0] = distances;
+        } else {
+            (self.later_distances).fill([f32::NAN; BLOCK_CODE_COUNT]);
+        }
+        if !self.exact_indexes.is_empty() {
+            self.measure_later_vectors(batch, candidates, rank, max_limit);
+        }
+    }
+
+    #[inline(never)]
+    fn measure_later_vectors(
         &mut self,
         batch: &Batch<'_>,
         candidates: &[Endpoint],
@@ -155,33 +213,12 @@ impl RankedPoints {
         max_occlusion_limit: f32,
     ) {
         let (config, index) = (&batch.graph.config, self.get_candidate_index(rank));
-        if let Some(codes) = self.find_codes(batch) {
-            let (query, distances) = (&mut self.code_query, &mut self.later_distances[..]);
-            query.set_code(
-                batch.get_code(codes, candidates[index]),
-                config.link_measure,
-            );
-            query.estimate_blocks(
-                &self.codes,
-                rank / BLOCK_CODE_COUNT..distances.len(),
-                #[inline(always)]
-                |block_index, estimates| {
-                    let first_lane = (rank + 1).saturating_sub(block_index * BLOCK_CODE_COUNT);
-                    distances[block_index] = std::array::from_fn(|lane| {
-                        if lane as i32 >= first_lane as i32 {
-                            estimates[lane]
-                        } else {
-                            f32::INFINITY
-                        }
-                    });
-                },
-            );
-        } else {
-            (self.later_distances).fill([f32::INFINITY; BLOCK_CODE_COUNT]);
-        }
         let byte_count = config.format.get_byte_count();
         let find_vector = |index: usize| {
-            let vector_index = self.exact_indexes.binary_search(&(index as u32)).ok()?;
+            let vector_index = match self.exact_indexes.len() == candidates.len() {
+                true => index,
+                false => self.exact_indexes.binary_search(&(index as u32)).ok()?,
+            };
             Some(&self.vector_bytes[vector_index * byte_count..][..byte_count])
         };
         let Some(vector) = find_vector(index) else {
@@ -215,18 +252,21 @@ impl RankedPoints {
     #[inline(always)]
     fn is_hub(&self, rank: usize, occlusion_limit: f32) -> bool {
         let radius = self.get_node_distance(rank);
-        let (mut visible_count, mut occluded_count) = (0_u32, 0_u32);
-        let later_points = (self.node_distances[rank + 1..].iter())
-            .zip(&self.neighbor_distances.as_flattened()[rank + 1..])
-            .zip(&self.later_distances.as_flattened()[rank + 1..]);
+        // The visible candidates are counted in the low half, and the occluded ones in the high half.
+        let (mut count, first_block) = (0_u32, rank / BLOCK_CODE_COUNT);
+        let later_points = (self.node_distances[first_block..].as_flattened().iter())
+            .zip(self.neighbor_distances[first_block..].as_flattened())
+            .zip(self.later_distances[first_block..].as_flattened());
         for ((&node_distance, &neighbor_distance), &distance) in later_points {
             let is_visible = (node_distance <= occlusion_limit * neighbor_distance)
                 & (distance >= HUB_GROUP_FRACTION * radius);
             let is_occluded = (node_distance > occlusion_limit * distance)
                 & (node_distance < MAX_HUB_PATH_RATIO * (radius + distance));
-            visible_count += u32::from(is_visible);
-            occluded_count += u32::from(is_visible & is_occluded);
+            count = count.wrapping_add(
+                u32::from(is_visible) | u32::from(is_visible & is_occluded) << u16::BITS,
+            );
         }
+        let (visible_count, occluded_count) = (count as u16, count >> u16::BITS);
         occluded_count >= MIN_HUB_OCCLUDED_COUNT
             && occluded_count as f32 >= MIN_HUB_OCCLUDED_FRACTION * visible_count as f32
             && !is_tie(radius)
@@ -248,14 +288,18 @@ impl RankedPoints {
                 false => minimums[later_rank],
             };
             let point = Candidate::new(point.get_node(), lifted_distance);
-            (point, self.node_distances[later_rank], minimum)
+            (
+                point,
+                self.node_distances.as_flattened()[later_rank],
+                minimum,
+            )
         };
         let mut points = Vec::from_iter(later_ranks.clone().map(lift_point));
         points.sort_unstable_by_key(|point| point.0);
         for (later_rank, point) in later_ranks.zip(points) {
             (
                 self.order[later_rank],
-                self.node_distances[later_rank],
+                self.node_distances.as_flattened_mut()[later_rank],
                 minimums[later_rank],
             ) = point;
         }

@@ -199,6 +199,7 @@ impl<'a> RowDraft<'a> {
     }
 
     /// Drops the links to dead nodes, and prunes the rest if they still do not fit.
+    #[inline(always)]
     pub fn shrink_row(
         &mut self,
         batch: &Batch<'_>,

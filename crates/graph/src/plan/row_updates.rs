@@ -14,13 +14,12 @@ use crate::rows::Edit;
 use rayon::prelude::*;
 use vecgraft_distance::run_vectorized;
 
-/// Rows that one task updates, if it must prune the full ones and if that was done ahead. Fewer take
-/// less time than waking another thread for them.
-const PRUNING_TASK_ROW_COUNT: usize = 128;
-const PREPARED_TASK_ROW_COUNT: usize = 2048;
+/// About 40 µs of work, if the full rows must be pruned and if that was done ahead.
+const MIN_TASK_UPDATE_COUNTS: [usize; 2] = [24, 128];
+const MAX_TASKS_PER_THREAD: usize = 4;
 /// Rows that are prefetched together.
 const PREFETCH_ROW_COUNT: usize = 32;
-const MIN_PARALLEL_SORT_LENGTH: usize = 16384;
+const MIN_PARALLEL_SORT_LENGTH: usize = 4096;
 
 /// In the order in which a row's updates take effect.
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -75,6 +74,22 @@ pub struct RowChanges<'a> {
     pub edits: Vec<Edit>,
 }
 
+/// Splits `items`, which are sorted by node, into slices of whole rows and of at least `min_length`.
+pub fn split_into_tasks<Item: Sync>(
+    mut items: &[Item],
+    min_length: usize,
+    get_node: fn(&Item) -> u32,
+) -> impl IndexedParallelIterator<Item = &[Item]> {
+    let mut tasks = Vec::new();
+    while items.len() >= 2 * min_length {
+        let last_node = get_node(&items[min_length]);
+        let length = items.partition_point(|item| get_node(item) <= last_node);
+        tasks.extend(items.split_off(..length));
+    }
+    tasks.push(items);
+    tasks.into_par_iter().with_max_len(1)
+}
+
 /// Consecutive rows of a delta.
 #[derive(Default)]
 pub struct DeltaPart {
@@ -86,18 +101,10 @@ pub struct DeltaPart {
 impl RowChanges<'_> {
     /// `are_rows_pruned` tells whether the full rows were pruned ahead of the plan.
     pub fn encode_rows(&self, batch: &Batch<'_>, are_rows_pruned: bool) -> Vec<DeltaPart> {
-        let (updates, mut tasks) = (self.list_updates(batch), Vec::new());
-        let task_length = match are_rows_pruned {
-            true => PREPARED_TASK_ROW_COUNT,
-            false => PRUNING_TASK_ROW_COUNT,
-        };
-        let mut rest = &updates[..];
-        while rest.len() >= 2 * task_length {
-            let last_node = rest[task_length].get_node();
-            let length = rest.partition_point(|update| update.get_node() <= last_node);
-            tasks.extend(rest.split_off(..length));
-        }
-        tasks.push(rest);
+        let updates = self.list_updates(batch);
+        let max_task_count = MAX_TASKS_PER_THREAD * rayon::current_num_threads();
+        let task_length = MIN_TASK_UPDATE_COUNTS[usize::from(are_rows_pruned)]
+            .max(updates.len() / max_task_count);
         let encode_task = |updates| {
             WORKSPACE.with_borrow_mut(|workspace| {
                 run_vectorized(
@@ -106,9 +113,7 @@ impl RowChanges<'_> {
                 )
             })
         };
-        tasks
-            .into_par_iter()
-            .with_max_len(1)
+        split_into_tasks(&updates, task_length, |update| update.get_node())
             .map(encode_task)
             .collect()
     }

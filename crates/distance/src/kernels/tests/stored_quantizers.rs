@@ -2,10 +2,7 @@
 //! must keep its bytes, its codes and its estimates. Release 0.3.0 computed the expected hashes.
 
 use super::{METRICS, compute_on_all_sets};
-use crate::{
-    BLOCK_CODE_COUNT, CodeBlocks, CodeLine, CodeQuery, DistancePredictions, EncodeScratch, Measure,
-    Quantizer,
-};
+use crate::{CodeLine, CodeQuery, DistancePredictions, EncodeScratch, Measure, Quantizer};
 use vecgraft_model::{ElementType, Metric, VectorFormat};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
@@ -60,17 +57,10 @@ fn hash_outputs(format: VectorFormat, line_count: usize) -> [u64; 2] {
         quantizer.encode_vectors(&vectors, scratch, |index| get_code(index as u32));
         (lines.iter()).for_each(|line| code_hasher.update(&line.load_bytes()));
 
-        let mut blocks = CodeBlocks::default();
-        blocks.load_codes(line_count, lines.chunks(line_count));
         let (mut query, mut outputs) = (CodeQuery::default(), Vec::new());
         let estimate_distances = |query: &CodeQuery| {
-            let (mut estimates, mut block_estimates) = (Vec::new(), Vec::new());
+            let mut estimates = Vec::new();
             query.estimate_distances(&indexes, get_code, &mut estimates);
-            let block_indexes = 0..VECTOR_COUNT.div_ceil(BLOCK_CODE_COUNT);
-            query.estimate_blocks(&blocks, block_indexes, |_, lanes| {
-                block_estimates.extend_from_slice(lanes)
-            });
-            assert_eq!(block_estimates[..VECTOR_COUNT], estimates);
             estimates
         };
         for (index, vector) in (0..4).zip(vectors.chunks(format.get_byte_count())) {
