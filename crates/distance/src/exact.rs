@@ -8,7 +8,7 @@ use crate::lanes::{LANE_COUNT, sum_block_terms, sum_terms};
 use crate::measure::invert_squared_norm;
 use crate::{Measure, decode_vector, run_vectorized};
 use std::sync::atomic::AtomicU8;
-use vecgraft_memory::load_shared_bytes;
+use vecgraft_memory::{load_shared_bytes, prefetch_bytes, prefetch_cache_line};
 use vecgraft_model::{ElementType, VectorFormat};
 
 /// Bytes of [`LANE_COUNT`] of the widest elements.
@@ -98,11 +98,25 @@ impl ExactQuery {
     /// result is then arbitrary. A copy of the vector would cost at least 40% more.
     #[inline]
     pub fn compute_shared_distance(&self, vector: &[AtomicU8]) -> f32 {
+        self.compute_distance_with_prefetch(vector, vector)
+    }
+
+    /// Equals [`Self::compute_shared_distance`]. It prefetches `later_vector` line by line, so that the
+    /// arithmetic overlaps the cache misses.
+    #[inline]
+    pub fn compute_distance_with_prefetch(
+        &self,
+        vector: &[AtomicU8],
+        later_vector: &[AtomicU8],
+    ) -> f32 {
         assert_eq!(
             vector.len(),
             self.format.get_byte_count(),
             "vector.len() must match the query"
         );
+        // The kernel covers only whole blocks, and an unaligned vector ends in one more line.
+        let tail = &later_vector[later_vector.len() / MAX_BLOCK_BYTES * MAX_BLOCK_BYTES..];
+        prefetch_bytes(tail.as_ptr().cast(), tail.len());
         if self.values.len() < LANE_COUNT {
             let bytes = &mut [0; MAX_BLOCK_BYTES][..vector.len()];
             load_shared_bytes(vector, bytes);
@@ -111,6 +125,7 @@ impl ExactQuery {
         let distance = run_task(SharedDistance {
             query: self,
             vector,
+            later_vector,
         });
         if distance.is_finite() {
             return distance;
@@ -232,14 +247,25 @@ impl StoredVector for &[u8] {
     }
 }
 
-impl<Set: Kernels> StoredVector for (Set, &[AtomicU8]) {
+impl<Set: Kernels> StoredVector for (Set, SharedDistance<'_>) {
     #[inline(always)]
     fn sum_terms<const SIZE: usize>(
         self,
         values: &[f32],
         compute_term: impl Fn(f32, [u8; SIZE]) -> f32,
     ) -> f32 {
-        let (kernels, vector) = self;
+        let (
+            kernels,
+            SharedDistance {
+                vector,
+                later_vector,
+                ..
+            },
+        ) = self;
+        let later_offset = later_vector
+            .as_ptr()
+            .addr()
+            .wrapping_sub(vector.as_ptr().addr());
         let (blocks, shared_tail) = vector.as_chunks::<SIZE>().0.as_chunks::<LANE_COUNT>();
         let mut tail = [[0; SIZE]; LANE_COUNT];
         let tail = &mut tail[..shared_tail.len()];
@@ -255,6 +281,12 @@ impl<Set: Kernels> StoredVector for (Set, &[AtomicU8]) {
                 let lines = elements.as_flattened_mut().as_chunks_mut().0;
                 let shared_lines = block.as_flattened().as_chunks().0;
                 for index in 0..shared_lines.len() {
+                    prefetch_cache_line(
+                        shared_lines[index]
+                            .as_ptr()
+                            .wrapping_add(later_offset)
+                            .cast(),
+                    );
                     lines[index] = kernels.load_shared_line(&shared_lines[index]);
                 }
                 elements
@@ -265,9 +297,11 @@ impl<Set: Kernels> StoredVector for (Set, &[AtomicU8]) {
     }
 }
 
+#[derive(Clone, Copy)]
 struct SharedDistance<'a> {
     query: &'a ExactQuery,
     vector: &'a [AtomicU8],
+    later_vector: &'a [AtomicU8],
 }
 
 impl KernelTask for SharedDistance<'_> {
@@ -275,6 +309,6 @@ impl KernelTask for SharedDistance<'_> {
 
     #[inline(always)]
     fn run(self, kernels: impl Kernels) -> f32 {
-        self.query.measure_vector((kernels, self.vector))
+        self.query.measure_vector((kernels, self))
     }
 }

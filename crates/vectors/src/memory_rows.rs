@@ -11,12 +11,13 @@ use std::slice;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::atomic::{AtomicU8, AtomicU64};
 use vecgraft_disk::BLOCK_BYTES;
+use vecgraft_distance::ExactQuery;
 use vecgraft_memory::{AtomicTable, RowTable, append_shared_bytes, copy_shared_bytes};
 use vecgraft_model::NodeId;
 
 /// Bytes that a batched read prefetches ahead of the vector that it visits.
-const PREFETCH_BYTES: usize = 8 << 10;
-/// Shorter rows count as this long, which limits the prefetches to 16 rows ahead.
+const PREFETCH_BYTES: usize = 6 << 10;
+/// Shorter rows count as this long, which limits the prefetches to 12 rows ahead.
 const MIN_PREFETCH_ROW_BYTES: usize = 512;
 pub(crate) const BLOCKS_PER_WORD: usize = u64::BITS as usize;
 
@@ -59,17 +60,45 @@ impl MemoryRows {
     /// Calls `visit(index, row)` for each `slots[index]` in order, and prefetches the later ones.
     #[inline]
     pub fn visit_rows(&self, slots: &[NodeId], mut visit: impl FnMut(usize, &[AtomicU8])) {
-        let prefetch_distance =
-            PREFETCH_BYTES.div_ceil(self.rows.get_row_bytes().max(MIN_PREFETCH_ROW_BYTES));
-        for slot in slots.iter().take(prefetch_distance) {
-            self.prefetch_row(slot.to_index());
-        }
+        let prefetch_distance = self.prefetch_first_rows(slots);
         for (index, slot) in slots.iter().enumerate() {
             if let Some(later_slot) = slots.get(index + prefetch_distance) {
                 self.prefetch_row(later_slot.to_index());
             }
             visit(index, self.get_row(slot.to_index()));
         }
+    }
+
+    /// Calls `visit(index, distance)` for each `slots[index]` in order.
+    #[inline]
+    pub fn measure_rows(
+        &self,
+        query: &ExactQuery,
+        slots: &[NodeId],
+        mut visit: impl FnMut(usize, f32),
+    ) {
+        let prefetch_distance = self.prefetch_first_rows(slots);
+        for (index, slot) in slots.iter().enumerate() {
+            let row = self.get_row(slot.to_index());
+            let distance = match slots.get(index + prefetch_distance) {
+                Some(later_slot) => {
+                    query.compute_distance_with_prefetch(row, self.get_row(later_slot.to_index()))
+                }
+                None => query.compute_shared_distance(row),
+            };
+            visit(index, distance);
+        }
+    }
+
+    /// Returns how many rows a loop over `slots` prefetches ahead, and prefetches that many.
+    #[inline]
+    fn prefetch_first_rows(&self, slots: &[NodeId]) -> usize {
+        let row_count =
+            PREFETCH_BYTES.div_ceil(self.rows.get_row_bytes().max(MIN_PREFETCH_ROW_BYTES));
+        for slot in slots.iter().take(row_count) {
+            self.prefetch_row(slot.to_index());
+        }
+        row_count
     }
 
     /// Fills `destination` with the table's bytes from `offset` on. Panics unless they lie in one

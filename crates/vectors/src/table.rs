@@ -214,9 +214,7 @@ impl VectorTable {
             });
         };
         self.check_presence(slots)?;
-        rows.visit_rows(slots, |index, row| {
-            visit(index, query.compute_shared_distance(row))
-        });
+        rows.measure_rows(query, slots, visit);
         Ok(())
     }
 

@@ -92,13 +92,13 @@ impl<'a> ReplyWriter<'a> {
     }
 
     pub fn write_array_header(&mut self, element_count: usize) {
-        self.write_number(b'*', element_count);
+        self.write_length(b'*', element_count);
     }
 
     fn write_map_header(&mut self, entry_count: usize) {
         match self.version {
             RespVersion::Resp2 => self.write_array_header(entry_count * 2),
-            RespVersion::Resp3 => self.write_number(b'%', entry_count),
+            RespVersion::Resp3 => self.write_length(b'%', entry_count),
         }
     }
 
@@ -109,11 +109,26 @@ impl<'a> ReplyWriter<'a> {
         });
     }
 
-    #[inline]
+    #[inline(always)]
     fn write_bulk(&mut self, bytes: &[u8]) {
-        self.write_number(b'$', bytes.len());
+        self.write_length(b'$', bytes.len());
         self.output.extend_from_slice(bytes);
         self.output.extend_from_slice(b"\r\n");
+    }
+
+    /// Most lengths have one or two digits, and a copy of a constant size needs no call.
+    #[inline(always)]
+    fn write_length(&mut self, type_byte: u8, length: usize) {
+        let (tens, ones) = (b'0' + length as u8 / 10, b'0' + length as u8 % 10);
+        match length {
+            0..10 => self
+                .output
+                .extend_from_slice(&[type_byte, ones, b'\r', b'\n']),
+            10..100 => self
+                .output
+                .extend_from_slice(&[type_byte, tens, ones, b'\r', b'\n']),
+            _ => self.write_number(type_byte, length),
+        }
     }
 
     #[inline]
