@@ -1,0 +1,287 @@
+#!/usr/bin/env python3
+"""Compares searches/s with SymphonyQG at equal recall@10, alternating on the same cores.
+
+    pip install numpy redis rabitqlib==0.9.0
+    scripts/compare_search.py WORK_DIRECTORY base.fbin query.fbin
+
+vecgraft is measured through the socket: at default settings, and at the
+cheapest `EF_RUNTIME` and `EPSILON` that reach `--recall` on the first half of the queries.
+All figures are from the second half. SymphonyQG runs in this process, on batches of queries and in
+huge pages, at the lowest `ef` that reaches vecgraft's recall. The metric is L2. `WORK_DIRECTORY`
+keeps both indexes for later runs. Prints one JSON object for each measurement, then a summary.
+"""
+
+import argparse
+import bisect
+import json
+import os
+import shutil
+import statistics
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import redis
+from rabitqlib import SymqgIndex  # type: ignore[import-not-found, unused-ignore]
+
+NEIGHBOR_COUNT = 10
+MAX_PEER_EF = 4096
+EF_RUNTIMES = [10, 14, 20, 32]
+EPSILONS = [step / 200 for step in range(101)]
+# Above this dimension, SymphonyQG is faster with 8-bit vectors.
+MAX_FULL_PRECISION_DIMENSION = 128
+HUGE_PAGE_TUNABLE = "glibc.malloc.hugetlb=1"
+TRUTH_BLOCK_ROW_COUNT = 20_000
+# A hit within this fraction of the K-th exact distance ties with it.
+TIE_TOLERANCE = 1e-5
+POLL_INTERVAL_S = 0.2
+IDLE_INTERVAL_S = 2
+MAX_IDLE_CORE_COUNT = 0.05
+
+
+def parse_cores(text: str) -> set[int]:
+    first, _, last = text.partition("-")
+    return set(range(int(first), int(last or first) + 1))
+
+
+def parse_path(text: str) -> Path:
+    return Path(text).absolute()
+
+
+def read_vectors(path: Path) -> Any:
+    shape = tuple(int(count) for count in np.fromfile(path, np.uint32, 2))
+    return np.memmap(path, np.float32, "r", 8, shape)
+
+
+class QuerySet:
+    """Queries, and the exact distance of the K-th neighbor of each, which `truth_path` caches."""
+
+    def __init__(self, base: Any, queries: Any, truth_path: Path) -> None:
+        self.base, self.queries = base, np.array(queries)
+        if not truth_path.exists():
+            np.save(truth_path, self.find_exact_neighbors())
+        self.radii = self.compute_distances(np.load(truth_path)).max(1, keepdims=True)
+
+    def find_exact_neighbors(self) -> Any:
+        rows, scores = [], []
+        for start in range(0, len(self.base), TRUTH_BLOCK_ROW_COUNT):
+            block = np.array(self.base[start : start + TRUTH_BLOCK_ROW_COUNT])
+            block_scores = (block * block).sum(1) - 2 * self.queries @ block.T
+            count = min(NEIGHBOR_COUNT, len(block))
+            columns = np.argpartition(block_scores, count - 1)[:, :count]
+            rows.append(start + columns)
+            scores.append(np.take_along_axis(block_scores, columns, 1))
+        columns = np.argsort(np.hstack(scores))[:, :NEIGHBOR_COUNT]
+        return np.take_along_axis(np.hstack(rows), columns, 1)
+
+    def compute_distances(self, rows: Any) -> Any:
+        return np.square(self.base[rows] - self.queries[:, None, :]).sum(2)
+
+    def compute_recall(self, rows: Any) -> float:
+        return float((self.compute_distances(rows) <= self.radii * (1 + TIE_TOLERANCE)).mean())
+
+
+class Peer:
+    def __init__(self, options: argparse.Namespace, query_set: QuerySet) -> None:
+        self.thread_count, self.query_set = len(options.server_cores), query_set
+        path, base = options.work_directory / "symphonyqg.index", query_set.base
+        if path.exists():
+            self.index = SymqgIndex.load(path)
+        else:
+            bit_count = 32 if base.shape[1] <= MAX_FULL_PRECISION_DIMENSION else 8
+            self.index = SymqgIndex(base.shape[1], nbits=bit_count, max_degree=32, seed=1)
+            self.index.add(base, num_threads=self.thread_count)
+            self.index.save(path)
+
+    def search_queries(self, queries: Any, ef: int) -> Any:
+        return self.index.search(queries, NEIGHBOR_COUNT, ef, num_threads=self.thread_count)[0]
+
+    def measure_recall(self, ef: int) -> float:
+        return self.query_set.compute_recall(self.search_queries(self.query_set.queries, ef))
+
+    def measure_searches(self, recall: float, duration_s: float) -> dict[str, Any]:
+        ef = bisect.bisect_left(range(MAX_PEER_EF), recall, NEIGHBOR_COUNT, key=self.measure_recall)
+        # In a long batch, threads rarely wait for the slowest one.
+        batch = np.tile(self.query_set.queries, (5, 1))
+        start_time, search_count = time.perf_counter(), 0
+        while (elapsed_s := time.perf_counter() - start_time) < duration_s:
+            search_count += len(self.search_queries(batch, ef))
+        rate = search_count / elapsed_s
+        return {"ef": ef, "recall": self.measure_recall(ef), "searches_per_second": rate}
+
+
+class Server:
+    def __init__(self, options: argparse.Namespace, process_id: int) -> None:
+        self.options, self.process_id = options, process_id
+        self.client: Any = redis.Redis(port=options.port, protocol=2, socket_timeout=None)
+
+    def is_serving(self) -> bool:
+        try:
+            return bool(self.client.info("replication")["state"] == "serving")
+        except redis.ConnectionError:
+            return False
+
+    def read_cpu_seconds(self) -> float:
+        fields = Path(f"/proc/{self.process_id}/stat").read_text().rpartition(")")[2].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+    def has_background_work(self) -> bool:
+        reply = self.client.execute_command("FT.INFO", "products")
+        field = reply[reply.index(b"vector_fields") + 1][0]
+        return int(field[field.index(b"background_work") + 1]) != 0
+
+    def wait_for_background_work(self) -> None:
+        """Also waits for calibration, and for the audit of the graph that follows each start."""
+        while True:
+            old_seconds = self.read_cpu_seconds()
+            time.sleep(IDLE_INTERVAL_S)
+            core_count = (self.read_cpu_seconds() - old_seconds) / IDLE_INTERVAL_S
+            if core_count < MAX_IDLE_CORE_COUNT and not self.has_background_work():
+                return
+
+    def run_bench(self, command: str, *flags: object) -> Any:
+        arguments = [self.options.binary, "bench", command, *flags]
+        output = subprocess.check_output(
+            [*map(str, arguments), "--address", f"127.0.0.1:{self.options.port}"],
+            preexec_fn=lambda: os.sched_setaffinity(0, self.options.client_cores),
+        )
+        return json.loads(output.splitlines()[-1])
+
+    def measure_recall(self, query_set: QuerySet, ef: int = 0, epsilon: float = 0) -> float:
+        attributes = f" EF_RUNTIME {ef} EPSILON {epsilon}" if ef else ""
+        query = f"*=>[KNN {NEIGHBOR_COUNT} @v $q{attributes}]"
+        pipeline = self.client.pipeline(transaction=False)
+        for vector in query_set.queries:
+            flags = ["PARAMS", 2, "q", vector.tobytes(), "NOCONTENT", "TIMEOUT", 0]
+            pipeline.execute_command("FT.SEARCH", "products", query, *flags)
+        rows = [[int(key.removeprefix(b"p:")) for key in reply[1:]] for reply in pipeline.execute()]
+        return query_set.compute_recall(np.array(rows))
+
+    def find_cheapest_effort(self, query_set: QuerySet) -> tuple[int, float]:
+        """Returns the `EF_RUNTIME` and `EPSILON` that reach `--recall` with the fewest codes."""
+        efforts = []
+        for ef in EF_RUNTIMES:
+            measure_recall = partial(self.measure_recall, query_set, ef)
+            index = bisect.bisect_left(EPSILONS, self.options.recall, key=measure_recall)
+            if index < len(EPSILONS):
+                old_count = self.client.info("all")["search_code_read_count"]
+                measure_recall(EPSILONS[index])
+                code_count = self.client.info("all")["search_code_read_count"] - old_count
+                efforts.append((code_count, ef, EPSILONS[index]))
+        if not efforts:
+            sys.exit(f"no EF_RUNTIME of {EF_RUNTIMES} reaches --recall {self.options.recall}")
+        return min(efforts)[1:]
+
+    def measure_searches(
+        self, query_set: QuerySet, ef: int = 0, epsilon: float = 0
+    ) -> dict[str, Any]:
+        flags = ["--seconds", self.options.seconds, "--pipeline", self.options.pipeline]
+        flags += ["--ef", ef, "--epsilon", epsilon] if ef else []
+        summary = self.run_bench("search", *flags, "--recall-queries", 0)
+        if summary["errors"]:
+            sys.exit(f"searches failed: {summary['errors']}")
+        names = ["ef_runtime", "epsilon", "searches_per_second", "work_per_search", "generator"]
+        recall = self.measure_recall(query_set, ef, epsilon)
+        return {"recall": recall} | {name: summary[name] for name in names}
+
+
+@contextmanager
+def run_server(options: argparse.Namespace, cores: set[int]) -> Iterator[Server]:
+    flags = ["--port", options.port, "--data-dir", options.data_directory, "--log-level", "error"]
+    process = subprocess.Popen(
+        [str(options.binary), "server", *map(str, flags)],
+        stdout=sys.stderr,
+        preexec_fn=lambda: os.sched_setaffinity(0, cores),
+    )
+    try:
+        server = Server(options, process.pid)
+        while not server.is_serving():
+            if process.poll() is not None:
+                sys.exit(f"{options.binary} exited with status {process.returncode}")
+            time.sleep(POLL_INTERVAL_S)
+        yield server
+    finally:
+        process.terminate()
+        process.wait()
+
+
+def load_vectors(options: argparse.Namespace, query_set: QuerySet) -> None:
+    """Fills `data_directory`, unless an earlier run has."""
+    marker, query_file = options.data_directory / "loaded", options.work_directory / "query.fbin"
+    if marker.exists():
+        return
+    shutil.rmtree(options.data_directory, ignore_errors=True)
+    header = np.array(query_set.queries.shape, np.uint32)
+    query_file.write_bytes(header.tobytes() + query_set.queries.tobytes())
+    with run_server(options, options.server_cores | options.client_cores) as server:
+        files = ["--base-file", options.base_file, "--query-file", query_file]
+        server.run_bench("load", "--rows", len(query_set.base), *files)
+        server.wait_for_background_work()
+        server.client.save()
+    marker.touch()
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add_option = parser.add_argument
+    add_option("work_directory", type=parse_path, help="one for each dataset")
+    add_option("base_file", type=parse_path)
+    add_option("query_file", type=parse_path)
+    add_option("--binary", type=parse_path, default="target/release/vecgraft")
+    add_option("--port", type=int, default=7400)
+    add_option("--server-cores", type=parse_cores, default="0-3", help="also those of the peer")
+    add_option("--client-cores", type=parse_cores, default="4-7")
+    add_option("--recall", type=float, default=0.95)
+    add_option("--pipeline", type=int, default=1, help="requests in flight on each connection")
+    add_option("--rounds", type=int, default=3)
+    add_option("--seconds", type=float, default=5, help="of each measurement")
+    add_option("--warm-up-seconds", type=float, default=15, help="of searches, for calibration")
+    options = parser.parse_args()
+    options.data_directory = options.work_directory / "vecgraft-data"
+    return options
+
+
+def main() -> None:
+    options = parse_options()
+    if os.environ.pop("GLIBC_TUNABLES", None) != HUGE_PAGE_TUNABLE:
+        environment = os.environ | {"GLIBC_TUNABLES": HUGE_PAGE_TUNABLE}
+        os.sched_setaffinity(0, options.server_cores)
+        os.execve(sys.executable, [sys.executable, *sys.argv], environment)
+    options.work_directory.mkdir(parents=True, exist_ok=True)
+    tuning_set, query_set = (
+        QuerySet(
+            read_vectors(options.base_file), half, options.work_directory / f"truth{index}.npy"
+        )
+        for index, half in enumerate(np.array_split(read_vectors(options.query_file), 2))
+    )
+    load_vectors(options, query_set)
+    peer = Peer(options, query_set)
+    ratios: dict[str, list[float]] = {}
+    with run_server(options, options.server_cores) as server:
+        efforts = {"default": (0, 0.0), "tuned": server.find_cheapest_effort(tuning_set)}
+        server.wait_for_background_work()
+        server.run_bench("search", "--seconds", options.warm_up_seconds, "--recall-queries", 0)
+        for setting, effort in options.rounds * list(efforts.items()):
+            measurement = server.measure_searches(query_set, *effort)
+            server.wait_for_background_work()
+            peer_measurement = peer.measure_searches(measurement["recall"], options.seconds)
+            ratio = measurement["searches_per_second"] / peer_measurement["searches_per_second"]
+            ratios.setdefault(setting, []).append(round(ratio, 2))
+            line = {"setting": setting, "vecgraft": measurement, "SymphonyQG": peer_measurement}
+            print(json.dumps(line), flush=True)
+    for setting, values in ratios.items():
+        print(
+            json.dumps({"setting": setting, "ratios": values, "median": statistics.median(values)})
+        )
+
+
+if __name__ == "__main__":
+    main()
