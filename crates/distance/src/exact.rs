@@ -8,7 +8,7 @@ use crate::lanes::{LANE_COUNT, sum_block_terms, sum_terms};
 use crate::measure::invert_squared_norm;
 use crate::{Measure, decode_vector, run_vectorized};
 use std::sync::atomic::AtomicU8;
-use vecgraft_memory::{load_shared_bytes, prefetch_bytes, prefetch_cache_line};
+use vecgraft_memory::{load_shared_bytes, prefetch_bytes, prefetch_to_second_level};
 use vecgraft_model::{ElementType, VectorFormat};
 
 /// Bytes of [`LANE_COUNT`] of the widest elements.
@@ -281,7 +281,7 @@ impl<Set: Kernels> StoredVector for (Set, SharedDistance<'_>) {
                 let lines = elements.as_flattened_mut().as_chunks_mut().0;
                 let shared_lines = block.as_flattened().as_chunks().0;
                 for index in 0..shared_lines.len() {
-                    prefetch_cache_line(
+                    prefetch_to_second_level(
                         shared_lines[index]
                             .as_ptr()
                             .wrapping_add(later_offset)

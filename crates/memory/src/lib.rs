@@ -17,5 +17,7 @@ pub use process::{
     get_process_memory_limit, get_spare_memory_bytes, get_tmpfs_bytes, measure_free_memory,
     set_process_memory_limit, set_tmpfs_bytes,
 };
-pub use row_table::{CONTIGUOUS_ROW_COUNT, RowTable, prefetch_bytes, prefetch_cache_line};
+pub use row_table::{
+    CONTIGUOUS_ROW_COUNT, RowTable, prefetch_bytes, prefetch_cache_line, prefetch_to_second_level,
+};
 pub use shared_copy::{append_shared_bytes, copy_shared_bytes, load_shared_bytes};
