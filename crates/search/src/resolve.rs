@@ -42,11 +42,15 @@ impl Search<'_> {
             _ if !self.undo.has_changes() => {}
             // The other changed documents were not proposed, so they are no hits.
             (Proposal::Nearest { .. }, Some(clause)) => {
+                let nodes = self.context.neighbors.iter().map(|neighbor| neighbor.node);
+                let labels = Vec::from_iter(nodes.map(|node| (node, clause.table.get_label(node))));
+                drop(self.undo.lock_state(self.store)?);
                 let hit_ids = self.context.hits.iter().map(|hit| hit.document_id);
                 changed_ids.extend(hit_ids.filter(|&id| self.undo.is_changed(id)));
-                let nodes = self.context.neighbors.iter().map(|neighbor| neighbor.node);
                 changed_ids.extend(
-                    nodes.filter_map(|node| self.undo.find_old_label(clause.table.id, node)),
+                    (labels.into_iter())
+                        .filter(|(_, label)| label.is_none_or(|id| self.undo.is_changed(id)))
+                        .filter_map(|(node, _)| self.undo.find_old_label(clause.table.id, node)),
                 );
             }
             _ => changed_ids.extend(self.undo.list_changes().map(|(document_id, _)| document_id)),

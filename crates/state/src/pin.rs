@@ -7,7 +7,7 @@ use crate::cancellation::check_cancellation;
 use crate::catalog::Catalog;
 use crate::document::{Document, VectorReference};
 use crate::holders::{AbsentVectors, VectorVersion};
-use crate::keyspace::{DocumentId, PREFETCH_GROUP_SIZE, SlotAddress};
+use crate::keyspace::{DocumentId, PREFETCH_GROUP_SIZE, RowChange, SlotAddress};
 use crate::reply_budget::ReplyCharge;
 use crate::store::{State, Store};
 use crate::table::Table;
@@ -85,8 +85,6 @@ impl State {
             charge: ReplyCharge::default(),
             old_ids: HashTable::new(),
             keyed_step_count: 0,
-            old_labels: HashMap::new(),
-            labeled_step_count: 0,
             vectors: HashMap::new(),
             remaining_cache_bytes: self.undo_log.get_byte_limit(),
         }
@@ -139,9 +137,6 @@ pub struct UndoReader {
     /// The hashes of the changed keys and the ids that they had, for the first `keyed_step_count` steps.
     old_ids: HashTable<(u64, DocumentId)>,
     keyed_step_count: usize,
-    /// The labels that the nodes of changed documents had, for the first `labeled_step_count` steps.
-    old_labels: HashMap<VectorReference, DocumentId>,
-    labeled_step_count: usize,
     /// Vectors at the position that are overwritten, or that cost a disk read.
     vectors: HashMap<VectorReference, OldVector>,
     remaining_cache_bytes: usize,
@@ -258,9 +253,7 @@ impl UndoReader {
     ) -> impl Iterator<Item = (NodeId, Option<ChangeAddress>)> + use<'a> {
         let first_index = std::mem::replace(step_count, self.later_versions.len());
         (first_index..*step_count).flat_map(move |step_index| {
-            let step = self.get_version(step_index).next_step.get();
-            let rows = (step.and_then(Option::as_ref))
-                .map_or(&[][..], |step| step.old_documents.find_node_rows(table_id));
+            let rows = self.find_node_rows(step_index, table_id);
             rows.iter().map(move |change| {
                 let address = (step_index, change.change_index as usize);
                 (
@@ -357,14 +350,29 @@ impl UndoReader {
     }
 
     /// Returns the document that referred to a node at the position, if that has changed since.
-    pub fn find_old_label(&mut self, table_id: TableId, node_id: NodeId) -> Option<DocumentId> {
-        let mut old_labels = std::mem::take(&mut self.old_labels);
-        let mut step_count = self.labeled_step_count;
-        for (id, document) in self.list_changes_after(&mut step_count) {
-            old_labels.extend((document.get_vector_references()).map(|reference| (reference, id)));
-        }
-        (self.old_labels, self.labeled_step_count) = (old_labels, step_count);
-        (self.old_labels.get(&VectorReference { table_id, node_id })).copied()
+    pub fn find_old_label(&self, table_id: TableId, node_id: NodeId) -> Option<DocumentId> {
+        let find_change = |(step_index, version): (usize, &Arc<Version>)| {
+            let rows = self.find_node_rows(step_index, table_id);
+            let change = rows.get(rows.partition_point(|change| change.row < node_id.0))?;
+            (change.row == node_id.0).then(|| {
+                (
+                    change.is_insertion,
+                    version.changed_ids[change.change_index as usize],
+                )
+            })
+        };
+        let (is_insertion, id) = self
+            .later_versions
+            .iter()
+            .enumerate()
+            .find_map(find_change)?;
+        (!is_insertion).then_some(id)
+    }
+
+    fn find_node_rows(&self, step_index: usize, table_id: TableId) -> &[RowChange] {
+        let step = self.get_version(step_index).next_step.get();
+        (step.and_then(Option::as_ref))
+            .map_or(&[], |step| step.old_documents.find_node_rows(table_id))
     }
 
     /// Call it after reading the current vectors of `node_ids`. Returns the indexes and ids of those
