@@ -6,11 +6,11 @@ use crate::rows::Edit;
 use rayon::prelude::*;
 
 /// Below this number of edits, waking other threads costs more than it saves.
-pub const MIN_PARALLEL_EDIT_COUNT: usize = 1 << 14;
+pub const MIN_PARALLEL_EDIT_COUNT: usize = 1 << 15;
 /// A range has about this many edits, which fit a core's cache with their rows.
 const RANGE_EDIT_COUNT: usize = 1 << 12;
-/// Finding a range in one list costs about as much as this many edits.
-const EDITS_PER_LIST: usize = 16;
+/// And this many more for each list, in which finding the range takes about 25 cache misses.
+const EDITS_PER_LIST: usize = 256;
 const SAMPLES_PER_RANGE: usize = 8;
 const RADIX_BITS: u32 = 10;
 
