@@ -67,6 +67,7 @@ product as it is.
 - [Filter rows: the same answer on every node](filter-rows.md)
 - [Answering at one position: a publish lock and a ring of changes](publish-lock.md)
 - [Reads at a pinned position, with an undo log](pinned-reads.md)
+- [Applying in parallel, and outside the publish lock](parallel-apply.md)
 - [Reads that race with the reuse of a slot](racing-reads.md)
 - [Searches/s at 20M, beside the peers](search-against-peers.md)
 - [Groups count as one node, and norm bands have their own frontiers](coarse-traversal.md)
