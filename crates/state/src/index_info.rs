@@ -63,7 +63,9 @@ pub fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo,
         let expired_count = state.count_expired_nodes(table_id);
         Some(VectorFieldInfo {
             attribute: field.attribute.clone(),
-            live_count: u64::from(state.keyspace.count_references(table_id)) - expired_count,
+            // A partly written run can have deleted expired documents; `count_document` adds them back.
+            live_count: u64::from(state.keyspace.count_references(table_id))
+                .wrapping_sub(expired_count),
             dead_count: u64::from(slot_counts.dead_count) + expired_count,
             slot_count: slot_counts.slot_count.into(),
             has_background_work: has_graph_work || expired_count > 0,
