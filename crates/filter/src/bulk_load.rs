@@ -5,7 +5,8 @@ use crate::numeric_index::{NumericIndexBuilder, parse_numeric};
 use crate::segment::*;
 use crate::sort_bounds::{BlockBounds, KeyEncoder, SortPrefix};
 use crate::term_batch::TermBatch;
-use crate::term_index::TermIndex;
+use crate::term_index::{TermIndex, hash_term};
+use crate::word_order::WordHashes;
 use roaring::RoaringBitmap;
 use vecgraft_model::{FieldDefinition, FieldKind};
 
@@ -97,7 +98,17 @@ impl FieldBuilder {
                     present.insert_offset(offset);
                     (terms.bounds).edit_row(row, SortPrefix::from_value(Some(value), false), true);
                     batch.begin_row(row);
-                    visit_terms(&definition.kind, value, |term| terms.push_term(batch, term));
+                    let (mut hashes, is_text) = (
+                        WordHashes::default(),
+                        matches!(definition.kind, FieldKind::Text),
+                    );
+                    visit_terms(&definition.kind, value, |term| {
+                        terms.push_term(batch, term);
+                        if is_text {
+                            hashes.push_hash(hash_term(term));
+                        }
+                    });
+                    terms.word_orders.set_hashes(offset, &hashes);
                 }
             }
             Self::Numeric(numbers, present) => {

@@ -4,6 +4,7 @@ use crate::index::FilterIndex;
 use crate::numeric_index::ABSENT_KEY;
 use crate::segment::{FieldIndex, SEGMENT_ROW_COUNT, Segment, SharedColumn, get_segment_index};
 use crate::term_set::TermSet;
+use crate::word_order::WordOrders;
 use parking_lot::RwLockReadGuard;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
@@ -84,6 +85,11 @@ impl<'a> FieldReader<'a> {
                 .and_then(|field| field.get_terms().find_postings(term))
                 .is_some_and(|postings| postings.contains_row(row))
         })
+    }
+
+    #[inline]
+    pub(crate) fn find_word_orders(&mut self, row: u32) -> Option<&WordOrders> {
+        Some(&self.lock_field(row)?.get_terms().word_orders)
     }
 
     /// The result for a row that is not a member is unspecified.

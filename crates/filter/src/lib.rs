@@ -31,6 +31,7 @@ mod term_set;
 mod term_table;
 mod tokenizer;
 mod update;
+mod word_order;
 
 pub use counts::{ChangedRows, NoChanges};
 pub use field_reader::FieldReader;

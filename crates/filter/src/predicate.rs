@@ -2,17 +2,15 @@
 //! normalizes terms and bounds.
 
 use crate::key_ranges::KeyRanges;
-use crate::numeric_index::{ALL_KEYS, encode_key_range};
+use crate::numeric_index::{ABSENT_KEY, ALL_KEYS, encode_key_range};
 use crate::segment::convert_expiry;
 use crate::term_index::Term;
 use crate::term_set::TermSet;
 use crate::tokenizer::{normalize_tag, split_words};
+use crate::word_order::MAX_WORD_COUNT;
 use bytes::Bytes;
 use std::ops::{Bound, RangeInclusive};
 use vecgraft_model::{CommandError, FieldKind, Filter, IndexDefinition, quote_bytes};
-
-/// The words of a phrase that select its candidates. Further ones would exclude few.
-const MAX_PHRASE_LOOKUP_COUNT: usize = 16;
 
 /// `field_index` is an index into the schema's fields, and the field has the matching type.
 #[derive(Debug)]
@@ -27,7 +25,8 @@ pub(crate) enum Predicate {
         field_index: usize,
         terms: TermSet,
     },
-    /// Two or more consecutive words. It reads the document, and is in an `And` with its words.
+    /// Two or more consecutive words. It is in an `And` with the first `MAX_WORD_COUNT` of them, and its
+    /// result for a row that lacks one of those is unspecified.
     Phrase {
         field_index: usize,
         words: Vec<Term>,
@@ -152,7 +151,7 @@ impl CompiledFilter {
                     |byte: &&u8| !byte.is_ascii_alphanumeric() && !(0x80..0xc0).contains(*byte);
                 let word_count = 1 + 2 * phrase.iter().filter(may_end_word).count();
                 let word_count = word_count.min(phrase.len().div_ceil(2));
-                let predicate_count = 1 + word_count.min(MAX_PHRASE_LOOKUP_COUNT);
+                let predicate_count = 1 + word_count.min(MAX_WORD_COUNT);
                 field_count
                     * (2 * (predicate_count * size_of::<Predicate>() + phrase.len())
                         + word_count * WORD_BYTES)
@@ -186,14 +185,24 @@ impl CompiledFilter {
 
     /// Returns a range that has the key of each match that has the NUMERIC field.
     pub fn find_key_span(&self, field_index: usize) -> RangeInclusive<u64> {
-        let find_span = |operand: &Predicate| match operand {
+        let find_keys = |predicate: &Predicate| match predicate {
             Predicate::Numeric {
                 field_index: own_index,
                 keys,
-            } if *own_index == field_index => keys.find_span(),
+            } if *own_index == field_index => Some(keys.clone()),
             _ => None,
         };
-        (self.root.get_conjuncts().iter().find_map(find_span)).unwrap_or(ALL_KEYS)
+        let find_gaps = |conjunct: &Predicate| match conjunct {
+            Predicate::Not(operand) => match &**operand {
+                Predicate::Or(exclusions) => exclusions.iter().find_map(find_keys),
+                exclusion => find_keys(exclusion),
+            },
+            _ => find_keys(conjunct).map(|keys| keys.invert_keys()),
+        };
+        let gaps = (self.root.get_conjuncts().iter().filter_map(find_gaps))
+            .flat_map(|gaps| gaps.get_ranges().to_vec())
+            .chain([ABSENT_KEY..=ABSENT_KEY]);
+        (KeyRanges::from_iter(gaps).invert_keys().find_span()).unwrap_or(ALL_KEYS)
     }
 
     /// Returns the `VECTOR_RANGE` terms in query order. An index into them is a `range_index`.
@@ -371,12 +380,7 @@ fn compile_phrase(field_index: usize, phrase: &[u8]) -> Predicate {
     if words.len() <= 1 {
         return create_lookup(&words);
     }
-    let mut operands = Vec::from_iter(
-        words
-            .chunks(1)
-            .take(MAX_PHRASE_LOOKUP_COUNT)
-            .map(create_lookup),
-    );
+    let mut operands = Vec::from_iter(words.chunks(1).take(MAX_WORD_COUNT).map(create_lookup));
     operands.push(Predicate::Phrase { field_index, words });
     Predicate::And(operands)
 }

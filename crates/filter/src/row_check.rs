@@ -6,6 +6,8 @@ use crate::fingerprint::SEVERAL_TERMS;
 use crate::index::FilterIndex;
 use crate::predicate::{CompiledFilter, Predicate};
 use crate::reader::IndexReader;
+use crate::segment::SEGMENT_ROW_COUNT;
+use crate::term_index::Term;
 use crate::term_set::TermSet;
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
@@ -147,9 +149,7 @@ fn check_rows(
             check_terms(reader, *field_index, terms, rows, candidates)
         }
         Predicate::Phrase { field_index, words } => {
-            check_values(reader, *field_index, rows, candidates, |_, value| {
-                contains_phrase(value, words)
-            })
+            check_phrase(reader, *field_index, words, rows, candidates)
         }
         Predicate::Numeric { field_index, keys } => {
             check_each(reader, *field_index, rows, candidates, |field, row| {
@@ -212,6 +212,33 @@ fn check_terms(
     matches
         | check_each(reader, field_index, rows, candidates, |field, row| {
             field.has_any_term(terms, row)
+        })
+}
+
+fn check_phrase(
+    reader: &mut impl IndexReader,
+    field_index: usize,
+    words: &[Term],
+    rows: &[u32],
+    candidates: RowMask,
+) -> RowMask {
+    let (mut matches, mut undecided) = (0, 0);
+    reader.check_cancellation();
+    if let Some(mut field) = reader.get_index().map(|own| own.read_field(field_index)) {
+        for row in list_indexes(candidates).map(|index| rows[index]) {
+            (field.find_word_orders(row))
+                .inspect(|own| own.prefetch_hashes(row % SEGMENT_ROW_COUNT));
+        }
+        for index in list_indexes(candidates) {
+            let is_match = (field.find_word_orders(rows[index]))
+                .and_then(|own| own.check_phrase(rows[index] % SEGMENT_ROW_COUNT, words));
+            matches |= RowMask::from(is_match == Some(true)) << index;
+            undecided |= RowMask::from(is_match.is_none()) << index;
+        }
+    }
+    matches
+        | check_values(reader, field_index, rows, undecided, |_, value| {
+            contains_phrase(value, words)
         })
 }
 

@@ -37,7 +37,8 @@ impl RowBits {
     #[inline]
     pub fn insert_rows(&mut self, rows: &[u32]) {
         let bytes = &mut *self.0;
-        for (index, mask) in rows.iter().copied().map(Self::locate_bit) {
+        for &row in rows {
+            let (index, mask) = Self::locate_bit(row);
             bytes[index] |= mask;
         }
     }
@@ -135,7 +136,8 @@ impl RowUnion {
     }
 
     pub fn add_bitmap(&mut self, rows: &RoaringBitmap) {
-        match rows.len() as usize > MAX_LIST_LENGTH / 2 {
+        // A union of two sorted arrays copies both.
+        match rows.len().max(self.bitmap.len()) as usize > MAX_LIST_LENGTH / 2 {
             true => self.bitmap |= rows,
             false => append_bitmap(rows, &mut self.list),
         }
@@ -143,7 +145,7 @@ impl RowUnion {
     }
 
     fn limit_list(&mut self) {
-        if self.list.len() > SEGMENT_ROW_COUNT as usize {
+        if self.list.len() > MAX_LIST_LENGTH {
             self.bitmap |= Rows::List(std::mem::take(&mut self.list)).into_bitmap();
         }
     }

@@ -23,13 +23,13 @@ pub fn get_block_rows(block_index: u32) -> Range<u32> {
 
 /// The first bytes of a text and its length. A later text never has a smaller prefix.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub struct SortPrefix([u64; 4]);
+pub struct SortPrefix(u128, u128);
 
 impl SortPrefix {
     /// Below the prefix of every text.
-    pub const MIN: Self = Self([0; 4]);
+    pub const MIN: Self = Self(0, 0);
     /// Above the prefix of every text. It stands for a missing value.
-    pub const MAX: Self = Self([u64::MAX; 4]);
+    pub const MAX: Self = Self(u128::MAX, u128::MAX);
 
     #[inline]
     fn encode_text(text: &[u8], folds_case: bool) -> Self {
@@ -39,9 +39,11 @@ impl SortPrefix {
             bytes.make_ascii_lowercase();
         }
         let (words, _) = bytes.as_chunks();
-        let mut words = [0, 1, 2, 3].map(|index| u64::from_be_bytes(words[index]));
-        words[3] |= 1 + text.len().min(MAX_TEXT_BYTES + 1) as u64;
-        Self(words)
+        let length_code = 1 + text.len().min(MAX_TEXT_BYTES + 1) as u128;
+        Self(
+            u128::from_be_bytes(words[0]),
+            u128::from_be_bytes(words[1]) | length_code,
+        )
     }
 
     /// Encodes a TAG or TEXT value, with ASCII letters in lower case.
@@ -60,7 +62,7 @@ impl SortPrefix {
 
     #[inline]
     fn reverse_order(self) -> Self {
-        Self(self.0.map(|word| !word))
+        Self(!self.0, !self.1)
     }
 }
 

@@ -9,6 +9,7 @@ use crate::segment::SEGMENT_ROW_COUNT;
 use crate::sort_bounds::ValueBounds;
 use crate::term_batch::TermBatch;
 use crate::term_table::TermTable;
+use crate::word_order::WordOrders;
 use smallvec::SmallVec;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::AtomicU16;
@@ -39,7 +40,7 @@ pub(crate) fn hash_term(term: &[u8]) -> u64 {
 #[derive(Clone, Debug)]
 pub(crate) struct Term {
     pub bytes: TermBytes,
-    hash: u64,
+    pub hash: u64,
     /// The bits that the fingerprint of a row with this term and others has.
     pub signature: u16,
 }
@@ -63,7 +64,7 @@ impl Term {
 /// Inserts or removes one posting.
 pub(crate) struct PostingEdit {
     term: TermBytes,
-    hash: u64,
+    pub hash: u64,
     row: u32,
     is_insert: bool,
 }
@@ -88,6 +89,8 @@ pub(crate) struct TermIndex {
     /// The heap bytes of all terms and posting lists.
     entry_bytes: usize,
     pub bounds: ValueBounds,
+    /// Empty for a TAG field.
+    pub word_orders: WordOrders,
 }
 
 impl TermIndex {
@@ -184,6 +187,7 @@ impl TermIndex {
         self.entries.get_memory_bytes()
             + self.fingerprints.get_memory_bytes()
             + self.bounds.get_memory_bytes()
+            + self.word_orders.get_memory_bytes()
             + self.entry_bytes
     }
 }

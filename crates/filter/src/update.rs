@@ -8,6 +8,7 @@ use crate::numeric_index::parse_numeric;
 use crate::segment::*;
 use crate::sort_bounds::{KeyEncoder, SortPrefix};
 use crate::term_index::PostingEdit;
+use crate::word_order::WordHashes;
 use rayon::prelude::*;
 use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
@@ -72,6 +73,14 @@ pub fn update_filters<'a, Document: DocumentFields + Sync + 'a>(
         tasks.retain(|task| !run_if_free(task));
         tasks.iter().for_each(FieldTask::update_field);
     }
+}
+
+/// Inserts or removes what a TAG or TEXT field stores of one value beside its postings.
+struct ValueEdit {
+    row: u32,
+    is_insert: bool,
+    prefix: SortPrefix,
+    hashes: WordHashes,
 }
 
 struct FieldTask<'a, Document> {
@@ -200,18 +209,23 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
 
     fn update_terms(&self, definition: &FieldDefinition) {
         let (mut edits, mut values) = (Vec::new(), Vec::new());
-        let flush_edits = |edits: &mut Vec<PostingEdit>,
-                           values: &mut Vec<(u32, SortPrefix, bool)>| {
+        let flush_edits = |edits: &mut Vec<PostingEdit>, values: &mut Vec<ValueEdit>| {
             self.edit_field(|field| {
                 let FieldIndex::Terms(terms, _) = field else {
                     unreachable!("field_index {} must have terms", self.field_index);
                 };
-                terms.edit_postings(edits);
-                for &(row, prefix, is_insert) in &*values {
-                    terms.bounds.edit_row(row, prefix, is_insert);
+                for value in &*values {
+                    (terms.word_orders).prefetch_hashes(value.row % SEGMENT_ROW_COUNT);
                 }
-                for (row, _, is_insert) in values.drain(..) {
-                    field.set_presence(row, is_insert);
+                terms.edit_postings(edits);
+                for value in &*values {
+                    terms
+                        .bounds
+                        .edit_row(value.row, value.prefix, value.is_insert);
+                    (terms.word_orders).set_hashes(value.row % SEGMENT_ROW_COUNT, &value.hashes);
+                }
+                for value in values.drain(..) {
+                    field.set_presence(value.row, value.is_insert);
                 }
             });
             edits.clear();
@@ -222,12 +236,24 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
         {
             for (value, is_insert) in [(old_value, false), (new_value, true)] {
                 let Some(value) = value else { continue };
-                values.push((row, SortPrefix::from_value(Some(value), false), is_insert));
+                let mut hashes = WordHashes::default();
+                let has_hashes = is_insert && matches!(definition.kind, FieldKind::Text);
                 visit_terms(&definition.kind, value, |term| {
-                    edits.push(PostingEdit::new(term, row, is_insert));
+                    let edit = PostingEdit::new(term, row, is_insert);
+                    if has_hashes {
+                        hashes.push_hash(edit.hash);
+                    }
+                    edits.push(edit);
                     if edits.len() == max_edit_count {
                         flush_edits(&mut edits, &mut values);
                     }
+                });
+                let prefix = SortPrefix::from_value(Some(value), false);
+                values.push(ValueEdit {
+                    row,
+                    is_insert,
+                    prefix,
+                    hashes,
                 });
             }
         }

@@ -62,12 +62,16 @@ pub(crate) struct SortText<'a> {
 
 impl Ord for SortText<'_> {
     fn cmp(&self, other: &Self) -> Ordering {
-        let [left, right] =
-            [&self.bytes, &other.bytes].map(|bytes| bytes.iter().map(u8::to_ascii_lowercase));
+        let (left, right) = (&self.bytes[..], &other.bytes[..]);
+        let ordering = (left.iter().zip(right))
+            .find(|(left, right)| left != right && !left.eq_ignore_ascii_case(right))
+            .map_or(left.len().cmp(&right.len()), |(left, right)| {
+                left.to_ascii_lowercase().cmp(&right.to_ascii_lowercase())
+            });
         if self.is_descending {
-            right.cmp(left)
+            ordering.reverse()
         } else {
-            left.cmp(right)
+            ordering
         }
     }
 }

@@ -29,6 +29,12 @@ impl SegmentRows {
         }
     }
 
+    pub fn add_rows(&mut self, other: Self) {
+        for (segment_id, rows) in other.0 {
+            *self.0.entry(segment_id).or_default() |= rows;
+        }
+    }
+
     pub fn set_row(&mut self, address: RowAddress, is_present: bool) {
         let rows = self.0.entry(address.get_segment_id()).or_default();
         match is_present {

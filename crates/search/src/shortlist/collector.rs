@@ -6,10 +6,12 @@ use crate::selection::SegmentRows;
 use crate::view::{DOCUMENT_GROUP_SIZE, RowAddress};
 use crate::{Hit, Interruption, Search};
 use smallvec::SmallVec;
-use std::collections::BinaryHeap;
 use vecgraft_state::cancellation::check_cancellation;
 use vecgraft_state::keyspace::DocumentId;
 use vecgraft_state::reply_budget::ReplyCharge;
+
+/// Late matches are discarded once they are `hit_count` divided by this, in constant time for each.
+const SPARE_DIVISOR: usize = 4;
 
 pub(super) struct Collector<'a> {
     pub search: &'a Search<'a>,
@@ -17,7 +19,9 @@ pub(super) struct Collector<'a> {
     pub hit_count: usize,
     /// The caller adds no unchanged match with a later value.
     last_value: SortValue<'static>,
-    first_matches: BinaryHeap<(SortKey<'static>, DocumentId)>,
+    /// Unsorted. If `is_full`, the last of the first `hit_count` is the latest.
+    first_matches: Vec<(SortKey<'static>, DocumentId)>,
+    is_full: bool,
     byte_count: usize,
     charge: ReplyCharge,
 }
@@ -39,9 +43,10 @@ impl<'a> Collector<'a> {
         Self {
             search,
             sort_plan,
-            hit_count,
+            hit_count: hit_count.max(1),
             last_value,
-            first_matches: BinaryHeap::new(),
+            first_matches: Vec::new(),
+            is_full: false,
             byte_count: 0,
             charge: ReplyCharge::default(),
         }
@@ -49,8 +54,20 @@ impl<'a> Collector<'a> {
 
     /// Returns the key that a further hit must precede, once there are enough.
     pub fn get_last_key(&self) -> Option<&SortKey<'static>> {
-        let (key, _) = self.first_matches.peek()?;
-        (self.first_matches.len() >= self.hit_count).then_some(key)
+        (self.is_full).then(|| &self.first_matches[self.hit_count - 1].0)
+    }
+
+    /// Keeps the first `hit_count` matches, with the latest of them at the end.
+    fn discard_late_matches(&mut self) {
+        let kept_count = self.first_matches.len().min(self.hit_count);
+        if let Some(last_index) = kept_count.checked_sub(1) {
+            self.first_matches.select_nth_unstable(last_index);
+        }
+        let late_matches = self.first_matches.drain(kept_count..);
+        self.byte_count -= late_matches
+            .map(|(key, _)| key.count_bytes())
+            .sum::<usize>();
+        self.is_full = kept_count == self.hit_count;
     }
 
     pub fn add_all_rows(&mut self, rows: &SegmentRows) -> Result<(), Interruption> {
@@ -82,18 +99,19 @@ impl<'a> Collector<'a> {
         {
             let hit = create_hit(document_id);
             let key = compute_sort_key(Some(self.sort_plan), index, hit, ranges, document);
-            match self.get_last_key() {
-                Some(last_key) if key >= *last_key => continue,
-                Some(last_key) => {
-                    self.byte_count -= last_key.count_bytes();
-                    self.first_matches.pop();
-                }
-                None if key.value > self.last_value => continue,
-                None => {}
+            if (self.get_last_key())
+                .map_or_else(|| key.value > self.last_value, |last| key >= *last)
+            {
+                continue;
             }
             self.byte_count += key.count_bytes();
             self.charge.grow_to(self.byte_count)?;
             self.first_matches.push((key.into_owned(), document_id));
+        }
+        drop(state);
+        let spare_count = usize::from(self.is_full) * self.hit_count.div_ceil(SPARE_DIVISOR);
+        if self.first_matches.len() >= self.hit_count + spare_count {
+            self.discard_late_matches();
         }
         Ok(())
     }
@@ -103,6 +121,7 @@ impl<'a> Collector<'a> {
         skipped_rows: SegmentRows,
         first_value: SortValue<'static>,
     ) -> Result<(Shortlist, Vec<Hit>), Interruption> {
+        self.discard_late_matches();
         let hits = Vec::from_iter(self.first_matches.iter().map(|&(_, id)| create_hit(id)));
         let last_key = match (self.get_last_key(), &self.last_value) {
             (None, SortValue::Missing) => None,

@@ -8,8 +8,10 @@ use roaring::RoaringBitmap;
 use std::ops::{Range, RangeInclusive};
 use vecgraft_filter::{IndexReader, append_bitmap};
 
+/// The first range of keys is expected to have this many times the matches that are needed.
+const SPARE_FACTOR: f64 = 1.25;
 /// Each further range of keys has this many times the rows of the one before.
-const GROWTH_FACTOR: usize = 4;
+const GROWTH_FACTOR: usize = 2;
 /// Reading the key of one match costs as much as selecting this many rows by their keys.
 const READ_COST_RATIO: usize = 2;
 /// The labels that are read in one hold of the publish lock.
@@ -87,7 +89,7 @@ struct PageLocator<'a, 'p> {
 }
 
 impl PageLocator<'_, '_> {
-    /// Selects the matches in growing ranges of keys, until one has `hit_count` of them. `last_rows`
+    /// Selects the matches in consecutive ranges of keys, until it has `hit_count` of them. `last_rows`
     /// is left empty if `inner_rows` has that many.
     fn select_leading_rows(
         &mut self,
@@ -96,44 +98,38 @@ impl PageLocator<'_, '_> {
     ) -> Result<PageRows, Interruption> {
         let (match_count, is_descending) =
             (self.matches.count_rows(), self.sort_plan.is_descending);
-        let span = self.search.plan.filter.find_key_span(field_index);
+        let mut span = self.search.plan.filter.find_key_span(field_index);
         let span_count: usize = (self.partitions.list_indexes())
             .map(|index| index.estimate_key_count(field_index, &span))
             .sum();
-        let mut row_count = (2 * span_count / match_count.max(1))
-            .max(2)
-            .saturating_mul(hit_count);
-        let mut previous_key = None;
+        let mut row_count =
+            (hit_count as f64 * SPARE_FACTOR * (span_count as f64 / match_count as f64).max(1.0))
+                as usize;
+        let mut inner_rows = SegmentRows::default();
         while row_count < match_count * READ_COST_RATIO
             && let Some(last_key) = self.find_dividing_key(field_index, &span, row_count)
         {
-            row_count *= GROWTH_FACTOR;
-            if previous_key.replace(last_key) == Some(last_key) {
-                continue;
-            }
-            let inner_keys = match is_descending {
-                true => last_key + 1..=*span.end(),
-                false => *span.start()..=last_key - 1,
+            let (lower_keys, higher_keys) =
+                (*span.start()..=last_key - 1, last_key + 1..=*span.end());
+            let (inner_keys, last_inner_key);
+            (inner_keys, last_inner_key, span) = match is_descending {
+                true => (higher_keys, last_key + 1, lower_keys),
+                false => (lower_keys, last_key - 1, higher_keys),
             };
-            let inner_rows = self.select_keys(field_index, inner_keys.clone())?;
-            if inner_rows.count_rows() >= hit_count {
-                let last_key = if is_descending {
-                    inner_keys.start()
-                } else {
-                    inner_keys.end()
-                };
-                let last_value = SortValue::from_integer(*last_key, is_descending);
-                return Ok(PageRows::new(
-                    inner_rows,
-                    SegmentRows::default(),
-                    last_value,
-                ));
-            }
-            let last_rows = self.select_keys(field_index, last_key..=last_key)?;
+            inner_rows.add_rows(self.select_keys(field_index, inner_keys)?);
+            let (last_key, last_rows) = match inner_rows.count_rows() >= hit_count {
+                true => (last_inner_key, SegmentRows::default()),
+                false => (
+                    last_key,
+                    self.select_keys(field_index, last_key..=last_key)?,
+                ),
+            };
             if inner_rows.count_rows() + last_rows.count_rows() >= hit_count {
                 let last_value = SortValue::from_integer(last_key, is_descending);
                 return Ok(PageRows::new(inner_rows, last_rows, last_value));
             }
+            inner_rows.add_rows(last_rows);
+            row_count *= GROWTH_FACTOR;
         }
         let mut last_rows = (self.search.list_matches(self.partitions, self.matches)?).into_owned();
         let mut inner_rows = SegmentRows::default();
