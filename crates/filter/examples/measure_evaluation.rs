@@ -53,7 +53,10 @@ impl IndexReader for Reader {
 }
 
 fn create_definition() -> IndexDefinition {
-    let tag_kind = FieldKind::Tag { separator: b',', is_case_sensitive: false };
+    let tag_kind = FieldKind::Tag {
+        separator: b',',
+        is_case_sensitive: false,
+    };
     let create_field = |(index, kind): (usize, _)| FieldDefinition {
         identifier: index.to_string().into(),
         attribute: index.to_string().into(),
@@ -80,11 +83,16 @@ fn generate_document(random: &mut SmallRng) -> Document {
 fn generate_filter(random: &mut SmallRng, range_count: u32, fraction: f64) -> Filter {
     if range_count == 0 {
         let zipf_rank = (1.0 / (fraction * 10_000_f64.ln())).round();
-        return Filter::Tag { attribute: "2".into(), tags: vec![zipf_rank.to_string().into()] };
+        return Filter::Tag {
+            attribute: "2".into(),
+            tags: vec![zipf_rank.to_string().into()],
+        };
     }
     let width = f64::from(VALUE_COUNT) * fraction.powf(1.0 / f64::from(range_count));
     let generate_range = |index: u32| {
-        let start = random.random_range(0.0..f64::from(VALUE_COUNT) - width).round();
+        let start = random
+            .random_range(0.0..f64::from(VALUE_COUNT) - width)
+            .round();
         Filter::Numeric {
             attribute: index.to_string().into(),
             lower: Bound::Included(start),
@@ -104,19 +112,25 @@ fn measure_median_us(filters: &[CompiledFilter], mut evaluate: impl FnMut(&Compi
 }
 
 fn main() {
-    let (definition, random) = (Arc::new(create_definition()), &mut SmallRng::seed_from_u64(1));
+    let (definition, random) = (
+        Arc::new(create_definition()),
+        &mut SmallRng::seed_from_u64(1),
+    );
     let mut index = FilterIndex::new(definition.clone(), None);
     for segment_index in 0..SEGMENT_COUNT {
         let documents = get_segment_rows(segment_index).map(|row| (row, generate_document(random)));
         index.insert_segment(index.build_segment(segment_index, documents.collect()));
     }
     let (row_count, reader) = (index.get_document_count() as u32, &mut Reader(index));
-    let random_rows = Vec::from_iter((0..QUERY_COUNT * CHECKED_ROW_COUNT).map(|_| random.random_range(0..row_count)));
+    let random_rows = Vec::from_iter(
+        (0..QUERY_COUNT * CHECKED_ROW_COUNT).map(|_| random.random_range(0..row_count)),
+    );
     for (name, range_count) in [("tag", 0), ("range", 1), ("two ranges", 2)] {
         for fraction in [0.0001, 0.001, 0.01, 0.1] {
             let filters = [(); QUERY_COUNT].map(|()| {
                 let filter = generate_filter(random, range_count, fraction);
-                CompiledFilter::compile_filter(&filter, &definition).expect("the filter must be valid")
+                CompiledFilter::compile_filter(&filter, &definition)
+                    .expect("the filter must be valid")
             });
             let estimate_us = measure_median_us(&filters, |filter| {
                 black_box(filter.estimate_match_count(reader));
@@ -133,7 +147,9 @@ fn main() {
                 filter.retain_matches(reader, &mut rows, |row| row);
             });
             let check_ns = check_us * 1e3 / CHECKED_ROW_COUNT as f64;
-            println!("{name:10} {fraction:6}: estimate {estimate_us:5.1} us, listing {listing_us:6.0} us, check {check_ns:4.1} ns");
+            println!(
+                "{name:10} {fraction:6}: estimate {estimate_us:5.1} us, listing {listing_us:6.0} us, check {check_ns:4.1} ns"
+            );
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Reads one field of rows in any segments, while the index is being updated.
 
+use crate::column::Element;
+use crate::growth::has_terms;
 use crate::index::FilterIndex;
 use crate::numeric_index::ABSENT_KEY;
 use crate::segment::{FieldIndex, SEGMENT_ROW_COUNT, Segment, SharedColumn, get_segment_index};
@@ -7,13 +9,17 @@ use crate::term_set::TermSet;
 use crate::word_order::WordOrders;
 use parking_lot::RwLockReadGuard;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Acquire;
+use std::sync::atomic::{Ordering::Acquire, fence};
+
+/// The rows whose values are read together.
+pub(crate) const GROUP_ROW_COUNT: usize = u64::BITS as usize;
 
 /// It takes no lock where a shared column has the answer. Otherwise it holds the lock of the last
 /// segment that it has read until it is dropped, so take no other lock meanwhile.
 pub struct FieldReader<'a> {
     segments: &'a [Arc<Segment>],
     field_index: usize,
+    has_terms: bool,
     /// With the index of its segment.
     locked_field: Option<(usize, RwLockReadGuard<'a, FieldIndex>)>,
 }
@@ -23,13 +29,14 @@ impl FilterIndex {
         FieldReader {
             segments: &self.segments,
             field_index,
+            has_terms: (self.definition.fields.get(field_index)).is_some_and(has_terms),
             locked_field: None,
         }
     }
 }
 
 impl<'a> FieldReader<'a> {
-    #[inline]
+    #[inline(always)]
     fn find_column(&self, row: u32) -> Option<&'a SharedColumn> {
         self.segments.get(get_segment_index(row))?.columns[self.field_index].get()
     }
@@ -45,7 +52,7 @@ impl<'a> FieldReader<'a> {
 
     /// Returns an address to prefetch before a read of `row`.
     #[inline]
-    pub(crate) fn find_address(&self, row: u32) -> Option<*const u8> {
+    pub fn find_address(&self, row: u32) -> Option<*const u8> {
         let offset = (row % SEGMENT_ROW_COUNT) as usize;
         Some(match self.find_column(row)? {
             SharedColumn::Keys(keys) => keys[offset].as_ptr().cast(),
@@ -72,10 +79,58 @@ impl<'a> FieldReader<'a> {
         }
     }
 
-    /// Returns an integer that is ordered like the value of a NUMERIC field.
+    /// Sets `values` to the `get_column_value` of up to 64 rows. Their cache misses and page walks overlap
+    /// only in a loop that does nothing else.
+    #[inline(always)]
+    pub(crate) fn read_column_values(
+        &mut self,
+        rows: impl Iterator<Item = u32>,
+        values: &mut [u64; GROUP_ROW_COUNT],
+    ) {
+        match self.has_terms {
+            false => self.gather_values(rows, values, |column| match column {
+                SharedColumn::Keys(keys) => keys,
+                SharedColumn::Fingerprints(_) => &[],
+            }),
+            true => self.gather_values(rows, values, |column| match column {
+                SharedColumn::Keys(_) => &[],
+                SharedColumn::Fingerprints(fingerprints) => fingerprints,
+            }),
+        }
+    }
+
+    #[inline(always)]
+    fn gather_values<Atomic: Element<Value: Into<u64>>>(
+        &mut self,
+        rows: impl Iterator<Item = u32>,
+        values: &mut [u64; GROUP_ROW_COUNT],
+        get_elements: impl Fn(&SharedColumn) -> &[Atomic],
+    ) {
+        let zero = Atomic::default();
+        let (mut elements, mut row_count) = ([&zero; GROUP_ROW_COUNT], 0);
+        for row in rows {
+            let column = self.find_column(row).map_or(&[][..], &get_elements);
+            (elements[row_count], values[row_count]) =
+                match column.get((row % SEGMENT_ROW_COUNT) as usize) {
+                    Some(element) => (element, 0),
+                    None => (&zero, self.get_column_value(row)),
+                };
+            row_count += 1;
+        }
+        for (value, element) in values.iter_mut().zip(&elements[..row_count]) {
+            *value |= element.get_value().into();
+        }
+        fence(Acquire);
+    }
+
+    /// Calls `visit` for each of `rows` with an integer that is ordered like its NUMERIC value.
     #[inline]
-    pub fn get_key(&mut self, row: u32) -> Option<u64> {
-        Some(self.get_column_value(row)).filter(|&key| key != ABSENT_KEY)
+    pub fn visit_keys(&mut self, rows: &[u32], mut visit: impl FnMut(Option<u64>)) {
+        let mut keys = [ABSENT_KEY; GROUP_ROW_COUNT];
+        for rows in rows.chunks(GROUP_ROW_COUNT) {
+            self.read_column_values(rows.iter().copied(), &mut keys);
+            (keys[..rows.len()].iter()).for_each(|&key| visit((key != ABSENT_KEY).then_some(key)));
+        }
     }
 
     #[inline]

@@ -35,7 +35,7 @@ impl KeyRanges {
     }
 
     /// It has no branch on `key`, which a processor cannot predict.
-    #[inline]
+    #[inline(always)]
     pub fn contains_key(&self, key: u64) -> bool {
         let range = match &self.0[..] {
             [] => return false,

@@ -106,8 +106,6 @@ pub struct RangeClause {
 #[derive(Debug)]
 pub struct CompiledFilter {
     pub(crate) root: Predicate,
-    /// The distinct TAG, NUMERIC and TEXT fields that `root` names.
-    pub(crate) column_fields: Vec<usize>,
     /// Whether `root` is false for every row that is not a member.
     pub(crate) implies_membership: bool,
     ranges: Vec<RangeClause>,
@@ -121,14 +119,12 @@ impl CompiledFilter {
     ) -> Result<Self, CommandError> {
         let mut compiler = Compiler {
             definition,
-            column_fields: Vec::new(),
             ranges: Vec::new(),
         };
         let root = compiler.compile_predicate(filter, false)?;
         Ok(Self {
             implies_membership: root.implies_membership(),
             root,
-            column_fields: compiler.column_fields,
             ranges: compiler.ranges,
         })
     }
@@ -171,7 +167,6 @@ impl CompiledFilter {
         let exclusion = Predicate::negate_operand(Predicate::Numeric { field_index, keys });
         let root = std::mem::replace(&mut self.root, Predicate::And(Vec::new()));
         self.root = Predicate::intersect_operands([root, exclusion]);
-        self.column_fields.push(field_index);
     }
 
     pub fn matches_all_documents(&self) -> bool {
@@ -239,7 +234,6 @@ pub fn find_field_index(
 
 struct Compiler<'a> {
     definition: &'a IndexDefinition,
-    column_fields: Vec<usize>,
     ranges: Vec<RangeClause>,
 }
 
@@ -354,9 +348,6 @@ impl Compiler<'_> {
                 "field '{}' has type {actual_type}, but the query uses it as {expected_type}",
                 attribute.escape_ascii()
             )));
-        }
-        if actual_type != "VECTOR" && !self.column_fields.contains(&field_index) {
-            self.column_fields.push(field_index);
         }
         Ok(field_index)
     }

@@ -1,7 +1,7 @@
 //! Evaluates a predicate on given rows, one term at a time for up to 64 rows.
 
 use crate::document_match::{contains_any_term, contains_phrase};
-use crate::field_reader::FieldReader;
+use crate::field_reader::{FieldReader, GROUP_ROW_COUNT};
 use crate::fingerprint::SEVERAL_TERMS;
 use crate::index::FilterIndex;
 use crate::predicate::{CompiledFilter, Predicate};
@@ -11,14 +11,10 @@ use crate::term_index::Term;
 use crate::term_set::TermSet;
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
-use vecgraft_memory::prefetch_cache_line;
 use vecgraft_model::FieldKind;
 
 /// Bit `n` stands for the row at index `n` of a group.
 type RowMask = u64;
-const GROUP_ROW_COUNT: usize = RowMask::BITS as usize;
-/// The column entries of this many groups are prefetched together, so that their page walks overlap.
-const PREFETCH_GROUP_COUNT: usize = 2;
 /// A row with several terms is checked against a longer list by reading its document.
 const MAX_LOOKUP_TERM_COUNT: usize = 32;
 /// A check of documents copies values until it has this many bytes, and splits them without the lock.
@@ -32,16 +28,7 @@ impl CompiledFilter {
         items: &mut Vec<Item>,
         get_row: impl Fn(Item) -> u32,
     ) {
-        retain_groups(items, &get_row, |rows, later_items| {
-            if let Some(later_items) = later_items {
-                for &field_index in &self.column_fields {
-                    prefetch_column(
-                        reader,
-                        field_index,
-                        later_items.iter().map(|&item| get_row(item)),
-                    );
-                }
-            }
+        retain_groups(items, get_row, |rows| {
             let matches = check_rows(reader, &self.root, rows, select_all(rows));
             match reader.get_index().map(FilterIndex::get_member_field_index) {
                 _ if self.implies_membership => matches,
@@ -56,33 +43,18 @@ impl CompiledFilter {
     }
 }
 
-fn prefetch_column(reader: &impl IndexReader, field_index: usize, rows: impl Iterator<Item = u32>) {
-    if let Some(field) = reader
-        .get_index()
-        .map(|index| index.read_field(field_index))
-    {
-        let addresses: SmallVec<[_; PREFETCH_GROUP_COUNT * GROUP_ROW_COUNT]> =
-            rows.filter_map(|row| field.find_address(row)).collect();
-        addresses.into_iter().for_each(prefetch_cache_line);
-    }
-}
-
-/// Keeps the items that `check_group` selects from each group's rows. Its second argument has the
-/// items to prefetch, if any.
+/// Keeps the items that `check_group` selects from each group's rows.
 fn retain_groups<Item: Copy>(
     items: &mut Vec<Item>,
     get_row: impl Fn(Item) -> u32,
-    mut check_group: impl FnMut(&[u32], Option<&[Item]>) -> RowMask,
+    mut check_group: impl FnMut(&[u32]) -> RowMask,
 ) {
     let (item_count, mut kept_count) = (items.len(), 0);
-    let burst_length = PREFETCH_GROUP_COUNT * GROUP_ROW_COUNT;
+    let mut rows = [0; GROUP_ROW_COUNT];
     for start in (0..item_count).step_by(GROUP_ROW_COUNT) {
         let group = &items[start..item_count.min(start + GROUP_ROW_COUNT)];
-        let rows: SmallVec<[_; GROUP_ROW_COUNT]> =
-            group.iter().map(|&item| get_row(item)).collect();
-        let burst = (start % burst_length == 0)
-            .then(|| &items[start..item_count.min(start + burst_length)]);
-        for index in list_indexes(check_group(&rows, burst)) {
+        (rows.iter_mut().zip(group)).for_each(|(row, &item)| *row = get_row(item));
+        for index in list_indexes(check_group(&rows[..group.len()])) {
             items[kept_count] = items[start + index];
             kept_count += 1;
         }
@@ -97,13 +69,7 @@ pub(crate) fn retain_rows(
     is_negated: bool,
     rows: &mut Vec<u32>,
 ) {
-    let check_group = |rows: &[u32], later_rows: Option<&[u32]>| {
-        if let Some(later_rows) = later_rows
-            && let Predicate::Numeric { field_index, .. } | Predicate::Terms { field_index, .. } =
-                predicate
-        {
-            prefetch_column(reader, *field_index, later_rows.iter().copied());
-        }
+    let check_group = |rows: &[u32]| {
         let matches = check_rows(reader, predicate, rows, select_all(rows));
         if is_negated {
             select_all(rows) & !matches
@@ -152,8 +118,8 @@ fn check_rows(
             check_phrase(reader, *field_index, words, rows, candidates)
         }
         Predicate::Numeric { field_index, keys } => {
-            check_each(reader, *field_index, rows, candidates, |field, row| {
-                keys.contains_key(field.get_column_value(row))
+            check_column(reader, *field_index, rows, candidates, |key| {
+                keys.contains_key(key)
             })
         }
         Predicate::Missing { field_index } => {
@@ -192,6 +158,25 @@ fn check_each(
     })
 }
 
+#[inline]
+fn check_column(
+    reader: &mut impl IndexReader,
+    field_index: usize,
+    rows: &[u32],
+    candidates: RowMask,
+    is_match: impl Fn(u64) -> bool,
+) -> RowMask {
+    reader.check_cancellation();
+    reader.get_index().map_or(0, |index| {
+        let mut values = [0; GROUP_ROW_COUNT];
+        let rows = list_indexes(candidates).map(|index| rows[index]);
+        (index.read_field(field_index)).read_column_values(rows, &mut values);
+        (list_indexes(candidates).zip(&values)).fold(0, |mask, (index, &value)| {
+            mask | RowMask::from(is_match(value)) << index
+        })
+    })
+}
+
 fn check_terms(
     reader: &mut impl IndexReader,
     field_index: usize,
@@ -201,14 +186,17 @@ fn check_terms(
 ) -> RowMask {
     let mut matches = 0;
     if terms.get_terms().len() > MAX_LOOKUP_TERM_COUNT {
-        let read_rows = check_each(reader, field_index, rows, candidates, |field, row| {
-            field.get_column_value(row) >= SEVERAL_TERMS.into()
+        let read_rows = check_column(reader, field_index, rows, candidates, |fingerprint| {
+            fingerprint >= SEVERAL_TERMS.into()
         });
         candidates &= !read_rows;
         matches = check_values(reader, field_index, rows, read_rows, |kind, value| {
             contains_any_term(kind, value, terms)
         });
     }
+    candidates = check_column(reader, field_index, rows, candidates, |fingerprint| {
+        terms.check_candidates(fingerprint as u16, |_| true)
+    });
     matches
         | check_each(reader, field_index, rows, candidates, |field, row| {
             field.has_any_term(terms, row)

@@ -44,7 +44,7 @@ impl TermSet {
     }
 
     /// Returns whether `is_stored` holds for one of the terms that a row with `fingerprint` can have.
-    #[inline]
+    #[inline(always)]
     pub fn check_candidates(&self, fingerprint: u16, is_stored: impl FnMut(&Term) -> bool) -> bool {
         if fingerprint >= SEVERAL_TERMS {
             return (self.terms.iter())

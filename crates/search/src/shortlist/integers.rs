@@ -286,7 +286,7 @@ impl PageLocator<'_, '_> {
         match (self.sort_plan.column, reader.get_index()) {
             (SortColumn::Number { field_index }, Some(index)) => {
                 let mut field = index.read_field(field_index);
-                integers.extend(rows.iter().map(|&row| encode_integer(field.get_key(row))));
+                field.visit_keys(&rows, |key| integers.push(encode_integer(key)));
             }
             (SortColumn::RangeDistance { range_index }, _) => {
                 for rows in rows.chunks(LABEL_GROUP_SIZE) {
