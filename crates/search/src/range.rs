@@ -131,6 +131,8 @@ impl Search<'_> {
         for query in GRAPH_RESULT_COUNTS.into_iter().map_while(plan_query) {
             let query = SearchQuery {
                 effort: query.effort.saturating_mul(EFFORT_FACTOR),
+                budget: query.budget.saturating_mul(EFFORT_FACTOR),
+                escalation_budget: query.escalation_budget.saturating_mul(EFFORT_FACTOR),
                 slack: query.slack * SLACK_FACTOR,
                 pinned,
                 ..query
@@ -142,7 +144,12 @@ impl Search<'_> {
             let found = graph.search(query, &source, &mut self.context.graph_scratch);
             source.check_reads()?;
             if is_complete(found, query.result_count) {
-                found.iter().copied().for_each(visit);
+                let found = found.to_vec();
+                // A search that its budget has ended can miss far more than 1% of the matches.
+                if self.context.graph_scratch.get_costs().is_exhausted {
+                    break;
+                }
+                found.into_iter().for_each(visit);
                 return Ok(());
             }
         }

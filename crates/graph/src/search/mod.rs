@@ -34,19 +34,18 @@ use filtered::FilteredTraversal;
 use probe::{CodeScratch, ExactProbe, ExactScratch};
 use refining_probe::RefiningBuffers;
 use scan::Scan;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::sync::Arc;
 use task::{MergeBuffers, SearchTask};
 use traversal::{Routing, Traversal};
 use vecgraft_distance::{EncodeScratch, Measure};
 use vecgraft_model::NodeId;
 
-/// How far the whole `slack` can widen a traversal, as a multiple of `effort`.
+/// How far the whole `slack` can widen a filtered traversal, as a multiple of `effort`.
 const MAX_SLACK_WIDENING: usize = 16;
-/// Beyond that width a traversal, filtered or not, continues within this fraction of the slack until
-/// it has converged. The whole slack would add 0.0003 of recall on real embeddings.
+/// Beyond that width it continues within this fraction of the slack, as a coarse traversal always does.
 const REQUIRED_SLACK_FRACTION: f32 = 0.7;
-/// It has converged once it has expanded this many times the nodes that it needed for its results.
+/// Results are stable once a traversal has expanded this many times the nodes that it needed for them.
 const CONVERGENCE_FACTOR: usize = 8;
 /// The re-ranking margin of a traversal, in standard deviations: at least the first, plus the others
 /// for each unit of slack and of the logarithm of the beam width per result.
@@ -58,6 +57,9 @@ const MAX_MARGIN: f32 = 4.0;
 /// The candidates that the first pass of a scan keeps.
 const SCAN_WIDTH_PER_RESULT: usize = 4;
 const MIN_SCAN_WIDTH: usize = 256;
+/// `scan_all_nodes` ends once this many full vectors in a row have not improved its results, as happens
+/// among equal vectors.
+const STABLE_VECTOR_COUNT: usize = 1 << 16;
 /// Slots that `scan_all_nodes` scans between two calls of `pause`: about 0.3 ms.
 const SLOTS_PER_PAUSE: u32 = 1 << 16;
 
@@ -122,6 +124,8 @@ pub struct SearchCosts {
     pub vector_count: usize,
     /// Whether it had to collect its candidates by exact distance.
     pub is_exact: bool,
+    /// Whether the budget of its escalation has ended it.
+    pub is_exhausted: bool,
 }
 
 /// Per-thread buffers, usable with any graph.
@@ -138,6 +142,7 @@ pub struct SearchScratch {
     scan: Scan,
     ranking: Ranking,
     is_exact: bool,
+    is_exhausted: bool,
     /// The part of the next `take_work` that the other fields do not count. A caller adds its own.
     pub work: SearchWork,
 }
@@ -160,6 +165,7 @@ impl SearchScratch {
             expansion_count: self.traversal.expanded_nodes.len(),
             vector_count: self.exact.read_count,
             is_exact: self.is_exact,
+            is_exhausted: self.is_exhausted,
         }
     }
 }
@@ -198,7 +204,7 @@ impl Graph {
         if self.try_short_scan(query, &view, nodes.clone(), vectors, scratch) {
             return &scratch.ranking.neighbors;
         }
-        self.complete_scan(query, &view, nodes, vectors, scratch);
+        self.complete_scan(query, &view, nodes, STABLE_VECTOR_COUNT, vectors, scratch);
         &scratch.ranking.neighbors
     }
 
@@ -212,7 +218,7 @@ impl Graph {
     ) {
         let view = self.read_view(query.pinned);
         if !self.try_short_scan(query, &view, nodes.clone(), vectors, scratch) {
-            self.complete_scan(query, &view, nodes, vectors, scratch);
+            self.complete_scan(query, &view, nodes, usize::MAX, vectors, scratch);
         }
     }
 
@@ -231,12 +237,14 @@ impl Graph {
                 && self.measure_selected(query, vectors, scratch)
     }
 
-    /// The second pass. It measures each of `nodes` whose lower bound reaches the results of the first.
+    /// The second pass. It measures each of `nodes` whose lower bound reaches the results of the first,
+    /// in steps of `step_length`, until a step has not improved them.
     fn complete_scan(
         &self,
         query: SearchQuery<'_>,
         view: &View,
         nodes: impl Iterator<Item = u32>,
+        step_length: usize,
         vectors: &dyn VectorSource,
         scratch: &mut SearchScratch,
     ) {
@@ -253,13 +261,24 @@ impl Graph {
             let code_probe = scratch.code.create_probe(rows, codes);
             let last_result = ranking.neighbors.get(query.result_count - 1);
             let radius = last_result.map_or(f32::INFINITY, |neighbor| neighbor.distance);
+            let mut other_nodes =
+                range::list_range_candidates(code_probe, nodes, radius).peekable();
             // A result is a candidate even if its lower bound is wrong.
             let mut result_nodes = Vec::from_iter(ranking.neighbors.iter().map(|one| one.node.0));
-            result_nodes.sort_unstable();
-            let other_nodes = range::list_range_candidates(code_probe, nodes, radius)
-                .filter(|node| result_nodes.binary_search(node).is_err());
-            let candidates = result_nodes.iter().copied().chain(other_nodes);
-            scan.scan_nodes(probe, rows, candidates, query.result_count);
+            let mut last_distance = None;
+            loop {
+                result_nodes.sort_unstable();
+                let step_nodes = (other_nodes.by_ref().take(step_length))
+                    .filter(|node| result_nodes.binary_search(node).is_err());
+                let candidates = result_nodes.iter().copied().chain(step_nodes);
+                scan.scan_nodes(probe, rows, candidates, query.result_count);
+                let distance = scan.candidates.last().map(|last| last.get_distance());
+                if other_nodes.peek().is_none() || replace(&mut last_distance, distance) == distance
+                {
+                    break;
+                }
+                result_nodes = scan.candidates.iter().map(|one| one.get_node()).collect();
+            }
         } else {
             scan.scan_nodes(probe, rows, nodes, query.result_count);
         }
@@ -345,7 +364,7 @@ impl Graph {
     ) {
         let measure = measure.into();
         (scratch.exact.read_count, scratch.traversal.distance_count) = (0, 0);
-        scratch.is_exact = false;
+        (scratch.is_exact, scratch.is_exhausted) = (false, false);
         scratch.coarse.clear_search();
         scratch
             .exact

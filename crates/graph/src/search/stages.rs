@@ -138,7 +138,8 @@ impl Graph {
                 if !may_escalate {
                     return false;
                 }
-                scratch.run_escalation(task, ending, vectors);
+                scratch.is_exhausted =
+                    scratch.run_escalation(task, ending, vectors) == Ending::Exhausted;
             }
             let live_count = view.header.counts.live_count as usize;
             if scratch.ranking.neighbors.len() >= query.result_count.min(live_count)
